@@ -1,0 +1,14 @@
+find_package(GTest REQUIRED)
+enable_testing()
+
+# tests/LAYER becomes the program LAYER_tests. A layer's tests may use the helpers in the folders of lower layers
+# only through their headers.
+foreach(layer runtime transport dht vision index search app)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/${layer}/*.cpp)
+  if(sources)
+    add_executable(${layer}_tests ${sources})
+    target_include_directories(${layer}_tests PRIVATE ${CMAKE_SOURCE_DIR})
+    target_link_libraries(${layer}_tests PRIVATE mosaic_${layer} GTest::gtest_main)
+    add_test(NAME ${layer} COMMAND ${layer}_tests)
+  endif()
+endforeach()

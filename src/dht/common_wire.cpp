@@ -1,0 +1,51 @@
+#include "dht/common_wire.h"
+
+#include <algorithm>
+
+namespace mosaic::dht {
+
+wire::Range to_wire(Range range) {
+  wire::Range out;
+  out.set_first(static_cast<uint64_t>(range.first));
+  out.set_depth(range.depth);
+  return out;
+}
+
+wire::Peer to_wire(const PeerInfo& peer) {
+  wire::Peer out;
+  out.set_id(static_cast<uint64_t>(peer.id));
+  out.set_incarnation(static_cast<uint64_t>(peer.incarnation));
+  out.set_address(peer.address.packed());
+  out.set_machine(peer.machine);
+  out.set_region(peer.region);
+  return out;
+}
+
+wire::Route to_wire(const Route& route) {
+  wire::Route out;
+  *out.mutable_range() = to_wire(route.range);
+  out.set_epoch(route.epoch);
+  for (const PeerInfo& holder : route.holders) {
+    *out.add_holders() = to_wire(holder);
+  }
+  return out;
+}
+
+Range from_wire(const wire::Range& range) {
+  return Range::around(Key{range.first()}, std::min<uint32_t>(range.depth(), Range::kMaxDepth));
+}
+
+PeerInfo from_wire(const wire::Peer& peer) {
+  return {PeerId{peer.id()}, Incarnation{peer.incarnation()}, Address::unpack(peer.address()), peer.machine(),
+          peer.region()};
+}
+
+Route from_wire(const wire::Route& route) {
+  Route out{from_wire(route.range()), route.epoch(), {}};
+  for (const wire::Peer& holder : route.holders()) {
+    out.holders.push_back(from_wire(holder));
+  }
+  return out;
+}
+
+}  // namespace mosaic::dht

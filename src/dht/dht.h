@@ -1,0 +1,138 @@
+// The DHT as the layers above see it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dht/entry.h"
+#include "dht/peer_info.h"
+#include "dht/store.h"
+#include "runtime/runtime.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+class Directory;
+class Gossip;
+class Reads;
+
+struct Options {
+  std::string machine;
+  std::string region;
+  // Where to knock when joining, and when no remembered peer answers.
+  std::vector<Address> contacts;
+  // Above zero, this run founds the network once that many peers (3 or more, itself included) have joined.
+  size_t founding_peers = 0;
+  // A client reads and writes, but never holds or votes.
+  bool client_only = false;
+  // This peer's fair share of the load, relative to an ordinary peer's.
+  double capacity = 1;
+  // Whether ranges move from busy peers to idle ones, and hot ranges gain holders.
+  bool balance = true;
+  // What this peer may send for others' repairs.
+  uint64_t repair_bytes_per_second = uint64_t{32} << 20;
+};
+
+struct WriteOptions {
+  Time deadline;
+  // Saves the write in this epoch or not at all. Use it for a version whose order matters.
+  std::optional<Epoch> only_in_epoch;
+  // Yields to publishes, as copying and clean-up should.
+  bool background = false;
+};
+
+struct Refusal {
+  Key key;
+  std::string reason;
+};
+
+struct WriteResult {
+  enum class Status : uint8_t {
+    // Every entry whose key was not refused is durable at every holder of its range, and those are at least three.
+    saved,
+    // `only_in_epoch` is over. Take a new version and write again.
+    epoch_over,
+    // The deadline passed. Any of the entries may still take effect.
+    busy,
+  };
+
+  Status status = Status::busy;
+  std::vector<Refusal> refusals;
+};
+
+// Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.
+using WriteGuard = std::function<std::optional<std::string>(const Entry&)>;
+
+// What a peer holds and does, counted over all its ranges.
+struct Load {
+  double bytes = 0;
+  double reads_per_second = 0;
+};
+
+struct RangeStatus {
+  Range range;
+  Epoch epoch = 0;
+  // This peer's part: "serving", "filling" or "witness".
+  std::string role;
+  std::vector<PeerInfo> serving;
+  std::vector<PeerInfo> filling;
+  Load load;
+};
+
+struct Status {
+  // Routes are known for the whole ring, and this peer has caught up on the ranges that it held.
+  bool ready = false;
+  // Ranges of this peer that lack holders or are being filled.
+  size_t repairs_in_progress = 0;
+  uint64_t epochs_decided = 0;
+  uint64_t repair_bytes_received = 0;
+  std::vector<RangeStatus> ranges;
+};
+
+class Dht {
+ public:
+  // Starts at once. Register guards, read services and gossip topics before returning to the event loop.
+  Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options);
+  ~Dht();
+
+  // Retries through crashes and stale routes until the deadline. The batch may have any size and any keys.
+  Task<WriteResult> write(Batch batch, WriteOptions options);
+  // A version for the key. A write that carries it, saved with `only_in_epoch`, outranks every write to the key that
+  // was saved before this call began. Nothing if the deadline passed.
+  Task<std::optional<Version>> take_version(Key key, Time deadline);
+  Reads& reads();
+
+  // A range has one first holder in each epoch, and all its writes pass through that peer. Its store holds every
+  // write that is, or ever will be, acknowledged in an earlier epoch. It may have been replaced without knowing.
+  void add_write_guard(WriteGuard guard);
+  std::vector<Range> led_ranges() const;
+  // The epoch in which this peer is the key's first holder, if it is.
+  std::optional<Epoch> leads(Key key) const;
+  // Higher than every version that this peer has handed out. REQUIRES: leads(key).
+  Version next_version(Key key);
+  // Stores the entries before returning, past the guards, so that a check of the store and this write are one step.
+  // True once saved at every holder in the present epoch. REQUIRES: all entries have one key, and leads(key).
+  Future<bool> write_as_first_holder(const Batch& batch);
+
+  const PeerInfo& self() const;
+  Directory& directory();
+  Gossip& gossip();
+  // The mean over a sample of the network's peers.
+  Load mean_load() const;
+  Status status() const;
+
+  // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
+  Task<std::optional<std::string>> leave(Time deadline);
+  // The operator's override for ranges in which this peer has a part and that have lost their quorum: rebuilds them
+  // from the disks that still answer. Returns the ranges rebuilt.
+  Task<std::vector<Range>> force_recovery();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace mosaic::dht

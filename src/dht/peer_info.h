@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "dht/key.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+using transport::Incarnation;
+
+// Drawn at random for an empty data folder, and kept in it. It is also the peer's place on the ring.
+enum class PeerId : uint64_t {};
+
+// One run of one peer.
+struct PeerInfo {
+  PeerId id{};
+  Incarnation incarnation{};
+  Address address;
+  // Hashes of the labels. Peers of one machine fail together, and peers of one region are near each other.
+  uint32_t machine = 0;
+  uint32_t region = 0;
+
+  transport::Contact contact() const { return {address, incarnation}; }
+  bool operator==(const PeerInfo&) const = default;
+};
+
+// Where a range could be read in some epoch. It is only a hint: a holder proves itself by its lease.
+struct Route {
+  Range range;
+  Epoch epoch = 0;
+  // The serving holders. Writes go to the first.
+  std::vector<PeerInfo> holders;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "dht/entry.h"
+#include "runtime/future.h"
+
+namespace mosaic::dht {
+
+// One peer's copy of its ranges. The layer above supplies it, because only that layer knows how to lay entries out.
+class Store {
+ public:
+  // Returns whether to go on. The entry is valid during the call only, and the visitor must not change the store.
+  using Visitor = std::function<bool(const Entry&)>;
+
+  virtual ~Store() = default;
+
+  // Merges the entries in. They are visible at once, and durable after the next successful `sync`.
+  // False if the disk is full or has failed; some entries may have been merged even so.
+  [[nodiscard]] virtual bool apply(const Batch& batch) = 0;
+  // True once all entries and notes given before the call are durable. Concurrent calls share disk syncs.
+  virtual Future<bool> sync() = 0;
+
+  // Visits the winning entries in order of key, then name (as unsigned bytes), from (`key`, `name`) inclusive to the
+  // end of key `last`. Starting costs a seek, not a pass over the key's entries.
+  virtual void scan(Key key, std::string_view name, Key last, const Visitor& visit) = 0;
+  // Forgets every entry in the range, and gives the space back. A power cut may bring some of them back.
+  virtual void drop(Range range) = 0;
+
+  // Roughly what the range takes on disk. Cheap enough to call for every held range each second.
+  virtual uint64_t bytes_in(Range range) const = 0;
+  // How many more bytes of entries this peer should take on. At zero it sheds ranges.
+  virtual uint64_t room_bytes() const = 0;
+
+  // `handler` runs as soon as entries in the range turn out to be lost to damage, even in the middle of a scan or a
+  // lookup. It does not change the store. What is lost before the store opens needs no report.
+  virtual void on_loss(std::function<void(Range)> handler) = 0;
+
+  // Notes are small facts that stay on this peer, such as its votes. An empty value erases the note.
+  virtual void put_note(std::string_view name, std::string_view value) = 0;
+  virtual const std::map<std::string, std::string, std::less<>>& notes() const = 0;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+
+namespace mosaic {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::microseconds;
+// Comparable only with other readings of the same peer's clock.
+using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// A peer's time, and its one thread: every callback of every runtime service runs on it, one at a time.
+class Clock {
+ public:
+  enum class TimerId : uint64_t { none = 0 };
+
+  virtual ~Clock() = default;
+
+  // Never goes back, and keeps running while the process is paused or the machine sleeps.
+  virtual Time now() const = 0;
+  // Calendar time. It may be wrong or jump, so no promise rests on it.
+  virtual std::chrono::sys_seconds calendar_time() const = 0;
+  virtual TimerId schedule(Time when, std::function<void()> callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void cancel(TimerId timer) = 0;
+  // Runs `callback` after the current one returns, in the order posted, before the thread waits for anything.
+  virtual void post(std::function<void()> callback) = 0;
+};
+
+// A timer that cannot outlive its owner.
+class Timer {
+ public:
+  explicit Timer(Clock& clock) : clock_(clock) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  // Replaces any earlier setting. The callback may destroy the timer.
+  void set(Time when, std::function<void()> callback) {
+    cancel();
+    id_ = clock_.schedule(when, [this, callback = std::move(callback)] {
+      id_ = Clock::TimerId::none;
+      callback();
+    });
+  }
+
+  void cancel() {
+    if (pending()) {
+      clock_.cancel(id_);
+      id_ = Clock::TimerId::none;
+    }
+  }
+
+  bool pending() const { return id_ != Clock::TimerId::none; }
+
+ private:
+  Clock& clock_;
+  Clock::TimerId id_ = Clock::TimerId::none;
+};
+
+}  // namespace mosaic

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/future.h"
+
+namespace mosaic {
+
+// A file that only grows. A power cut may keep any part of what was appended since the last sync.
+class AppendFile {
+ public:
+  virtual ~AppendFile() = default;
+  // False if the disk is full or failing; some of the bytes may have been written.
+  [[nodiscard]] virtual bool append(std::string_view bytes) = 0;
+  // True once the file's name and all bytes appended before the call are durable.
+  virtual Future<bool> sync() = 0;
+  virtual uint64_t size() const = 0;
+};
+
+// A file's bytes as of when it was mapped. They stay readable, from any thread, after the file is removed.
+class MappedFile {
+ public:
+  virtual ~MappedFile() = default;
+  virtual std::string_view bytes() const = 0;
+};
+
+// One peer's flat data folder. What it returns may be damaged, out of date or missing.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  // Sorted names.
+  virtual std::vector<std::string> list() = 0;
+  // Replaces any file of that name. Null on failure.
+  virtual std::unique_ptr<AppendFile> create(const std::string& name) = 0;
+  // Null if the file is missing or unreadable.
+  virtual std::shared_ptr<const MappedFile> map(const std::string& name) = 0;
+  // Nothing unless all `count` bytes could be read. Sees appends at once.
+  virtual std::optional<std::string> read(const std::string& name, uint64_t offset, size_t count) = 0;
+  // Writes a whole private file off the peer's thread. True once durable; a power cut leaves the old or the new file.
+  virtual Future<bool> replace(const std::string& name, std::string contents) = 0;
+  // A power cut may bring the file back.
+  virtual void remove(const std::string& name) = 0;
+  virtual uint64_t free_bytes() = 0;
+};
+
+}  // namespace mosaic

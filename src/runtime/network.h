@@ -1,0 +1,44 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace mosaic {
+
+// An IPv4 address and a port, in host byte order.
+struct Address {
+  uint32_t host = 0;
+  uint16_t port = 0;
+
+  // Reads "a.b.c.d:port".
+  static std::optional<Address> parse(std::string_view text);
+  std::string text() const;
+
+  uint64_t packed() const { return (uint64_t{host} << 16) | port; }
+  static Address unpack(uint64_t packed) {
+    return {static_cast<uint32_t>(packed >> 16), static_cast<uint16_t>(packed)};
+  }
+  auto operator<=>(const Address&) const = default;
+};
+
+// Fits a 1,500-byte packet with room for a tunnel's header.
+inline constexpr size_t kMaxDatagramBytes = 1400;
+
+// Datagrams, which may be lost, repeated, delayed or reordered.
+class Network {
+ public:
+  using Receiver = std::function<void(Address from, std::string_view datagram)>;
+
+  virtual ~Network() = default;
+  // Sends `datagrams` cut into pieces of kMaxDatagramBytes, of which only the last may be shorter. Never blocks.
+  virtual void send(Address to, std::string_view datagrams) = 0;
+  // An empty receiver discards what arrives.
+  virtual void set_receiver(Receiver receiver) = 0;
+};
+
+}  // namespace mosaic

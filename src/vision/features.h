@@ -1,0 +1,44 @@
+// What Mosaic knows of a picture.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace mosaic::vision {
+
+inline constexpr size_t kDimensions = 128;
+inline constexpr size_t kMaxDescriptors = 1024;
+inline constexpr size_t kMaxThumbnailBytes = size_t{16} * 1024;
+
+// SIFT, with values from 0 to 255.
+using Descriptor = std::array<uint8_t, kDimensions>;
+
+// Where a descriptor was found. All zero means unknown.
+struct Keypoint {
+  // In 65,536ths of the picture's longer side, from the top left corner.
+  uint16_t x = 0;
+  uint16_t y = 0;
+  // 16 * log2 of the diameter in the same unit. Never zero for a known keypoint.
+  uint8_t log_size = 0;
+  // In 256ths of a turn, clockwise.
+  uint8_t angle = 0;
+
+  bool known() const { return log_size != 0; }
+  bool operator==(const Keypoint&) const = default;
+};
+
+struct Features {
+  std::vector<Descriptor> descriptors;
+  // One for each descriptor, or none.
+  std::vector<Keypoint> keypoints;
+  // Of the upright picture, in pixels. Zero if unknown.
+  uint32_t width = 0;
+  uint32_t height = 0;
+  // A JPEG without metadata, or empty.
+  std::string thumbnail;
+};
+
+}  // namespace mosaic::vision
