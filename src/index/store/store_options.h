@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/clock.h"
+
+namespace mosaic::index {
+
+struct StoreOptions {
+  // What the store's files may take in all (--max-disk). The disk's free space limits them too.
+  uint64_t max_disk_bytes = uint64_t{20} << 30;
+  // What the store leaves free on the disk for others.
+  uint64_t min_free_bytes = uint64_t{256} << 20;
+  // A log file ends at this size, and the postings in memory then move to a list file. Simulations use a few
+  // kilobytes, so that short runs reach merging and compaction.
+  uint64_t log_file_bytes = uint64_t{8} << 20;
+  // How long a posting's tombstone is kept, at least.
+  Duration tombstone_lifetime = 1h;
+};
+
+}  // namespace mosaic::index
