@@ -1,0 +1,61 @@
+// Extraction for an event loop, which must not block.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "app/extraction/extractor.h"
+
+namespace mosaic::app {
+
+struct ExtractionQueueOptions {
+  ExtractorOptions extractor;
+  size_t max_processes = 2;
+  size_t max_waiting_pictures = 32;
+  size_t max_waiting_bytes = vision::kMaxPictureBytes;
+  // An extractor with nothing to do for this long is stopped, and its memory returned.
+  std::chrono::milliseconds idle_time = std::chrono::seconds(5);
+};
+
+// Costs no thread or process until the first picture.
+class ExtractionQueue {
+ public:
+  using Done = std::function<void(vision::Extraction)>;
+
+  explicit ExtractionQueue(ExtractionQueueOptions options = {});
+  // Waits for the pictures being extracted. Those still waiting are dropped without a call of their `done`.
+  ~ExtractionQueue();
+  ExtractionQueue(const ExtractionQueue&) = delete;
+  ExtractionQueue& operator=(const ExtractionQueue&) = delete;
+
+  // Whether the extractor program is installed. Without it every picture is refused, with a message that says so.
+  bool available() const;
+
+  // Calls `done` once: on one of the queue's threads, or at once with Refusal::Kind::kBusy if the queue is full.
+  void submit(std::string picture, Done done);
+
+ private:
+  struct Job {
+    std::string picture;
+    Done done;
+  };
+
+  void work(const std::stop_token& stop);
+
+  const ExtractionQueueOptions options_;
+  std::mutex mutex_;
+  std::condition_variable_any arrived_;
+  std::deque<Job> waiting_;
+  size_t waiting_bytes_ = 0;
+  size_t running_ = 0;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace mosaic::app

@@ -1,0 +1,42 @@
+// Turns picture files into features in a child process, so that a decoder's crash or SIFT's memory never touches ours.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "vision/extraction.h"
+
+namespace mosaic::app {
+
+// `mosaic-extract` in the folder of the running program. It need not exist.
+std::filesystem::path extractor_beside_this_program();
+
+struct ExtractorOptions {
+  std::filesystem::path program = extractor_beside_this_program();
+  size_t memory_limit_mib = 1536;
+  std::chrono::milliseconds time_limit = std::chrono::seconds(60);
+};
+
+// Starts its process at the first picture and keeps it for the next, since starting costs as much as extracting.
+// One thread at a time: for parallel work give each thread its own.
+class Extractor {
+ public:
+  explicit Extractor(ExtractorOptions options = {});
+  ~Extractor();
+  Extractor(const Extractor&) = delete;
+  Extractor& operator=(const Extractor&) = delete;
+
+  // Blocks for at most the time limit.
+  vision::Extraction extract(std::string_view picture);
+
+ private:
+  class Process;
+
+  ExtractorOptions options_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace mosaic::app

@@ -1,0 +1,61 @@
+// Whether two pictures show the same thing, judged by where their matching descriptors lie.
+//
+// The extractor stores each descriptor in the same form as its mirror image, so a mirrored copy needs no lookups of its
+// own: only the keypoints show that it is mirrored. Everything here is a pure function, and accepts any keypoints.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "vision/code.h"
+#include "vision/features.h"
+
+namespace mosaic::vision {
+
+// Two keypoints whose descriptors are alike.
+struct Correspondence {
+  Keypoint query;
+  Keypoint stored;
+};
+
+// How many correspondences agree on one placement of the query, mirrored or not. Give the likeliest first. It takes
+// microseconds and needs only a search's hits, so it suits ranking candidates; chance gives up to 3.
+uint32_t count_consistent(std::span<const Correspondence> correspondences);
+
+// A picture's codes, with the keypoint of each.
+struct CodedPicture {
+  std::span<const Code> codes;
+  std::span<const Keypoint> keypoints;
+};
+
+// In the unit of keypoints: 65,536ths of the picture's longer side.
+struct Area {
+  uint16_t x = 0;
+  uint16_t y = 0;
+  uint16_t width = 0;
+  uint16_t height = 0;
+
+  bool operator==(const Area&) const = default;
+};
+
+struct Evidence {
+  // Pairs of keypoints that look alike and agree on one placement of the query.
+  uint32_t inliers = 0;
+  // From 0 to 1: how much of the part that the pictures share under that placement has inliers, counting its middle
+  // most. A common caption, frame, watermark or colour chart has many inliers and little spread.
+  double spread = 0;
+  bool mirrored = false;
+  // Where the match lies. Empty without inliers.
+  Area query_area;
+  Area stored_area;
+
+  // The same picture, edited.
+  bool is_copy() const;
+  // From 0 to below 1, and at least 0.5 exactly for a copy. It depends on the two pictures alone.
+  double score() const;
+};
+
+// REQUIRES: both pictures have one keypoint for each code.
+Evidence compare(const CodedPicture& query, const CodedPicture& stored);
+
+}  // namespace mosaic::vision
