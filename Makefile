@@ -1,0 +1,58 @@
+# Each target works alone on a fresh Debian 12, and installs the packages that it lacks.
+PYTHON := /usr/bin/python3
+JOBS ?= $(shell nproc)
+
+BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libxxhash-dev \
+  libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
+  libvips-dev libopencv-features2d-dev
+DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
+TEST_PACKAGES := $(DEMO_PACKAGES) python3-pytest python3-numpy
+LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
+
+CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
+TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -path '*/tests/*')
+RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
+
+.PHONY: programs configure test lint format demo bench clean
+
+programs: configure
+	ninja -C build -j $(JOBS) programs
+
+configure:
+	@scripts/install-packages $(BUILD_PACKAGES)
+	@test -f build/build.ninja || cmake --preset release
+
+test: configure
+	@scripts/install-packages $(TEST_PACKAGES)
+	ninja -C build -j $(JOBS)
+	ctest --test-dir build -j $(JOBS) --output-on-failure
+	$(PYTHON) -m pytest
+
+lint: programs $(RUFF)
+	@scripts/install-packages $(LINT_PACKAGES)
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(RUFF) check
+	$(RUFF) format --check
+	$(PYTHON) -m mypy $(TYPED_PYTHON)
+	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|bench)/'
+
+format: $(RUFF)
+	@scripts/install-packages clang-format-19
+	@clang-format-19 -i $(CXX_FILES)
+	$(RUFF) format
+
+# Debian 12 has no package of ruff.
+build/ruff/bin/ruff:
+	@command -v micromamba >/dev/null || { echo "Put ruff on PATH, or micromamba to install it with."; exit 1; }
+	micromamba create -y -q -p $(CURDIR)/build/ruff -c conda-forge ruff
+
+demo: programs
+	@scripts/install-packages $(DEMO_PACKAGES)
+	@$(PYTHON) scripts/demo.py
+
+bench: programs
+	@scripts/install-packages python3
+	@PYTHONPATH=scripts $(PYTHON) bench/standard.py
+
+clean:
+	rm -rf build build-*

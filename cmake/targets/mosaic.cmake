@@ -1,0 +1,7 @@
+# Needs only the C library at run time, so it can be copied to a bare Debian 12.
+add_executable(mosaic src/app/main.cpp)
+target_link_libraries(mosaic PRIVATE mosaic_app)
+target_link_options(mosaic PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections)
+
+# What users run, without the tests.
+add_custom_target(programs DEPENDS mosaic)

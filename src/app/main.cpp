@@ -1,0 +1,33 @@
+// The `mosaic` program. A command fails by throwing: an exception's text is printed and the exit code is 1, while
+// CLI::RuntimeError exits with its code and prints nothing.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+#include <exception>
+
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App program("Search by image on a network of peers.", "mosaic");
+  program.set_version_flag("--version", MOSAIC_VERSION);
+  program.require_subcommand(1);
+
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "mosaic: %s\n", error.what());
+    return 1;
+  }
+}
