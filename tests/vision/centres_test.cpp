@@ -17,7 +17,7 @@ std::vector<Code> random_codes(size_t count, std::mt19937& random) {
   return codes;
 }
 
-TEST(Centres, SearchesAgreeWithAStableSort) {
+TEST(Centres, SearchesAgreeWithSorting) {
   std::mt19937 random(1);
   for (const size_t count : {2, 8, 13, 700}) {
     std::vector<Code> codes = random_codes(count, random);
@@ -28,7 +28,7 @@ TEST(Centres, SearchesAgreeWithAStableSort) {
       for (uint32_t i = 0; i < count; ++i) {
         expected.push_back({.index = i, .distance = distance(query, codes[i])});
       }
-      std::ranges::stable_sort(expected, {}, &Neighbour::distance);
+      std::ranges::sort(expected, {}, [](Neighbour n) { return std::pair(n.distance, n.index); });
       EXPECT_EQ(centres.nearest(query), expected[0]);
       EXPECT_EQ(centres.nearest_two(query).first, expected[0]);
       EXPECT_EQ(centres.nearest_two(query).second, expected[1]);
