@@ -1,0 +1,68 @@
+// Spreads facts that can be merged in any order to every peer. See docs/formats/routing.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "dht/key.h"
+#include "runtime/runtime.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+class Partners;
+
+enum class TopicId : uint8_t { peers, routes, vocabulary };
+inline constexpr size_t kTopicCount = 3;
+inline constexpr size_t kMaxFactBytes = size_t{16} * 1024;
+
+// A set of facts, stored however its owner likes. Each fact has a place on the ring, and places are evenly spread.
+// Peers that have merged the same facts must end up holding the same bytes.
+class Topic {
+ public:
+  using Visitor = std::function<void(std::string_view fact)>;
+
+  virtual ~Topic() = default;
+  // Facts arrive in any order, repeated, and perhaps malformed. Report what changes to `Gossip::added` and `removed`.
+  virtual void merge(std::string_view fact) = 0;
+  // Visits the facts whose place is in `places`, about a thousandth of the ring, in any order.
+  virtual void scan(Range places, const Visitor& visit) const = 0;
+};
+
+class Gossip {
+ public:
+  struct Counters {
+    uint64_t calls = 0;
+    uint64_t bytes_sent = 0;
+    uint64_t facts_received = 0;
+    uint64_t reconciliations = 0;
+  };
+
+  // Nobody calls a client: it asks for its news.
+  Gossip(Runtime& runtime, transport::Rpc& rpc, bool client_only);
+  ~Gossip();
+
+  // The topic must live as long as the event loop runs this peer.
+  void add_topic(TopicId id, Topic& topic);
+  // The topic now holds this fact, whether it was made here, merged or read from disk. Spreads it.
+  void added(TopicId id, Key place, std::string_view fact);
+  // The topic no longer holds a fact that was `added`.
+  void removed(TopicId id, Key place, std::string_view fact);
+  // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
+  void announce(TopicId id, std::string_view fact);
+
+  // Called once, by the directory.
+  void start(Partners& partners);
+  // Whether this run has, at least once, fetched all that another peer knew.
+  bool caught_up() const;
+  const Counters& counters() const;
+
+ private:
+  class Engine;
+  std::unique_ptr<Engine> engine_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,112 @@
+// Read from any one holder: both the asking and the answering side.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/peer_info.h"
+#include "dht/replica_view.h"
+#include "runtime/runtime.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+class Directory;
+class ReadRun;
+
+// Ids: 0-15 index, 16-31 search.
+enum class ServiceId : uint8_t {};
+inline constexpr size_t kServiceCount = 32;
+inline constexpr size_t kMaxQuestionBytes = size_t{32} * 1024;
+inline constexpr size_t kMaxAnswerBytes = size_t{192} * 1024;
+
+struct Question {
+  Key key{};
+  std::string_view bytes;
+};
+
+struct ReadService {
+  // Appends the answer to `out`, and leaves what is already there alone. An answer that is over kMaxAnswerBytes, or
+  // whose key this peer turns out not to serve, is discarded. Questions come from other peers, so check them.
+  std::function<void(Key key, std::string_view question, std::string& out)> answer;
+  // Optional. Sees a message's questions before `answer` is called for them in the same order, so it can prefetch.
+  std::function<void(std::span<const Question>)> prepare;
+};
+
+struct HolderAnswer {
+  PeerInfo holder;
+  // Nothing if the holder was silent or does not serve the key.
+  std::optional<std::string> answer;
+};
+
+struct ReadCounters {
+  // As the asker.
+  uint64_t reads = 0;
+  uint64_t local_reads = 0;
+  uint64_t failed_reads = 0;
+  uint64_t messages = 0;
+  uint64_t hedge_messages = 0;
+  uint64_t redirects = 0;
+  // As a holder.
+  uint64_t reads_served = 0;
+  // At the door.
+  uint64_t searches_admitted = 0;
+  uint64_t searches_refused = 0;
+};
+
+class Reads {
+ public:
+  // Held for as long as an admitted search runs. It must not outlive the Reads.
+  using Ticket = std::shared_ptr<void>;
+
+  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+  ~Reads();
+
+  void serve(ServiceId id, ReadService service);
+
+  // The door: call it before any work on a search. Null means that this peer or its holders are overloaded, and the
+  // whole search must be answered `busy`.
+  Ticket admit();
+
+  // Nothing if no holder answered by the deadline.
+  Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
+  // One result for each holder of the key's newest route, or none if no route was found. A silent holder is given up
+  // after a second or so.
+  Task<std::vector<HolderAnswer>> read_all(ServiceId service, Key key, std::string question, Time deadline);
+
+  const ReadCounters& counters() const;
+
+ private:
+  friend class ReadSession;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// Reads that share a deadline. Those added in one turn of the event loop travel together, one message to each peer
+// whatever their services. Destroying the session abandons them. It must not outlive the Reads.
+class ReadSession {
+ public:
+  // Runs exactly once for each read, never inside `add`, with nothing if no holder answered by the deadline. The
+  // answer is valid during the call only. It may add reads, but must not destroy the session.
+  using AnswerHandler = std::function<void(uint64_t tag, std::optional<std::string_view> answer)>;
+
+  ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer);
+  ~ReadSession();
+
+  // Copies the question. REQUIRES: it is within kMaxQuestionBytes.
+  void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  // Ready once every read added so far, or meanwhile, has ended. The session can then be used again.
+  Future<> finish();
+
+ private:
+  std::shared_ptr<ReadRun> run_;
+};
+
+}  // namespace mosaic::dht
