@@ -1,0 +1,91 @@
+// A search as users ask it and as they get it back.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "runtime/clock.h"
+#include "search/records/record.h"
+#include "vision/features.h"
+
+namespace mosaic::search {
+
+inline constexpr size_t kMaxResults = 200;
+inline constexpr Duration kDefaultSearchTime = 2s;
+inline constexpr Duration kMaxSearchTime = 60s;
+
+// Part of a picture, in fractions of its width and height from the top left corner.
+struct Region {
+  double x = 0;
+  double y = 0;
+  double width = 0;
+  double height = 0;
+};
+
+// Values out of range are answered with `bad_request`.
+struct SearchOptions {
+  // From 1 to kMaxResults.
+  size_t k = 10;
+  // From the call to the answer. Above zero, and at most kMaxSearchTime.
+  Duration time_limit = kDefaultSearchTime;
+  // Prunes no word, and searches each more thoroughly.
+  bool exhaustive = false;
+  // From 0 to 1.
+  double min_score = 0;
+  // Only the descriptors inside it count. The picture needs keypoints and a size.
+  std::optional<Region> region;
+  // Leaves out this publisher's listings, and the images that have no others.
+  std::optional<PublisherId> exclude_publisher;
+};
+
+struct Query {
+  // 1 to vision::kMaxDescriptors descriptors, or a published image.
+  std::variant<vision::Features, ImageId> image;
+  SearchOptions options;
+};
+
+enum class Match : uint8_t { identical, copy, similar };
+
+// Where two pictures with keypoints agree.
+struct Placement {
+  bool mirrored = false;
+  Region in_query;
+  Region in_result;
+};
+
+struct SearchResult {
+  // Live, and without its body and thumbnail.
+  Record record;
+  // 1 for the identical image, at least 0.5 for a copy, and below 0.5 for a similar one.
+  double score = 0;
+  Match match = Match::similar;
+  // The query's descriptors that were found in it.
+  uint32_t matched_descriptors = 0;
+  std::optional<Placement> placement;
+};
+
+// Counted in query descriptors, each of which falls in one word.
+struct WordCounts {
+  uint32_t answered = 0;
+  uint32_t pruned = 0;
+  uint32_t failed = 0;
+
+  uint32_t total() const { return answered + pruned + failed; }
+};
+
+struct SearchAnswer {
+  // Best first.
+  std::vector<SearchResult> results;
+  // At least one is answered.
+  WordCounts words;
+  // Candidates left out because their record could not be read.
+  uint32_t unverified = 0;
+
+  double coverage() const { return static_cast<double>(words.answered) / (words.answered + words.failed); }
+  bool partial() const { return words.failed > 0 || unverified > 0; }
+};
+
+}  // namespace mosaic::search
