@@ -1,0 +1,56 @@
+#include "app/peer/invite.h"
+
+#include <sodium.h>
+
+#include <ranges>
+
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr std::string_view kPrefix = "mosaic1-";
+constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+
+uint32_t checksum(std::string_view bytes) { return static_cast<uint32_t>(hash64(bytes)); }
+
+}  // namespace
+
+std::optional<Invite> Invite::parse(std::string_view text) {
+  if (!text.starts_with(kPrefix)) {
+    return std::nullopt;
+  }
+  text.remove_prefix(kPrefix.size());
+  std::string bytes(text.size(), '\0');
+  size_t length = 0;
+  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(), text.size(), " \r\n",
+                        &length, nullptr, kAlphabet) != 0) {
+    return std::nullopt;
+  }
+  ByteReader reader(std::string_view(bytes).substr(0, length));
+  if (const auto expected = reader.read<uint32_t>(); expected != checksum(reader.rest())) {
+    return std::nullopt;
+  }
+  Invite invite{.secret = reader.read<transport::NetworkSecret>()};
+  while (!reader.done()) {
+    invite.contacts.push_back({.host = reader.read<uint32_t>(), .port = reader.read<uint16_t>()});
+  }
+  return reader.ok() && invite.contacts.size() <= kMaxContacts ? std::optional(invite) : std::nullopt;
+}
+
+std::string Invite::text() const {
+  std::string payload(bytes_of(secret));
+  for (const Address contact : contacts | std::views::take(kMaxContacts)) {
+    append(payload, contact.host);
+    append(payload, contact.port);
+  }
+  const std::string bytes = std::string(bytes_of(checksum(payload))) + payload;
+  std::string encoded(sodium_base64_encoded_len(bytes.size(), kAlphabet) - 1, '\0');
+  sodium_bin2base64(encoded.data(), encoded.size() + 1, reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kAlphabet);
+  return std::string(kPrefix) + encoded;
+}
+
+}  // namespace mosaic::app

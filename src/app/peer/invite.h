@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/network.h"
+#include "transport/rpc.h"
+
+namespace mosaic::app {
+
+// All that a new peer needs to join. Whoever has it is trusted, so it is a secret. See docs/formats/peer-files.md.
+struct Invite {
+  // `text` leaves out any more.
+  static constexpr size_t kMaxContacts = 8;
+
+  transport::NetworkSecret secret{};
+  std::vector<Address> contacts;
+
+  // Nothing if the text is mistyped or cut short.
+  static std::optional<Invite> parse(std::string_view text);
+  std::string text() const;
+};
+
+}  // namespace mosaic::app

@@ -1,0 +1,106 @@
+#include "app/peer/secret_files.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <fstream>
+#include <system_error>
+
+#include "search/hex.h"
+
+namespace mosaic::app {
+
+namespace fs = std::filesystem;
+
+namespace {
+
+[[noreturn]] void fail(int error, std::string_view action, const fs::path& file) {
+  throw std::system_error(error, std::generic_category(), "cannot " + std::string(action) + " " + file.string());
+}
+
+// Writes a private file beside `file`, and returns its path once it is durable.
+fs::path write_draft(const fs::path& file, std::string_view line) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  if (fs::create_directories(folder)) {
+    fs::permissions(folder, fs::perms::owner_all);
+  }
+  std::string draft = file.string() + ".XXXXXX";
+  const int descriptor = mkstemp(draft.data());
+  if (descriptor < 0) {
+    fail(errno, "write", file);
+  }
+  const std::string contents = std::string(line) + '\n';
+  const bool saved = write(descriptor, contents.data(), contents.size()) == std::ssize(contents) && fsync(descriptor) == 0;
+  const int error = errno;
+  close(descriptor);
+  if (!saved) {
+    fs::remove(draft);
+    fail(error, "write", file);
+  }
+  return draft;
+}
+
+void sync_folder_of(const fs::path& file) {
+  const int descriptor = open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const bool synced = descriptor >= 0 && fsync(descriptor) == 0;
+  const int error = errno;
+  close(descriptor);
+  if (!synced) {
+    fail(error, "sync the folder of", file);
+  }
+}
+
+}  // namespace
+
+fs::path user_config_folder() {
+  if (const char* config = std::getenv("XDG_CONFIG_HOME"); config != nullptr && *config != '\0') {
+    return fs::path(config) / "mosaic";
+  }
+  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
+    return fs::path(home) / ".config" / "mosaic";
+  }
+  throw std::runtime_error("HOME is not set, so there is no default place for the token and the publisher key");
+}
+
+std::optional<std::string> read_secret(const fs::path& file) {
+  if (!fs::exists(file)) {
+    return std::nullopt;
+  }
+  std::ifstream stream(file);
+  if (!stream) {
+    fail(errno, "read", file);
+  }
+  std::string line;
+  if (!(stream >> line)) {
+    throw std::runtime_error(file.string() + " is empty");
+  }
+  return line;
+}
+
+void write_secret(const fs::path& file, std::string_view line) {
+  fs::rename(write_draft(file, line), file);
+  sync_folder_of(file);
+}
+
+std::string read_or_make_secret(const fs::path& file) {
+  for (;;) {
+    if (std::optional<std::string> line = read_secret(file)) {
+      return *line;
+    }
+    std::array<uint8_t, 32> secret{};
+    randombytes_buf(secret.data(), secret.size());
+    const fs::path draft = write_draft(file, search::to_hex(bytes_of(secret)));
+    // Unlike a rename, a link never replaces what another process has just made.
+    const int error = link(draft.c_str(), file.c_str()) == 0 ? 0 : errno;
+    fs::remove(draft);
+    if (error != 0 && (error != EEXIST || !fs::exists(file))) {
+      fail(error, "write", file);
+    }
+    sync_folder_of(file);
+  }
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,24 @@
+// Tokens, keys and invites, each one line in a file that only its owner can read. Failures throw std::runtime_error.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace mosaic::app {
+
+// $XDG_CONFIG_HOME/mosaic or ~/.config/mosaic. The token and the publisher key live here unless a peer is told
+// otherwise, so that commands find the token, and the key outlives a lost data folder.
+std::filesystem::path user_config_folder();
+inline std::filesystem::path default_token_file() { return user_config_folder() / "token"; }
+inline std::filesystem::path default_publisher_key_file() { return user_config_folder() / "publisher.key"; }
+
+// The line, without surrounding space. Nothing if there is no such file.
+std::optional<std::string> read_secret(const std::filesystem::path& file);
+// Durable on return, and atomic. Makes missing folders.
+void write_secret(const std::filesystem::path& file, std::string_view line);
+// If there is no such file, first makes it from 32 random bytes in hexadecimal. Racing processes get the same line.
+std::string read_or_make_secret(const std::filesystem::path& file);
+
+}  // namespace mosaic::app

@@ -1,0 +1,60 @@
+// A whole peer, less its HTTP server. The simulator and `mosaic peer` both run this class.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "dht/dht.h"
+#include "index/index.h"
+#include "index/store/disk_store.h"
+#include "search/query/searcher.h"
+#include "search/records/catalogue.h"
+#include "search/records/publisher.h"
+#include "search/records/record_reader.h"
+
+namespace mosaic::search {
+
+class Janitor;
+
+struct NodeOptions {
+  transport::NetworkSecret secret{};
+  // The address that other peers know this one by.
+  Address address;
+  // Signs what is published and removed through this peer.
+  PublisherSeed publisher_seed{};
+  dht::Options dht;
+  index::StoreOptions store;
+  index::IndexOptions index;
+};
+
+// Starts at once, and may be destroyed at any moment. Tasks that use it must be destroyed first.
+class Node {
+ public:
+  Node(Runtime& runtime, const NodeOptions& options);
+  ~Node();
+
+  Publisher& publisher();
+  Searcher& searcher();
+  RecordReader& records();
+  CatalogueReader& catalogues();
+  // Asks each holder of each of the image's postings what it really stores.
+  Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
+
+  transport::Rpc& rpc();
+  index::DiskStore& store();
+  dht::Dht& dht();
+  index::Index& index();
+
+  // Records whose body this peer stores.
+  uint64_t images_stored() const;
+  // Records that this peer has yet to check for an unfinished publish or for clean-up.
+  size_t records_to_tidy() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace mosaic::search

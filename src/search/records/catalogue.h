@@ -1,0 +1,50 @@
+// Each publisher's list of its own listings. It lives in the DHT, spread over many keys, so it needs no particular
+// peer or disk, and no range takes all of a busy publisher's writes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/dht.h"
+#include "search/outcome.h"
+#include "search/records/record.h"
+
+namespace mosaic::search {
+
+struct CatalogueItem {
+  ImageId id;
+  Label label;
+};
+
+struct CataloguePage {
+  std::vector<CatalogueItem> items;
+  // Pass it as `after` for the next page. Empty on the last.
+  std::string next;
+};
+
+struct CatalogueQuery {
+  static constexpr size_t kMaxItems = 1000;
+
+  PublisherId publisher{};
+  // Only the listings with exactly this name, which must not be empty.
+  std::optional<std::string> name;
+  std::string after;
+  // From 1 to kMaxItems. A page may have fewer and still not be the last.
+  size_t limit = kMaxItems;
+};
+
+// Reads catalogues, and answers such reads from this peer's store.
+class CatalogueReader {
+ public:
+  CatalogueReader(dht::Dht& dht, dht::Store& store);
+
+  // The order is arbitrary, but the same on every peer.
+  Task<Outcome<CataloguePage>> list(CatalogueQuery query, Time deadline);
+
+ private:
+  dht::Dht& dht_;
+};
+
+}  // namespace mosaic::search

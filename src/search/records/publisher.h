@@ -1,0 +1,53 @@
+// Publishing and removing, coordinated by whichever peer was asked.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+
+#include "dht/dht.h"
+#include "index/index.h"
+#include "search/outcome.h"
+#include "search/records/catalogue.h"
+#include "search/records/record_reader.h"
+
+namespace mosaic::search {
+
+struct Removal {
+  // This publisher's listings that were live just before.
+  size_t removed = 0;
+  // The image's listings that are left.
+  size_t other_listings = 0;
+};
+
+// A call that fails with `busy` may still take effect, but never overrides a later one that succeeded. Any other
+// failure changed nothing.
+class Publisher {
+ public:
+  // Publishes and removals beyond this are refused at once. Each holds about 100 KB.
+  static constexpr size_t kMaxInFlight = 128;
+
+  Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records, CatalogueReader& catalogues,
+            const PublisherSeed& seed);
+
+  const PublisherId& id() const { return key_.id(); }
+
+  // Succeeds once the record, every posting and the catalogue's entry are saved.
+  Task<Outcome<ImageId>> publish(vision::Features features, Label label, Time deadline);
+  // Removes this publisher's listing of that name, or without a name all of them.
+  Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, Time deadline);
+  // Removes this publisher's listings of that name from every image but `keep`. After a publish, this replaces
+  // earlier scans.
+  Task<Outcome<Removal>> remove_named(std::string name, std::optional<ImageId> keep, Time deadline);
+
+ private:
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  index::Index& index_;
+  RecordReader& records_;
+  CatalogueReader& catalogues_;
+  PublisherKey key_;
+  size_t in_flight_ = 0;
+};
+
+}  // namespace mosaic::search

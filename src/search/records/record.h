@@ -1,0 +1,65 @@
+// What the network knows of one image.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "dht/entry.h"
+#include "search/image_id.h"
+#include "search/publisher_key.h"
+#include "vision/code.h"
+
+namespace mosaic::search {
+
+inline constexpr size_t kMaxListingNameBytes = 1024;
+inline constexpr size_t kMaxTitleBytes = 2048;
+inline constexpr size_t kMaxUrlBytes = 2048;
+inline constexpr size_t kMaxRightsBytes = 1024;
+// Over all the live listings of one image, so that its record always fits one message.
+inline constexpr size_t kMaxListingBytesPerImage = size_t{128} * 1024;
+
+// What a publisher says about an image. Any part may be empty.
+struct Label {
+  std::string name;
+  std::string title;
+  std::string url;
+  std::string rights;
+
+  bool operator==(const Label&) const = default;
+};
+
+// A publisher has at most one listing of an image under each name.
+struct Listing {
+  PublisherId publisher{};
+  Label label;
+};
+
+// Index i is the descriptor with ordinal i in the postings.
+struct Body {
+  std::vector<vision::Code> codes;
+  // One for each code, or none.
+  std::vector<vision::Keypoint> keypoints;
+};
+
+// Unless `live`, only `cleaned_at` means anything.
+struct Record {
+  ImageId id;
+  std::vector<Listing> listings;
+  uint32_t descriptor_count = 0;
+  // In pixels. Zero if unknown.
+  uint32_t width = 0;
+  uint32_t height = 0;
+  bool has_keypoints = false;
+  // Set once a removed image has been cleaned up: any posting of it that turns up may be deleted at this version.
+  dht::Version cleaned_at = dht::Version::none;
+
+  // Empty unless asked for.
+  Body body;
+  std::string thumbnail;
+
+  bool live() const { return !listings.empty(); }
+};
+
+}  // namespace mosaic::search
