@@ -228,7 +228,8 @@ ParsedDescriptors parse_npy(std::string_view bytes) {
   }
   const size_t step = size_of(*element);
   if (const size_t expected = rows * kDimensions * step; reader.rest().size() != expected) {
-    return bad(fmt::format("the array's shape needs {} bytes of data, but there are {}", expected, reader.rest().size()));
+    return bad(
+        fmt::format("the array's shape needs {} bytes of data, but there are {}", expected, reader.rest().size()));
   }
   return read_matrix(*header->fortran_order ? Matrix{reader.rest(), *element, rows, step, rows * step}
                                             : Matrix{reader.rest(), *element, rows, kDimensions * step, step});

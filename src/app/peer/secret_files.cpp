@@ -33,7 +33,8 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
     fail(errno, "write", file);
   }
   const std::string contents = std::string(line) + '\n';
-  const bool saved = write(descriptor, contents.data(), contents.size()) == std::ssize(contents) && fsync(descriptor) == 0;
+  const bool saved =
+      write(descriptor, contents.data(), contents.size()) == std::ssize(contents) && fsync(descriptor) == 0;
   const int error = errno;
   close(descriptor);
   if (!saved) {

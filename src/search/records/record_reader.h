@@ -4,7 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "dht/dht.h"
+#include "dht/routing/reads.h"
+#include "index/store/disk_store.h"
 #include "search/records/record.h"
 
 namespace mosaic::search {
@@ -21,18 +22,22 @@ struct RecordQuery {
   static RecordQuery of(ImageId id, Extra extra = Extra::none) { return {id.key, id.tail, extra}; }
 };
 
-// Reads records from any holder with a lease, and answers such reads from this peer's store.
+// Reads records from any holder with a lease, and answers such reads from this peer's store. An answer reflects every
+// publish and removal acknowledged before it was asked for. An unknown or removed image gives a record that is not
+// live.
 class RecordReader {
  public:
-  RecordReader(dht::Dht& dht, dht::Store& store);
+  RecordReader(dht::Reads& reads, index::DiskStore& store);
 
-  // One answer for each query, which reflects every publish and removal acknowledged before the call. An image that
-  // is unknown or removed gives a record that is not live. Nothing means that no holder answered in time.
-  Task<std::vector<std::optional<Record>>> read(std::vector<RecordQuery> queries, Time deadline);
-  Task<std::optional<Record>> read_one(RecordQuery query, Time deadline);
+  // Nothing means that no holder answered in time.
+  Task<std::optional<Record>> read(RecordQuery query, Time deadline);
+
+  // The same in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
+  static void add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag);
+  static std::optional<Record> parse(std::optional<std::string_view> answer);
 
  private:
-  dht::Dht& dht_;
+  dht::Reads& reads_;
 };
 
 }  // namespace mosaic::search
