@@ -1,0 +1,53 @@
+// The inverted index as search/ sees it. docs/vocabulary.md explains how it changes.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/index_options.h"
+#include "index/reports.h"
+#include "index/store/disk_store.h"
+#include "index/vocabulary.h"
+
+namespace mosaic::index {
+
+class SharedVocabulary;
+
+class Index {
+ public:
+  // Registers its write guard (for 'p' entries only), read services and gossip topic. `store` is the one under `dht`.
+  Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, IndexOptions options = {});
+  ~Index();
+
+  // For `quantize`. However far behind it is, lookups and writes end at the right words. See also lookups.h.
+  const Vocabulary& vocabulary() const;
+
+  // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
+  // passed, and then any of them may still take effect. Only `deadline` and `background` of the options count.
+  Task<bool> save(dht::Key image, dht::Version version, std::vector<PostingValue> values, dht::WriteOptions options);
+  // Like `save`, but writes the postings' tombstones.
+  Task<bool> erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes, dht::WriteOptions options);
+  // Asks every holder which of the image's postings it stores. Nothing if no holder of some word answered.
+  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
+
+  IndexStatus status() const;
+  // The `count` largest and busiest words and as many handovers, asked of every peer, or of a sample in a large
+  // network.
+  Task<WordsReport> report_words(size_t count, Time deadline);
+
+  // Offers a plan to its word's first holder. True once the word has a plan, this one or an earlier one; the handover
+  // then goes on by itself. Offering every plan of another network's vocabulary seeds this one, at any time.
+  Task<bool> propose(Plan plan, Time deadline);
+
+ private:
+  friend class Lookups;
+  SharedVocabulary& shared_vocabulary();
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace mosaic::index

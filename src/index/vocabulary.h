@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "index/plan.h"
+#include "index/word.h"
+
+namespace mosaic::index {
+
+// The retirements that one peer knows. They never conflict and may arrive in any order. With any subset of them a
+// code leads to a word whose holders either have its postings or know where those went.
+class Vocabulary {
+ public:
+  // False if the word's retirement was known already.
+  bool add(Plan retirement);
+  // Null unless the word is known to have retired. Valid as long as the vocabulary.
+  const Plan* retirement_of(Word word) const;
+  // In the order of learning.
+  const std::deque<Plan>& retirements() const { return retirements_; }
+
+  // The word that takes a posting, for one that belongs under `from`.
+  Word word_for(const vision::Code& code, dht::Key image, Word from = kFirstWord) const;
+  // Appends, unless `words` has them, the words under `from` that may hold postings with the code. There is one unless
+  // the code leads into stripes.
+  void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
+  Quantized quantize(const vision::Code& code) const;
+
+  // The split or stripe whose pool the word would merge into: the one that made it or, for a pool, the one that made
+  // the word it stands for. Null for the first word and for unions. It takes a pass over the retirements.
+  const Plan* home_of(Word word) const;
+  // The word that stands for `word` in its family: itself or, if it was divided and its parts have all merged again,
+  // their pool. That one is live or has merged. Nothing while the word is divided.
+  std::optional<Word> heir_of(Word word) const;
+
+  // Words that have not retired. It takes a pass over the retirements if they have changed.
+  uint64_t word_count() const;
+  uint64_t count(Rule rule) const { return counts_.at(static_cast<size_t>(rule)); }
+  // Equal for equal sets.
+  uint64_t digest() const { return digest_; }
+
+ private:
+  struct Border {
+    uint32_t margin = 0;
+    Word beyond{};
+  };
+
+  // Whether every successor of a split or stripe has merged into their pool.
+  bool has_reunited(const Plan& division) const;
+  // Follows the code from `from` to a live word, or to a word whose stripes are still apart.
+  template <typename OnSplit>
+  Quantized descend(const vision::Code& code, Word from, OnSplit on_split) const;
+
+  std::deque<Plan> retirements_;
+  boost::unordered_flat_map<Word, const Plan*, std::hash<Word>> by_word_;
+  std::array<uint64_t, 3> counts_{};
+  uint64_t digest_ = 0;
+  mutable std::optional<uint64_t> word_count_;
+};
+
+}  // namespace mosaic::index
