@@ -1,0 +1,68 @@
+#include "runtime/simulated/fabric.h"
+
+namespace mosaic::simulated {
+
+void Fabric::set_all_links(Link link) {
+  links_ = [link](Address, Address) { return link; };
+}
+
+void Fabric::partition(const std::vector<Address>& one_side, const std::vector<Address>& other_side) {
+  for (const Address one : one_side) {
+    for (const Address other : other_side) {
+      block(one, other);
+      block(other, one);
+    }
+  }
+}
+
+void Fabric::heal() {
+  blocked_.clear();
+  isolated_.clear();
+}
+
+bool Fabric::connected(Address from, Address to) const {
+  const auto blocked = blocked_.find(from.packed());
+  return (blocked == blocked_.end() || !blocked->second.contains(to.packed())) && !isolated_.contains(from.packed()) &&
+         !isolated_.contains(to.packed());
+}
+
+void Fabric::send(Address from, Address to, std::string_view datagrams, Duration after) {
+  const Link link = links_ ? links_(from, to) : Link{};
+  const Time arrival = timeline_.now() + after + link.delay + random_.between({}, link.jitter);
+  const auto late = [&] { return arrival + random_.between({}, link.straggler_delay); };
+  for (size_t offset = 0; offset < datagrams.size(); offset += kMaxDatagramBytes) {
+    const std::string_view datagram = datagrams.substr(offset, kMaxDatagramBytes);
+    ++datagrams_sent_;
+    bytes_sent_ += datagram.size();
+    if ((filter_ && !filter_(from, to, datagram)) || !connected(from, to) || random_.chance(link.loss)) {
+      continue;
+    }
+    launch(from, to, datagram, random_.chance(link.stragglers) ? late() : arrival);
+    if (random_.chance(link.duplication)) {
+      launch(from, to, datagram, late());
+    }
+  }
+}
+
+void Fabric::launch(Address from, Address to, std::string_view datagram, Time arrival) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(in_flight_.size());
+    in_flight_.emplace_back();
+  }
+  const size_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  in_flight_[slot].from = from;
+  in_flight_[slot].to = to;
+  in_flight_[slot].bytes.assign(datagram);
+  timeline_.schedule(arrival, [this, slot] { land(slot); });
+}
+
+void Fabric::land(size_t slot) {
+  std::swap(landing_, in_flight_[slot]);
+  free_slots_.push_back(slot);
+  if (const auto receiver = receivers_.find(landing_.to.packed()); receiver != receivers_.end()) {
+    receiver->second(landing_.from, landing_.bytes);
+  }
+}
+
+}  // namespace mosaic::simulated

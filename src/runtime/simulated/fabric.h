@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "runtime/network.h"
+#include "runtime/simulated/seeded_random.h"
+
+namespace mosaic::simulated {
+
+// What happens to datagrams in one direction between two addresses.
+struct Link {
+  Duration delay = 100us;
+  // Up to this much more, drawn once for each send.
+  Duration jitter = 50us;
+  double loss = 0;
+  double duplication = 0;
+  // The share of datagrams held back by up to `straggler_delay`, so that others pass them. Duplicates always are.
+  double stragglers = 0;
+  Duration straggler_delay = 10ms;
+};
+
+// The network between simulated hosts. A datagram's fate is decided when it is sent.
+class Fabric {
+ public:
+  // Sees each datagram as it is sent, and returns whether it may travel.
+  using Filter = std::function<bool(Address from, Address to, std::string_view datagram)>;
+
+  Fabric(Clock& timeline, uint64_t seed) : timeline_(timeline), random_(seed) {}
+
+  void set_all_links(Link link);
+  void set_links(std::function<Link(Address from, Address to)> link_between) { links_ = std::move(link_between); }
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+
+  // One direction only.
+  void block(Address from, Address to) { blocked_[from.packed()].insert(to.packed()); }
+  void partition(const std::vector<Address>& one_side, const std::vector<Address>& other_side);
+  void isolate(Address address) { isolated_.insert(address.packed()); }
+  // Ends every block, partition and isolation.
+  void heal();
+
+  // As Network::send, leaving `after` from now.
+  void send(Address from, Address to, std::string_view datagrams, Duration after = {});
+  void attach(Address address, Network::Receiver receiver) { receivers_[address.packed()] = std::move(receiver); }
+  void detach(Address address) { receivers_.erase(address.packed()); }
+
+  uint64_t datagrams_sent() const { return datagrams_sent_; }
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  struct InFlight {
+    Address from;
+    Address to;
+    std::string bytes;
+  };
+
+  bool connected(Address from, Address to) const;
+  void launch(Address from, Address to, std::string_view datagram, Time arrival);
+  void land(size_t slot);
+
+  Clock& timeline_;
+  SeededRandom random_;
+  std::function<Link(Address, Address)> links_;
+  Filter filter_;
+  std::unordered_map<uint64_t, std::unordered_set<uint64_t>> blocked_;
+  std::unordered_set<uint64_t> isolated_;
+  std::unordered_map<uint64_t, Network::Receiver> receivers_;
+  // Slots are used again, so that a datagram costs no allocation.
+  std::vector<InFlight> in_flight_;
+  std::vector<size_t> free_slots_;
+  InFlight landing_;
+  uint64_t datagrams_sent_ = 0;
+  uint64_t bytes_sent_ = 0;
+};
+
+}  // namespace mosaic::simulated

@@ -1,0 +1,62 @@
+#include "runtime/simulated/host.h"
+
+namespace mosaic::simulated {
+
+Host::Host(Clock& timeline, Fabric& fabric, Address address, uint64_t seed, LogSink log)
+    : fabric_(fabric),
+      address_(address),
+      log_(std::move(log)),
+      random_(seed),
+      // No two hosts' clocks agree, so code that compares them fails.
+      clock_(timeline, Time(random_.between(1h, 1000h))),
+      disk_(clock_, random_()),
+      runtime_{.clock = clock_, .random = random_, .network = *this, .disk = disk_, .workers = *this, .log = *this} {
+  attach();
+}
+
+void Host::attach() {
+  fabric_.attach(address_, [this](Address from, std::string_view datagram) {
+    clock_.interrupt([&] { deliver(from, datagram); },
+                     [&] { return [this, from, kept = std::string(datagram)] { deliver(from, kept); }; });
+  });
+}
+
+void Host::deliver(Address from, std::string_view datagram) {
+  if (receiver_) {
+    receiver_(from, datagram);
+  }
+}
+
+void Host::move_to(Address address) {
+  fabric_.detach(address_);
+  address_ = address;
+  attach();
+}
+
+void Host::end_process(const std::function<void()>& destroy, bool power_lost) {
+  disk_.frozen_ = true;
+  if (destroy) {
+    destroy();
+  }
+  clock_.reset();
+  receiver_ = nullptr;
+  disk_.frozen_ = false;
+  disk_.end_process(power_lost);
+}
+
+void Host::send(Address to, std::string_view datagrams) {
+  if (!disk_.frozen_) {
+    fabric_.send(address_, to, datagrams, clock_.busy_for());
+  }
+}
+
+Future<> Host::run(std::function<void()> work) {
+  const Promise<> done(clock_);
+  clock_.schedule(clock_.now() + random_.between(100us, 20ms), [done, work = std::move(work)] {
+    work();
+    done.set();
+  });
+  return done.future();
+}
+
+}  // namespace mosaic::simulated

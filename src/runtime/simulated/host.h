@@ -1,0 +1,56 @@
+#pragma once
+
+#include "runtime/runtime.h"
+#include "runtime/simulated/fabric.h"
+#include "runtime/simulated/host_clock.h"
+#include "runtime/simulated/memory_disk.h"
+
+namespace mosaic::simulated {
+
+// One machine that runs one peer at a time. Its `Runtime` stays valid across crashes: to restart, build a new peer on
+// it.
+class Host final : private Network, private Workers, private Log {
+ public:
+  using LogSink = std::function<void(Address host, bool warning, std::string_view line)>;
+
+  Host(Clock& timeline, Fabric& fabric, Address address, uint64_t seed, LogSink log);
+  ~Host() override { fabric_.detach(address_); }
+
+  Runtime& runtime() { return runtime_; }
+  Address address() const { return address_; }
+  // For pauses and drift.
+  HostClock& clock() { return clock_; }
+  // For old, empty, damaged, slow and full disks.
+  MemoryDisk& disk() { return disk_; }
+
+  // Ends the process as kill -9 does: no event of this run is ever delivered. `destroy` must destroy whatever was built
+  // on the runtime, unless that is gone already; nothing that it sends or writes takes effect.
+  // REQUIRES: not called from one of this host's own callbacks.
+  void crash(const std::function<void()>& destroy = {}) { end_process(destroy, false); }
+  // As `crash`, and what was not synced is dropped or torn.
+  void power_cut(const std::function<void()>& destroy = {}) { end_process(destroy, true); }
+
+  void move_to(Address address);
+
+ private:
+  void end_process(const std::function<void()>& destroy, bool power_lost);
+  void attach();
+  void deliver(Address from, std::string_view datagram);
+
+  void send(Address to, std::string_view datagrams) override;
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  Future<> run(std::function<void()> work) override;
+  void info(std::string_view line) override { log_(address_, false, line); }
+  void warn(std::string_view line) override { log_(address_, true, line); }
+
+  Fabric& fabric_;
+  Address address_;
+  LogSink log_;
+  SeededRandom random_;
+  HostClock clock_;
+  MemoryDisk disk_;
+  Receiver receiver_;
+  Runtime runtime_;
+};
+
+}  // namespace mosaic::simulated
