@@ -1,63 +1,38 @@
 // Encrypted, authenticated requests and replies between peers, over datagrams.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "runtime/runtime.h"
+#include "transport/messages.h"
 
 namespace mosaic::transport {
 
-// Drawn at random each time a peer starts. Never zero.
-enum class Incarnation : uint64_t { unknown = 0 };
-
-// Known to invited peers only.
-using NetworkSecret = std::array<uint8_t, 32>;
-
-// Whoever listens at `address` gets the request. A wrong or unknown incarnation only costs a round trip.
-struct Contact {
-  Address address;
-  Incarnation incarnation = Incarnation::unknown;
-};
-
-// A waiting request is handled before any of a later class, though no class starves.
-enum class Priority : uint8_t { control, search, write, background };
-
-// Ids: 1-19 replication, 20-39 routing, 40-59 index, 60-79 search.
-struct Method {
-  uint8_t id;
-  Priority priority;
-};
-
-inline constexpr size_t kMaxMessageBytes = size_t{256} * 1024;
-
-struct Reply {
-  Incarnation from;
-  std::string body;
-};
-
-struct Request {
-  Contact from;
-  std::string body;
-  // May be kept and called later, at most once, while the Rpc lives. Without a call the caller times out.
-  std::function<void(std::string body)> reply;
-};
-
-struct CallOptions {
-  Duration timeout = 1s;
-  // Whether to send again what seems lost. Callers that hedge through other peers turn it off.
-  bool resend = true;
-};
+class Caller;
 
 class Rpc {
  public:
-  // Dropping it abandons the call: its callback will not run.
-  class [[nodiscard]] Call;
-  using ReplyHandler = std::function<void(std::optional<Reply>)>;
+  // Dropping it abandons the call: its callback will not run. It must not outlive the Rpc.
+  class [[nodiscard]] Call {
+   public:
+    Call() = default;
+    Call(Call&& other) noexcept : caller_(std::exchange(other.caller_, nullptr)), id_(other.id_) {}
+    Call& operator=(Call&& other) noexcept;
+    ~Call();
+
+   private:
+    friend class Rpc;
+    Call(Caller& caller, uint32_t id) : caller_(&caller), id_(id) {}
+
+    Caller* caller_ = nullptr;
+    uint32_t id_ = 0;
+  };
+  using ReplyHandler = transport::ReplyHandler;
 
   // `self` is the address that others know this peer by. Calls to it skip the network and the cipher.
   Rpc(Runtime& runtime, const NetworkSecret& secret, Address self);
@@ -69,8 +44,17 @@ class Rpc {
   void serve(Method method, std::function<void(Request)> handler);
 
   // `on_reply` runs once, never inside this call, with nothing if the timeout passed.
+  // REQUIRES: this body, like a reply's, has at most kMaxMessageBytes.
   Call start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   Task<std::optional<Reply>> call(Contact to, Method method, std::string body, CallOptions options);
+
+  // Smoothed, and without the time that requests spent in the other peer's queue and handlers. Nothing before a reply.
+  std::optional<Duration> round_trip(Address to) const;
+  // How long searches have lately waited at this peer, in its socket and its queue. It falls to zero when idle.
+  Duration queue_delay() const;
+  const Counters& counters() const;
+  // Bytes a second, or 0 for no limit. Classes take their turn by priority, and control is exempt.
+  void limit_upload(uint64_t bytes_per_second);
 
   // `call` and `serve` for protobuf messages. One that does not parse counts as lost.
   template <typename Answer, typename Question>
@@ -102,6 +86,9 @@ class Rpc {
   static Task<> send_answer(Task<Answer> answering, std::function<void(std::string)> reply) {
     reply((co_await answering).SerializeAsString());
   }
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace mosaic::transport

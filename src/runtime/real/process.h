@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace mosaic::real {
+
+// Harm done on purpose to the datagrams that a peer sends, to try a bad network without root.
+struct Impairment {
+  // From 0 to 1.
+  double loss = 0;
+  Duration delay{};
+};
+
+struct Options {
+  // Created if missing.
+  std::filesystem::path data;
+  Address listen;
+  Impairment impairment;
+};
+
+// The runtime of a real peer: an event loop on the thread that calls `run`, a UDP socket and a locked data folder.
+// Destroy whatever is built on it first.
+class Process {
+ public:
+  // Throws std::runtime_error, with a message for the user, if the folder or the address is unusable or in use.
+  explicit Process(const Options& options);
+  ~Process();
+
+  Runtime& runtime();
+  // The address bound, which tells the port if `listen` gave 0.
+  Address address() const;
+  // For other sockets and signals on the same thread. Its handlers may use the runtime. Do not run it yourself.
+  boost::asio::io_context& io();
+
+  // Runs callbacks until `stop` or `io().stop()`. May be called again.
+  void run();
+  // May be called from any thread.
+  void stop();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace mosaic::real

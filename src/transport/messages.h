@@ -1,0 +1,83 @@
+// The terms in which peers call each other.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "runtime/clock.h"
+#include "runtime/network.h"
+
+namespace mosaic::transport {
+
+// Drawn at random each time a peer starts. Never zero.
+enum class Incarnation : uint64_t { unknown = 0 };
+
+// Known to invited peers only.
+using NetworkSecret = std::array<uint8_t, 32>;
+
+// Whoever listens at `address` gets the request. A wrong or unknown incarnation only costs a round trip.
+struct Contact {
+  Address address;
+  Incarnation incarnation = Incarnation::unknown;
+};
+
+// A waiting request is handled before any of a later class, though no class starves.
+enum class Priority : uint8_t { control, search, write, background };
+inline constexpr size_t kPriorities = 4;
+
+// Ids: 1-19 replication, 20-39 routing, 40-59 index, 60-79 search.
+struct Method {
+  uint8_t id;
+  Priority priority;
+};
+
+inline constexpr size_t kMaxMessageBytes = size_t{256} * 1024;
+
+struct Reply {
+  Incarnation from;
+  std::string body;
+  // The replier's `Rpc::queue_delay` as it replied.
+  Duration queue_delay{};
+};
+
+struct Request {
+  Contact from;
+  std::string body;
+  // May be kept and called later, at most once, while the Rpc lives. Without a call the caller times out.
+  std::function<void(std::string body)> reply;
+  // How long it waited here, in the socket and the queue, for its handler.
+  Duration waited{};
+};
+
+struct CallOptions {
+  // A request that is still queued at the other peer after this long is dropped there.
+  Duration timeout = 1s;
+  // Whether to send again after a silence. Callers that hedge through other peers turn it off. What the other peer
+  // reports missing is always sent again.
+  bool resend = true;
+};
+
+using ReplyHandler = std::function<void(std::optional<Reply>)>;
+
+struct Traffic {
+  uint64_t messages = 0;
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+};
+
+// Since the start, without calls to oneself. The arrays are indexed by priority.
+struct Counters {
+  std::array<Traffic, kPriorities> sent;
+  std::array<Traffic, kPriorities> received;
+  // Requests given up for a full queue or a caller that had stopped waiting.
+  std::array<uint64_t, kPriorities> requests_dropped{};
+  uint64_t datagrams_resent = 0;
+  // Forged, replayed, of another network or of another format version.
+  uint64_t datagrams_rejected = 0;
+  uint64_t timeouts = 0;
+};
+
+}  // namespace mosaic::transport
