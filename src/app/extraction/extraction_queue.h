@@ -1,12 +1,14 @@
 // Extraction for an event loop, which must not block.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -38,7 +40,7 @@ class ExtractionQueue {
   // Whether the extractor program is installed. Without it every picture is refused, with a message that says so.
   bool available() const;
 
-  // Calls `done` once: on one of the queue's threads, or at once with Refusal::Kind::kBusy if the queue is full.
+  // Calls `done` once: on one of the queue's threads, or at once with Refusal::Kind::busy if the queue is full.
   void submit(std::string picture, Done done);
 
  private:
@@ -47,6 +49,9 @@ class ExtractionQueue {
     Done done;
   };
 
+  // Takes the job unless the queue is full.
+  bool enqueue(Job& job);
+  std::optional<Job> dequeue(const std::stop_token& stop, bool give_up_when_idle);
   void work(const std::stop_token& stop);
 
   const ExtractionQueueOptions options_;
@@ -54,7 +59,7 @@ class ExtractionQueue {
   std::condition_variable_any arrived_;
   std::deque<Job> waiting_;
   size_t waiting_bytes_ = 0;
-  size_t running_ = 0;
+  std::atomic<size_t> running_ = 0;
   std::vector<std::jthread> workers_;
 };
 

@@ -31,9 +31,13 @@ class Extractor {
 
   // Blocks for at most the time limit.
   vision::Extraction extract(std::string_view picture);
+  // The same without reading the file into memory, so vision::kMaxPictureBytes does not apply.
+  vision::Extraction extract_file(const std::filesystem::path& path);
 
  private:
   class Process;
+
+  vision::Extraction extract_open_file(int file);
 
   ExtractorOptions options_;
   std::unique_ptr<Process> process_;

@@ -1,0 +1,124 @@
+#include "extractor/decode.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <vips/vips8>
+// This one needs the others first.
+#include <vips/vector.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <memory>
+
+#include "runtime/check.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using Kind = vision::Refusal::Kind;
+using vips::VImage;
+
+constexpr std::array kLoaders = {"VipsForeignLoadJpeg", "VipsForeignLoadPng",   "VipsForeignLoadTiff",
+                                 "VipsForeignLoadWebp", "VipsForeignLoadNsgif", "VipsForeignLoadJp2k",
+                                 "VipsForeignLoadHeif"};
+
+// Every picture is brought to the same area, so that a panorama keeps as much detail as a square.
+constexpr double kWorkingPixels = 160'000;
+constexpr double kMaxWorkingSide = 1600;
+
+constexpr int kThumbnailSide = 128;
+constexpr int kThumbnailQuality = 60;
+
+int working_long_side(int width, int height) {
+  const double elongation = static_cast<double>(std::max(width, height)) / std::min(width, height);
+  return static_cast<int>(std::min(std::sqrt(kWorkingPixels * elongation), kMaxWorkingSide));
+}
+
+cv::Mat to_rgba(VImage image) {
+  image = image.colourspace(VIPS_INTERPRETATION_sRGB).cast(VIPS_FORMAT_UCHAR);
+  image = image.bands() == 3 ? image.bandjoin(255) : image.extract_band(0, VImage::option()->set("n", 4));
+  cv::Mat rgba(image.height(), image.width(), CV_8UC4);
+  image.write(VImage::new_from_memory(rgba.data, rgba.total() * 4, rgba.cols, rgba.rows, 4, VIPS_FORMAT_UCHAR));
+  return rgba;
+}
+
+// libvips tells its failures apart only by their words.
+vision::Refusal explain(const vips::VError& error) {
+  const std::string text = error.what();
+  vips_error_clear();
+  if (text.find("memory") != std::string::npos || text.find("allocat") != std::string::npos) {
+    rlimit memory{};
+    getrlimit(RLIMIT_DATA, &memory);
+    return {Kind::too_large, fmt::format("decoding the picture needs more than the limit of {} MiB of memory; send a "
+                                         "smaller copy, or a TIFF or baseline JPEG, which are read in strips",
+                                         memory.rlim_cur >> 20)};
+  }
+  std::string cause = text.substr(0, text.find('\n'));
+  std::erase_if(cause, [](char letter) { return letter < ' ' || letter > '~'; });
+  return {Kind::unreadable, fmt::format("the picture is damaged or cut off ({:.200})", cause)};
+}
+
+}  // namespace
+
+void start_decoders() {
+  check(VIPS_INIT("mosaic-extract") == 0, "libvips starts");
+  vips_vector_set_enabled(FALSE);
+  vips_concurrency_set(1);
+  vips_cache_set_max(0);
+  vips_operation_block_set("VipsForeignLoad", TRUE);
+  for (const char* loader : kLoaders) {
+    vips_operation_block_set(loader, FALSE);
+  }
+  g_log_set_handler("VIPS", G_LOG_LEVEL_WARNING, [](const char*, GLogLevelFlags, const char*, void*) {}, nullptr);
+}
+
+std::variant<Picture, vision::Refusal> decode(int file) {
+  try {
+    const vips::VSource source = vips::VSource::new_from_descriptor(file);
+    const char* loader = vips_foreign_find_load_source(source.get_source());
+    if (loader == nullptr || std::ranges::none_of(kLoaders, [&](const char* known) {
+          return std::string_view(loader).starts_with(known);
+        })) {
+      vips_error_clear();
+      return vision::Refusal{Kind::unsupported,
+                             "this is not a JPEG, PNG, TIFF, WebP, GIF, JPEG 2000, HEIC or AVIF picture"};
+    }
+
+    const VImage header = VImage::new_from_source(source, "");
+    const int width = header.width();
+    const int height = header.height();
+    if (int64_t{width} * height > kMaxPixels || std::max(width, height) > kMaxSide) {
+      return vision::Refusal{Kind::too_large,
+                             fmt::format("the picture has {} x {} pixels; the limit is {} megapixels, and {} on a side",
+                                         width, height, kMaxPixels / 1'000'000, kMaxSide)};
+    }
+
+    const int side = working_long_side(width, height);
+    const VImage small = VImage::thumbnail_source(
+        source, side, VImage::option()->set("height", side)->set("option_string", "fail_on=truncated"));
+    const bool turned = vips_image_get_orientation_swap(header.get_image()) != FALSE;
+    return Picture{.rgba = to_rgba(small),
+                   .width = static_cast<uint32_t>(turned ? height : width),
+                   .height = static_cast<uint32_t>(turned ? width : height)};
+  } catch (const vips::VError& error) {
+    return explain(error);
+  }
+}
+
+std::string make_thumbnail(const Picture& picture) {
+  const cv::Mat& rgba = picture.rgba;
+  void* bytes = nullptr;
+  size_t size = 0;
+  VImage::new_from_memory(rgba.data, rgba.total() * 4, rgba.cols, rgba.rows, 4, VIPS_FORMAT_UCHAR)
+      .copy(VImage::option()->set("interpretation", VIPS_INTERPRETATION_sRGB))
+      .flatten(VImage::option()->set("background", 255.0))
+      .thumbnail_image(kThumbnailSide)
+      .write_to_buffer(".jpg", &bytes, &size,
+                       VImage::option()->set("Q", kThumbnailQuality)->set("strip", true)->set("optimize_coding", true));
+  const std::unique_ptr<void, decltype(&g_free)> owner(bytes, &g_free);
+  return size <= vision::kMaxThumbnailBytes ? std::string(static_cast<const char*>(bytes), size) : std::string();
+}
+
+}  // namespace mosaic::extractor

@@ -1,0 +1,108 @@
+// mosaic-extract: picture files in, features out.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <cstring>
+#include <optional>
+#include <string_view>
+#include <system_error>
+
+#include "extractor/extract.h"
+#include "vision/features_format.h"
+
+namespace mosaic::extractor {
+namespace {
+
+constexpr std::string_view kUsage = R"(Usage: mosaic-extract PICTURE > FEATURES
+
+Writes the features of a JPEG, PNG, TIFF, WebP, GIF, JPEG 2000, HEIC or AVIF picture, which a peer accepts as
+application/x-mosaic-features. PICTURE may be - for standard input.
+
+  --version  print the versions of the program and of its features
+  --serve    answer the mosaic program, over a socket on standard input
+)";
+
+std::optional<int> receive_file(int socket) {
+  char request = 0;
+  int file = -1;
+  iovec data{&request, sizeof request};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(socket, &message, 0) <= 0 || CMSG_FIRSTHDR(&message) == nullptr) {
+    return std::nullopt;
+  }
+  std::memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
+  return file;
+}
+
+int serve() {
+  start();
+  while (const std::optional<int> file = receive_file(STDIN_FILENO)) {
+    const std::string answer = vision::serialize_extraction(extract(*file));
+    close(*file);
+    if (send(STDIN_FILENO, answer.data(), answer.size(), MSG_NOSIGNAL) < 0) {
+      return 1;
+    }
+  }
+  return 0;
+}
+
+int fail(std::string_view subject, std::string_view message) {
+  fmt::print(stderr, "mosaic-extract: {}: {}\n", subject, message);
+  return 1;
+}
+
+int extract_to_standard_output(const std::string& path) {
+  if (isatty(STDOUT_FILENO) != 0) {
+    return fail("standard output", "features are binary; redirect them to a file");
+  }
+  const int file = path == "-" ? STDIN_FILENO : open(path.c_str(), O_RDONLY);
+  if (file < 0) {
+    return fail(path, std::generic_category().message(errno));
+  }
+  start();
+  const vision::Extraction extraction = extract(file);
+  if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
+    return fail(path, refusal->message);
+  }
+  const std::string bytes = vision::serialize_features(std::get<vision::Features>(extraction));
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() || std::fflush(stdout) != 0) {
+    return fail("standard output", std::generic_category().message(errno));
+  }
+  return 0;
+}
+
+int run(const std::string& argument) {
+  if (argument == "--serve") {
+    return serve();
+  }
+  if (argument == "--version") {
+    fmt::print("mosaic-extract {}, features version {}\n", MOSAIC_VERSION, kExtractorVersion);
+    return 0;
+  }
+  if (argument == "--help" || argument == "-h") {
+    fmt::print("{}", kUsage);
+    return 0;
+  }
+  if (argument.empty() || argument.starts_with("--")) {
+    fmt::print(stderr, "{}", kUsage);
+    return 2;
+  }
+  return extract_to_standard_output(argument);
+}
+
+}  // namespace
+}  // namespace mosaic::extractor
+
+int main(int argc, char** argv) {
+  try {
+    return mosaic::extractor::run(argc == 2 ? argv[1] : "");
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "mosaic-extract: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,234 @@
+#include "vision/geometry.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "runtime/check.h"
+#include "vision/placement.h"
+#include "vision/spread.h"
+
+namespace mosaic::vision {
+namespace {
+
+constexpr uint32_t kCopyInliers = 8;
+constexpr double kCopySpread = 0.55;
+
+// Squared distances between codes: to suggest a placement, and to confirm one.
+constexpr uint16_t kMaxSuggestingDistance = 600;
+constexpr uint16_t kMaxConfirmingDistance = 700;
+constexpr size_t kMaxSuggestions = 128;
+constexpr size_t kMaxSeeds = 32;
+constexpr size_t kMinConsensus = 3;
+// The commonest placement may be an overlay's.
+constexpr int kMaxPlacements = 3;
+constexpr int kMaxRefinements = 5;
+constexpr size_t kMinPairsForPerspective = 10;
+
+// How far a placed keypoint may lie from its partner: in the larger picture's longer side, plus in diameters.
+constexpr float kSlack = 0.008;
+constexpr float kSlackPerDiameter = 0.25;
+// One pair gives only a rough placement, whose error grows with the distance from it.
+constexpr float kSlackPerDistance = 0.25;
+constexpr float kMaxSizeRatio = 1.45;
+constexpr float kMinCosine = 0.9;
+
+bool arrows_agree(Point a, Point b) {
+  const float a_squared = a.squared_length();
+  const float b_squared = b.squared_length();
+  const float product = a.dot(b);
+  return product > 0 && product * product > kMinCosine * kMinCosine * a_squared * b_squared &&
+         std::max(a_squared, b_squared) < kMaxSizeRatio * kMaxSizeRatio * std::min(a_squared, b_squared);
+}
+
+// The pairs that agree with the placement that one of them gives.
+std::vector<SpotPair> largest_consensus(std::span<const SpotPair> pairs) {
+  std::vector<SpotPair> largest;
+  std::vector<SpotPair> agreeing;
+  for (const SpotPair& seed : pairs.first(std::min(pairs.size(), kMaxSeeds))) {
+    for (const bool mirrored : {false, true}) {
+      const Placement placement = Placement::from_pair(seed, mirrored);
+      agreeing = {seed};
+      for (const SpotPair& pair : pairs) {
+        const Spot placed = placement.apply(pair.query);
+        const float from_seed = (pair.stored.centre - seed.stored.centre).squared_length();
+        // Strictly less, which leaves out the seed and other keypoints at its very place.
+        if ((placed.centre - pair.stored.centre).squared_length() < kSlackPerDistance * kSlackPerDistance * from_seed &&
+            arrows_agree(placed.arrow, pair.stored.arrow)) {
+          agreeing.push_back(pair);
+        }
+      }
+      if (agreeing.size() > largest.size()) {
+        largest.swap(agreeing);
+      }
+    }
+    if (2 * largest.size() > pairs.size()) {
+      break;
+    }
+  }
+  return largest;
+}
+
+std::vector<Spot> spots_of(std::span<const Keypoint> keypoints) {
+  std::vector<Spot> spots(keypoints.size());
+  std::ranges::transform(keypoints, spots.begin(), Spot::of);
+  return spots;
+}
+
+Area area_of(const Box& box) {
+  if (box.area() == 0) {
+    return {};
+  }
+  const auto units = [](float fraction) { return static_cast<uint16_t>(fraction * 65536); };
+  return {units(box.low.x), units(box.low.y), units(box.high.x - box.low.x), units(box.high.y - box.low.y)};
+}
+
+class Comparison {
+ public:
+  Comparison(const CodedPicture& query, const CodedPicture& stored)
+      : query_(spots_of(query.keypoints)), stored_(spots_of(stored.keypoints)) {
+    find_likenesses(query.codes, stored.codes);
+  }
+
+  Evidence best_evidence() const {
+    std::vector<SpotPair> suggestions = suggest();
+    Evidence best;
+    for (int attempt = 0; attempt < kMaxPlacements && !best.is_copy(); ++attempt) {
+      const std::vector<SpotPair> consensus = largest_consensus(suggestions);
+      if (consensus.size() < kMinConsensus) {
+        break;
+      }
+      if (const Evidence evidence = follow_up(consensus); evidence.score() > best.score()) {
+        best = evidence;
+      }
+      std::erase_if(suggestions,
+                    [&](const SpotPair& pair) { return std::ranges::find(consensus, pair) != consensus.end(); });
+    }
+    return best;
+  }
+
+ private:
+  struct Likeness {
+    uint16_t distance;
+    uint16_t query;
+    uint16_t stored;
+
+    auto operator<=>(const Likeness&) const = default;
+  };
+
+  // Keeps each query code's few nearest: in a repeated texture the true partner need not be the first.
+  void find_likenesses(std::span<const Code> query, std::span<const Code> stored) {
+    const size_t kPerCode = 4;
+    std::vector<uint16_t> row(stored.size());
+    for (size_t q = 0; q < query.size(); ++q) {
+      distances(query[q], stored, row);
+      const size_t first = likenesses_.size();
+      for (size_t s = 0; s < stored.size(); ++s) {
+        if (row[s] <= kMaxConfirmingDistance) {
+          likenesses_.push_back({row[s], static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
+        }
+      }
+      if (likenesses_.size() > first + kPerCode) {
+        std::nth_element(likenesses_.begin() + first, likenesses_.begin() + first + kPerCode, likenesses_.end());
+        likenesses_.resize(first + kPerCode);
+      }
+    }
+    std::ranges::sort(likenesses_);
+  }
+
+  // The acceptable pairs, most alike first, with each keypoint in at most one.
+  template <typename Accept>
+  std::vector<SpotPair> pair_up(Accept accept) const {
+    std::vector<bool> query_taken(query_.size());
+    std::vector<bool> stored_taken(stored_.size());
+    std::vector<SpotPair> pairs;
+    for (const Likeness& likeness : likenesses_) {
+      if (!query_taken[likeness.query] && !stored_taken[likeness.stored] && accept(likeness)) {
+        query_taken[likeness.query] = true;
+        stored_taken[likeness.stored] = true;
+        pairs.push_back({query_[likeness.query], stored_[likeness.stored]});
+      }
+    }
+    return pairs;
+  }
+
+  std::vector<SpotPair> suggest() const {
+    std::vector<SpotPair> pairs =
+        pair_up([](const Likeness& likeness) { return likeness.distance <= kMaxSuggestingDistance; });
+    pairs.resize(std::min(pairs.size(), kMaxSuggestions));
+    return pairs;
+  }
+
+  std::vector<SpotPair> confirm(const Placement& placement, float looseness) const {
+    return pair_up([&](const Likeness& likeness) {
+      const Spot& query = query_[likeness.query];
+      const Spot& stored = stored_[likeness.stored];
+      const float miss = (placement.apply(query.centre) - stored.centre).squared_length();
+      if (miss > 0.01F) {
+        return false;
+      }
+      const float diameter = std::sqrt(stored.arrow.squared_length());
+      const float scale = diameter / std::sqrt(query.arrow.squared_length());
+      const float slack = looseness * ((kSlack * std::max(1.0F, scale)) + (kSlackPerDiameter * diameter));
+      return miss < slack * slack && arrows_agree(placement.apply(query).arrow, stored.arrow);
+    });
+  }
+
+  // Fits a placement to the pairs, looks for all that it explains, and repeats.
+  Evidence follow_up(std::vector<SpotPair> inliers) const {
+    std::optional<Placement> placement;
+    for (int round = 0; round < kMaxRefinements; ++round) {
+      placement = round > 0 && inliers.size() >= kMinPairsForPerspective
+                      ? Placement::fit(inliers, Placement::Model::perspective)
+                      : std::nullopt;
+      if (!placement) {
+        placement = Placement::fit(inliers, Placement::Model::affine);
+      }
+      if (!placement) {
+        return {};
+      }
+      inliers = confirm(*placement, round == 0 ? 3 : round < kMaxRefinements - 2 ? 2 : 1);
+      if (inliers.size() < kMinConsensus) {
+        return {};
+      }
+    }
+    const Overlap overlap = measure_overlap(query_, stored_, inliers, *placement);
+    return {.inliers = static_cast<uint32_t>(inliers.size()),
+            .spread = overlap.spread,
+            .mirrored = placement->mirrored(),
+            .query_area = area_of(overlap.query),
+            .stored_area = area_of(overlap.stored)};
+  }
+
+  std::vector<Spot> query_;
+  std::vector<Spot> stored_;
+  // Most alike first.
+  std::vector<Likeness> likenesses_;
+};
+
+}  // namespace
+
+uint32_t count_consistent(std::span<const Correspondence> correspondences) {
+  std::vector<SpotPair> pairs;
+  for (const auto& [query, stored] : correspondences.first(std::min(correspondences.size(), kMaxSuggestions))) {
+    pairs.push_back({Spot::of(query), Spot::of(stored)});
+  }
+  return static_cast<uint32_t>(largest_consensus(pairs).size());
+}
+
+bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= kCopySpread; }
+
+double Evidence::score() const {
+  const double strength = spread * inliers / (inliers + 20.0);
+  return (is_copy() ? 0.5 : 0) + (strength / 2);
+}
+
+Evidence compare(const CodedPicture& query, const CodedPicture& stored) {
+  check(query.codes.size() == query.keypoints.size() && stored.codes.size() == stored.keypoints.size(),
+        "each code has a keypoint");
+  return Comparison(query, stored).best_evidence();
+}
+
+}  // namespace mosaic::vision

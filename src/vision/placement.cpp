@@ -1,0 +1,150 @@
+#include "vision/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+namespace mosaic::vision {
+namespace {
+
+// The most that one direction may be scaled over another, and one end of the match over the other.
+constexpr float kMaxStretch = 2.5F;
+constexpr float kMaxForeshortening = 2.0F;
+// An arrow is far less exact than a centre.
+constexpr double kArrowWeight = 0.5;
+
+// Linear least squares for up to 8 unknowns, by the normal equations.
+class LeastSquares {
+ public:
+  static constexpr size_t kMaxUnknowns = 8;
+  // The coefficients of one equation, then its right side.
+  using Row = std::array<double, kMaxUnknowns + 1>;
+
+  explicit LeastSquares(size_t unknowns) : unknowns_(unknowns) {}
+
+  void add(const Row& equation, double weight = 1) {
+    for (size_t i = 0; i < unknowns_; ++i) {
+      if (equation[i] != 0) {
+        add_multiple(rows_[i], equation, weight * equation[i]);
+      }
+    }
+  }
+
+  // The matrix is symmetric and positive, so elimination needs no pivoting.
+  std::optional<std::array<double, kMaxUnknowns>> solve() {
+    for (size_t pivot = 0; pivot < unknowns_; ++pivot) {
+      if (rows_[pivot][pivot] < 1e-12) {
+        return std::nullopt;
+      }
+      for (size_t i = 0; i < unknowns_; ++i) {
+        if (i != pivot) {
+          add_multiple(rows_[i], rows_[pivot], -rows_[i][pivot] / rows_[pivot][pivot]);
+        }
+      }
+    }
+    std::array<double, kMaxUnknowns> solution{};
+    for (size_t i = 0; i < unknowns_; ++i) {
+      solution[i] = rows_[i].back() / rows_[i][i];
+    }
+    return solution;
+  }
+
+ private:
+  static void add_multiple(Row& sum, const Row& row, double factor) {
+    for (size_t i = 0; i < sum.size(); ++i) {
+      sum[i] += factor * row[i];
+    }
+  }
+
+  size_t unknowns_;
+  std::array<Row, kMaxUnknowns> rows_{};
+};
+
+}  // namespace
+
+Spot Spot::of(const Keypoint& keypoint) {
+  constexpr float kUnit = 1.0F / 65536;
+  const float diameter = std::exp2(static_cast<float>(keypoint.log_size) / 16) * kUnit;
+  const float angle = static_cast<float>(keypoint.angle) * (std::numbers::pi_v<float> / 128);
+  return {.centre = {static_cast<float>(keypoint.x) * kUnit, static_cast<float>(keypoint.y) * kUnit},
+          .arrow = {diameter * std::cos(angle), diameter * std::sin(angle)}};
+}
+
+Placement Placement::from_pair(const SpotPair& pair, bool mirrored) {
+  const float flip = mirrored ? -1 : 1;
+  const Point from{pair.query.arrow.x, flip * pair.query.arrow.y};
+  const Point to = pair.stored.arrow;
+  const float cosine = from.dot(to) / from.squared_length();
+  const float sine = ((from.x * to.y) - (from.y * to.x)) / from.squared_length();
+  Placement placement({cosine, -sine * flip, 0, sine, cosine * flip, 0, 0, 0, 1});
+  const Point shift = pair.stored.centre - placement.apply(pair.query.centre);
+  placement.matrix_[2] = shift.x;
+  placement.matrix_[5] = shift.y;
+  return placement;
+}
+
+std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs, Model model) {
+  LeastSquares equations(model == Model::perspective ? 8 : 6);
+  for (const auto& [query, stored] : pairs) {
+    const double x = query.centre.x;
+    const double y = query.centre.y;
+    const double u = stored.centre.x;
+    const double v = stored.centre.y;
+    equations.add({x, y, 1, 0, 0, 0, -u * x, -u * y, u});
+    equations.add({0, 0, 0, x, y, 1, -v * x, -v * y, v});
+    if (model == Model::affine) {
+      equations.add({query.arrow.x, query.arrow.y, 0, 0, 0, 0, 0, 0, stored.arrow.x}, kArrowWeight);
+      equations.add({0, 0, 0, query.arrow.x, query.arrow.y, 0, 0, 0, stored.arrow.y}, kArrowWeight);
+    }
+  }
+  const auto solution = equations.solve();
+  if (!solution) {
+    return std::nullopt;
+  }
+  std::array<float, 9> matrix{};
+  std::ranges::copy(*solution, matrix.begin());
+  matrix.back() = 1;
+  const Placement placement(matrix);
+
+  const auto depth = [&](const SpotPair& pair) { return Point{matrix[6], matrix[7]}.dot(pair.query.centre) + 1; };
+  const auto [nearest, farthest] = std::ranges::minmax(pairs, {}, depth);
+  if (depth(nearest) * kMaxForeshortening < depth(farthest) || !placement.plausible_at(pairs.front().query.centre)) {
+    return std::nullopt;
+  }
+  return placement;
+}
+
+bool Placement::plausible_at(Point point) const {
+  constexpr float kStep = 0.01F;
+  const Point across = apply(Spot{point, {kStep, 0}}).arrow;
+  const Point down = apply(Spot{point, {0, kStep}}).arrow;
+  // With singular values a and b, these are a * b and a^2 + b^2.
+  const float area = std::abs((across.x * down.y) - (across.y * down.x));
+  return across.squared_length() + down.squared_length() < area * (kMaxStretch + (1 / kMaxStretch));
+}
+
+Point Placement::apply(Point point) const {
+  const auto row = [&](size_t at) { return (matrix_[at] * point.x) + (matrix_[at + 1] * point.y) + matrix_[at + 2]; };
+  const float scale = 1 / row(6);
+  return {row(0) * scale, row(3) * scale};
+}
+
+Spot Placement::apply(const Spot& spot) const {
+  const Point centre = apply(spot.centre);
+  return {centre, apply(Point{spot.centre.x + spot.arrow.x, spot.centre.y + spot.arrow.y}) - centre};
+}
+
+// The adjugate: a homography's scale does not matter.
+Placement Placement::inverse() const {
+  const auto [a, b, c, d, e, f, g, h, i] = matrix_;
+  return Placement({(e * i) - (f * h), (c * h) - (b * i), (b * f) - (c * e),  //
+                    (f * g) - (d * i), (a * i) - (c * g), (c * d) - (a * f),  //
+                    (d * h) - (e * g), (b * g) - (a * h), (a * e) - (b * d)});
+}
+
+bool Placement::mirrored() const {
+  const std::array<float, 9> adjugate = inverse().matrix_;
+  return (matrix_[0] * adjugate[0]) + (matrix_[1] * adjugate[3]) + (matrix_[2] * adjugate[6]) < 0;
+}
+
+}  // namespace mosaic::vision
