@@ -38,9 +38,9 @@ class Index {
   // network.
   Task<WordsReport> report_words(size_t count, Time deadline);
 
-  // Offers a plan to its word's first holder. True once the word has a plan, this one or an earlier one; the handover
-  // then goes on by itself. Offering every plan of another network's vocabulary seeds this one, at any time.
-  Task<bool> propose(Plan plan, Time deadline);
+  // Offers each plan to its word's first holder. True once every word has a plan, this one or an earlier one; the
+  // handovers then go on by themselves. Offering another network's vocabulary seeds this one, and is safe at any time.
+  Task<bool> propose(std::vector<Plan> plans, Time deadline);
 
  private:
   friend class Lookups;

@@ -12,15 +12,10 @@ namespace {
 
 constexpr uint8_t kFormat = 1;
 
-// A word's id is its family with its place in the low byte, scattered over the ring by an odd multiplier. The
-// multiplication can be undone, so a holder that has only a key finds the word's siblings without a table.
-constexpr uint64_t kPlaceMask = 0xff;
-constexpr uint64_t kPoolPlace = 0xff;
+// Consecutive numbers times the golden ratio fall evenly around the ring, so siblings go to different ranges.
 constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;
-constexpr uint64_t kGather = 0xf1de83e19937733d;
-static_assert(kScatter * kGather == 1);
 
-Word member_of(uint64_t family, uint64_t place) { return Word{(family | place) * kScatter}; }
+Word member_of(uint64_t family, uint64_t place) { return Word{family + (place * kScatter)}; }
 
 uint64_t value_of(Word word) { return static_cast<uint64_t>(word); }
 
@@ -36,12 +31,8 @@ std::string_view name_of(Cause cause) {
   return kNames.at(static_cast<size_t>(cause));
 }
 
-Family family_of(Word word) { return Family{(value_of(word) * kGather) & ~kPlaceMask}; }
-
-Word pool_of(Family family) { return member_of(static_cast<uint64_t>(family), kPoolPlace); }
-
 Word union_of(Word one, Word other) {
-  return member_of(hash64(bytes_of(std::min(one, other)), value_of(std::max(one, other))) & ~kPlaceMask, 0);
+  return Word{hash64(bytes_of(std::min(one, other)), value_of(std::max(one, other)))};
 }
 
 Plan::Plan(Word word, Rule rule, Cause cause, size_t fanout, uint64_t postings, vision::Centres centres)
@@ -53,7 +44,7 @@ Plan::Plan(Word word, Rule rule, Cause cause, size_t fanout, uint64_t postings, 
       centres_(std::move(centres)) {
   if (rule != Rule::merge) {
     check(fanout >= 2 && fanout <= kMaxFanout, "a word retires into 2 to kMaxFanout successors");
-    target_ = hash64(centres_.bytes(), hash64(bytes_of(word), fanout)) & ~kPlaceMask;
+    target_ = hash64(centres_.bytes(), hash64(bytes_of(word), fanout));
   }
 }
 
@@ -130,7 +121,9 @@ Plan Plan::as_imported() const {
   return plan;
 }
 
-Word Plan::successor(size_t index) const { return rule_ == Rule::merge ? Word{target_} : member_of(target_, index); }
+Word Plan::pool() const { return member_of(target_, fanout_); }
+
+Word Plan::successor(size_t index) const { return member_of(target_, index); }
 
 Word Plan::successor_for(const vision::Code& code, dht::Key image) const {
   if (rule_ == Rule::split) {
@@ -141,17 +134,5 @@ Word Plan::successor_for(const vision::Code& code, dht::Key image) const {
 }
 
 uint64_t Plan::fingerprint() const { return hash64(bytes_of(target_), value_of(word_)); }
-
-std::optional<std::vector<Plan>> parse_plans(std::string_view bytes) {
-  std::vector<Plan> plans;
-  for (ByteReader reader(bytes); !reader.done();) {
-    std::optional<Plan> plan = Plan::read(reader);
-    if (!plan) {
-      return std::nullopt;
-    }
-    plans.push_back(std::move(*plan));
-  }
-  return plans;
-}
 
 }  // namespace mosaic::index

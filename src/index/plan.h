@@ -19,16 +19,11 @@ enum class Cause : uint8_t { length, traffic, shrunk, border, imported };
 std::string_view name_of(Rule rule);
 std::string_view name_of(Cause cause);
 
-// The words that one plan makes. Their ids derive from it, so rival plans for a word never share a successor.
-enum class Family : uint64_t {};
-
-Family family_of(Word word);
-// The word into which the members of a family merge again.
-Word pool_of(Family family);
 // The word into which two neighbours merge, whichever is named first.
 Word union_of(Word one, Word other);
 
-// A plan whose handover has finished is a retirement.
+// A plan whose handover has finished is a retirement. The ids of a split's or stripe's successors derive from its
+// content, so rival plans for a word never share one.
 class Plan {
  public:
   static constexpr size_t kMaxFanout = 64;
@@ -53,8 +48,8 @@ class Plan {
   uint64_t postings() const { return postings_; }
   // Empty except for a split.
   const vision::Centres& centres() const { return centres_; }
-  // REQUIRES: not a merge.
-  Family family() const { return Family{target_}; }
+  // The word into which the successors may merge again. REQUIRES: not a merge.
+  Word pool() const;
 
   size_t fanout() const { return fanout_; }
   Word successor(size_t index) const;
@@ -69,7 +64,7 @@ class Plan {
   Plan(Word word, Rule rule, Cause cause, size_t fanout, uint64_t postings, vision::Centres centres);
 
   Word word_;
-  // The one successor of a merge, and otherwise the family.
+  // The first successor, from which the others' ids follow.
   uint64_t target_ = 0;
   uint32_t postings_;
   Rule rule_;
@@ -77,8 +72,5 @@ class Plan {
   uint8_t fanout_;
   vision::Centres centres_;
 };
-
-// Plans packed one after another. Nothing if any is malformed.
-std::optional<std::vector<Plan>> parse_plans(std::string_view bytes);
 
 }  // namespace mosaic::index

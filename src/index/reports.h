@@ -45,7 +45,7 @@ struct HandoverReport {
 struct WordReport {
   Word word{};
   uint64_t postings = 0;
-  // At the first holder.
+  // At the holder that serves most.
   double lookups_per_second = 0;
   // The first holder comes first.
   std::vector<dht::PeerInfo> holders;

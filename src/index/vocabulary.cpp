@@ -65,7 +65,7 @@ Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_sp
     } else if (plan->rule() == Rule::merge) {
       from = plan->successor(0);
     } else if (has_reunited(*plan)) {
-      from = pool_of(plan->family());
+      from = plan->pool();
     } else {
       return {.word = from, .striped = true};
     }
@@ -105,21 +105,6 @@ Quantized Vocabulary::quantize(const vision::Code& code) const {
   return result;
 }
 
-const Plan* Vocabulary::home_of(Word word) const {
-  while (true) {
-    const auto maker = std::ranges::find_if(retirements_, [family = family_of(word)](const Plan& plan) {
-      return plan.rule() != Rule::merge && plan.family() == family;
-    });
-    if (maker == retirements_.end()) {
-      return nullptr;
-    }
-    if (word != pool_of(maker->family())) {
-      return &*maker;
-    }
-    word = maker->word();
-  }
-}
-
 std::optional<Word> Vocabulary::heir_of(Word word) const {
   for (size_t step = 0; step < kMaxSteps; ++step) {
     const Plan* plan = retirement_of(word);
@@ -129,7 +114,7 @@ std::optional<Word> Vocabulary::heir_of(Word word) const {
     if (!has_reunited(*plan)) {
       break;
     }
-    word = pool_of(plan->family());
+    word = plan->pool();
   }
   return std::nullopt;
 }
@@ -138,7 +123,7 @@ bool Vocabulary::has_reunited(const Plan& division) const {
   for (size_t member = 0; member < division.fanout(); ++member) {
     const std::optional<Word> heir = heir_of(division.successor(member));
     const Plan* merge = heir ? retirement_of(*heir) : nullptr;
-    if (merge == nullptr || merge->successor(0) != pool_of(division.family())) {
+    if (merge == nullptr || merge->successor(0) != division.pool()) {
       return false;
     }
   }

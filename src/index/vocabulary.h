@@ -29,9 +29,6 @@ class Vocabulary {
   void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
   Quantized quantize(const vision::Code& code) const;
 
-  // The split or stripe whose pool the word would merge into: the one that made it or, for a pool, the one that made
-  // the word it stands for. Null for the first word and for unions. It takes a pass over the retirements.
-  const Plan* home_of(Word word) const;
   // The word that stands for `word` in its family: itself or, if it was divided and its parts have all merged again,
   // their pool. That one is live or has merged. Nothing while the word is divided.
   std::optional<Word> heir_of(Word word) const;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/routing/reads.h"
+#include "index/reports.h"
+#include "index/store/disk_store.h"
+#include "index/vocabulary.h"
+
+namespace mosaic::index {
+
+// Both sides of an audit, which counts the copies of an image's postings by asking every holder.
+class Auditor {
+ public:
+  Auditor(Clock& clock, dht::Reads& reads, DiskStore& store, const Vocabulary& vocabulary);
+
+  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
+
+ private:
+  void answer(Word word, std::string_view question, std::string& out);
+
+  Clock& clock_;
+  dht::Reads& reads_;
+  DiskStore& store_;
+  const Vocabulary& vocabulary_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "dht/dht.h"
+#include "index/handovers.h"
+#include "index/reports.h"
+#include "index/traffic_meter.h"
+#include "index/word_policy.h"
+
+namespace mosaic::index {
+
+namespace wire {
+class WordList;
+class WordLoad;
+}  // namespace wire
+
+// Asks other peers how large and how busy their words are, and answers them.
+class Census {
+ public:
+  Census(Clock& clock, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, const TrafficMeter& traffic,
+         const Handovers& handovers);
+
+  // The most that any holder reports. Nothing if none answered, or if the word is ending.
+  Task<std::optional<WordLoad>> load_of(Word word, Time deadline);
+  // See Index::report_words.
+  Task<WordsReport> report(size_t count, Time deadline);
+
+ private:
+  wire::WordLoad describe(Word word);
+  wire::WordList list_words(size_t count);
+
+  Clock& clock_;
+  transport::Rpc& rpc_;
+  dht::Dht& dht_;
+  DiskStore& store_;
+  const TrafficMeter& traffic_;
+  const Handovers& handovers_;
+};
+
+}  // namespace mosaic::index

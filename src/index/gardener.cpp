@@ -1,0 +1,189 @@
+#include "index/gardener.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr Duration kIdlePeriod = 2s;
+// While lists grow or move.
+constexpr Duration kBusyPeriod = 250ms;
+constexpr size_t kMaxHandoversBegun = 4;
+constexpr size_t kTrainingSample = 4096;
+// Outlasts a burst, and the lag of the network's mean load.
+constexpr Duration kHotPatience = 10s;
+constexpr Duration kMaxHotPatience = 10min;
+// A shorter list is cheap to serve and to give more holders, and splitting it would only cost recall.
+constexpr uint64_t kLeastPostingsToSplitHot = 1000;
+constexpr Duration kAskTimeout = 5s;
+constexpr int kSurveysPerPatience = 3;
+
+}  // namespace
+
+Gardener::Gardener(Runtime& runtime, Tools tools, const IndexOptions& options)
+    : runtime_(runtime), tools_(tools), options_(options) {
+  scope_.spawn(tend_lists());
+  if (!options_.frozen) {
+    scope_.spawn(tend_families());
+  }
+}
+
+Limits Gardener::limits() const {
+  const dht::Load mean = tools_.dht.mean_load();
+  const auto postings = static_cast<double>(tools_.store.totals().postings);
+  const auto bytes = static_cast<double>(tools_.store.bytes_in({}));
+  // The DHT counts bytes, of records too. This peer's own mix converts them.
+  const double mean_postings = bytes > 0 ? mean.bytes * postings / bytes : 0;
+  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()}, options_);
+}
+
+bool Gardener::is_live(Word word) const { return !tools_.store.version_of(word, kFateName); }
+
+Task<> Gardener::tend_lists() {
+  uint64_t postings = 0;
+  while (true) {
+    const bool changed = std::exchange(postings, tools_.store.totals().postings) != tools_.store.totals().postings;
+    co_await Sleep(runtime_.clock,
+                   runtime_.random.jitter(changed || tools_.handovers.running() > 0 ? kBusyPeriod : kIdlePeriod));
+    tools_.traffic.update(runtime_.clock.now());
+    tools_.handovers.review();
+    if (!options_.frozen) {
+      co_await divide_long_words();
+      co_await divide_hot_words();
+    }
+  }
+}
+
+Task<std::optional<Plan>> Gardener::plan_on_worker(std::function<std::optional<Plan>()> choose) {
+  const auto plan = std::make_shared<std::optional<Plan>>();
+  co_await runtime_.workers.run([plan, choose = std::move(choose)] { *plan = choose(); });
+  co_return std::move(*plan);
+}
+
+Task<> Gardener::divide_long_words() {
+  const double limit = limits().most.postings;
+  std::vector<ListSummary> lists = tools_.store.lists_in({});
+  std::erase_if(lists, [limit](const ListSummary& list) { return static_cast<double>(list.length) < limit; });
+  std::ranges::sort(lists, std::greater(), [](const ListSummary& list) { return std::pair(list.length, list.word); });
+  for (const ListSummary list : lists) {
+    if (tools_.handovers.running() >= kMaxHandoversBegun || !tools_.dht.leads(list.word) || !is_live(list.word)) {
+      continue;
+    }
+    std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, kTrainingSample);
+    if (sample.empty()) {
+      continue;
+    }
+    std::optional<Plan> plan = co_await plan_on_worker([list, sample = std::move(sample), seed = runtime_.random()] {
+      return plan_for_length(list.word, list.length, sample, seed);
+    });
+    if (plan) {
+      tools_.handovers.begin(std::move(*plan));
+    }
+  }
+}
+
+Task<> Gardener::divide_hot_words() {
+  const double limit = limits().most.lookups_per_second;
+  const Time now = runtime_.clock.now();
+  std::erase_if(hot_, [&](const auto& hot) { return tools_.traffic.per_second(hot.first) < limit; });
+  for (const auto& [word, traffic] : tools_.traffic.words()) {
+    if (traffic.per_second >= limit) {
+      hot_.try_emplace(word, Heat{now + kHotPatience, kHotPatience});
+    }
+  }
+  for (auto& [word, heat] : hot_) {
+    const uint64_t length = tools_.store.list_length(word);
+    if (now < heat.split_after || length < kLeastPostingsToSplitHot || !is_live(word)) {
+      continue;
+    }
+    std::optional<std::vector<vision::Code>> sample = tools_.traffic.take_sample(word);
+    if (!sample) {
+      continue;
+    }
+    heat.patience = std::min(2 * heat.patience, kMaxHotPatience);
+    heat.split_after = now + heat.patience;
+    std::optional<Plan> plan =
+        co_await plan_on_worker([word, length, sample = std::move(*sample), seed = runtime_.random()] {
+          return plan_for_traffic(word, length, sample, seed);
+        });
+    if (plan) {
+      co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
+    }
+  }
+}
+
+Task<> Gardener::tend_families() {
+  while (true) {
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(options_.merge_patience / kSurveysPerPatience));
+    std::vector<const Plan*> divisions;
+    for (const Word word : retired_words(tools_.store)) {
+      const Plan* plan = tools_.vocabulary.retirement_of(word);
+      // A seed's words are empty until they are published into, and that is no reason to merge them.
+      if (plan != nullptr && plan->rule() != Rule::merge && plan->cause() != Cause::imported &&
+          tools_.dht.leads(word)) {
+        divisions.push_back(plan);
+      }
+    }
+    const std::map<Word, Time> shrunk_before = std::exchange(shrunk_since_, {});
+    for (const Plan* division : divisions) {
+      const std::vector<Word> merging = co_await members_to_merge_now(division);
+      if (merging.empty()) {
+        continue;
+      }
+      const auto before = shrunk_before.find(division->word());
+      const Time since = before == shrunk_before.end() ? runtime_.clock.now() : before->second;
+      shrunk_since_.emplace(division->word(), since);
+      if (runtime_.clock.now() - since >= options_.merge_patience) {
+        std::vector<Plan> plans;
+        plans.reserve(merging.size());
+        for (const Word word : merging) {
+          plans.push_back(Plan::merge(word, division->pool(), Cause::shrunk));
+        }
+        co_await tools_.writer.propose(std::move(plans), runtime_.clock.now() + kAskTimeout);
+      }
+    }
+  }
+}
+
+Task<std::vector<Word>> Gardener::members_to_merge_now(const Plan* division) {
+  const Vocabulary& vocabulary = tools_.vocabulary;
+  std::vector<Word> words;
+  bool pool_in_use = false;
+  for (size_t index = 0; index < division->fanout(); ++index) {
+    if (const std::optional<Word> heir = vocabulary.heir_of(division->successor(index))) {
+      if (const Plan* merge = vocabulary.retirement_of(*heir)) {
+        pool_in_use |= merge->successor(0) == division->pool();
+      } else {
+        words.push_back(*heir);
+      }
+    }
+  }
+  const std::optional<Word> pool = vocabulary.heir_of(division->pool());
+  if (!pool || words.size() < (pool_in_use ? 1 : 2)) {
+    co_return {};
+  }
+
+  // One at a time, since most families are ruled out by their first few members.
+  const Limits limits = this->limits();
+  const Time deadline = runtime_.clock.now() + kAskTimeout;
+  std::vector<Member> members;
+  for (const Word word : words) {
+    const std::optional<WordLoad> load = co_await tools_.census.load_of(word, deadline);
+    if (!load) {
+      co_return {};
+    }
+    members.push_back({word, *load});
+    if (!has_shrunk(members, limits)) {
+      co_return {};
+    }
+  }
+  const std::optional<WordLoad> pooled = pool_in_use ? co_await tools_.census.load_of(*pool, deadline) : std::nullopt;
+  if (pool_in_use && !pooled) {
+    co_return {};
+  }
+  co_return members_to_merge(*division, std::move(members), pooled, limits);
+}
+
+}  // namespace mosaic::index

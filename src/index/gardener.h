@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "dht/dht.h"
+#include "index/census.h"
+#include "index/handovers.h"
+#include "index/word_policy.h"
+
+namespace mosaic::index {
+
+// Watches this peer's words and starts the handovers that word_policy.h calls for. A word's first holder watches its
+// length, and every holder its own share of the traffic. The first holder of a word that was divided watches whether
+// the successors should merge again.
+class Gardener {
+ public:
+  struct Tools {
+    dht::Dht& dht;
+    DiskStore& store;
+    const Vocabulary& vocabulary;
+    PostingWriter& writer;
+    Handovers& handovers;
+    TrafficMeter& traffic;
+    Census& census;
+  };
+
+  Gardener(Runtime& runtime, Tools tools, const IndexOptions& options);
+
+  Limits limits() const;
+
+ private:
+  struct Heat {
+    // The word is split if it stays hot until then.
+    Time split_after;
+    // Doubles with each fruitless attempt.
+    Duration patience;
+  };
+
+  Task<> tend_lists();
+  Task<> divide_long_words();
+  Task<> divide_hot_words();
+  Task<> tend_families();
+  Task<std::vector<Word>> members_to_merge_now(const Plan* division);
+  bool is_live(Word word) const;
+  // Runs `choose` off the peer's thread.
+  Task<std::optional<Plan>> plan_on_worker(std::function<std::optional<Plan>()> choose);
+
+  Runtime& runtime_;
+  Tools tools_;
+  IndexOptions options_;
+  std::map<Word, Heat> hot_;
+  // By the divided word.
+  std::map<Word, Time> shrunk_since_;
+  TaskScope scope_;
+};
+
+}  // namespace mosaic::index

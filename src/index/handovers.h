@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/fate.h"
+#include "index/posting_writer.h"
+#include "index/reports.h"
+
+namespace mosaic::index {
+
+// Carries out the plans of the words whose first holder this peer is: freeze the list, copy it, retire the word.
+// All that a later first holder needs in order to go on is in the word's fate.
+class Handovers {
+ public:
+  Handovers(Runtime& runtime, dht::Dht& dht, DiskStore& store, SharedVocabulary& vocabulary, PostingWriter& writer,
+            uint64_t postings_per_second);
+
+  // Starts a handover, unless this peer is not the word's first holder. A plan that the word already has comes first.
+  void begin(Plan plan);
+  // Goes through the stored fates: resumes what has stalled or has been left to this peer, deletes the lists of words
+  // known to have retired, and spreads retirements that only the store knows.
+  void review();
+
+  size_t running() const { return running_.size(); }
+  // Nothing unless this peer is handing the word over.
+  std::optional<HandoverReport> report(Word word) const;
+  std::vector<Word> running_words() const;
+  uint64_t postings_copied() const { return postings_copied_; }
+
+ private:
+  struct Chunk {
+    std::vector<RoutedPosting> postings;
+    // The first image of the next chunk.
+    std::optional<dht::Key> next;
+  };
+
+  std::optional<std::string> guard(const dht::Entry& entry);
+  Task<> run(Word word);
+  Task<bool> hand_over(Fate& fate);
+  Future<bool> record(const Fate& fate);
+  Task<bool> copy_list(Fate& fate);
+  Chunk read_chunk(const Plan& plan, dht::Key from);
+  Task<> wait_for_turn();
+  Task<> save_chunk(Word word, std::vector<RoutedPosting> postings, Promise<bool> saved);
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  DiskStore& store_;
+  SharedVocabulary& vocabulary_;
+  PostingWriter& writer_;
+  uint64_t postings_per_second_;
+  // Ahead of the stored fates: a word is frozen here as soon as its proposal is saved.
+  std::map<Word, Fate> running_;
+  size_t chunks_in_flight_ = 0;
+  Time next_turn_{};
+  uint64_t postings_copied_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,91 @@
+#include "index/index.h"
+
+#include <utility>
+
+#include "index/auditor.h"
+#include "index/census.h"
+#include "index/gardener.h"
+#include "index/handovers.h"
+#include "index/lookup_service.h"
+#include "index/posting_writer.h"
+#include "index/shared_vocabulary.h"
+
+namespace mosaic::index {
+
+struct Index::Parts {
+  Parts(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, const IndexOptions& options)
+      : store(store),
+        vocabulary(runtime.disk, dht.gossip()),
+        traffic(runtime.clock.now()),
+        lookup_service(dht.reads(), store, traffic),
+        auditor(runtime.clock, dht.reads(), store, vocabulary.known()),
+        writer(runtime, dht, vocabulary),
+        handovers(runtime, dht, store, vocabulary, writer, options.handover_postings_per_second),
+        census(runtime.clock, rpc, dht, store, traffic, handovers),
+        gardener(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {}
+
+  DiskStore& store;
+  SharedVocabulary vocabulary;
+  TrafficMeter traffic;
+  LookupService lookup_service;
+  Auditor auditor;
+  PostingWriter writer;
+  Handovers handovers;
+  Census census;
+  Gardener gardener;
+};
+
+Index::Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, IndexOptions options)
+    : parts_(std::make_unique<Parts>(runtime, rpc, dht, store, options)) {}
+
+Index::~Index() = default;
+
+const Vocabulary& Index::vocabulary() const { return parts_->vocabulary.known(); }
+
+SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
+
+Task<bool> Index::save(dht::Key image, dht::Version version, std::vector<PostingValue> values,
+                       dht::WriteOptions options) {
+  std::vector<RoutedPosting> postings;
+  postings.reserve(values.size());
+  for (const PostingValue& value : values) {
+    postings.push_back({{{image, static_cast<uint16_t>(postings.size())}, version, value}, value.code});
+  }
+  return parts_->writer.write(std::move(postings), options);
+}
+
+Task<bool> Index::erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes,
+                        dht::WriteOptions options) {
+  std::vector<RoutedPosting> postings;
+  postings.reserve(codes.size());
+  for (const vision::Code& code : codes) {
+    postings.push_back({{{image, static_cast<uint16_t>(postings.size())}, version, std::nullopt}, code});
+  }
+  return parts_->writer.write(std::move(postings), options);
+}
+
+Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
+  return parts_->auditor.audit(image, std::move(codes), deadline);
+}
+
+IndexStatus Index::status() const {
+  const Vocabulary& known = vocabulary();
+  return {
+      .words = known.word_count(),
+      .digest = known.digest(),
+      .splits = known.count(Rule::split),
+      .merges = known.count(Rule::merge),
+      .stripes = known.count(Rule::stripe),
+      .in_progress = ending_words(parts_->store).size(),
+      .split_at = static_cast<uint64_t>(parts_->gardener.limits().most.postings),
+      .postings_handed_over = parts_->handovers.postings_copied(),
+  };
+}
+
+Task<WordsReport> Index::report_words(size_t count, Time deadline) { return parts_->census.report(count, deadline); }
+
+Task<bool> Index::propose(std::vector<Plan> plans, Time deadline) {
+  return parts_->writer.propose(std::move(plans), deadline);
+}
+
+}  // namespace mosaic::index

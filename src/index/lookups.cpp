@@ -1,0 +1,96 @@
+#include "index/lookups.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <tuple>
+#include <utility>
+
+#include "index/index.h"
+#include "index/lookup_wire.h"
+#include "index/services.h"
+#include "index/shared_vocabulary.h"
+
+namespace mosaic::index {
+namespace {
+
+// Enough for stripes of stripes of stripes. A lookup that needs more fails.
+constexpr size_t kMaxReadsPerLookup = 4096;
+
+// Keeps the nearest hits of both, one for each image. A frozen word and its successor return the same postings.
+void gather(Nearest& into, const Nearest& more, size_t wanted_hits) {
+  boost::container::static_vector<Hit, size_t{2} * kMaxHits> hits(into.hits().begin(), into.hits().end());
+  hits.insert(hits.end(), more.hits().begin(), more.hits().end());
+  std::ranges::sort(hits, {},
+                    [](const Hit& hit) { return std::tie(hit.distance, hit.image, hit.ordinal, hit.version); });
+  into.hit_count = 0;
+  for (const Hit& hit : hits) {
+    const bool listed = std::ranges::any_of(into.hits(), [&hit](const Hit& kept) { return kept.image == hit.image; });
+    if (!listed && into.hit_count < std::min<size_t>(wanted_hits, kMaxHits)) {
+      into.hit_slots[into.hit_count++] = hit;
+    }
+  }
+  // The longest list knows the neighbourhood best.
+  if (more.list_length > into.list_length) {
+    into.list_length = more.list_length;
+    into.background = more.background;
+  }
+}
+
+}  // namespace
+
+Lookups::Lookups(Index& index, dht::ReadSession& session, Handler on_end)
+    : vocabulary_(index.shared_vocabulary()), session_(session), on_end_(std::move(on_end)) {}
+
+uint32_t Lookups::add(const Lookup& lookup) {
+  const auto number = static_cast<uint32_t>(open_.size());
+  open_.push_back({.lookup = lookup});
+  ask(number, lookup.word);
+  return number;
+}
+
+// A word that this lookup has asked before is asked again: postings may have merged into it since.
+void Lookups::ask(uint32_t number, dht::Key word) {
+  Open& open = open_[number];
+  words_.clear();
+  vocabulary_.known().words_for(open.lookup.code, word, words_);
+  const LookupQuestion question{open.lookup.code, open.lookup.wanted_hits, open.lookup.effort};
+  for (const Word live : words_) {
+    if (open.reads_sent == kMaxReadsPerLookup) {
+      open.failed = true;
+      return;
+    }
+    ++open.reads_sent;
+    ++open.reads_waiting;
+    session_.add(kLookupService, live, bytes_of(question), kTagBit | number);
+  }
+}
+
+void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
+  const auto number = static_cast<uint32_t>(tag);
+  Open& open = open_[number];
+  Nearest nearest;
+  Redirect redirect;
+  if (answer && parse_answer(*answer, nearest, redirect)) {
+    if (redirect.retirement) {
+      vocabulary_.learn(std::move(*redirect.retirement));
+    }
+    for (const Word successor : redirect.successors) {
+      ask(number, successor);
+    }
+  } else {
+    open.failed = true;
+  }
+  if (open.reads_sent > 1 && !open.failed) {
+    if (!open.gathered) {
+      open.gathered = std::make_unique<Nearest>();
+    }
+    gather(*open.gathered, nearest, open.lookup.wanted_hits);
+  }
+  if (--open.reads_waiting == 0) {
+    const std::unique_ptr<Nearest> gathered = std::move(open.gathered);
+    const Nearest* whole = gathered ? gathered.get() : &nearest;
+    on_end_(number, open.failed ? nullptr : whole);
+  }
+}
+
+}  // namespace mosaic::index

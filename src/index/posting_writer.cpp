@@ -1,0 +1,97 @@
+#include "index/posting_writer.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kMaxFrozenPlans = 1024;
+// About the time that saving a plan takes.
+constexpr Duration kUndecidedWait = 20ms;
+
+}  // namespace
+
+Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteOptions options) {
+  options.only_in_epoch.reset();
+  while (!postings.empty()) {
+    dht::Batch batch;
+    for (RoutedPosting& routed : postings) {
+      routed.word = word_for(routed);
+      routed.posting.add_to(batch, routed.word);
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), options);
+    if (result.status != dht::WriteResult::Status::saved) {
+      co_return false;
+    }
+    std::set<Word> refused;
+    for (const dht::Refusal& refusal : result.refusals) {
+      refused.insert(refusal.key);
+    }
+    std::erase_if(postings, [&refused](const RoutedPosting& routed) { return !refused.contains(routed.word); });
+    if (!postings.empty() && !co_await heed(std::move(result.refusals), options.deadline)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
+  while (true) {
+    std::erase_if(plans, [this](const Plan& plan) { return has_ended(plan.word()); });
+    if (plans.empty()) {
+      co_return true;
+    }
+    // A proposal travels as a write of the fate. The first holder's guard takes it up, and always refuses the entry.
+    dht::Batch batch;
+    for (const Plan& plan : plans) {
+      batch.add(Fate{plan}.as_entry());
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
+    if (result.status != dht::WriteResult::Status::saved || !co_await heed(std::move(result.refusals), deadline)) {
+      co_return false;
+    }
+  }
+}
+
+Word PostingWriter::word_for(const RoutedPosting& routed) const {
+  const dht::Key image = routed.posting.id.image;
+  Word word = vocabulary_.known().word_for(routed.code, image, routed.word);
+  for (size_t step = 0; step < frozen_.size(); ++step) {
+    const auto frozen = frozen_.find(word);
+    if (frozen == frozen_.end()) {
+      break;
+    }
+    word = vocabulary_.known().word_for(routed.code, image, frozen->second.successor_for(routed.code, image));
+  }
+  return word;
+}
+
+bool PostingWriter::has_ended(Word word) const {
+  return frozen_.contains(word) || vocabulary_.known().retirement_of(word) != nullptr;
+}
+
+Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline) {
+  std::erase_if(frozen_, [this](const auto& frozen) { return vocabulary_.known().retirement_of(frozen.first); });
+  if (frozen_.size() >= kMaxFrozenPlans) {
+    frozen_.clear();
+  }
+  bool undecided = false;
+  for (const dht::Refusal& refusal : refusals) {
+    std::optional<Fate> fate = Fate::parse(refusal.reason);
+    if (!fate || fate->phase == Phase::proposed) {
+      undecided = true;
+    } else if (fate->phase == Phase::frozen) {
+      frozen_.insert_or_assign(refusal.key, std::move(fate->plan));
+    } else {
+      vocabulary_.learn(std::move(fate->plan));
+    }
+  }
+  if (undecided) {
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(kUndecidedWait));
+  }
+  co_return runtime_.clock.now() < deadline;
+}
+
+}  // namespace mosaic::index

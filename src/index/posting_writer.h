@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/fate.h"
+#include "index/shared_vocabulary.h"
+
+namespace mosaic::index {
+
+struct RoutedPosting {
+  Posting posting;
+  // A tombstone has no code of its own, but must take the same way as its posting.
+  vision::Code code{};
+  // The posting belongs under this word.
+  Word word = kFirstWord;
+};
+
+// Saves postings at the words that take them now. A word that is ending refuses them and hands back its fate.
+class PostingWriter {
+ public:
+  PostingWriter(Runtime& runtime, dht::Dht& dht, SharedVocabulary& vocabulary)
+      : runtime_(runtime), dht_(dht), vocabulary_(vocabulary) {}
+
+  // True once all are saved, false if the deadline passed.
+  Task<bool> write(std::vector<RoutedPosting> postings, dht::WriteOptions options);
+  // See Index::propose.
+  Task<bool> propose(std::vector<Plan> plans, Time deadline);
+
+ private:
+  Word word_for(const RoutedPosting& routed) const;
+  bool has_ended(Word word) const;
+  // Learns the plans, and waits a little if some word's plan is not decided yet. False if the deadline has passed.
+  Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline);
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  SharedVocabulary& vocabulary_;
+  // The plans of frozen words. They spare writes a refusal, but lookups must not skip these words yet.
+  std::map<Word, Plan> frozen_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,57 @@
+#include "index/traffic_meter.h"
+
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr double kSmoothingSeconds = 10;
+constexpr double kQuietPerSecond = 0.05;
+// Lookups for words that do not exist must not fill the memory.
+constexpr size_t kMaxWords = 65'536;
+
+}  // namespace
+
+void TrafficMeter::count(Word word, const vision::Code& code) {
+  if (words_.size() >= kMaxWords && !words_.contains(word)) {
+    return;
+  }
+  Traffic& traffic = words_[word];
+  ++traffic.since_update;
+  if (traffic.sampling && traffic.sample.size() < kSampleSize) {
+    traffic.sample.push_back(code);
+  }
+}
+
+void TrafficMeter::update(Time now) {
+  const double seconds = std::chrono::duration<double>(now - std::exchange(updated_, now)).count();
+  for (auto& [word, traffic] : words_) {
+    const auto counted = static_cast<double>(std::exchange(traffic.since_update, 0));
+    traffic.per_second = (traffic.per_second * kSmoothingSeconds + counted) / (kSmoothingSeconds + seconds);
+  }
+  std::erase_if(words_, [](const auto& word) { return word.second.per_second < kQuietPerSecond; });
+}
+
+double TrafficMeter::per_second(Word word) const {
+  const auto found = words_.find(word);
+  return found == words_.end() ? 0 : found->second.per_second;
+}
+
+double TrafficMeter::total_per_second() const {
+  double total = 0;
+  for (const auto& [word, traffic] : words_) {
+    total += traffic.per_second;
+  }
+  return total;
+}
+
+std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
+  Traffic& traffic = words_[word];
+  traffic.sampling = traffic.sample.size() < kSampleSize;
+  if (traffic.sampling) {
+    return std::nullopt;
+  }
+  return std::exchange(traffic.sample, {});
+}
+
+}  // namespace mosaic::index

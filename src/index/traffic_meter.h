@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "index/word.h"
+#include "runtime/clock.h"
+#include "vision/code.h"
+
+namespace mosaic::index {
+
+// The lookups that this peer serves, by word.
+class TrafficMeter {
+ public:
+  static constexpr size_t kSampleSize = 1024;
+
+  struct Traffic {
+    // Smoothed over about ten seconds.
+    double per_second = 0;
+    uint64_t since_update = 0;
+    bool sampling = false;
+    std::vector<vision::Code> sample;
+  };
+
+  explicit TrafficMeter(Time now) : updated_(now) {}
+
+  void count(Word word, const vision::Code& code);
+  // Brings the rates up to date, and forgets words that have gone quiet.
+  void update(Time now);
+
+  double per_second(Word word) const;
+  double total_per_second() const;
+  const std::map<Word, Traffic>& words() const { return words_; }
+
+  // Starts to collect the codes that the word is asked for. Once there are kSampleSize, returns them and stops.
+  std::optional<std::vector<vision::Code>> take_sample(Word word);
+
+ private:
+  std::map<Word, Traffic> words_;
+  Time updated_;
+};
+
+}  // namespace mosaic::index

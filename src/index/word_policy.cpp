@@ -1,0 +1,102 @@
+#include "index/word_policy.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kFanout = 8;
+constexpr double kShareOfMeanPeer = 1.0 / 3;
+// Fewer postings than this train poor centres, and fewer lookups trouble no holder.
+constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 100};
+// A split is fruitless if one successor takes more than this.
+constexpr double kMostKeptByLength = 0.9;
+constexpr double kMostKeptByTraffic = 0.6;
+// A pool is filled to this share of the limit at most, so it has to double before it splits.
+constexpr double kFullPool = 0.5;
+// A fresh split's successors add up to the limit, and none merges until they have fallen below this share of it.
+constexpr double kShrunkFamily = 0.75;
+
+double largest_share(const vision::Centres& centres, std::span<const vision::Code> codes) {
+  std::vector<size_t> counts(centres.size());
+  for (const vision::Code& code : codes) {
+    ++counts[centres.nearest(code).index];
+  }
+  return static_cast<double>(std::ranges::max(counts)) / static_cast<double>(codes.size());
+}
+
+WordLoad operator+(WordLoad one, WordLoad other) {
+  return {one.postings + other.postings, one.lookups_per_second + other.lookups_per_second};
+}
+
+WordLoad total_of(std::span<const Member> members) {
+  WordLoad total;
+  for (const Member& member : members) {
+    total = total + member.load;
+  }
+  return total;
+}
+
+}  // namespace
+
+Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, const IndexOptions& options) {
+  const auto limit = [&](double WordLoad::* measure) {
+    return std::max(kLeastLimit.*measure, kShareOfMeanPeer * std::max(mean_peer.*measure, this_peer.*measure / 2));
+  };
+  return {
+      .most = {options.split_at ? static_cast<double>(*options.split_at) : limit(&WordLoad::postings),
+               options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
+      .quiet = mean_peer.lookups_per_second < kLeastLimit.lookups_per_second,
+  };
+}
+
+double Limits::share(WordLoad load) const {
+  return std::max(load.postings / most.postings, load.lookups_per_second / most.lookups_per_second);
+}
+
+Plan plan_for_length(Word word, uint64_t length, std::span<const vision::Code> postings, uint64_t seed) {
+  vision::Centres centres = vision::Centres::train(postings, kFanout, seed);
+  if (largest_share(centres, postings) > kMostKeptByLength) {
+    return Plan::stripe(word, kFanout, Cause::length, length);
+  }
+  return Plan::split(word, std::move(centres), Cause::length, length);
+}
+
+std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed) {
+  vision::Centres centres = vision::Centres::train(lookups, kFanout, seed);
+  if (largest_share(centres, lookups) > kMostKeptByTraffic) {
+    return std::nullopt;
+  }
+  return Plan::split(word, std::move(centres), Cause::traffic, length);
+}
+
+bool has_shrunk(std::span<const Member> members, const Limits& limits) {
+  return limits.share(total_of(members)) < kShrunkFamily;
+}
+
+std::vector<Word> members_to_merge(const Plan& division, std::vector<Member> members, std::optional<WordLoad> pool,
+                                   const Limits& limits) {
+  WordLoad pooled = pool.value_or(WordLoad{});
+  // A lull is not a reason to undo a split for traffic: the same words are likely to be hot again.
+  const bool lull = division.cause() == Cause::traffic && limits.quiet &&
+                    (total_of(members) + pooled).postings > kFullPool * static_cast<double>(division.postings());
+  if (lull || !has_shrunk(members, limits)) {
+    return {};
+  }
+  std::ranges::sort(members, {},
+                    [&](const Member& member) { return std::pair(limits.share(member.load), member.word); });
+  std::vector<Word> merging;
+  for (const Member& member : members) {
+    pooled = pooled + member.load;
+    if (limits.share(pooled) > kFullPool) {
+      break;
+    }
+    merging.push_back(member.word);
+  }
+  // Moving one list into an empty pool would leave as many words as before.
+  return merging.size() > 1 || pool ? merging : std::vector<Word>{};
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,50 @@
+// When a word should end, and how. These rules only compute; gardener.h gathers the facts and acts.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "index/index_options.h"
+#include "index/vocabulary.h"
+
+namespace mosaic::index {
+
+// What a word, or a whole peer, costs one holder.
+struct WordLoad {
+  double postings = 0;
+  double lookups_per_second = 0;
+};
+
+// The load at which a word is divided.
+struct Limits {
+  // The network's mean lags behind a sudden rise, so this peer's own load sets a floor.
+  static Limits from(WordLoad mean_peer, WordLoad this_peer, const IndexOptions& options);
+
+  // 1 at either limit.
+  double share(WordLoad load) const;
+
+  WordLoad most;
+  // Whether there are so few lookups that they say nothing about which words are hot.
+  bool quiet = false;
+};
+
+// Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
+Plan plan_for_length(Word word, uint64_t length, std::span<const vision::Code> postings, uint64_t seed);
+// Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
+// then only more holders help.
+std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed);
+
+struct Member {
+  Word word{};
+  WordLoad load;
+};
+
+// Whether these successors of one word weigh little enough for any of them to merge.
+bool has_shrunk(std::span<const Member> members, const Limits& limits);
+// Which of the live successors of a split or stripe should merge into their pool, whose load is given if some have
+// merged already.
+std::vector<Word> members_to_merge(const Plan& division, std::vector<Member> members, std::optional<WordLoad> pool,
+                                   const Limits& limits);
+
+}  // namespace mosaic::index
