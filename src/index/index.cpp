@@ -56,12 +56,22 @@ Task<bool> Index::save(dht::Key image, dht::Version version, std::vector<Posting
 
 Task<bool> Index::erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes,
                         dht::WriteOptions options) {
-  std::vector<RoutedPosting> postings;
-  postings.reserve(codes.size());
+  std::vector<FoundPosting> found;
+  found.reserve(codes.size());
   for (const vision::Code& code : codes) {
-    postings.push_back({{{image, static_cast<uint16_t>(postings.size())}, version, std::nullopt}, code});
+    found.push_back({static_cast<uint16_t>(found.size()), code});
   }
-  return parts_->writer.write(std::move(postings), options);
+  return erase_found(image, version, std::move(found), options);
+}
+
+Task<bool> Index::erase_found(dht::Key image, dht::Version version, std::vector<FoundPosting> found,
+                              dht::WriteOptions options) {
+  std::vector<RoutedPosting> postings;
+  postings.reserve(found.size());
+  for (const FoundPosting& posting : found) {
+    postings.push_back({{{image, posting.ordinal}, version, std::nullopt}, posting.near, posting.word});
+  }
+  co_return co_await parts_->writer.write(std::move(postings), options);
 }
 
 Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {

@@ -16,6 +16,13 @@ namespace mosaic::index {
 
 class SharedVocabulary;
 
+// A hit, and the lookup that met it.
+struct FoundPosting {
+  uint16_t ordinal = 0;
+  vision::Code near{};
+  Word word = kFirstWord;
+};
+
 class Index {
  public:
   // Registers its write guard (for 'p' entries only), read services and gossip topic. `store` is the one under `dht`.
@@ -30,6 +37,10 @@ class Index {
   Task<bool> save(dht::Key image, dht::Version version, std::vector<PostingValue> values, dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.
   Task<bool> erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes, dht::WriteOptions options);
+  // Like `erase`, for postings whose own codes are no longer known. Each tombstone goes the way that its lookup went,
+  // so it misses a posting that a split has moved elsewhere since.
+  Task<bool> erase_found(dht::Key image, dht::Version version, std::vector<FoundPosting> found,
+                         dht::WriteOptions options);
   // Asks every holder which of the image's postings it stores. Nothing if no holder of some word answered.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
 
