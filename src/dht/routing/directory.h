@@ -43,6 +43,8 @@ class Directory {
   // ends when the route has changed, when they know no better, or at the deadline. Callers share the work, and it is
   // paced, so it may be called in a loop.
   Task<> refresh(Key key, Time deadline);
+  // Starts the same search without waiting for it.
+  void refresh_in_background(Key key);
 
   // The key's route and its holders' addresses, for another peer to `absorb`. Empty if there is no route.
   std::string describe_route(Key key) const;

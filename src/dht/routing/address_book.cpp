@@ -1,0 +1,132 @@
+#include "dht/routing/address_book.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr const char* kFileName = "addresses";
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMaxRemembered = 64;
+// Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
+constexpr Duration kLongestSaveGap = 10min;
+
+// A damaged file counts as none.
+std::vector<Address> load(Disk& disk) {
+  std::vector<Address> addresses;
+  if (const auto file = disk.map(kFileName)) {
+    ByteReader reader(file->bytes());
+    const auto checksum = reader.read<uint64_t>();
+    if (checksum == hash64(reader.rest()) && reader.read<uint32_t>() == kFormatVersion) {
+      while (!reader.done()) {
+        addresses.push_back(Address::unpack(reader.read<uint64_t>()));
+      }
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts)
+    : runtime_(runtime),
+      peers_(peers),
+      contacts_(std::move(contacts)),
+      remembered_(load(runtime.disk)),
+      last_saved_(runtime.clock.now()),
+      save_timer_(runtime.clock) {
+  std::erase(contacts_, peers.self().address);
+  std::erase(remembered_, peers.self().address);
+}
+
+void AddressBook::save_soon() {
+  if (!save_timer_.pending()) {
+    save_timer_.set(last_saved_ + save_gap_, [this] { save(); });
+  }
+}
+
+void AddressBook::save() {
+  last_saved_ = runtime_.clock.now();
+  save_gap_ = std::min(2 * save_gap_, kLongestSaveGap);
+  peers_.forget_long_gone();
+
+  std::vector<Address> addresses;
+  const auto remember = [&](Address address) {
+    if (addresses.size() < kMaxRemembered && address != peers_.self().address &&
+        std::ranges::find(addresses, address) == addresses.end()) {
+      addresses.push_back(address);
+    }
+  };
+  // Half of the room is left for older addresses, in case this peer is on the small side of a partition.
+  for (const PeerInfo& peer : peers_.sample(kMaxRemembered / 2)) {
+    remember(peer.address);
+  }
+  std::ranges::for_each(remembered_, remember);
+  std::ranges::sort(remembered_);
+  const bool changed = !std::ranges::all_of(
+      addresses, [this](Address address) { return std::ranges::binary_search(remembered_, address); });
+  remembered_ = std::move(addresses);
+  if (!changed) {
+    return;
+  }
+
+  std::string body;
+  append(body, kFormatVersion);
+  for (const Address address : remembered_) {
+    append(body, address.packed());
+  }
+  // If the write fails, the older file still serves.
+  (void)runtime_.disk.replace(kFileName, std::string(bytes_of(hash64(body))) + body);
+}
+
+std::optional<transport::Contact> AddressBook::random_partner() {
+  for (const PeerInfo& peer : peers_.sample(2)) {
+    if (peer.id != peers_.self().id) {
+      return peer.contact();
+    }
+  }
+  return std::nullopt;
+}
+
+// Remembered addresses go first, so that a network that restarts does not descend on the invite's contacts.
+std::optional<transport::Contact> AddressBook::seed() {
+  const bool contact_turn = ++seeds_given_ % 3 == 0 && !contacts_.empty();
+  const std::vector<Address>& pool = contact_turn || remembered_.empty() ? contacts_ : remembered_;
+  if (pool.empty()) {
+    return std::nullopt;
+  }
+  return transport::Contact{pool[runtime_.random.below(pool.size())]};
+}
+
+std::optional<transport::Contact> AddressBook::long_shot() {
+  const auto unlisted = [this](std::optional<transport::Contact> contact) {
+    const bool of_use = contact && contact->address != peers_.self().address && !peers_.at_address(contact->address);
+    return of_use ? contact : std::nullopt;
+  };
+  const std::optional<PeerInfo> gone = peers_.sample_gone();
+  const auto lost = unlisted(gone ? std::optional(gone->contact()) : std::nullopt);
+  const auto forgotten = unlisted(seed());
+  return lost && (!forgotten || runtime_.random.below(4) != 0) ? lost : forgotten;
+}
+
+void AddressBook::unreachable(transport::Contact contact) {
+  if (const auto peer = peers_.at_address(contact.address); peer && peer->incarnation == contact.incarnation) {
+    peers_.report_gone(*peer);
+  }
+}
+
+void AddressBook::introduce(size_t others, const Topic::Visitor& visit) {
+  if (const PeerRow* self = peers_.find(peers_.self().id)) {
+    visit(self->fact());
+  }
+  for (const PeerInfo& peer : peers_.sample(others)) {
+    visit(peers_.find(peer.id)->fact());
+  }
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "dht/routing/partners.h"
+#include "dht/routing/peer_table.h"
+#include "runtime/runtime.h"
+
+namespace mosaic::dht {
+
+// Chooses gossip partners, and keeps some addresses on disk so that the next run needs no invite.
+class AddressBook : public Partners {
+ public:
+  AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts);
+
+  // Call it when the peers have changed.
+  void save_soon();
+
+  size_t network_size() const override { return peers_.count(); }
+  std::optional<transport::Contact> random_partner() override;
+  std::optional<transport::Contact> seed() override;
+  std::optional<transport::Contact> long_shot() override;
+  void unreachable(transport::Contact contact) override;
+  void introduce(size_t others, const Topic::Visitor& visit) override;
+
+ private:
+  void save();
+
+  Runtime& runtime_;
+  PeerTable& peers_;
+  std::vector<Address> contacts_;
+  std::vector<Address> remembered_;
+  uint64_t seeds_given_ = 0;
+  Time last_saved_;
+  Duration save_gap_ = 500ms;
+  Timer save_timer_;
+};
+
+}  // namespace mosaic::dht

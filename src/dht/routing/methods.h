@@ -1,0 +1,14 @@
+#pragma once
+
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+// A change of format takes a new id.
+inline constexpr transport::Method kNewsMethod{20, transport::Priority::control};
+inline constexpr transport::Method kCompareMethod{21, transport::Priority::background};
+inline constexpr transport::Method kFetchMethod{22, transport::Priority::background};
+inline constexpr transport::Method kFindRouteMethod{23, transport::Priority::search};
+inline constexpr transport::Method kReadMethod{24, transport::Priority::search};
+
+}  // namespace mosaic::dht

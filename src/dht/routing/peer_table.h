@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/peer_info.h"
+#include "dht/routing/gossip.h"
+#include "dht/routing/ring_table.h"
+#include "runtime/runtime.h"
+
+namespace mosaic::dht {
+
+struct PeerRow {
+  PeerInfo info;
+  // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
+  // rests on neither a disk nor a calendar. Zero marks hearsay.
+  uint32_t stamp = 0;
+  // Zero while the peer is alive. Otherwise one more than the table's age, in seconds, when it heard.
+  uint32_t gone_at = 0;
+
+  bool gone() const { return gone_at != 0; }
+  RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
+  std::string fact() const;
+};
+
+// The peers topic: the newest known run of every peer that is not a client.
+class PeerTable : public Topic {
+ public:
+  PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only, std::function<void()> on_change);
+
+  void merge(std::string_view fact) override;
+  void scan(Range places, const Visitor& visit) const override;
+
+  // Lists a peer that is not listed yet, until its own word arrives.
+  void mention(const PeerInfo& peer);
+  void report_gone(const PeerInfo& peer);
+  void report_staying();
+  void forget_long_gone();
+
+  const PeerInfo& self() const { return self_; }
+  const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
+  const RingTable<PeerRow>& rows() const { return rows_; }
+
+  // These leave out peers that are gone.
+  size_t count() const { return alive_; }
+  size_t count_on_this_machine() const { return on_this_machine_; }
+  std::vector<PeerInfo> near(Key key, size_t count) const;
+  std::vector<PeerInfo> sample(size_t count) const;
+  // Takes a pass over the table.
+  std::optional<PeerInfo> at_address(Address address) const;
+
+  // A random peer that is gone, more likely one that went lately. Takes a pass over the table.
+  std::optional<PeerInfo> sample_gone() const;
+
+ private:
+  uint32_t age_seconds() const;
+  void consider(PeerRow claim);
+  void answer_claim_about_self(PeerRow claim);
+  void store(const PeerRow& row);
+  void tally(const PeerRow& row, int change);
+
+  Runtime& runtime_;
+  Gossip& gossip_;
+  const PeerInfo self_;
+  const bool client_only_;
+  const Time started_;
+  std::function<void()> on_change_;
+  RingTable<PeerRow> rows_;
+  size_t alive_ = 0;
+  size_t on_this_machine_ = 0;
+};
+
+}  // namespace mosaic::dht

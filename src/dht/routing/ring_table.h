@@ -1,0 +1,100 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+namespace mosaic::dht {
+
+// A place on the ring, and a rank among the rows at that place.
+using RingOrder = std::pair<uint64_t, uint8_t>;
+
+// Rows sorted by their `order()`, with little more memory than the rows themselves. They are kept in one array for
+// each slice of the ring, so that an insertion moves few of them. Any change invalidates pointers to rows.
+template <typename Row>
+class RingTable {
+ public:
+  size_t size() const { return size_; }
+
+  const Row* find(RingOrder order) const {
+    const Slice& slice = slices_[slice_of(order)];
+    const auto row = lower_bound(slice, order);
+    return row != slice.end() && row->order() == order ? &*row : nullptr;
+  }
+
+  // Replaces any row of the same order.
+  void put(Row row) {
+    Slice& slice = slices_[slice_of(row.order())];
+    const auto index = lower_bound(slice, row.order()) - slice.cbegin();
+    if (std::cmp_less(index, slice.size()) && slice[index].order() == row.order()) {
+      slice[index] = std::move(row);
+      return;
+    }
+    if (slice.size() == slice.capacity()) {
+      slice.reserve(slice.size() + (slice.size() / 8) + 1);
+    }
+    slice.insert(slice.begin() + index, std::move(row));
+    ++size_;
+  }
+
+  // REQUIRES: find(order).
+  void erase(RingOrder order) {
+    Slice& slice = slices_[slice_of(order)];
+    slice.erase(lower_bound(slice, order));
+    --size_;
+  }
+
+  // REQUIRES: index < size().
+  const Row& at(size_t index) const {
+    const Slice* slice = slices_.data();
+    for (; index >= slice->size(); ++slice) {
+      index -= slice->size();
+    }
+    return (*slice)[index];
+  }
+
+  // Visits the rows from `order` up, for as long as `visit` returns true. Returns false if it was stopped.
+  template <typename Visit>
+  bool ascend(RingOrder order, Visit visit) const {
+    for (size_t index = slice_of(order); index < kSlices; ++index) {
+      const Slice& slice = slices_[index];
+      for (auto row = lower_bound(slice, order); row != slice.end(); ++row) {
+        if (!visit(*row)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  // The same for the rows below `order`, going down.
+  template <typename Visit>
+  bool descend(RingOrder order, Visit visit) const {
+    for (size_t index = slice_of(order) + 1; index-- > 0;) {
+      const Slice& slice = slices_[index];
+      for (auto row = lower_bound(slice, order); row != slice.begin();) {
+        if (!visit(*--row)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+ private:
+  using Slice = std::vector<Row>;
+  static constexpr size_t kSlices = 256;
+
+  static size_t slice_of(RingOrder order) { return order.first >> 56; }
+  static Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) {
+    return std::partition_point(slice.begin(), slice.end(), [&](const Row& row) { return row.order() < order; });
+  }
+
+  std::array<Slice, kSlices> slices_;
+  size_t size_ = 0;
+};
+
+}  // namespace mosaic::dht

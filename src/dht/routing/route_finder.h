@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "dht/routing/directory.h"
+#include "runtime/runtime.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+// Asks other peers for routes that gossip has not brought yet, and answers such questions.
+class RouteFinder {
+ public:
+  RouteFinder(Clock& clock, transport::Rpc& rpc, Directory& directory);
+
+  // Starts a search for the key's range unless one is under way, and sets `done` when that ends.
+  void find(Key key, const Promise<>& done);
+  // Call it when the directory has changed.
+  void check_soon();
+
+ private:
+  struct Search {
+    explicit Search(Clock& clock) : give_up(clock) {}
+
+    Key key{};
+    std::string route_before;
+    std::vector<transport::Rpc::Call> calls;
+    size_t unanswered = 0;
+    std::vector<Promise<>> waiters;
+    Timer give_up;
+  };
+
+  void start(Range range, Search& search);
+  void end(Range range);
+
+  Clock& clock_;
+  transport::Rpc& rpc_;
+  Directory& directory_;
+  std::map<Range, Search> searches_;
+  Timer check_timer_;
+};
+
+}  // namespace mosaic::dht
