@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/dht.h"
+#include "dht/routing/reads.h"
+#include "index/store/disk_store.h"
 #include "search/outcome.h"
 #include "search/records/record.h"
 
@@ -38,13 +39,13 @@ struct CatalogueQuery {
 // Reads catalogues, and answers such reads from this peer's store.
 class CatalogueReader {
  public:
-  CatalogueReader(dht::Dht& dht, dht::Store& store);
+  CatalogueReader(dht::Reads& reads, index::DiskStore& store);
 
   // The order is arbitrary, but the same on every peer.
   Task<Outcome<CataloguePage>> list(CatalogueQuery query, Time deadline);
 
  private:
-  dht::Dht& dht_;
+  dht::Reads& reads_;
 };
 
 }  // namespace mosaic::search

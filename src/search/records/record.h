@@ -18,7 +18,7 @@ inline constexpr size_t kMaxTitleBytes = 2048;
 inline constexpr size_t kMaxUrlBytes = 2048;
 inline constexpr size_t kMaxRightsBytes = 1024;
 // Over all the live listings of one image, so that its record always fits one message.
-inline constexpr size_t kMaxListingBytesPerImage = size_t{128} * 1024;
+inline constexpr size_t kMaxListingBytesPerImage = size_t{96} * 1024;
 
 // What a publisher says about an image. Any part may be empty.
 struct Label {

@@ -1,0 +1,138 @@
+#include "search/records/catalogue.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "search/hex.h"
+#include "search/records/layout.h"
+#include "search/records/records.pb.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr dht::ServiceId kCatalogueService{17};
+constexpr char kAnswerMark = 1;
+// One answer's cost at a holder, which serves searches on the same thread.
+constexpr size_t kMaxAnswerBytes = size_t{64} * 1024;
+constexpr size_t kMaxEntriesScanned = 4096;
+constexpr size_t kShardsAtOnce = 32;
+
+// Where a page ended: in which shard, and after which entry of it.
+struct Cursor {
+  uint8_t shard = 0;
+  std::array<char, 1 + sizeof(layout::Tag) + sizeof(ImageId)> entry_name{};
+
+  static Cursor at(size_t shard, std::string_view entry_name) {
+    Cursor cursor{.shard = static_cast<uint8_t>(shard)};
+    entry_name.copy(cursor.entry_name.data(), cursor.entry_name.size());
+    return cursor;
+  }
+  std::string text() const { return to_hex(bytes_of(*this)); }
+};
+static_assert(layout::kCatalogueShards == 256);
+
+wire::CatalogueAnswer read_shard(index::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
+  wire::CatalogueAnswer answer;
+  size_t bytes = 0;
+  size_t scanned = 0;
+  store.scan(key, std::max(question.prefix(), question.after() + '\0'), key, [&](const dht::Entry& entry) {
+    if (!entry.name.starts_with(question.prefix())) {
+      return false;
+    }
+    if (const std::optional<std::string_view> label = layout::catalogue_label(entry.value)) {
+      wire::CatalogueAnswer::Item& item = *answer.add_items();
+      item.set_entry_name(std::string(entry.name));
+      item.set_label(std::string(*label));
+      bytes += entry.name.size() + label->size();
+    }
+    const bool full = ++scanned == kMaxEntriesScanned || bytes >= kMaxAnswerBytes ||
+                      static_cast<size_t>(answer.items_size()) >= question.limit();
+    if (full) {
+      answer.set_stopped_at(std::string(entry.name));
+    }
+    return !full;
+  });
+  return answer;
+}
+
+// Adds a shard's items to the page, and sets `next` if the page ends within the shard.
+void take_items(const wire::CatalogueAnswer& answer, size_t shard, const CatalogueQuery& query, CataloguePage& page) {
+  for (const wire::CatalogueAnswer::Item& item : answer.items()) {
+    const std::optional<ImageId> id = layout::catalogue_image(item.entry_name());
+    std::optional<Label> label = layout::parse_label(item.label());
+    if (id && label && (!query.name || *query.name == label->name)) {
+      page.items.push_back({*id, std::move(*label)});
+    }
+    if (page.items.size() == query.limit) {
+      page.next = Cursor::at(shard, item.entry_name()).text();
+      return;
+    }
+  }
+  if (!answer.stopped_at().empty()) {
+    page.next = Cursor::at(shard, answer.stopped_at()).text();
+  }
+}
+
+}  // namespace
+
+CatalogueReader::CatalogueReader(dht::Reads& reads, index::DiskStore& store) : reads_(reads) {
+  reads.serve(kCatalogueService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
+                wire::CatalogueQuestion question;
+                if (question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+                  out += kAnswerMark;
+                  read_shard(store, key, question).AppendToString(&out);
+                }
+              }});
+}
+
+Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time deadline) {
+  const std::optional<Cursor> cursor = query.after.empty() ? Cursor{} : from_hex<Cursor>(query.after);
+  if (!cursor) {
+    co_return Failure{Failure::Kind::bad_request, "`after` must be the `next` of an earlier page"};
+  }
+  if (query.limit == 0 || query.limit > CatalogueQuery::kMaxItems) {
+    co_return Failure{Failure::Kind::bad_request, fmt::format("limit must be from 1 to {}", CatalogueQuery::kMaxItems)};
+  }
+  if (query.name && query.name->empty()) {
+    co_return Failure{Failure::Kind::bad_request, "the name is empty; listings without a name are known by their id"};
+  }
+  const auto slot = layout::Slot::of(query.publisher, query.name.value_or(""));
+  const size_t first_shard = query.name ? layout::catalogue_shard(slot.name) : cursor->shard;
+  const size_t end_shard = query.name ? first_shard + 1 : layout::kCatalogueShards;
+  wire::CatalogueQuestion question;
+  question.set_prefix(query.name ? layout::catalogue_prefix(slot.name) : std::string(1, layout::kCatalogueKind));
+  question.set_after(cursor->entry_name.data(), cursor->entry_name.size());
+
+  std::vector<std::optional<wire::CatalogueAnswer>> answers;
+  dht::ReadSession session(reads_, deadline, [&answers](uint64_t tag, std::optional<std::string_view> bytes) {
+    if (wire::CatalogueAnswer answer; bytes && bytes->starts_with(kAnswerMark) &&
+                                      answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
+      answers[tag] = std::move(answer);
+    }
+  });
+  CataloguePage page;
+  // A large catalogue fills a page from its first shard, and a small one needs them all: so ask for more each round.
+  for (size_t shard = first_shard, width = 1; shard < end_shard; width = std::min(width * 2, kShardsAtOnce)) {
+    answers.assign(std::min(width, end_shard - shard), std::nullopt);
+    question.set_limit(query.limit - page.items.size());
+    for (size_t i = 0; i < answers.size(); ++i) {
+      session.add(kCatalogueService, layout::catalogue_key(slot.publisher, shard + i), question.SerializeAsString(), i);
+      question.clear_after();
+    }
+    co_await session.finish();
+    for (const std::optional<wire::CatalogueAnswer>& answer : answers) {
+      if (!answer) {
+        co_return Failure{Failure::Kind::busy, "part of the catalogue could not be read; try again"};
+      }
+      take_items(*answer, shard++, query, page);
+      if (!page.next.empty()) {
+        co_return page;
+      }
+    }
+  }
+  co_return page;
+}
+
+}  // namespace mosaic::search

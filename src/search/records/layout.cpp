@@ -1,0 +1,125 @@
+#include "search/records/layout.h"
+
+#include <sodium.h>
+
+#include <array>
+
+#include "runtime/hash.h"
+#include "search/records/records.pb.h"
+
+namespace mosaic::search::layout {
+
+namespace {
+
+// Tells a listing without a name, title or link from a removed one, whose value is empty.
+constexpr char kListedMark = 1;
+
+template <Packed T>
+std::vector<T> unpack_all(std::string_view bytes) {
+  std::vector<T> values(bytes.size() / sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(values.data()), values.size() * sizeof(T));
+  return values;
+}
+
+}  // namespace
+
+Tag tag_of(std::string_view bytes) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                     nullptr, 0);
+  return ByteReader(bytes_of(hash)).read<Tag>();
+}
+
+Slot Slot::of(const PublisherId& publisher, std::string_view name) {
+  return {tag_of(bytes_of(publisher)), tag_of(name)};
+}
+
+std::string part_name(char kind, ImageId id) {
+  std::string name(1, kind);
+  append(name, id.tail);
+  return name;
+}
+
+std::string slot_name(char kind, ImageId id, Slot slot) { return part_name(kind, id).append(bytes_of(slot)); }
+
+std::string tombstone_name(ImageId id, Tag publisher) {
+  return part_name(kListingKind, id).append(bytes_of(publisher));
+}
+
+std::optional<ParsedName> parse_name(const dht::Entry& entry) {
+  ByteReader reader(entry.name);
+  reader.take(1);
+  ParsedName parsed{.id = {entry.key, reader.read<uint64_t>()}};
+  if (!reader.done()) {
+    parsed.publisher = reader.read<Tag>();
+  }
+  if (!reader.done()) {
+    parsed.name = reader.read<Tag>();
+  }
+  return reader.ok() && reader.done() ? std::optional(parsed) : std::nullopt;
+}
+
+std::optional<Summary> Summary::parse(std::string_view bytes) {
+  const auto summary = ByteReader(bytes).read<Summary>();
+  const bool sound = bytes.size() == sizeof summary && summary.descriptor_count > 0 &&
+                     summary.descriptor_count <= vision::kMaxDescriptors &&
+                     (summary.keypoint_count == 0 || summary.keypoint_count == summary.descriptor_count);
+  return sound ? std::optional(summary) : std::nullopt;
+}
+
+std::string encode_body(const Body& body) {
+  return std::string(bytes_of_all(std::span(body.codes))).append(bytes_of_all(std::span(body.keypoints)));
+}
+
+std::optional<Body> parse_body(std::string_view bytes, const Summary& summary) {
+  const size_t code_bytes = summary.descriptor_count * sizeof(vision::Code);
+  if (bytes.size() != code_bytes + (summary.keypoint_count * sizeof(vision::Keypoint))) {
+    return std::nullopt;
+  }
+  return Body{unpack_all<vision::Code>(bytes.substr(0, code_bytes)),
+              unpack_all<vision::Keypoint>(bytes.substr(code_bytes))};
+}
+
+std::string encode_label(const Label& label) {
+  wire::Label encoded;
+  encoded.set_name(label.name);
+  encoded.set_title(label.title);
+  encoded.set_url(label.url);
+  encoded.set_rights(label.rights);
+  return encoded.SerializeAsString();
+}
+
+std::optional<Label> parse_label(std::string_view bytes) {
+  wire::Label label;
+  if (!label.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return std::nullopt;
+  }
+  return Label{label.name(), label.title(), label.url(), label.rights()};
+}
+
+dht::Key catalogue_key(Tag publisher, size_t shard) { return dht::Key{hash64(bytes_of(publisher), shard)}; }
+
+size_t catalogue_shard(Tag name) { return static_cast<uint64_t>(name) % kCatalogueShards; }
+
+std::string catalogue_prefix(Tag name) { return std::string(1, kCatalogueKind).append(bytes_of(name)); }
+
+void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
+                         std::optional<std::string_view> encoded_label) {
+  static const Tag kUnnamed = tag_of("");
+  const size_t shard = catalogue_shard(slot.name == kUnnamed ? Tag{id.tail} : slot.name);
+  batch.add({catalogue_key(slot.publisher, shard), catalogue_prefix(slot.name).append(bytes_of(id)), version,
+             encoded_label ? std::string(1, kListedMark).append(*encoded_label) : std::string()});
+}
+
+std::optional<ImageId> catalogue_image(std::string_view entry_name) {
+  ByteReader reader(entry_name);
+  reader.take(1 + sizeof(Tag));
+  const auto id = reader.read<ImageId>();
+  return reader.ok() && reader.done() ? std::optional(id) : std::nullopt;
+}
+
+std::optional<std::string_view> catalogue_label(std::string_view entry_value) {
+  return entry_value.starts_with(kListedMark) ? std::optional(entry_value.substr(1)) : std::nullopt;
+}
+
+}  // namespace mosaic::search::layout

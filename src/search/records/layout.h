@@ -1,0 +1,78 @@
+// How a record and a catalogue are cut into DHT entries. docs/formats/records.md has the table.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "dht/entry.h"
+#include "search/records/record.h"
+
+namespace mosaic::search::layout {
+
+// The first byte of an entry's name. A change to a kind's value takes a new letter.
+inline constexpr char kBodyKind = 'b';
+inline constexpr char kCatalogueKind = 'c';
+inline constexpr char kDoneKind = 'd';
+inline constexpr char kFenceKind = 'f';
+inline constexpr char kListingKind = 'l';
+inline constexpr char kSummaryKind = 's';
+inline constexpr char kThumbnailKind = 't';
+
+// The first 8 bytes of a BLAKE2b hash. Entry names stay in memory at every holder, so they are kept short.
+enum class Tag : uint64_t {};
+Tag tag_of(std::string_view bytes);
+
+// Which of an image's listings.
+struct Slot {
+  Tag publisher{};
+  Tag name{};
+
+  static Slot of(const PublisherId& publisher, std::string_view name);
+};
+
+// Every name in a record starts with the kind and the id's tail, so images that share a key never share an entry.
+std::string part_name(char kind, ImageId id);
+std::string slot_name(char kind, ImageId id, Slot slot);
+// It sorts just before the listings that it covers.
+std::string tombstone_name(ImageId id, Tag publisher);
+
+struct ParsedName {
+  ImageId id;
+  std::optional<Tag> publisher;
+  std::optional<Tag> name;
+};
+// Reads any of the three.
+std::optional<ParsedName> parse_name(const dht::Entry& entry);
+
+// What a search needs to know of an image without its body.
+struct Summary {
+  uint32_t width = 0;
+  uint32_t height = 0;
+  uint16_t descriptor_count = 0;
+  // Zero, or `descriptor_count`.
+  uint16_t keypoint_count = 0;
+
+  static std::optional<Summary> parse(std::string_view bytes);
+};
+
+std::string encode_body(const Body& body);
+// Nothing unless the bytes have the size that the summary gives.
+std::optional<Body> parse_body(std::string_view bytes, const Summary& summary);
+
+std::string encode_label(const Label& label);
+std::optional<Label> parse_label(std::string_view bytes);
+
+inline constexpr size_t kCatalogueShards = 256;
+dht::Key catalogue_key(Tag publisher, size_t shard);
+// All listings of one name share a shard and a prefix. Unnamed ones, which may be most, are spread by id.
+size_t catalogue_shard(Tag name);
+std::string catalogue_prefix(Tag name);
+// `encoded_label` is nothing for a listing that was removed.
+void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
+                         std::optional<std::string_view> encoded_label);
+std::optional<ImageId> catalogue_image(std::string_view entry_name);
+std::optional<std::string_view> catalogue_label(std::string_view entry_value);
+
+}  // namespace mosaic::search::layout

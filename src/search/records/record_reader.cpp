@@ -1,0 +1,131 @@
+#include "search/records/record_reader.h"
+
+#include "search/records/records.pb.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr dht::ServiceId kRecordService{16};
+// The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
+constexpr char kAnswerMark = 1;
+
+std::string encode_question(const RecordQuery& query) {
+  wire::RecordQuestion question;
+  if (query.tail) {
+    question.set_tail(*query.tail);
+  }
+  question.set_body(query.extra == RecordQuery::Extra::body);
+  question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
+  return question.SerializeAsString();
+}
+
+// Nearly always one, or none.
+std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
+  std::vector<ImageId> ids;
+  store.scan_names(layout::kSummaryKind, key, key, [&](const dht::Entry& entry) {
+    if (const auto name = layout::parse_name(entry)) {
+      ids.push_back(name->id);
+    }
+    return true;
+  });
+  return ids;
+}
+
+wire::RecordAnswer describe_live(index::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question) {
+  wire::RecordAnswer answer;
+  answer.set_key(static_cast<uint64_t>(record.id.key));
+  answer.set_tail(record.id.tail);
+  answer.set_summary(std::string(bytes_of(*record.summary)));
+  for (StoredListing& listing : record.listings) {
+    if (listing.live) {
+      wire::Statement& statement = *answer.add_listings();
+      statement.set_publisher(std::move(listing.publisher));
+      statement.set_label(std::move(listing.encoded_label));
+    }
+  }
+  if (question.body()) {
+    std::optional<index::StoredValue> body = store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
+    answer.set_body(body ? std::move(body->value) : "");
+  } else if (question.thumbnail()) {
+    if (auto thumbnail = store.get(record.id.key, layout::part_name(layout::kThumbnailKind, record.id))) {
+      answer.set_thumbnail(std::move(thumbnail->value));
+    }
+  }
+  return answer;
+}
+
+wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::RecordQuestion& question) {
+  const std::vector<ImageId> ids =
+      question.has_tail() ? std::vector<ImageId>{{key, question.tail()}} : images_under(store, key);
+  wire::RecordAnswer gone;
+  for (const ImageId id : ids) {
+    StoredRecord record = StoredRecord::read(store, id);
+    if (record.summary && record.has_live_listing()) {
+      return describe_live(store, std::move(record), question);
+    }
+    // Not the fence: until that is saved a listing may yet prove live, and only then is the summary deleted.
+    if (!record.summary && !question.has_tail() && ids.size() == 1) {
+      gone.set_cleaned_at(static_cast<uint64_t>(record.body_version));
+    }
+  }
+  return gone;
+}
+
+}  // namespace
+
+RecordReader::RecordReader(dht::Reads& reads, index::DiskStore& store) : reads_(reads) {
+  reads.serve(kRecordService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
+                if (wire::RecordQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+                  out += kAnswerMark;
+                  look_up(store, key, question).AppendToString(&out);
+                }
+              }});
+}
+
+Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline) {
+  co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
+}
+
+void RecordReader::add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag) {
+  session.add(kRecordService, query.key, encode_question(query), tag);
+}
+
+std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes) {
+  wire::RecordAnswer answer;
+  if (!bytes || !bytes->starts_with(kAnswerMark) ||
+      !answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
+    return std::nullopt;
+  }
+  if (answer.listings().empty()) {
+    return Record{.cleaned_at = dht::Version{answer.cleaned_at()}};
+  }
+  const std::optional<layout::Summary> summary = layout::Summary::parse(answer.summary());
+  if (!summary) {
+    return std::nullopt;
+  }
+  Record record{.id = {dht::Key{answer.key()}, answer.tail()},
+                .descriptor_count = summary->descriptor_count,
+                .width = summary->width,
+                .height = summary->height,
+                .has_keypoints = summary->keypoint_count > 0,
+                .thumbnail = std::move(*answer.mutable_thumbnail())};
+  for (const wire::Statement& statement : answer.listings()) {
+    std::optional<Label> label = layout::parse_label(statement.label());
+    if (!label) {
+      return std::nullopt;
+    }
+    record.listings.push_back({ByteReader(statement.publisher()).read<PublisherId>(), std::move(*label)});
+  }
+  if (answer.has_body()) {
+    std::optional<Body> body = layout::parse_body(answer.body(), *summary);
+    if (!body) {
+      return std::nullopt;
+    }
+    record.body = std::move(*body);
+  }
+  return record;
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,65 @@
+#include "search/records/stored_record.h"
+
+#include <algorithm>
+
+#include "search/records/records.pb.h"
+
+namespace mosaic::search {
+
+namespace {
+
+StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tombstone, dht::Version fence) {
+  wire::Statement statement;
+  const bool has_text = !entry.value.empty() &&
+                        statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) &&
+                        !statement.removed();
+  StoredListing listing{.slot = slot, .version = entry.version, .has_text = has_text};
+  if (!has_text) {
+    return listing;
+  }
+  if (entry.version < tombstone) {
+    listing.version = tombstone;
+  } else if (entry.version < fence) {
+    listing.version = fence;
+  } else {
+    listing.live = true;
+    listing.publisher = std::move(*statement.mutable_publisher());
+    listing.encoded_label = std::move(*statement.mutable_label());
+  }
+  return listing;
+}
+
+}  // namespace
+
+StoredRecord StoredRecord::read(index::DiskStore& store, ImageId id) {
+  StoredRecord record{.id = id};
+  record.fence = store.version_of(id.key, layout::part_name(layout::kFenceKind, id)).value_or(dht::Version::none);
+  if (const auto summary = store.get(id.key, layout::part_name(layout::kSummaryKind, id))) {
+    record.summary = layout::Summary::parse(summary->value);
+    record.body_version = summary->version;
+  }
+
+  std::optional<layout::Tag> last_remover;
+  dht::Version last_tombstone{};
+  store.scan_prefix(id.key, layout::part_name(layout::kListingKind, id), [&](const dht::Entry& entry) {
+    const std::optional<layout::ParsedName> name = layout::parse_name(entry);
+    if (name && name->name) {
+      const dht::Version tombstone = name->publisher == last_remover ? last_tombstone : dht::Version::none;
+      record.listings.push_back(judge(entry, {*name->publisher, *name->name}, tombstone, record.fence));
+    } else if (name) {
+      last_remover = name->publisher;
+      last_tombstone = entry.version;
+    }
+    return true;
+  });
+  return record;
+}
+
+bool StoredRecord::has_live_listing() const { return std::ranges::any_of(listings, &StoredListing::live); }
+
+std::optional<Body> StoredRecord::read_body(index::DiskStore& store) const {
+  const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
+  return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,41 @@
+// A record as one holder's store has it. This is the only place that decides whether a listing is live.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "index/store/disk_store.h"
+#include "search/records/layout.h"
+
+namespace mosaic::search {
+
+struct StoredListing {
+  layout::Slot slot;
+  // While it is live, its own. Otherwise that of the tombstone or fence that ended it.
+  dht::Version version{};
+  bool live = false;
+  // A listing that is not live may still have its text on the disk.
+  bool has_text = false;
+  std::string publisher;
+  std::string encoded_label;
+};
+
+// Damaged entries look missing, so make sure afterwards that this peer still serves the key.
+struct StoredRecord {
+  ImageId id;
+  std::vector<StoredListing> listings;
+  // Nothing if the image was never published, or has been cleaned up.
+  std::optional<layout::Summary> summary;
+  // Of the publish that wrote the summary and the body, or of the clean-up that deleted them.
+  dht::Version body_version = dht::Version::none;
+  // Listings below it are dead, and new ones are refused.
+  dht::Version fence = dht::Version::none;
+
+  static StoredRecord read(index::DiskStore& store, ImageId id);
+  bool has_live_listing() const;
+  // Nothing unless the body is there, and was written together with the summary.
+  std::optional<Body> read_body(index::DiskStore& store) const;
+};
+
+}  // namespace mosaic::search
