@@ -16,8 +16,6 @@
 
 namespace mosaic::search {
 
-class Janitor;
-
 struct NodeOptions {
   transport::NetworkSecret secret{};
   // The address that other peers know this one by.
@@ -32,6 +30,7 @@ struct NodeOptions {
 // Starts at once, and may be destroyed at any moment. Tasks that use it must be destroyed first.
 class Node {
  public:
+  // Throws std::runtime_error if a newer version of Mosaic wrote the data.
   Node(Runtime& runtime, const NodeOptions& options);
   ~Node();
 
@@ -39,6 +38,8 @@ class Node {
   Searcher& searcher();
   RecordReader& records();
   CatalogueReader& catalogues();
+  // Fails with `not_found` unless the image has a live listing.
+  Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
   // Asks each holder of each of the image's postings what it really stores.
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
 

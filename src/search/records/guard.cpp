@@ -11,11 +11,10 @@ namespace {
 constexpr size_t kListingOverheadBytes = sizeof(PublisherId) + 16;
 
 std::optional<Objection> object_to_statement(index::DiskStore& store, const dht::Entry& entry) {
-  const std::optional<StatementKind> kind = verify_statement(entry);
-  if (!kind) {
+  if (!is_genuine_statement(entry)) {
     return Objection{.kind = Objection::Kind::bad_signature};
   }
-  if (kind == StatementKind::tombstone) {
+  if (is_tombstone(entry)) {
     return std::nullopt;
   }
   const layout::ParsedName name = *layout::parse_name(entry);

@@ -9,6 +9,7 @@
 #include "index/index.h"
 #include "search/outcome.h"
 #include "search/records/catalogue.h"
+#include "search/records/draft.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
@@ -27,6 +28,9 @@ class Publisher {
   // Publishes and removals beyond this are refused at once. Each holds about 100 KB.
   static constexpr size_t kMaxInFlight = 128;
 
+  // The longest deadline that callers should give. Some time after it, others take the publish for abandoned.
+  static constexpr Duration kTimeLimit = 10s;
+
   Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records, CatalogueReader& catalogues,
             const PublisherSeed& seed);
 
@@ -41,6 +45,12 @@ class Publisher {
   Task<Outcome<Removal>> remove_named(std::string name, std::optional<ImageId> keep, Time deadline);
 
  private:
+  Task<Outcome<dht::Version>> save_record(Draft* draft, Label label, Time deadline);
+  Task<Outcome<Removal>> remove_listings(ImageId id, std::optional<std::string> name, Time deadline);
+  Task<bool> save(dht::Batch batch, Time deadline);
+  void mark_done(ImageId id, layout::Slot slot, dht::Version version);
+  Task<> send_done_marks();
+
   Runtime& runtime_;
   dht::Dht& dht_;
   index::Index& index_;
@@ -48,6 +58,9 @@ class Publisher {
   CatalogueReader& catalogues_;
   PublisherKey key_;
   size_t in_flight_ = 0;
+  // Tell the records' first holders that these publishes need no finishing. They travel late and together.
+  dht::Batch done_marks_;
+  TaskScope tasks_;
 };
 
 }  // namespace mosaic::search

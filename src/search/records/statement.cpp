@@ -43,20 +43,25 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
   add_signed(batch, key, {.key = id.key, .name = entry_name, .version = version}, std::move(statement));
 }
 
-std::optional<StatementKind> verify_statement(const dht::Entry& entry) {
+bool is_genuine_statement(const dht::Entry& entry) {
   const std::optional<layout::ParsedName> name = layout::parse_name(entry);
   wire::Statement statement;
   if (!name || !statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) ||
       statement.publisher().size() != sizeof(PublisherId) || name->publisher != layout::tag_of(statement.publisher()) ||
       !is_signed_by(ByteReader(statement.publisher()).read<PublisherId>(), signed_bytes(entry, statement),
                     statement.signature())) {
-    return std::nullopt;
+    return false;
   }
   if (statement.removed()) {
-    return StatementKind::tombstone;
+    return true;
   }
   const std::optional<Label> label = layout::parse_label(statement.label());
-  return label && name->name == layout::tag_of(label->name) ? std::optional(StatementKind::listing) : std::nullopt;
+  return label && name->name == layout::tag_of(label->name);
+}
+
+bool is_tombstone(const dht::Entry& entry) {
+  wire::Statement statement;
+  return statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) && statement.removed();
 }
 
 }  // namespace mosaic::search

@@ -16,8 +16,8 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Ve
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
                    const std::optional<std::string>& name);
 
-enum class StatementKind : uint8_t { listing, tombstone };
-// Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
-std::optional<StatementKind> verify_statement(const dht::Entry& entry);
+// Whether the entry was made by one of the above, with the key of the publisher that its name gives.
+bool is_genuine_statement(const dht::Entry& entry);
+bool is_tombstone(const dht::Entry& entry);
 
 }  // namespace mosaic::search

@@ -1,0 +1,69 @@
+#include "search/node.h"
+
+#include "search/records/janitor.h"
+
+namespace mosaic::search {
+
+struct Node::Parts {
+  Parts(Runtime& runtime, const NodeOptions& options)
+      : rpc(runtime, options.secret, options.address),
+        store(runtime, options.store),
+        dht(runtime, rpc, store, options.dht),
+        index(runtime, rpc, dht, store, options.index),
+        records(dht.reads(), store),
+        catalogues(dht.reads(), store),
+        janitor(runtime, dht, store, index),
+        publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
+        searcher(runtime, dht.reads(), index, records, {}) {}
+
+  transport::Rpc rpc;
+  index::DiskStore store;
+  dht::Dht dht;
+  index::Index index;
+  RecordReader records;
+  CatalogueReader catalogues;
+  Janitor janitor;
+  Publisher publisher;
+  Searcher searcher;
+};
+
+Node::Node(Runtime& runtime, const NodeOptions& options) : parts_(std::make_unique<Parts>(runtime, options)) {}
+Node::~Node() = default;
+
+Publisher& Node::publisher() { return parts_->publisher; }
+Searcher& Node::searcher() { return parts_->searcher; }
+RecordReader& Node::records() { return parts_->records; }
+CatalogueReader& Node::catalogues() { return parts_->catalogues; }
+transport::Rpc& Node::rpc() { return parts_->rpc; }
+index::DiskStore& Node::store() { return parts_->store; }
+dht::Dht& Node::dht() { return parts_->dht; }
+index::Index& Node::index() { return parts_->index; }
+
+Task<Outcome<Record>> Node::get(ImageId id, RecordQuery::Extra extra, Time deadline) {
+  std::optional<Record> record = co_await records().read(RecordQuery::of(id, extra), deadline);
+  if (!record) {
+    co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; try again"};
+  }
+  if (!record->live()) {
+    co_return Failure{Failure::Kind::not_found, "no image with the id " + id.text() + " is published"};
+  }
+  co_return std::move(*record);
+}
+
+Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
+  Outcome<Record> record = co_await get(id, RecordQuery::Extra::body, deadline);
+  if (!record) {
+    co_return record.failure();
+  }
+  const std::optional<index::Audit> audit = co_await index().audit(id.key, std::move(record->body.codes), deadline);
+  if (!audit) {
+    co_return Failure{Failure::Kind::busy, "no holder of one of the image's words answered; try again"};
+  }
+  co_return *audit;
+}
+
+uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout::kSummaryKind); }
+
+size_t Node::records_to_tidy() const { return parts_->janitor.backlog(); }
+
+}  // namespace mosaic::search

@@ -1,0 +1,208 @@
+#include "search/records/janitor.h"
+
+#include <algorithm>
+
+#include "search/records/draft.h"
+#include "search/records/guard.h"
+#include "search/records/publisher.h"
+#include "search/records/statement.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr Duration kTick = 2s;
+// Long enough for a live coordinator to finish, and for its mark to arrive.
+constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
+constexpr Duration kRemovalGrace = 1s;
+constexpr Duration kRetryDelay = 5s;
+constexpr Duration kWriteTime = 30s;
+constexpr size_t kMaxQueued = 16384;
+constexpr size_t kMaxWorkers = 8;
+// Records looked at before searches get a turn.
+constexpr size_t kRecordsPerTurn = 64;
+
+bool needs_deleting(const StoredRecord& record) { return record.summary && !record.has_live_listing(); }
+
+}  // namespace
+
+Janitor::Janitor(Runtime& runtime, dht::Dht& dht, index::DiskStore& store, index::Index& index)
+    : runtime_(runtime), dht_(dht), store_(store), index_(index) {
+  dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
+  watcher_.spawn(watch_ranges());
+}
+
+std::optional<std::string> Janitor::guard(const dht::Entry& entry) {
+  if (const std::optional<Objection> objection = object_to(store_, entry)) {
+    return objection->reason();
+  }
+  if (entry.name.starts_with(layout::kListingKind)) {
+    check_later(layout::parse_name(entry)->id, is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
+  }
+  return std::nullopt;
+}
+
+void Janitor::check_later(ImageId id, Duration wait) {
+  const Time when = runtime_.clock.now() + wait;
+  if (const auto queued = due_.find(id); queued != due_.end()) {
+    if (queued->second <= when) {
+      return;
+    }
+    queue_.erase({queued->second, id});
+  } else if (due_.size() >= kMaxQueued) {
+    overflowed_ = true;
+    return;
+  }
+  due_[id] = when;
+  queue_.emplace(when, id);
+}
+
+Task<> Janitor::watch_ranges() {
+  std::map<dht::Range, dht::Epoch> swept;
+  for (;;) {
+    co_await Sleep(runtime_.clock, kTick);
+    if (overflowed_ && due_.size() < kMaxQueued / 2) {
+      overflowed_ = false;
+      swept.clear();
+    }
+    std::map<dht::Range, dht::Epoch> led;
+    for (const dht::Range range : dht_.led_ranges()) {
+      if (const std::optional<dht::Epoch> epoch = dht_.leads(range.first)) {
+        led[range] = *epoch;
+        if (const auto before = swept.find(range); before == swept.end() || before->second != *epoch) {
+          co_await sweep(range);
+        }
+      }
+    }
+    swept = std::move(led);
+    while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
+      workers_.spawn(work());
+    }
+  }
+}
+
+Task<> Janitor::sweep(dht::Range range) {
+  for (const char kind : {layout::kSummaryKind, layout::kListingKind}) {
+    for (std::optional<dht::Key> from = range.first; from;) {
+      std::set<ImageId> ids;
+      store_.scan_names(kind, *std::exchange(from, std::nullopt), range.last(), [&](const dht::Entry& entry) {
+        if (ids.size() >= kRecordsPerTurn && ids.rbegin()->key != entry.key) {
+          from = entry.key;
+        } else if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
+          ids.insert(name->id);
+        }
+        return !from;
+      });
+      for (const ImageId id : ids) {
+        // The second pass is only for records that have lost, or never had, their summary.
+        if (kind == layout::kListingKind && store_.version_of(id.key, layout::part_name(layout::kSummaryKind, id))) {
+          continue;
+        }
+        const StoredRecord record = StoredRecord::read(store_, id);
+        if (needs_deleting(record) || !unsettled_listings(record).empty()) {
+          check_later(id, record.has_live_listing() ? kPublishGrace : kRemovalGrace);
+        }
+      }
+      co_await Sleep(runtime_.clock, 1ms);
+    }
+  }
+}
+
+Task<> Janitor::work() {
+  for (size_t visited = 1; !queue_.empty() && queue_.begin()->first <= runtime_.clock.now(); ++visited) {
+    const ImageId id = queue_.begin()->second;
+    queue_.erase(queue_.begin());
+    due_.erase(id);
+    if (!co_await tidy(id)) {
+      check_later(id, runtime_.random.jitter(kRetryDelay));
+    }
+    if (visited % kRecordsPerTurn == 0) {
+      co_await Sleep(runtime_.clock, 1ms);
+    }
+  }
+}
+
+Task<bool> Janitor::tidy(ImageId id) {
+  // Whoever leads the key next, this peer included, begins with a sweep.
+  if (!dht_.leads(id.key)) {
+    co_return true;
+  }
+  StoredRecord record = StoredRecord::read(store_, id);
+  if (needs_deleting(record) && !co_await delete_image(record)) {
+    co_return false;
+  }
+  co_return co_await settle_listings(std::move(record));
+}
+
+Task<bool> Janitor::delete_image(StoredRecord record) {
+  const ImageId id = record.id;
+  const std::optional<Body> body = record.read_body(store_);
+  // Damage would have hidden a live listing, and ends this peer's lead.
+  if (!dht_.leads(id.key)) {
+    co_return false;
+  }
+  // No write comes between seeing no live listing and storing the fence. From here on a listing is either refused, or
+  // has a higher version than the tombstones below, and so have its postings and its body.
+  const dht::Version version = dht_.next_version(id.key);
+  dht::Batch fence;
+  fence.add({id.key, layout::part_name(layout::kFenceKind, id), version, {}});
+  if (!co_await dht_.write_as_first_holder(fence)) {
+    co_return false;
+  }
+  if (body && !co_await index_.erase(id.key, version, body->codes, in_background())) {
+    co_return false;
+  }
+  dht::Batch deletions;
+  for (const char kind : {layout::kThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
+    deletions.add({id.key, layout::part_name(kind, id), version, {}});
+  }
+  co_return dht_.leads(id.key) && co_await dht_.write_as_first_holder(deletions);
+}
+
+Task<bool> Janitor::settle_listings(StoredRecord record) {
+  const ImageId id = record.id;
+  const std::vector<StoredListing> listings = unsettled_listings(record);
+  if (listings.empty()) {
+    co_return true;
+  }
+  if (std::ranges::any_of(listings, &StoredListing::live)) {
+    // At the body's own version: finishing another's publish must not outrank a removal that came after it.
+    const std::optional<Body> body = record.read_body(store_);
+    if (!body) {
+// Nothing to finish it from. The write was torn, so it was never acknowledged.
+co_return true;}
+if (!co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
+      co_return false;
+    }
+  }
+  dht::Batch catalogue_entries;
+  dht::Batch marks;
+  for (const StoredListing& listing : listings) {
+    layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
+                                listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
+    if (!listing.live && listing.has_text) {
+      marks.add({id.key, layout::slot_name(layout::kListingKind, id, listing.slot), listing.version, {}});
+    }
+    marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
+  }
+  const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
+  co_return result.status == dht::WriteResult::Status::saved && dht_.leads(id.key) &&
+      co_await dht_.write_as_first_holder(marks);
+}
+
+std::vector<StoredListing> Janitor::unsettled_listings(const StoredRecord& record) {
+  std::vector<StoredListing> unsettled;
+  for (const StoredListing& listing : record.listings) {
+    if (store_.version_of(record.id.key, layout::slot_name(layout::kDoneKind, record.id, listing.slot)) <
+        listing.version) {
+      unsettled.push_back(listing);
+    }
+  }
+  return unsettled;
+}
+
+dht::WriteOptions Janitor::in_background() const {
+  return {.deadline = runtime_.clock.now() + kWriteTime, .background = true};
+}
+
+}  // namespace mosaic::search

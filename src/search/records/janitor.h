@@ -1,0 +1,51 @@
+// The work that falls to a record's first holder: finishing what a coordinator left undone, and clean-up.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/index.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+// It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
+// lead that range in an epoch. Every step may be repeated, by this peer or the next first holder.
+class Janitor {
+ public:
+  // Registers the records' write guard.
+  Janitor(Runtime& runtime, dht::Dht& dht, index::DiskStore& store, index::Index& index);
+
+  size_t backlog() const { return due_.size() + workers_.size(); }
+
+ private:
+  std::optional<std::string> guard(const dht::Entry& entry);
+  void check_later(ImageId id, Duration wait);
+  Task<> watch_ranges();
+  Task<> sweep(dht::Range range);
+  Task<> work();
+  // These return false if the record needs another visit.
+  Task<bool> tidy(ImageId id);
+  Task<bool> delete_image(StoredRecord record);
+  Task<bool> settle_listings(StoredRecord record);
+  std::vector<StoredListing> unsettled_listings(const StoredRecord& record);
+  dht::WriteOptions in_background() const;
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  index::DiskStore& store_;
+  index::Index& index_;
+  // The same records, by id and by time.
+  std::map<ImageId, Time> due_;
+  std::set<std::pair<Time, ImageId>> queue_;
+  // Set when a record did not fit the queue, so that only a sweep can find it.
+  bool overflowed_ = false;
+  TaskScope workers_;
+  TaskScope watcher_;
+};
+
+}  // namespace mosaic::search

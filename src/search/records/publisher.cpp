@@ -1,0 +1,237 @@
+#include "search/records/publisher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "search/records/guard.h"
+#include "search/records/statement.h"
+
+namespace mosaic::search {
+
+namespace {
+
+using Status = dht::WriteResult::Status;
+
+constexpr Duration kDoneMarkDelay = 2s;
+
+// Counts a request for as long as it runs, even if it is cancelled.
+class InFlight {
+ public:
+  explicit InFlight(size_t& count) : count_(++count) {}
+  InFlight(const InFlight&) = delete;
+  InFlight& operator=(const InFlight&) = delete;
+  ~InFlight() { --count_; }
+
+  bool over_limit() const { return count_ > Publisher::kMaxInFlight; }
+
+ private:
+  size_t& count_;
+};
+
+Failure overloaded() {
+  return {Failure::Kind::busy,
+          fmt::format("this peer is at its limit of {} writes in flight; try again shortly", Publisher::kMaxInFlight)};
+}
+
+Failure not_saved(std::string_view what) {
+  return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time; it is safe to repeat", what)};
+}
+
+std::optional<Failure> check_limits(const vision::Features& features, const Label& label) {
+  struct Limit {
+    std::string_view what;
+    size_t size;
+    size_t most;
+  };
+  for (const Limit& limit : {Limit{"descriptors", features.descriptors.size(), vision::kMaxDescriptors},
+                             Limit{"bytes of thumbnail", features.thumbnail.size(), vision::kMaxThumbnailBytes},
+                             Limit{"bytes of name", label.name.size(), kMaxListingNameBytes},
+                             Limit{"bytes of title", label.title.size(), kMaxTitleBytes},
+                             Limit{"bytes of url", label.url.size(), kMaxUrlBytes},
+                             Limit{"bytes of rights", label.rights.size(), kMaxRightsBytes}}) {
+    if (limit.size > limit.most) {
+      return Failure{Failure::Kind::too_large,
+                     fmt::format("{} {} are over the limit of {}", limit.size, limit.what, limit.most)};
+    }
+  }
+  if (features.descriptors.empty()) {
+    return Failure{Failure::Kind::no_features, "there are no descriptors; send at least one"};
+  }
+  if (!features.keypoints.empty() && features.keypoints.size() != features.descriptors.size()) {
+    return Failure{Failure::Kind::bad_request, "send one keypoint for each descriptor, or none"};
+  }
+  return std::nullopt;
+}
+
+// Mends the draft if that meets the objection, and otherwise returns the failure.
+std::optional<Failure> meet(Objection objection, Draft& draft) {
+  switch (objection.kind) {
+    case Objection::Kind::below_fence:
+      return std::nullopt;
+    case Objection::Kind::has_keypoints:
+      if (objection.keypoints.size() != draft.body.codes.size()) {
+        break;
+      }
+      draft.summary = objection.summary;
+      draft.body.keypoints = std::move(objection.keypoints);
+      return std::nullopt;
+    case Objection::Kind::too_many_listings:
+      return Failure{Failure::Kind::too_large,
+                     fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",
+                                 kMaxListingBytesPerImage)};
+    case Objection::Kind::bad_signature:
+      break;
+  }
+  return Failure{Failure::Kind::forbidden, "the record's holder refused the listing; do all peers run one version?"};
+}
+
+}  // namespace
+
+Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
+                     CatalogueReader& catalogues, const PublisherSeed& seed)
+    : runtime_(runtime), dht_(dht), index_(index), records_(records), catalogues_(catalogues), key_(seed) {}
+
+Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label, Time deadline) {
+  if (std::optional<Failure> failure = check_limits(features, label)) {
+    co_return *failure;
+  }
+  const InFlight in_flight(in_flight_);
+  if (in_flight.over_limit()) {
+    co_return overloaded();
+  }
+  Draft draft = Draft::of(std::move(features));
+  // The record goes first: postings without one could never be found again, to be finished or deleted.
+  const Outcome<dht::Version> version = co_await save_record(&draft, label, deadline);
+  if (!version) {
+    co_return version.failure();
+  }
+
+  const auto slot = layout::Slot::of(id(), label.name);
+  dht::Batch catalogue_entry;
+  layout::add_catalogue_entry(catalogue_entry, draft.id, slot, *version, layout::encode_label(label));
+  std::vector<Task<bool>> writes;
+  writes.push_back(index_.save(draft.id.key, *version, postings_of(draft.body), {.deadline = deadline}));
+  writes.push_back(save(std::move(catalogue_entry), deadline));
+  if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
+    co_return not_saved("the image's postings");
+  }
+  mark_done(draft.id, slot, *version);
+  co_return draft.id;
+}
+
+Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Time deadline) {
+  while (const std::optional<dht::Version> version = co_await dht_.take_version(draft->id.key, deadline)) {
+    dht::Batch batch;
+    draft->add_to(batch, *version);
+    add_listing(batch, key_, draft->id, *version, label);
+    const dht::WriteResult result =
+        co_await dht_.write(std::move(batch), {.deadline = deadline, .only_in_epoch = dht::epoch_of(*version)});
+    if (result.status == Status::busy) {
+      break;
+    }
+    if (!result.refusals.empty()) {
+      if (std::optional<Failure> failure = meet(Objection::parse(result.refusals.front().reason), *draft)) {
+        co_return *failure;
+      }
+    } else if (result.status == Status::saved) {
+      co_return *version;
+    }
+  }
+  co_return not_saved("the image's record");
+}
+
+Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, Time deadline) {
+  const InFlight in_flight(in_flight_);
+  if (in_flight.over_limit()) {
+    co_return overloaded();
+  }
+  co_return co_await remove_listings(id, std::move(name), deadline);
+}
+
+Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std::string> name, Time deadline) {
+  // The read only supplies the counts and the names. The tombstone is written whatever it shows.
+  const std::optional<Record> before = co_await records_.read(RecordQuery::of(id), deadline);
+  if (!before) {
+    co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; it is safe to repeat"};
+  }
+  std::vector<std::string> names;
+  for (const Listing& listing : before->listings) {
+    if (listing.publisher == key_.id() && (!name || *name == listing.label.name)) {
+      names.push_back(listing.label.name);
+    }
+  }
+  const Removal removal{.removed = names.size(), .other_listings = before->listings.size() - names.size()};
+  if (name) {
+    names = {*name};
+  }
+
+  while (const std::optional<dht::Version> version = co_await dht_.take_version(id.key, deadline)) {
+    dht::Batch tombstone;
+    add_tombstone(tombstone, key_, id, *version, name);
+    const dht::WriteResult result =
+        co_await dht_.write(std::move(tombstone), {.deadline = deadline, .only_in_epoch = dht::epoch_of(*version)});
+    if (result.status == Status::epoch_over) {
+      continue;
+    }
+    if (result.status == Status::busy || !result.refusals.empty()) {
+      break;
+    }
+    dht::Batch catalogue_entries;
+    for (const std::string& removed : names) {
+      layout::add_catalogue_entry(catalogue_entries, id, layout::Slot::of(key_.id(), removed), *version, std::nullopt);
+    }
+    if (!names.empty() && !co_await save(std::move(catalogue_entries), deadline)) {
+      break;
+    }
+    co_return removal;
+  }
+  co_return not_saved("the removal");
+}
+
+Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<ImageId> keep, Time deadline) {
+  const InFlight in_flight(in_flight_);
+  if (in_flight.over_limit()) {
+    co_return overloaded();
+  }
+  Removal total;
+  CatalogueQuery query{.publisher = id(), .name = name};
+  do {
+    const Outcome<CataloguePage> page = co_await catalogues_.list(query, deadline);
+    if (!page) {
+      co_return page.failure();
+    }
+    for (const CatalogueItem& item : page->items) {
+      if (item.id == keep) {
+        continue;
+      }
+      const Outcome<Removal> removal = co_await remove_listings(item.id, name, deadline);
+      if (!removal) {
+        co_return removal;
+      }
+      total.removed += removal->removed;
+      total.other_listings += removal->other_listings;
+    }
+    query.after = page->next;
+  } while (!query.after.empty());
+  co_return total;
+}
+
+Task<bool> Publisher::save(dht::Batch batch, Time deadline) {
+  co_return (co_await dht_.write(std::move(batch), {.deadline = deadline})).status == Status::saved;
+}
+
+void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
+  if (done_marks_.empty()) {
+    tasks_.spawn(send_done_marks());
+  }
+  done_marks_.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), version, {}});
+}
+
+Task<> Publisher::send_done_marks() {
+  co_await Sleep(runtime_.clock, kDoneMarkDelay);
+  // A mark that is lost only costs a publish's postings being written twice.
+  co_await save(std::exchange(done_marks_, {}), runtime_.clock.now() + kTimeLimit);
+}
+
+}  // namespace mosaic::search
