@@ -169,9 +169,10 @@ Task<bool> Janitor::settle_listings(StoredRecord record) {
     // At the body's own version: finishing another's publish must not outrank a removal that came after it.
     const std::optional<Body> body = record.read_body(store_);
     if (!body) {
-// Nothing to finish it from. The write was torn, so it was never acknowledged.
-co_return true;}
-if (!co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
+      // Nothing to finish it from. The write was torn, so it was never acknowledged.
+      co_return true;
+    }
+    if (!co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
       co_return false;
     }
   }
@@ -186,7 +187,7 @@ if (!co_await index_.save(id.key, record.body_version, postings_of(*body), in_ba
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
-  co_return result.status == dht::WriteResult::Status::saved && dht_.leads(id.key) &&
+  co_return result.status == dht::WriteResult::Status::saved&& dht_.leads(id.key) &&
       co_await dht_.write_as_first_holder(marks);
 }
 

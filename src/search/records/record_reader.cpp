@@ -77,7 +77,8 @@ wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::Re
 
 RecordReader::RecordReader(dht::Reads& reads, index::DiskStore& store) : reads_(reads) {
   reads.serve(kRecordService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
-                if (wire::RecordQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+                if (wire::RecordQuestion question;
+                    question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
                   out += kAnswerMark;
                   look_up(store, key, question).AppendToString(&out);
                 }
