@@ -16,6 +16,7 @@ class AppendFile {
  public:
   virtual ~AppendFile() = default;
   // False if the disk is full or failing; some of the bytes may have been written.
+  // A worker may append, and destroy the file, while nothing else uses it.
   [[nodiscard]] virtual bool append(std::string_view bytes) = 0;
   // True once the file's name and all bytes appended before the call are durable.
   virtual Future<bool> sync() = 0;

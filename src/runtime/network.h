@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/clock.h"
+
 namespace mosaic {
 
 // An IPv4 address and a port, in host byte order.
@@ -39,6 +41,8 @@ class Network {
   virtual void send(Address to, std::string_view datagrams) = 0;
   // An empty receiver discards what arrives.
   virtual void set_receiver(Receiver receiver) = 0;
+  // Inside the receiver: how long the datagram lay in the socket. It shows when the process is short of CPU time.
+  virtual Duration waited() const = 0;
 };
 
 }  // namespace mosaic

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "runtime/real/impaired_network.h"
 #include "runtime/runtime.h"
 
 namespace boost::asio {
@@ -10,13 +11,6 @@ class io_context;
 }
 
 namespace mosaic::real {
-
-// Harm done on purpose to the datagrams that a peer sends, to try a bad network without root.
-struct Impairment {
-  // From 0 to 1.
-  double loss = 0;
-  Duration delay{};
-};
 
 struct Options {
   // Created if missing.

@@ -1,5 +1,10 @@
 #include "runtime/simulated/fabric.h"
 
+#include <array>
+
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
+
 namespace mosaic::simulated {
 
 void Fabric::set_all_links(Link link) {
@@ -28,7 +33,11 @@ bool Fabric::connected(Address from, Address to) const {
 
 void Fabric::send(Address from, Address to, std::string_view datagrams, Duration after) {
   const Link link = links_ ? links_(from, to) : Link{};
-  const Time arrival = timeline_.now() + after + link.delay + random_.between({}, link.jitter);
+  const Time departure = timeline_.now() + after;
+  const std::array<uint64_t, 3> occasion = {from.packed(), to.packed(),
+                                            static_cast<uint64_t>(departure.time_since_epoch().count())};
+  const Time arrival =
+      departure + link.delay + SeededRandom(hash64(bytes_of(occasion), seed_)).between({}, link.jitter);
   const auto late = [&] { return arrival + random_.between({}, link.straggler_delay); };
   for (size_t offset = 0; offset < datagrams.size(); offset += kMaxDatagramBytes) {
     const std::string_view datagram = datagrams.substr(offset, kMaxDatagramBytes);

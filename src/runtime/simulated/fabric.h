@@ -14,7 +14,7 @@ namespace mosaic::simulated {
 // What happens to datagrams in one direction between two addresses.
 struct Link {
   Duration delay = 100us;
-  // Up to this much more, drawn once for each send.
+  // Up to this much more, the same for everything sent on the link at one instant.
   Duration jitter = 50us;
   double loss = 0;
   double duplication = 0;
@@ -29,7 +29,7 @@ class Fabric {
   // Sees each datagram as it is sent, and returns whether it may travel.
   using Filter = std::function<bool(Address from, Address to, std::string_view datagram)>;
 
-  Fabric(Clock& timeline, uint64_t seed) : timeline_(timeline), random_(seed) {}
+  Fabric(Clock& timeline, uint64_t seed) : timeline_(timeline), seed_(seed), random_(seed) {}
 
   void set_all_links(Link link);
   void set_links(std::function<Link(Address from, Address to)> link_between) { links_ = std::move(link_between); }
@@ -62,6 +62,7 @@ class Fabric {
   void land(size_t slot);
 
   Clock& timeline_;
+  uint64_t seed_;
   SeededRandom random_;
   std::function<Link(Address, Address)> links_;
   Filter filter_;

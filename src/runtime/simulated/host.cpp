@@ -16,12 +16,17 @@ Host::Host(Clock& timeline, Fabric& fabric, Address address, uint64_t seed, LogS
 
 void Host::attach() {
   fabric_.attach(address_, [this](Address from, std::string_view datagram) {
-    clock_.interrupt([&] { deliver(from, datagram); },
-                     [&] { return [this, from, kept = std::string(datagram)] { deliver(from, kept); }; });
+    clock_.interrupt([&] { deliver(from, datagram, {}); },
+                     [&] {
+                       return [this, from, kept = std::string(datagram), arrived = clock_.now() - clock_.busy_for()] {
+                         deliver(from, kept, clock_.now() - arrived);
+                       };
+                     });
   });
 }
 
-void Host::deliver(Address from, std::string_view datagram) {
+void Host::deliver(Address from, std::string_view datagram, Duration waited) {
+  waited_ = waited;
   if (receiver_) {
     receiver_(from, datagram);
   }

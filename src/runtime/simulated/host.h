@@ -35,10 +35,11 @@ class Host final : private Network, private Workers, private Log {
  private:
   void end_process(const std::function<void()>& destroy, bool power_lost);
   void attach();
-  void deliver(Address from, std::string_view datagram);
+  void deliver(Address from, std::string_view datagram, Duration waited);
 
   void send(Address to, std::string_view datagrams) override;
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  Duration waited() const override { return waited_; }
   Future<> run(std::function<void()> work) override;
   void info(std::string_view line) override { log_(address_, false, line); }
   void warn(std::string_view line) override { log_(address_, true, line); }
@@ -50,6 +51,7 @@ class Host final : private Network, private Workers, private Log {
   HostClock clock_;
   MemoryDisk disk_;
   Receiver receiver_;
+  Duration waited_{};
   Runtime runtime_;
 };
 

@@ -67,7 +67,7 @@ void HostClock::finish_running() {
   plan_wake();
 }
 
-// Overdue timers and waiting datagrams take turns, as they do in a real event loop.
+// Overdue timers and batches of waiting datagrams take turns, as they do in a real event loop.
 void HostClock::wake() {
   const bool timer_due = !timers_.empty() && timers_.earliest() <= now();
   if (free() && !posted_.empty()) {
@@ -77,7 +77,11 @@ void HostClock::wake() {
     run(timers_.take_earliest());
   } else if (free() && !backlog_.empty()) {
     timer_ran_last_ = false;
-    run(take_front(backlog_));
+    run([this] {
+      for (size_t taken = 0; taken < kBacklogBatch && !backlog_.empty() && !paused_; ++taken) {
+        take_front(backlog_)();
+      }
+    });
   } else {
     plan_wake();
   }

@@ -49,6 +49,7 @@ class HostClock final : public Clock {
  private:
   // About what a socket's buffer holds.
   static constexpr size_t kMaxBacklog = 4096;
+  static constexpr size_t kBacklogBatch = 64;
 
   template <typename Event>
   void run(const Event& event) {

@@ -1,0 +1,224 @@
+#include "runtime/real/folder_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace mosaic::real {
+
+class Descriptor {
+ public:
+  Descriptor(int folder, const std::string& name, int flags)
+      : handle_(openat(folder, name.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() {
+    if (valid()) {
+      close(handle_);
+    }
+  }
+
+  bool valid() const { return handle_ >= 0; }
+  int handle() const { return handle_; }
+
+ private:
+  int handle_;
+};
+
+namespace {
+
+constexpr std::string_view kUnfinishedSuffix = ".unfinished";
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+// Returns how many bytes were written.
+size_t write_all(const Descriptor& file, std::string_view bytes) {
+  size_t written = 0;
+  while (written < bytes.size()) {
+    const ssize_t count = write(file.handle(), bytes.data() + written, bytes.size() - written);
+    if (count > 0) {
+      written += count;
+    } else if (count == 0 || errno != EINTR) {
+      break;
+    }
+  }
+  return written;
+}
+
+class Appender final : public AppendFile {
+ public:
+  Appender(HelperThreads& syncs, std::shared_ptr<const Descriptor> folder, const std::string& name)
+      : syncs_(syncs), shared_(std::make_shared<Shared>(std::move(folder), name)) {}
+
+  bool valid() const { return shared_->file.valid(); }
+
+  bool append(std::string_view bytes) override {
+    const size_t written = write_all(shared_->file, bytes);
+    size_ += written;
+    return written == bytes.size();
+  }
+
+  Future<bool> sync() override {
+    return syncs_.run<bool>([shared = shared_] { return shared->sync(); });
+  }
+
+  uint64_t size() const override { return size_; }
+
+ private:
+  struct Shared {
+    Shared(std::shared_ptr<const Descriptor> in_folder, const std::string& name)
+        : folder(std::move(in_folder)), file(folder->handle(), name, O_WRONLY | O_CREAT | O_EXCL) {}
+
+    // The kernel reports a lost write only once, so syncs take turns and a failure is remembered.
+    bool sync() {
+      const std::lock_guard lock(mutex);
+      failed = failed || fdatasync(file.handle()) != 0 || (!name_durable && fsync(folder->handle()) != 0);
+      name_durable = true;
+      return !failed;
+    }
+
+    std::shared_ptr<const Descriptor> folder;
+    Descriptor file;
+    std::mutex mutex;
+    bool name_durable = false;
+    bool failed = false;
+  };
+
+  HelperThreads& syncs_;
+  std::shared_ptr<Shared> shared_;
+  uint64_t size_ = 0;
+};
+
+class Mapping final : public MappedFile {
+ public:
+  Mapping(void* start, size_t size) : start_(start), size_(size) {}
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping() override {
+    if (size_ > 0) {
+      munmap(start_, size_);
+    }
+  }
+
+  std::string_view bytes() const override { return {static_cast<const char*>(start_), size_}; }
+
+ private:
+  void* start_;
+  size_t size_;
+};
+
+std::shared_ptr<const Descriptor> open_and_lock(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    throw std::runtime_error(fmt::format("cannot create the data folder {}: {}", path.string(), error.message()));
+  }
+  auto folder = std::make_shared<const Descriptor>(AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
+  if (!folder->valid() || access(path.c_str(), W_OK) != 0) {
+    throw std::runtime_error(fmt::format("cannot use the data folder {}: {}", path.string(), last_error()));
+  }
+  if (flock(folder->handle(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error(fmt::format("cannot lock the data folder {}: {}", path.string(),
+                                         errno == EWOULDBLOCK ? "another peer is using it" : last_error()));
+  }
+  return folder;
+}
+
+}  // namespace
+
+FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
+    : log_(log),
+      path_(std::move(folder)),
+      folder_(open_and_lock(path_)),
+      syncs_(loop, {.name = "mosaic-sync", .max_threads = 3, .niceness = 0}),
+      replacements_(loop, {.name = "mosaic-replace", .max_threads = 1, .niceness = 0}) {
+  const auto sync = [this](const std::string& name) {
+    if (const Descriptor file(folder_->handle(), name, O_RDONLY); file.valid() && fsync(file.handle()) != 0) {
+      throw std::runtime_error(fmt::format("cannot sync {}: {}", (path_ / name).string(), last_error()));
+    }
+  };
+  std::ranges::for_each(list(), sync);
+  sync(".");
+  sync("..");
+}
+
+std::vector<std::string> FolderDisk::list() {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(path_, error)) {
+    if (std::string name = entry.path().filename();
+        entry.is_regular_file(error) && !name.ends_with(kUnfinishedSuffix)) {
+      names.push_back(std::move(name));
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::unique_ptr<AppendFile> FolderDisk::create(const std::string& name) {
+  // A new file and not a truncated one, since the old one may be mapped.
+  remove(name);
+  auto file = std::make_unique<Appender>(syncs_, folder_, name);
+  if (!file->valid()) {
+    log_.warn(fmt::format("cannot create {}: {}", (path_ / name).string(), last_error()));
+    return nullptr;
+  }
+  return file;
+}
+
+std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
+  const Descriptor file(folder_->handle(), name, O_RDONLY);
+  struct stat status{};
+  if (file.valid() && fstat(file.handle(), &status) == 0) {
+    void* start =
+        status.st_size == 0 ? nullptr : mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, file.handle(), 0);
+    if (start != MAP_FAILED) {
+      return std::make_shared<Mapping>(start, status.st_size);
+    }
+  }
+  if (errno != ENOENT) {
+    log_.warn(fmt::format("cannot read {}: {}", (path_ / name).string(), last_error()));
+  }
+  return nullptr;
+}
+
+std::optional<std::string> FolderDisk::read(const std::string& name, uint64_t offset, size_t count) {
+  const Descriptor file(folder_->handle(), name, O_RDONLY);
+  std::string bytes(count, '\0');
+  if (pread(file.handle(), bytes.data(), count, static_cast<off_t>(offset)) != static_cast<ssize_t>(count)) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+Future<bool> FolderDisk::replace(const std::string& name, std::string contents) {
+  return replacements_.run<bool>([this, name, contents = std::move(contents)] {
+    const int folder = folder_->handle();
+    const std::string unfinished = name + std::string(kUnfinishedSuffix);
+    const Descriptor file(folder, unfinished, O_WRONLY | O_CREAT | O_TRUNC);
+    if (file.valid() && write_all(file, contents) == contents.size() && fdatasync(file.handle()) == 0 &&
+        renameat(folder, unfinished.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0) {
+      return true;
+    }
+    log_.warn(fmt::format("cannot write {}: {}", (path_ / name).string(), last_error()));
+    remove(unfinished);
+    return false;
+  });
+}
+
+void FolderDisk::remove(const std::string& name) { unlinkat(folder_->handle(), name.c_str(), 0); }
+
+uint64_t FolderDisk::free_bytes() {
+  struct statvfs status{};
+  return fstatvfs(folder_->handle(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+}  // namespace mosaic::real

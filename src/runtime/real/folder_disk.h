@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/disk.h"
+#include "runtime/real/helper_threads.h"
+#include "runtime/runtime.h"
+
+namespace mosaic::real {
+
+class Descriptor;
+
+// A folder of the file system, which no other process may use at the same time.
+class FolderDisk final : public Disk {
+ public:
+  // Makes durable whatever an earlier run left unsynced, since this run will read it and rely on it.
+  // Throws std::runtime_error if the folder cannot be used.
+  FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder);
+
+  std::vector<std::string> list() override;
+  std::unique_ptr<AppendFile> create(const std::string& name) override;
+  std::shared_ptr<const MappedFile> map(const std::string& name) override;
+  std::optional<std::string> read(const std::string& name, uint64_t offset, size_t count) override;
+  Future<bool> replace(const std::string& name, std::string contents) override;
+  void remove(const std::string& name) override;
+  uint64_t free_bytes() override;
+
+ private:
+  Log& log_;
+  std::filesystem::path path_;
+  std::shared_ptr<const Descriptor> folder_;
+  // The log's syncs must not wait behind a large file's.
+  HelperThreads syncs_;
+  // One thread, so that replacements of a file keep their order.
+  HelperThreads replacements_;
+};
+
+}  // namespace mosaic::real

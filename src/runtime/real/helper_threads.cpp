@@ -1,0 +1,50 @@
+#include "runtime/real/helper_threads.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+
+namespace mosaic::real {
+
+HelperThreads::~HelperThreads() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  changed_.notify_all();
+}
+
+void HelperThreads::add(Job job) {
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+    if (jobs_.size() > idle_threads_ && threads_.size() < options_.max_threads) {
+      threads_.emplace_back([this] { work(); });
+    }
+  }
+  changed_.notify_one();
+}
+
+void HelperThreads::work() {
+  pthread_setname_np(pthread_self(), options_.name);
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
+  while (true) {
+    Job job;
+    {
+      std::unique_lock lock(mutex_);
+      ++idle_threads_;
+      changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+      --idle_threads_;
+      if (stopping_) {
+        return;
+      }
+      job = std::move(jobs_.front());
+      jobs_.pop_front();
+    }
+    std::function<void()> afterwards = job();
+    job = nullptr;
+    boost::asio::post(loop_.io(), std::move(afterwards));
+  }
+}
+
+}  // namespace mosaic::real

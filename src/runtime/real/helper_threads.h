@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "runtime/future.h"
+#include "runtime/real/event_loop.h"
+
+namespace mosaic::real {
+
+// Runs jobs off the peer's thread, starting them in order. A thread is started only when a job finds none idle.
+class HelperThreads {
+ public:
+  struct Options {
+    // At most 15 characters.
+    const char* name;
+    size_t max_threads;
+    int niceness;
+  };
+
+  HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {}
+  // Waits for the jobs that have begun, and drops the others.
+  ~HelperThreads();
+
+  // To be called on the peer's thread. The job is destroyed on the helper.
+  template <typename T>
+  Future<T> run(std::function<T()> job) {
+    // A promise is not thread-safe, so it only passes through the helper.
+    auto promise = std::make_shared<Promise<T>>(loop_);
+    Future<T> future = promise->future();
+    add([job = std::move(job), promise = std::move(promise)]() mutable -> std::function<void()> {
+      return [result = job(), promise = std::move(promise)] { promise->set(result); };
+    });
+    return future;
+  }
+
+ private:
+  // Returns what the peer's thread is to do afterwards.
+  using Job = std::function<std::function<void()>()>;
+
+  void add(Job job);
+  void work();
+
+  EventLoop& loop_;
+  Options options_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Job> jobs_;
+  size_t idle_threads_ = 0;
+  bool stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace mosaic::real

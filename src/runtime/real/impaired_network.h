@@ -1,0 +1,33 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace mosaic::real {
+
+// Harm done on purpose to the datagrams that a peer sends, to try a bad network without root.
+struct Impairment {
+  // From 0 to 1.
+  double loss = 0;
+  Duration delay{};
+
+  bool operator==(const Impairment&) const = default;
+};
+
+// It must live for as long as the clock runs.
+class ImpairedNetwork final : public Network {
+ public:
+  ImpairedNetwork(Network& inner, Clock& clock, Random& random, Impairment impairment)
+      : inner_(inner), clock_(clock), random_(random), impairment_(impairment) {}
+
+  void send(Address to, std::string_view datagrams) override;
+  void set_receiver(Receiver receiver) override { inner_.set_receiver(std::move(receiver)); }
+  Duration waited() const override { return inner_.waited(); }
+
+ private:
+  Network& inner_;
+  Clock& clock_;
+  Random& random_;
+  Impairment impairment_;
+};
+
+}  // namespace mosaic::real

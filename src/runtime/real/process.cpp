@@ -1,0 +1,102 @@
+#include "runtime/real/process.h"
+
+#include <fmt/chrono.h>
+#include <sodium.h>
+
+#include <array>
+
+#include "runtime/check.h"
+#include "runtime/real/folder_disk.h"
+#include "runtime/real/udp_socket.h"
+
+namespace mosaic::real {
+namespace {
+
+class SystemRandom final : public Random {
+ public:
+  SystemRandom() { check(sodium_init() >= 0, "libsodium starts"); }
+
+  uint64_t operator()() override {
+    if (left_ == 0) {
+      randombytes_buf(pool_.data(), sizeof pool_);
+      left_ = pool_.size();
+    }
+    return pool_[--left_];
+  }
+
+ private:
+  std::array<uint64_t, 128> pool_{};
+  size_t left_ = 0;
+};
+
+// May be used from any thread.
+class StandardErrorLog final : public Log {
+ public:
+  void info(std::string_view line) override { write("", line); }
+  void warn(std::string_view line) override { write("warning: ", line); }
+
+ private:
+  static void write(std::string_view level, std::string_view line) {
+    const auto now = std::chrono::system_clock::now();
+    const std::string text = fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z {}{}\n", fmt::gmtime(now),
+                                         now.time_since_epoch() / 1ms % 1000, level, line);
+    // Unlike fmt::print, this does not throw when the log's disk is full.
+    std::fwrite(text.data(), 1, text.size(), stderr);
+  }
+};
+
+class WorkerThreads final : public Workers {
+ public:
+  explicit WorkerThreads(EventLoop& loop) : threads_(loop, {.name = "mosaic-work", .max_threads = 2, .niceness = 10}) {}
+
+  Future<> run(std::function<void()> work) override {
+    return threads_.run<std::monostate>([work = std::move(work)] {
+      work();
+      return std::monostate();
+    });
+  }
+
+ private:
+  HelperThreads threads_;
+};
+
+}  // namespace
+
+struct Process::Parts {
+  explicit Parts(const Options& options)
+      : disk(loop, log, options.data),
+        socket(loop.io(), options.listen),
+        impaired(socket, loop, random, options.impairment),
+        workers(loop),
+        runtime{.clock = loop,
+                .random = random,
+                .network = options.impairment == Impairment() ? static_cast<Network&>(socket) : impaired,
+                .disk = disk,
+                .workers = workers,
+                .log = log} {}
+
+  EventLoop loop;
+  SystemRandom random;
+  StandardErrorLog log;
+  FolderDisk disk;
+  UdpSocket socket;
+  ImpairedNetwork impaired;
+  WorkerThreads workers;
+  Runtime runtime;
+};
+
+Process::Process(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
+
+Process::~Process() = default;
+
+Runtime& Process::runtime() { return parts_->runtime; }
+
+Address Process::address() const { return parts_->socket.address(); }
+
+boost::asio::io_context& Process::io() { return parts_->loop.io(); }
+
+void Process::run() { parts_->loop.run(); }
+
+void Process::stop() { parts_->loop.io().stop(); }
+
+}  // namespace mosaic::real

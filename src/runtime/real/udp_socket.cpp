@@ -1,0 +1,142 @@
+#include "runtime/real/udp_socket.h"
+
+#include <fmt/format.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+
+namespace mosaic::real {
+namespace {
+
+using boost::asio::ip::udp;
+
+// The kernel lowers this to net.core.rmem_max and wmem_max.
+constexpr int kSocketBufferBytes = 4 << 20;
+constexpr size_t kMaxPacketBytes = size_t{64} << 10;
+constexpr size_t kMaxBytesInSend = 46 * kMaxDatagramBytes;
+constexpr size_t kPacketsInBatch = 8;
+// So that a flood cannot keep the thread from its timers.
+constexpr int kMaxBatchesInTurn = 32;
+
+udp::endpoint endpoint_of(Address address) { return {boost::asio::ip::address_v4(address.host), address.port}; }
+
+template <typename T>
+T control_value(cmsghdr* message) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(message), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(boost::asio::io_context& io, Address listen)
+    : socket_(io, udp::v4()), buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
+  const int handle = socket_.native_handle();
+  fcntl(handle, F_SETFD, FD_CLOEXEC);
+  if (boost::system::error_code error; socket_.bind(endpoint_of(listen), error)) {
+    throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
+  }
+  socket_.set_option(udp::socket::receive_buffer_size(kSocketBufferBytes));
+  socket_.set_option(udp::socket::send_buffer_size(kSocketBufferBytes));
+  const int on = 1;
+  setsockopt(handle, SOL_UDP, UDP_GRO, &on, sizeof on);
+  setsockopt(handle, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
+  await_datagrams();
+}
+
+Address UdpSocket::address() const {
+  const udp::endpoint bound = socket_.local_endpoint();
+  return {.host = bound.address().to_v4().to_uint(), .port = bound.port()};
+}
+
+void UdpSocket::send(Address to, std::string_view datagrams) {
+  for (size_t start = 0; start < datagrams.size(); start += kMaxBytesInSend) {
+    const std::string_view packet = datagrams.substr(start, kMaxBytesInSend);
+    // Some devices and narrow paths refuse a packet that is still to be cut.
+    if (!send_packet(to, packet) && packet.size() > kMaxDatagramBytes && errno != EAGAIN) {
+      for (size_t offset = 0; offset < packet.size(); offset += kMaxDatagramBytes) {
+        send_packet(to, packet.substr(offset, kMaxDatagramBytes));
+      }
+    }
+  }
+}
+
+bool UdpSocket::send_packet(Address to, std::string_view datagrams) {
+  udp::endpoint destination = endpoint_of(to);
+  iovec bytes{.iov_base = const_cast<char*>(datagrams.data()), .iov_len = datagrams.size()};
+  msghdr packet{.msg_name = destination.data(),
+                .msg_namelen = static_cast<socklen_t>(destination.size()),
+                .msg_iov = &bytes,
+                .msg_iovlen = 1};
+  constexpr uint16_t kSegment = kMaxDatagramBytes;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment)> control{};
+  if (datagrams.size() > kSegment) {
+    packet.msg_control = control.data();
+    packet.msg_controllen = control.size();
+    cmsghdr* message = CMSG_FIRSTHDR(&packet);
+    message->cmsg_len = CMSG_LEN(sizeof kSegment);
+    message->cmsg_level = SOL_UDP;
+    message->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(message), &kSegment, sizeof kSegment);
+  }
+  return sendmsg(socket_.native_handle(), &packet, MSG_DONTWAIT) >= 0;
+}
+
+void UdpSocket::await_datagrams() {
+  socket_.async_wait(udp::socket::wait_read, [this](boost::system::error_code error) {
+    if (error == boost::asio::error::operation_aborted) {
+      return;
+    }
+    for (int batches = 0; batches < kMaxBatchesInTurn && receive_batch(); ++batches) {
+    }
+    await_datagrams();
+  });
+}
+
+bool UdpSocket::receive_batch() {
+  struct Slot {
+    sockaddr_in source;
+    iovec buffer;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
+  };
+  std::array<Slot, kPacketsInBatch> slots{};
+  std::array<mmsghdr, kPacketsInBatch> packets{};
+  for (size_t i = 0; i < kPacketsInBatch; ++i) {
+    slots[i].buffer = {.iov_base = &buffers_[i * kMaxPacketBytes], .iov_len = kMaxPacketBytes};
+    packets[i].msg_hdr = {.msg_name = &slots[i].source,
+                          .msg_namelen = sizeof(sockaddr_in),
+                          .msg_iov = &slots[i].buffer,
+                          .msg_iovlen = 1,
+                          .msg_control = slots[i].control.data(),
+                          .msg_controllen = slots[i].control.size()};
+  }
+  const int received = recvmmsg(socket_.native_handle(), packets.data(), packets.size(), MSG_DONTWAIT, nullptr);
+  for (int i = 0; i < received; ++i) {
+    deliver(packets[i].msg_hdr, packets[i].msg_len);
+  }
+  return received == kPacketsInBatch;
+}
+
+void UdpSocket::deliver(msghdr& packet, size_t bytes) {
+  size_t segment = bytes;
+  waited_ = {};
+  for (cmsghdr* message = CMSG_FIRSTHDR(&packet); message != nullptr; message = CMSG_NXTHDR(&packet, message)) {
+    if (message->cmsg_level == SOL_UDP && message->cmsg_type == UDP_GRO) {
+      segment = control_value<int>(message);
+    } else if (message->cmsg_level == SOL_SOCKET && message->cmsg_type == SCM_TIMESTAMP) {
+      const auto arrived = control_value<timeval>(message);
+      const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+      waited_ = std::max(now - std::chrono::seconds(arrived.tv_sec) - Duration(arrived.tv_usec), Duration());
+    }
+  }
+  const auto* source = static_cast<const sockaddr_in*>(packet.msg_name);
+  const Address from{.host = ntohl(source->sin_addr.s_addr), .port = ntohs(source->sin_port)};
+  const std::string_view datagrams(static_cast<const char*>(packet.msg_iov->iov_base), bytes);
+  for (size_t offset = 0; offset < bytes && receiver_; offset += segment) {
+    receiver_(from, datagrams.substr(offset, segment));
+  }
+}
+
+}  // namespace mosaic::real

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/asio/ip/udp.hpp>
+#include <memory>
+
+#include "runtime/network.h"
+
+struct msghdr;
+
+namespace mosaic::real {
+
+// A burst crosses the kernel as one packet in each direction, where the kernel can do that (GSO and GRO).
+class UdpSocket final : public Network {
+ public:
+  // Throws std::runtime_error if the address cannot be bound.
+  UdpSocket(boost::asio::io_context& io, Address listen);
+
+  void send(Address to, std::string_view datagrams) override;
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  Duration waited() const override { return waited_; }
+
+  Address address() const;
+
+ private:
+  bool send_packet(Address to, std::string_view datagrams);
+  void await_datagrams();
+  // Returns whether more may be waiting.
+  bool receive_batch();
+  void deliver(msghdr& packet, size_t bytes);
+
+  boost::asio::ip::udp::socket socket_;
+  Receiver receiver_;
+  Duration waited_{};
+  // Left uninitialized, so that only the pages that packets reach take memory.
+  std::unique_ptr<char[]> buffers_;
+};
+
+}  // namespace mosaic::real

@@ -1,0 +1,176 @@
+#include "transport/callee.h"
+
+namespace mosaic::transport {
+namespace {
+
+// Sweeps ride on arriving frames, so an idle peer is not woken for them.
+constexpr Duration kSweepInterval = 250ms;
+// A caller that is still there is heard well within this.
+constexpr Duration kLongestSilenceInAssembly = 3s;
+
+}  // namespace
+
+void Callee::receive(Contact from, const Frame& frame, std::string_view payload) {
+  const Time now = runtime_.clock.now();
+  if (now >= next_sweep_) {
+    forget_expired(now);
+  }
+  const auto known = exchanges_.find({.caller = from.incarnation, .call = frame.call});
+  Exchange* exchange = known == exchanges_.end() ? nullptr : &known->second;
+  if (exchange == nullptr && frame.kind == FrameKind::request) {
+    exchange = open(from, frame);
+  } else if (exchange == nullptr && frame.wait > 0) {
+    // The reply is no longer kept. An empty receipt asks for the whole request again.
+    Frame forgotten = frame;
+    forgotten.burst = kEveryBurst;
+    send_receipt(from, forgotten, Incoming());
+  }
+  if (exchange == nullptr) {
+    return;
+  }
+  const Time arrived = now - runtime_.network.waited();
+  exchange->stamp_offset = frame.stamp - stamp_of(arrived);
+  if (frame.kind == FrameKind::request) {
+    on_request_fragment(*exchange, frame, payload, arrived);
+  } else {
+    on_receipt(*exchange, frame, payload);
+  }
+}
+
+Callee::Exchange* Callee::open(Contact from, const Frame& frame) {
+  Usage& usage = usage_[index_of(frame.priority)];
+  const size_t assembly_bytes = frame.fragments > 1 ? frame.fragments * kFragmentBytes : 0;
+  if (!queue_.serves(frame.method) || usage.open_exchanges >= kMaxOpenExchanges ||
+      usage.assembly_bytes + assembly_bytes > kMaxAssemblyBytes) {
+    channel_.counters().requests_dropped[index_of(frame.priority)] += frame.ends_burst;
+    return nullptr;
+  }
+  ++usage.open_exchanges;
+  usage.assembly_bytes += assembly_bytes;
+  const ExchangeId id{.caller = from.incarnation, .call = frame.call};
+  Exchange& exchange = exchanges_.try_emplace(id, runtime_.clock).first->second;
+  exchange.id = id;
+  exchange.caller = from.address;
+  exchange.priority = frame.priority;
+  exchange.assembly_bytes = assembly_bytes;
+  return &exchange;
+}
+
+void Callee::on_request_fragment(Exchange& exchange, const Frame& frame, std::string_view payload, Time arrived) {
+  if (!exchange.request.complete()) {
+    exchange.request.add(frame, payload);
+    if (exchange.request.complete()) {
+      dispatch(exchange, frame, arrived);
+      return;
+    }
+    exchange.expires = arrived + std::min(Duration(frame.wait), kLongestSilenceInAssembly);
+  }
+  if (frame.ends_burst != 0 && exchange.reply) {
+    exchange.reply->probe();
+    send_due(exchange);
+  } else if (frame.ends_burst != 0) {
+    send_receipt({.address = exchange.caller, .incarnation = exchange.id.caller}, frame, exchange.request);
+  }
+}
+
+void Callee::on_receipt(Exchange& exchange, const Frame& receipt, std::string_view arrived) {
+  if (receipt.wait == 0) {
+    forget(exchange.id);
+  } else if (exchange.reply) {
+    if (receipt.edition == exchange.edition) {
+      exchange.reply->take_receipt(receipt, arrived);
+    } else {
+      exchange.reply->probe();
+    }
+    send_due(exchange);
+  }
+}
+
+void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
+  usage_[index_of(exchange.priority)].assembly_bytes -= std::exchange(exchange.assembly_bytes, 0);
+  ++channel_.counters().received[index_of(exchange.priority)].messages;
+  exchange.expires = arrived + Duration(frame.wait);
+  const ExchangeId id = exchange.id;
+  RequestQueue::Item item{.method = frame.method,
+                          .request = {.from = {.address = exchange.caller, .incarnation = id.caller},
+                                      .body = exchange.request.take(),
+                                      .reply = [this, id](std::string body) { reply(id, std::move(body)); }},
+                          .arrived = arrived,
+                          .deadline = exchange.expires};
+  if (exchange.priority == Priority::control) {
+    queue_.handle_now(Priority::control, std::move(item));
+  } else if (!queue_.add(exchange.priority, std::move(item))) {
+    forget(id);
+  }
+}
+
+void Callee::reply(ExchangeId id, std::string body) {
+  Outgoing message(std::move(body));
+  const auto found = exchanges_.find(id);
+  if (found == exchanges_.end() || found->second.reply || !found->second.request.complete()) {
+    return;
+  }
+  Exchange& exchange = found->second;
+  --usage_[index_of(exchange.priority)].open_exchanges;
+  ++channel_.counters().sent[index_of(exchange.priority)].messages;
+  reply_bytes_ += message.bytes();
+  exchange.reply = std::move(message);
+  exchange.edition = ++last_edition_;
+  exchange.place_among_replies = replies_.insert(replies_.end(), id);
+  send_due(exchange);
+  while (replies_.size() > kMaxKeptReplies || reply_bytes_ > kMaxKeptReplyBytes) {
+    forget(replies_.front());
+  }
+}
+
+void Callee::send_due(Exchange& exchange) {
+  const Time now = runtime_.clock.now();
+  exchange.reply->send_burst(channel_, {.address = exchange.caller, .incarnation = exchange.id.caller},
+                             {.call = exchange.id.call,
+                              .kind = FrameKind::reply,
+                              .priority = exchange.priority,
+                              .edition = exchange.edition,
+                              .stamp = stamp_of(now) + exchange.stamp_offset,
+                              .wait = wait_of(queue_.delay())});
+  if (exchange.reply->has_due() && now < exchange.expires) {
+    exchange.next_burst.set(now + kBurstGap, [this, &exchange] { send_due(exchange); });
+  } else {
+    exchange.next_burst.cancel();
+  }
+}
+
+void Callee::send_receipt(Contact to, const Frame& answered, const Incoming& request) {
+  channel_.send(to,
+                {.call = answered.call,
+                 .kind = FrameKind::request_receipt,
+                 .priority = answered.priority,
+                 .ends_burst = 1,
+                 .burst = answered.burst,
+                 .stamp = answered.stamp + wait_of(runtime_.network.waited())},
+                request.receipt());
+}
+
+void Callee::forget(ExchangeId id) {
+  const auto found = exchanges_.find(id);
+  const Exchange& exchange = found->second;
+  if (exchange.reply) {
+    reply_bytes_ -= exchange.reply->bytes();
+    replies_.erase(exchange.place_among_replies);
+  } else {
+    Usage& usage = usage_[index_of(exchange.priority)];
+    --usage.open_exchanges;
+    usage.assembly_bytes -= exchange.assembly_bytes;
+  }
+  exchanges_.erase(found);
+}
+
+void Callee::forget_expired(Time now) {
+  next_sweep_ = now + kSweepInterval;
+  for (auto entry = exchanges_.begin(); entry != exchanges_.end();) {
+    if (const Exchange& exchange = (entry++)->second; exchange.expires < now) {
+      forget(exchange.id);
+    }
+  }
+}
+
+}  // namespace mosaic::transport

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "transport/fragments.h"
+#include "transport/request_queue.h"
+
+namespace mosaic::transport {
+
+// Other peers' calls to this one: it assembles requests, hides repeats from handlers, and keeps recent replies in case
+// they were lost. An exchange is forgotten once its caller has stopped waiting.
+class Callee {
+ public:
+  // Both for each priority, of requests that are not yet answered.
+  static constexpr size_t kMaxOpenExchanges = 8192;
+  static constexpr size_t kMaxAssemblyBytes = size_t{4} << 20;
+  // The oldest replies make room. Their requests, if repeated, are handled again.
+  static constexpr size_t kMaxKeptReplies = 1024;
+  static constexpr size_t kMaxKeptReplyBytes = size_t{2} << 20;
+
+  Callee(Runtime& runtime, Channel& channel, RequestQueue& queue)
+      : runtime_(runtime), channel_(channel), queue_(queue) {}
+
+  // Takes requests and reply receipts.
+  void receive(Contact from, const Frame& frame, std::string_view payload);
+
+ private:
+  struct ExchangeId {
+    Incarnation caller;
+    uint32_t call;
+
+    bool operator==(const ExchangeId&) const = default;
+  };
+  struct HashId {
+    size_t operator()(const ExchangeId& id) const noexcept { return static_cast<uint64_t>(id.caller) + id.call; }
+  };
+  struct Exchange {
+    explicit Exchange(Clock& clock) : next_burst(clock) {}
+
+    ExchangeId id{};
+    Address caller;
+    Priority priority{};
+    Time expires;
+    // The caller's clock minus ours, as of its latest frame and but for the time that took to arrive.
+    uint32_t stamp_offset = 0;
+    Incoming request;
+    size_t assembly_bytes = 0;
+    std::optional<Outgoing> reply;
+    uint16_t edition = 0;
+    std::list<ExchangeId>::iterator place_among_replies;
+    Timer next_burst;
+  };
+  struct Usage {
+    size_t open_exchanges = 0;
+    size_t assembly_bytes = 0;
+  };
+
+  Exchange* open(Contact from, const Frame& frame);
+  void on_request_fragment(Exchange& exchange, const Frame& frame, std::string_view payload, Time arrived);
+  void on_receipt(Exchange& exchange, const Frame& receipt, std::string_view arrived);
+  void dispatch(Exchange& exchange, const Frame& frame, Time arrived);
+  void reply(ExchangeId id, std::string body);
+  void send_due(Exchange& exchange);
+  void send_receipt(Contact to, const Frame& answered, const Incoming& request);
+  void forget(ExchangeId id);
+  void forget_expired(Time now);
+
+  Runtime& runtime_;
+  Channel& channel_;
+  RequestQueue& queue_;
+  std::unordered_map<ExchangeId, Exchange, HashId> exchanges_;
+  std::array<Usage, kPriorities> usage_;
+  // Oldest first.
+  std::list<ExchangeId> replies_;
+  size_t reply_bytes_ = 0;
+  uint16_t last_edition_ = 0;
+  Time next_sweep_;
+};
+
+}  // namespace mosaic::transport

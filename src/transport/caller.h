@@ -1,0 +1,63 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "transport/fragments.h"
+#include "transport/request_queue.h"
+
+namespace mosaic::transport {
+
+// This peer's calls. Only callers keep timers for losses: a callee just answers what it is sent.
+class Caller {
+ public:
+  Caller(Runtime& runtime, Channel& channel, RequestQueue& queue)
+      : runtime_(runtime), channel_(channel), queue_(queue) {}
+
+  uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
+  // Does nothing if the call has ended.
+  void abandon(uint32_t id);
+
+  // Takes replies, request receipts and hellos.
+  void receive(Contact from, const Frame& frame, std::string_view payload);
+
+ private:
+  struct Call {
+    Call(Clock& clock, std::string body) : request(std::move(body)), timer(clock) {}
+
+    uint32_t id = 0;
+    Contact to;
+    Method method{};
+    CallOptions options;
+    Time deadline;
+    ReplyHandler on_reply;
+    Outgoing request;
+    Incoming reply;
+    // How long the next silence may last.
+    Duration patience{};
+    // Hellos that answer these bursts have been acted on.
+    uint16_t bursts_before_hello = 0;
+    Timer timer;
+  };
+
+  void call_self(Call& call, std::string body);
+  void send_due(Call& call);
+  void wait(Call& call);
+  void on_silence(Call& call);
+  void on_hello(Call& call, Contact from, const Frame& hello);
+  void on_receipt(Call& call, const Frame& receipt, std::string_view arrived);
+  void on_reply_fragment(Call& call, const Frame& frame, std::string_view payload);
+  void send_receipt(const Call& call, uint16_t burst);
+  void finish(uint32_t id, std::optional<Reply> reply);
+  Frame frame_for(const Call& call, FrameKind kind) const;
+  Duration first_patience(const Call& call) const;
+
+  Runtime& runtime_;
+  Channel& channel_;
+  RequestQueue& queue_;
+  std::unordered_map<uint32_t, Call> calls_;
+  uint32_t last_id_ = 0;
+  // Posted callbacks cannot be cancelled, so they hold this weakly.
+  std::shared_ptr<Caller*> alive_ = std::make_shared<Caller*>(this);
+};
+
+}  // namespace mosaic::transport

@@ -1,0 +1,120 @@
+#include "transport/channel.h"
+
+#include "runtime/bytes.h"
+#include "transport/fragments.h"
+
+namespace mosaic::transport {
+namespace {
+
+bool well_formed(const Frame& frame, std::string_view payload) {
+  if (index_of(frame.priority) >= kPriorities) {
+    return false;
+  }
+  switch (frame.kind) {
+    case FrameKind::request:
+    case FrameKind::reply:
+      return frame.fragment < frame.fragments && frame.fragments <= kMaxFragments &&
+             (frame.fragment + 1 == frame.fragments || payload.size() == kFragmentBytes) &&
+             (frame.fragment * kFragmentBytes) + payload.size() <= kMaxMessageBytes;
+    case FrameKind::request_receipt:
+    case FrameKind::reply_receipt:
+      return payload.size() == sizeof(FragmentSet);
+    case FrameKind::hello:
+      return payload.size() == sizeof(uint64_t);
+  }
+  return false;
+}
+
+}  // namespace
+
+Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Receiver receiver)
+    : runtime_(runtime),
+      self_{.address = self, .incarnation = Incarnation{std::max<uint64_t>(runtime.random(), 1)}},
+      receiver_(std::move(receiver)),
+      cipher_(secret),
+      sessions_(runtime.clock),
+      upload_limit_(runtime.clock, [this](const UploadLimit::Waiting& waiting) {
+        const Incarnation to = waiting.to.incarnation;
+        add_to_batch(to, sessions_.next_to(to), waiting.frame, waiting.payload);
+        flush(waiting.to.address);
+      }) {
+  runtime.network.set_receiver([this](Address, std::string_view datagram) { receive(datagram); });
+}
+
+void Channel::send(Contact to, Frame frame, std::string_view payload) {
+  if (upload_limit_.admit(to, frame, payload)) {
+    add_to_batch(to.incarnation, sessions_.next_to(to.incarnation), frame, payload);
+  }
+  if (frame.ends_burst != 0) {
+    flush(to.address);
+  }
+}
+
+void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
+  frame.host = self_.address.host;
+  frame.port = self_.address.port;
+  cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
+  Traffic& sent = counters_.sent[index_of(frame.priority)];
+  ++sent.datagrams;
+  sent.bytes += Cipher::kOverheadBytes + sizeof frame + payload.size();
+}
+
+void Channel::flush(Address to) {
+  if (!batch_.empty()) {
+    runtime_.network.send(to, batch_);
+    batch_.clear();
+  }
+}
+
+void Channel::receive(std::string_view datagram) {
+  const std::optional<Cipher::Opened> opened = cipher_.open(datagram);
+  ByteReader reader(opened ? opened->text : std::string_view());
+  const auto frame = reader.read<Frame>();
+  if (!reader.ok() || !well_formed(frame, reader.rest())) {
+    ++counters_.datagrams_rejected;
+    return;
+  }
+  if (!accept(opened->envelope, frame, reader.rest())) {
+    return;
+  }
+  Traffic& received = counters_.received[index_of(frame.priority)];
+  ++received.datagrams;
+  received.bytes += datagram.size();
+  receiver_({.address = frame.sender(), .incarnation = opened->envelope.sender}, frame, reader.rest());
+}
+
+bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_view payload) {
+  const bool for_this_run = envelope.receiver == self_.incarnation;
+  if (frame.kind == FrameKind::hello) {
+    // A hello is not counted, so it may be a replay. The caller heeds one only for a burst that is still unanswered.
+    if (for_this_run) {
+      sessions_.catch_up(envelope.sender, ByteReader(payload).read<uint64_t>());
+    }
+    return for_this_run;
+  }
+  const Sessions::Verdict verdict =
+      for_this_run ? sessions_.accept_from(envelope.sender, envelope.sequence) : Sessions::Verdict::past_era;
+  if (verdict == Sessions::Verdict::fresh) {
+    routes_.heard_from({.address = frame.sender(), .incarnation = envelope.sender});
+    return true;
+  }
+  const bool from_caller = frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt;
+  if (verdict == Sessions::Verdict::past_era && from_caller && frame.ends_burst != 0) {
+    send_hello(envelope.sender, frame);
+  }
+  counters_.datagrams_rejected += for_this_run ? 1 : 0;
+  return false;
+}
+
+void Channel::send_hello(Incarnation to, const Frame& refused) {
+  const Frame hello{.call = refused.call,
+                    .kind = FrameKind::hello,
+                    .priority = refused.priority,
+                    .ends_burst = 1,
+                    .burst = refused.burst,
+                    .stamp = refused.stamp};
+  add_to_batch(to, runtime_.random() | Sessions::kUncounted, hello, bytes_of(sessions_.acceptable_from(to)));
+  flush(refused.sender());
+}
+
+}  // namespace mosaic::transport

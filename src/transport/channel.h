@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/runtime.h"
+#include "transport/frame.h"
+#include "transport/routes.h"
+#include "transport/sessions.h"
+#include "transport/upload_limit.h"
+
+namespace mosaic::transport {
+
+// Single frames between incarnations: secret, authentic, and delivered at most once.
+class Channel {
+ public:
+  // Gets only well-formed frames. The payload is valid during the call.
+  using Receiver = std::function<void(Contact from, const Frame& frame, std::string_view payload)>;
+
+  Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Receiver receiver);
+  ~Channel() { runtime_.network.set_receiver({}); }
+
+  // The frames of a burst leave together, in one system call, when the one that ends it is sent.
+  void send(Contact to, Frame frame, std::string_view payload);
+
+  Contact self() const { return self_; }
+  Routes& routes() { return routes_; }
+  Counters& counters() { return counters_; }
+  void limit_upload(uint64_t bytes_per_second) { upload_limit_.set_rate(bytes_per_second); }
+
+ private:
+  void add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload);
+  void flush(Address to);
+  void receive(std::string_view datagram);
+  bool accept(const Envelope& envelope, const Frame& frame, std::string_view payload);
+  void send_hello(Incarnation to, const Frame& refused);
+
+  Runtime& runtime_;
+  Contact self_;
+  Receiver receiver_;
+  Cipher cipher_;
+  Sessions sessions_;
+  Routes routes_;
+  UploadLimit upload_limit_;
+  Counters counters_;
+  std::string batch_;
+};
+
+}  // namespace mosaic::transport

@@ -1,0 +1,56 @@
+// What one datagram says, once opened. docs/formats/datagrams.md describes it.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "transport/cipher.h"
+#include "transport/messages.h"
+
+namespace mosaic::transport {
+
+enum class FrameKind : uint8_t {
+  request,
+  reply,
+  // These two list the fragments that have arrived.
+  request_receipt,
+  reply_receipt,
+  // Turns down a datagram meant for an earlier incarnation, or from an era that the receiver has left.
+  hello,
+};
+
+struct Frame {
+  // Chosen by the caller, and unique within its incarnation.
+  uint32_t call = 0;
+  // The sender's own address. Unlike the packet's source, it cannot be forged.
+  uint32_t host = 0;
+  uint16_t port = 0;
+  FrameKind kind = FrameKind::request;
+  Priority priority = Priority::control;
+  uint8_t method = 0;
+  uint8_t fragment = 0;
+  uint8_t fragments = 0;
+  uint8_t ends_burst = 0;
+  // Counts a message's bursts. A receipt or a hello repeats the number that it answers.
+  uint16_t burst = 0;
+  // Tells apart the replies to a request that was handled twice.
+  uint16_t edition = 0;
+  // The caller's clock in microseconds. It comes back with the time spent at the callee added.
+  uint32_t stamp = 0;
+  // In microseconds: how much longer the caller waits, or the callee's queue delay.
+  uint32_t wait = 0;
+
+  Address sender() const { return {.host = host, .port = port}; }
+};
+
+inline constexpr size_t kFragmentBytes = kMaxDatagramBytes - Cipher::kOverheadBytes - sizeof(Frame);
+inline constexpr size_t kMaxFragments = (kMaxMessageBytes + kFragmentBytes - 1) / kFragmentBytes;
+static_assert(kMaxFragments <= UINT8_MAX);
+
+inline uint32_t stamp_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch().count()); }
+
+inline uint32_t wait_of(Duration wait) { return std::clamp<int64_t>(wait.count(), 0, UINT32_MAX); }
+
+inline size_t index_of(Priority priority) { return static_cast<size_t>(priority); }
+
+}  // namespace mosaic::transport

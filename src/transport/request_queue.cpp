@@ -1,0 +1,105 @@
+#include "transport/request_queue.h"
+
+#include <utility>
+
+namespace mosaic::transport {
+namespace {
+
+constexpr Duration kSlice = 500us;
+// One turn in this many goes to the class that is most overdue, if any is.
+constexpr size_t kTurnsForEachOverdue = 4;
+constexpr std::array<Duration, kPriorities> kOverdueAfter = {0ms, 0ms, 50ms, 200ms};
+constexpr Duration kDelayHalfLife = 50ms;
+
+}  // namespace
+
+bool RequestQueue::add(Priority priority, Item item) {
+  Class& waiting = classes_[index_of(priority)];
+  if (waiting.items.size() >= kMaxRequestsInClass || waiting.bytes + item.request.body.size() > kMaxBytesInClass) {
+    ++counters_.requests_dropped[index_of(priority)];
+    return false;
+  }
+  waiting.bytes += item.request.body.size();
+  waiting.items.push_back(std::move(item));
+  if (!std::exchange(slice_planned_, true)) {
+    clock_.post([alive = std::weak_ptr(alive_)] {
+      if (const auto queue = alive.lock()) {
+        (*queue)->run_slice();
+      }
+    });
+  }
+  return true;
+}
+
+void RequestQueue::handle_now(Priority priority, Item item) {
+  const Time now = clock_.now();
+  item.request.waited = now - item.arrived;
+  if (priority == Priority::search) {
+    add_delay(item.request.waited);
+  }
+  if (now > item.deadline || !serves(item.method)) {
+    ++counters_.requests_dropped[index_of(priority)];
+    return;
+  }
+  handlers_[item.method](std::move(item.request));
+}
+
+void RequestQueue::run_slice() {
+  const Time end = clock_.now() + kSlice;
+  for (size_t handled = 0;; ++handled) {
+    const Time now = clock_.now();
+    // The count ends a slice in the simulator, where work takes no time.
+    if (now >= end || handled == kMaxRequestsInClass) {
+      next_slice_.set(now, [this] { run_slice(); });
+      return;
+    }
+    const std::optional<Priority> priority = choose_class(now);
+    if (!priority) {
+      slice_planned_ = false;
+      return;
+    }
+    Class& waiting = classes_[index_of(*priority)];
+    Item item = std::move(waiting.items.front());
+    waiting.items.pop_front();
+    waiting.bytes -= item.request.body.size();
+    handle_now(*priority, std::move(item));
+  }
+}
+
+std::optional<Priority> RequestQueue::choose_class(Time now) {
+  const bool overdue_turn = ++turns_ % kTurnsForEachOverdue == 0;
+  std::optional<Priority> chosen;
+  Duration most_overdue{};
+  for (size_t index = 0; index < kPriorities; ++index) {
+    if (classes_[index].items.empty()) {
+      continue;
+    }
+    const Duration overdue = now - classes_[index].items.front().arrived - kOverdueAfter[index];
+    if (!chosen) {
+      chosen = static_cast<Priority>(index);
+    } else if (overdue_turn && chosen != Priority::control && overdue > most_overdue) {
+      chosen = static_cast<Priority>(index);
+      most_overdue = overdue;
+    }
+  }
+  return chosen;
+}
+
+Duration RequestQueue::smoothed_delay(Time now) const {
+  return Duration(delay_.count() >> std::min<int64_t>((now - delay_measured_at_) / kDelayHalfLife, 62));
+}
+
+void RequestQueue::add_delay(Duration waited) {
+  const Time now = clock_.now();
+  delay_ = smoothed_delay(now);
+  delay_ += (waited - delay_) / 8;
+  delay_measured_at_ = now;
+}
+
+Duration RequestQueue::delay() const {
+  const Time now = clock_.now();
+  const std::deque<Item>& searches = classes_[index_of(Priority::search)].items;
+  return std::max(smoothed_delay(now), searches.empty() ? Duration() : now - searches.front().arrived);
+}
+
+}  // namespace mosaic::transport

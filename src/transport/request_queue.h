@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "transport/frame.h"
+
+namespace mosaic::transport {
+
+// Whole requests on their way to their handlers, by priority. Work runs in short slices, so that the socket is read,
+// and more urgent requests are found, in between.
+class RequestQueue {
+ public:
+  static constexpr size_t kMaxRequestsInClass = 4096;
+  static constexpr size_t kMaxBytesInClass = size_t{4} << 20;
+
+  struct Item {
+    uint8_t method;
+    Request request;
+    Time arrived;
+    Time deadline;
+  };
+
+  RequestQueue(Clock& clock, Counters& counters) : clock_(clock), counters_(counters), next_slice_(clock) {}
+
+  void serve(uint8_t method, std::function<void(Request)> handler) { handlers_[method] = std::move(handler); }
+  bool serves(uint8_t method) const { return handlers_[method] != nullptr; }
+
+  // False if the class is full. Runs no handler.
+  bool add(Priority priority, Item item);
+  void handle_now(Priority priority, Item item);
+
+  // Notes how long something that a search needs was kept waiting.
+  void add_delay(Duration waited);
+  Duration delay() const;
+
+ private:
+  struct Class {
+    std::deque<Item> items;
+    size_t bytes = 0;
+  };
+
+  void run_slice();
+  std::optional<Priority> choose_class(Time now);
+  Duration smoothed_delay(Time now) const;
+
+  Clock& clock_;
+  Counters& counters_;
+  std::array<std::function<void(Request)>, 256> handlers_;
+  std::array<Class, kPriorities> classes_;
+  size_t turns_ = 0;
+  Duration delay_{};
+  Time delay_measured_at_;
+  bool slice_planned_ = false;
+  Timer next_slice_;
+  // Posted callbacks cannot be cancelled, so they hold this weakly.
+  std::shared_ptr<RequestQueue*> alive_ = std::make_shared<RequestQueue*>(this);
+};
+
+}  // namespace mosaic::transport

@@ -1,0 +1,75 @@
+#include "transport/rpc.h"
+
+#include "transport/callee.h"
+#include "transport/caller.h"
+
+namespace mosaic::transport {
+
+struct Rpc::Parts {
+  Parts(Runtime& runtime, const NetworkSecret& secret, Address self)
+      : clock(runtime.clock),
+        channel(runtime, secret, self,
+                [this](Contact from, const Frame& frame, std::string_view payload) {
+                  if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
+                    callee.receive(from, frame, payload);
+                  } else {
+                    caller.receive(from, frame, payload);
+                  }
+                }),
+        queue(runtime.clock, channel.counters()),
+        caller(runtime, channel, queue),
+        callee(runtime, channel, queue) {}
+
+  Clock& clock;
+  Channel channel;
+  RequestQueue queue;
+  Caller caller;
+  Callee callee;
+};
+
+Rpc::Call& Rpc::Call::operator=(Call&& other) noexcept {
+  Call replaced(std::move(other));
+  std::swap(caller_, replaced.caller_);
+  std::swap(id_, replaced.id_);
+  return *this;
+}
+
+Rpc::Call::~Call() {
+  if (caller_ != nullptr) {
+    caller_->abandon(id_);
+  }
+}
+
+Rpc::Rpc(Runtime& runtime, const NetworkSecret& secret, Address self)
+    : parts_(std::make_unique<Parts>(runtime, secret, self)) {}
+
+Rpc::~Rpc() = default;
+
+Contact Rpc::self() const { return parts_->channel.self(); }
+
+void Rpc::serve(Method method, std::function<void(Request)> handler) {
+  parts_->queue.serve(method.id, std::move(handler));
+}
+
+Rpc::Call Rpc::start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply) {
+  return {parts_->caller, parts_->caller.start(to, method, std::move(body), options, std::move(on_reply))};
+}
+
+Task<std::optional<Reply>> Rpc::call(Contact to, Method method, std::string body, CallOptions options) {
+  const Promise<std::optional<Reply>> outcome(parts_->clock);
+  const Call pending = start(to, method, std::move(body), options,
+                             [&outcome](std::optional<Reply> reply) { outcome.set(std::move(reply)); });
+  co_return co_await outcome.future();
+}
+
+std::optional<Duration> Rpc::round_trip(Address to) const {
+  return to == self().address ? Duration() : parts_->channel.routes().round_trip(to);
+}
+
+Duration Rpc::queue_delay() const { return parts_->queue.delay(); }
+
+const Counters& Rpc::counters() const { return parts_->channel.counters(); }
+
+void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.limit_upload(bytes_per_second); }
+
+}  // namespace mosaic::transport

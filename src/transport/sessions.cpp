@@ -1,0 +1,76 @@
+#include "transport/sessions.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace mosaic::transport {
+namespace {
+
+constexpr uint64_t kNumbersInEra = uint64_t{1} << 24;
+constexpr std::chrono::seconds kEraLength = 8s;
+
+uint64_t start_of_era(uint64_t sequence) { return sequence - (sequence % kNumbersInEra); }
+
+}  // namespace
+
+uint64_t Sessions::next_to(Incarnation peer) {
+  const auto era = static_cast<uint64_t>(std::max<int64_t>(clock_.calendar_time().time_since_epoch() / kEraLength, 0));
+  Session& session = session_with(peer);
+  session.next_to_send = std::max(session.next_to_send, era * kNumbersInEra);
+  return session.next_to_send++;
+}
+
+Sessions::Verdict Sessions::accept_from(Incarnation peer, uint64_t sequence) {
+  if (sequence < acceptable_from(peer)) {
+    return Verdict::past_era;
+  }
+  Session& session = session_with(peer);
+  if (sequence < start_of_era(session.highest_seen)) {
+    return Verdict::past_era;  // Making room for this session raised the floor.
+  }
+  if (sequence > session.highest_seen) {
+    session.seen <<= sequence - session.highest_seen;
+    session.highest_seen = sequence;
+    session.next_to_send = std::max(session.next_to_send, start_of_era(sequence));
+  }
+  const uint64_t age = session.highest_seen - sequence;
+  if (age >= session.seen.size() || session.seen[age]) {
+    return Verdict::repeated;
+  }
+  session.seen[age] = true;
+  return Verdict::fresh;
+}
+
+uint64_t Sessions::acceptable_from(Incarnation peer) const {
+  const auto session = sessions_.find(peer);
+  return session == sessions_.end() ? floor_ : start_of_era(session->second.highest_seen);
+}
+
+void Sessions::catch_up(Incarnation peer, uint64_t sequence) {
+  Session& session = session_with(peer);
+  session.next_to_send = std::max(session.next_to_send, start_of_era(sequence));
+}
+
+Sessions::Session& Sessions::session_with(Incarnation peer) {
+  if (const auto session = sessions_.find(peer); session != sessions_.end()) {
+    return session->second;
+  }
+  if (sessions_.size() >= capacity_) {
+    forget_older_half();
+  }
+  return sessions_[peer] = {.next_to_send = floor_, .highest_seen = floor_};
+}
+
+void Sessions::forget_older_half() {
+  std::vector<uint64_t> numbers;
+  numbers.reserve(sessions_.size());
+  for (const auto& [peer, session] : sessions_) {
+    numbers.push_back(session.next_to_send);
+  }
+  const auto median = numbers.begin() + static_cast<ptrdiff_t>(numbers.size() / 2);
+  std::ranges::nth_element(numbers, median);
+  floor_ = std::max(floor_, start_of_era(*median) + kNumbersInEra);
+  erase_if(sessions_, [this](const auto& entry) { return entry.second.next_to_send < floor_; });
+}
+
+}  // namespace mosaic::transport

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+
+#include "transport/frame.h"
+
+namespace mosaic::transport {
+
+// A token bucket, and the datagrams that wait for it in order of priority. They wait unsealed, so that sequence numbers
+// still leave in order.
+class UploadLimit {
+ public:
+  struct Waiting {
+    Contact to;
+    Frame frame;
+    std::string payload;
+    Time since;
+  };
+
+  UploadLimit(Clock& clock, std::function<void(const Waiting&)> release)
+      : clock_(clock), release_(std::move(release)), timer_(clock) {}
+
+  void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // True if the datagram may leave now. Otherwise it is released later, or lost if too much is waiting.
+  bool admit(Contact to, const Frame& frame, std::string_view payload);
+
+ private:
+  void charge(size_t payload_bytes);
+  void release_due();
+
+  Clock& clock_;
+  std::function<void(const Waiting&)> release_;
+  uint64_t bytes_per_second_ = 0;
+  // When everything sent so far is paid for.
+  std::chrono::time_point<Time::clock, std::chrono::nanoseconds> paid_at_;
+  std::array<std::deque<Waiting>, kPriorities> waiting_;
+  Timer timer_;
+};
+
+}  // namespace mosaic::transport

@@ -1,0 +1,117 @@
+#include "runtime/real/process.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace mosaic::real {
+namespace {
+
+constexpr Address kAnyLoopbackPort{.host = 0x7f000001, .port = 0};
+
+class RealProcess : public ::testing::Test {
+ protected:
+  ~RealProcess() override {
+    process.reset();
+    std::filesystem::remove_all(folder);
+  }
+
+  static std::filesystem::path new_folder() {
+    std::string name = std::filesystem::temp_directory_path() / "mosaic-test-XXXXXX";
+    return mkdtemp(name.data());
+  }
+
+  template <typename T>
+  T wait(Future<T> future) {
+    T result{};
+    TaskScope scope;
+    scope.spawn([](Future<T> awaited, T* out, Process* running) -> Task<> {
+      *out = co_await awaited;
+      running->stop();
+    }(std::move(future), &result, &*process));
+    process->run();
+    return result;
+  }
+
+  Runtime& runtime() { return process->runtime(); }
+
+  std::filesystem::path folder = new_folder();
+  std::optional<Process> process{Options{.data = folder / "data", .listen = kAnyLoopbackPort}};
+};
+
+TEST_F(RealProcess, RunsPostsThenTimersInOrder) {
+  Clock& clock = runtime().clock;
+  std::string order;
+  const Time last = clock.now() + 3ms;
+  clock.schedule(last, [&] {
+    order += 'd';
+    EXPECT_GE(clock.now(), last);
+    process->stop();
+  });
+  clock.cancel(clock.schedule(last - 1ms, [&] { order += 'x'; }));
+  clock.schedule(last - 3ms, [&] {
+    order += 'b';
+    clock.post([&] { order += 'c'; });
+  });
+  clock.post([&] { order += 'a'; });
+  process->run();
+  EXPECT_EQ(order, "abcd");
+}
+
+TEST_F(RealProcess, DeliversABurstAsItsDatagrams) {
+  std::vector<std::string> sent;
+  std::string burst;
+  for (int i = 0; i < 60; ++i) {
+    burst += sent.emplace_back(i == 59 ? 10 : kMaxDatagramBytes, static_cast<char>(i));
+  }
+  std::vector<std::string> received;
+  runtime().network.set_receiver([&](Address from, std::string_view datagram) {
+    EXPECT_EQ(from, process->address());
+    received.emplace_back(datagram);
+    if (received.size() == sent.size()) {
+      process->stop();
+    }
+  });
+  runtime().network.send(process->address(), burst);
+  process->run();
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(RealProcess, KeepsFilesAcrossRuns) {
+  {
+    const auto file = runtime().disk.create("log");
+    ASSERT_TRUE(file->append("one two"));
+    ASSERT_TRUE(wait(file->sync()));
+  }
+  const Future<bool> earlier = runtime().disk.replace("state", "old");
+  ASSERT_TRUE(wait(runtime().disk.replace("state", "new")));
+  process.emplace(Options{.data = folder / "data", .listen = kAnyLoopbackPort});
+  EXPECT_EQ(runtime().disk.list(), (std::vector<std::string>{"log", "state"}));
+  EXPECT_EQ(runtime().disk.read("log", 4, 3), "two");
+  EXPECT_EQ(runtime().disk.read("log", 4, 4), std::nullopt);
+  EXPECT_EQ(runtime().disk.map("state")->bytes(), "new");
+  EXPECT_EQ(runtime().disk.map("missing"), nullptr);
+}
+
+TEST_F(RealProcess, MappingOutlivesItsFile) {
+  ASSERT_TRUE(runtime().disk.create("list")->append("kept"));
+  const auto mapping = runtime().disk.map("list");
+  ASSERT_NE(runtime().disk.create("list"), nullptr);
+  EXPECT_EQ(runtime().disk.map("list")->bytes(), "");
+  runtime().disk.remove("list");
+  EXPECT_EQ(mapping->bytes(), "kept");
+}
+
+TEST_F(RealProcess, WorksOffThePeersThread) {
+  std::thread::id worker = std::this_thread::get_id();
+  wait(runtime().workers.run([&] { worker = std::this_thread::get_id(); }));
+  EXPECT_NE(worker, std::this_thread::get_id());
+}
+
+TEST_F(RealProcess, RefusesAFolderOrAnAddressInUse) {
+  EXPECT_THROW(Process({.data = folder / "data", .listen = kAnyLoopbackPort}), std::runtime_error);
+  EXPECT_THROW(Process({.data = folder / "other", .listen = process->address()}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace mosaic::real

@@ -1,0 +1,94 @@
+#include "tests/transport/pair.h"
+#include "transport/request_queue.h"
+
+namespace mosaic::transport {
+namespace {
+
+constexpr Method kControl{.id = 2, .priority = Priority::control};
+constexpr Method kSearch{.id = 3, .priority = Priority::search};
+constexpr Method kBackground{.id = 4, .priority = Priority::background};
+
+// Every request but control costs the server a millisecond.
+class Load : public Pair {
+ protected:
+  Load() {
+    server->serve(kControl, [](Request request) { request.reply(std::move(request.body)); });
+    for (const Method method : {kSearch, kBackground}) {
+      server->serve(method, [this](const Request& request) {
+        server_host.clock().spend(1ms);
+        ++handled;
+        request.reply("");
+      });
+    }
+  }
+
+  void flood(Method method, size_t count, Duration timeout = 10s, const std::string& body = {}) {
+    for (size_t i = 0; i < count; ++i) {
+      calls.push_back(client.start(server->self(), method, body, {.timeout = timeout, .resend = false},
+                                   [](const std::optional<Reply>&) {}));
+    }
+  }
+
+  std::vector<Rpc::Call> calls;
+};
+
+TEST_F(Load, ControlPassesSearchesAndSearchesPassBackgroundWork) {
+  flood(kBackground, 500);
+  world.run_for(50ms);
+  ASSERT_TRUE(call(kSearch, ""));
+  EXPECT_LT(took, 4ms);
+  flood(kSearch, 500);
+  world.run_for(50ms);
+  ASSERT_TRUE(call(kControl, ""));
+  EXPECT_LT(took, 3ms);
+}
+
+TEST_F(Load, BackgroundWorkIsNotStarved) {
+  flood(kSearch, 2000);
+  ASSERT_TRUE(call(kBackground, ""));
+  EXPECT_LT(took, 250ms);
+}
+
+TEST_F(Load, QueueDelayRisesReachesCallersAndFallsWhenIdle) {
+  flood(kSearch, 200);
+  const std::optional<Reply> reply = world.run(client.call(server->self(), kSearch, "", {.resend = false}));
+  ASSERT_TRUE(reply);
+  EXPECT_GT(reply->queue_delay, 100ms);
+  EXPECT_LT(client.round_trip(server_host.address()), 2ms);
+  world.run_for(1s);
+  EXPECT_EQ(server->queue_delay(), Duration());
+}
+
+TEST_F(Load, NoWorkIsDoneForCallersThatGaveUp) {
+  flood(kSearch, 1000, 100ms);
+  world.run_for(5s);
+  EXPECT_LE(handled, 102);
+  EXPECT_EQ(server->counters().requests_dropped[static_cast<size_t>(Priority::search)], 1000 - handled);
+}
+
+TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
+  for (int wave = 0; wave < 6; ++wave) {
+    flood(kBackground, RequestQueue::kMaxRequestsInClass / 4);
+    world.run_for(30ms);
+  }
+  EXPECT_GT(server->counters().requests_dropped[static_cast<size_t>(Priority::background)], 1000);
+  EXPECT_TRUE(call(kSearch, "", {.resend = false}));
+}
+
+TEST_F(Load, UploadLimitHoldsAndSparesUrgentCalls) {
+  constexpr uint64_t kRate = 100'000;
+  client.limit_upload(kRate);
+  flood(kBackground, 2, 10s, noise(200'000));
+  world.run_for(1s);
+  const uint64_t sent = client.counters().sent[static_cast<size_t>(Priority::background)].bytes;
+  EXPECT_NEAR(sent, kRate, kRate / 20);
+  ASSERT_TRUE(call(kControl, noise(10'000)));
+  EXPECT_LT(took, 1ms);
+  ASSERT_TRUE(call(kSearch, ""));
+  EXPECT_LT(took, 20ms);
+  world.run_for(4s);
+  EXPECT_EQ(handled, 3);
+}
+
+}  // namespace
+}  // namespace mosaic::transport
