@@ -14,7 +14,7 @@ struct Node::Parts {
         catalogues(dht.reads(), store),
         janitor(runtime, dht, store, index),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
-        searcher(runtime, dht.reads(), index, records, {}) {}
+        searcher(runtime, dht.reads(), index, records) {}
 
   transport::Rpc rpc;
   index::DiskStore store;

@@ -33,6 +33,8 @@ struct SearchOptions {
   Duration time_limit = kDefaultSearchTime;
   // Prunes no word, and searches each more thoroughly.
   bool exhaustive = false;
+  // How many descriptors to look up, at least 1. Fewer is cheaper, and misses more heavy edits.
+  std::optional<size_t> max_words;
   // From 0 to 1.
   double min_score = 0;
   // Only the descriptors inside it count. The picture needs keypoints and a size.

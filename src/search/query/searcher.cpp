@@ -1,0 +1,129 @@
+#include "search/query/searcher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "search/query/search_run.h"
+#include "search/records/record_reader.h"
+
+namespace mosaic::search {
+namespace {
+
+// Leftovers beyond these wait for the next search that meets them.
+constexpr size_t kMaxErasures = 32;
+constexpr Duration kErasureTime = 10s;
+
+Failure bad_request(std::string message) { return {.kind = Failure::Kind::bad_request, .message = std::move(message)}; }
+
+// Each comparison is false for NaN.
+bool lies_within_picture(const Region& region) {
+  constexpr double kEdge = 1.001;
+  return region.x >= 0 && region.y >= 0 && region.width > 0 && region.height > 0 && region.x + region.width <= kEdge &&
+         region.y + region.height <= kEdge;
+}
+
+std::optional<Failure> check_options(const SearchOptions& options) {
+  if (options.k < 1 || options.k > kMaxResults) {
+    return bad_request(fmt::format("k must be from 1 to {}", kMaxResults));
+  }
+  if (options.time_limit <= Duration::zero() || options.time_limit > kMaxSearchTime) {
+    return bad_request(fmt::format("deadline_ms must be above 0 and at most {}", kMaxSearchTime / 1ms));
+  }
+  if (const bool is_score = options.min_score >= 0 && options.min_score <= 1; !is_score) {
+    return bad_request("min_score must be from 0 to 1");
+  }
+  if (options.max_words == 0 || (options.max_words && options.exhaustive)) {
+    return bad_request("max_words must be at least 1, and cannot be combined with exhaustive");
+  }
+  if (options.region && !lies_within_picture(*options.region)) {
+    return bad_request("region must be x,y,width,height in fractions of the picture, such as 0.25,0,0.5,1");
+  }
+  return std::nullopt;
+}
+
+Outcome<QueryImage> describe(vision::Features features) {
+  if (features.descriptors.empty()) {
+    return Failure{.kind = Failure::Kind::no_features, .message = "the image has no descriptors to search by"};
+  }
+  QueryImage image{.id = ImageId::of(features.descriptors), .width = features.width, .height = features.height};
+  image.body.codes.resize(features.descriptors.size());
+  std::ranges::transform(features.descriptors, image.body.codes.begin(), vision::encode);
+  image.body.keypoints = std::move(features.keypoints);
+  return image;
+}
+
+Outcome<QueryImage> crop(QueryImage image, const Region& region) {
+  if (image.body.keypoints.empty() || image.width == 0 || image.height == 0) {
+    return bad_request("region needs a picture or its features: bare descriptors do not say where they lie");
+  }
+  const Body whole = std::exchange(image.body, {});
+  for (size_t i = 0; i < whole.codes.size(); ++i) {
+    const vision::Keypoint& keypoint = whole.keypoints[i];
+    const Region point = region_of({.x = keypoint.x, .y = keypoint.y}, image.width, image.height);
+    if (point.x >= region.x && point.x <= region.x + region.width && point.y >= region.y &&
+        point.y <= region.y + region.height) {
+      image.body.codes.push_back(whole.codes[i]);
+      image.body.keypoints.push_back(keypoint);
+    }
+  }
+  if (image.body.codes.empty()) {
+    return Failure{.kind = Failure::Kind::no_features, .message = "the region has no detail to search by; widen it"};
+  }
+  return image;
+}
+
+}  // namespace
+
+Searcher::Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records)
+    : runtime_(runtime), reads_(reads), index_(index), records_(records) {}
+
+Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
+  if (std::optional<Failure> failure = check_options(query.options)) {
+    co_return std::move(*failure);
+  }
+  const dht::Reads::Ticket ticket = reads_.admit();
+  if (!ticket) {
+    co_return Failure{.kind = Failure::Kind::busy, .message = "the network is overloaded; try again shortly"};
+  }
+  const Time deadline = runtime_.clock.now() + query.options.time_limit;
+
+  const ImageId* stored = std::get_if<ImageId>(&query.image);
+  Outcome<QueryImage> image = stored != nullptr ? co_await read_stored(*stored, deadline)
+                                                : describe(std::get<vision::Features>(std::move(query.image)));
+  if (image && query.options.region) {
+    image = crop(std::move(*image), *query.options.region);
+  }
+  if (!image) {
+    co_return image.failure();
+  }
+
+  SearchRun run(runtime_.clock, reads_, index_, std::move(*image), query.options);
+  Outcome<SearchAnswer> answer = co_await run.answer(deadline);
+  for (Leftovers& leftovers : run.leftovers()) {
+    if (erasures_.size() < kMaxErasures) {
+      erasures_.spawn(erase(std::move(leftovers)));
+    }
+  }
+  co_return answer;
+}
+
+Task<Outcome<QueryImage>> Searcher::read_stored(ImageId id, Time deadline) {
+  std::optional<Record> record = co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::body), deadline);
+  if (!record) {
+    co_return Failure{.kind = Failure::Kind::busy,
+                      .message = "no peer that holds this image answered in time; try again"};
+  }
+  if (!record->live() || record->body.codes.empty()) {
+    co_return Failure{.kind = Failure::Kind::not_found, .message = fmt::format("no image has the id {}", id.text())};
+  }
+  co_return QueryImage{.id = id, .body = std::move(record->body), .width = record->width, .height = record->height};
+}
+
+Task<> Searcher::erase(Leftovers leftovers) {
+  co_await index_.erase_found(leftovers.image, leftovers.cleaned_at, std::move(leftovers.postings),
+                              {.deadline = runtime_.clock.now() + kErasureTime, .background = true});
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,162 @@
+#include "search/query/verdicts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace mosaic::search {
+namespace {
+
+constexpr double kLeastCopyScore = 0.5;
+constexpr double kGreatestSimilarScore = 0.499;
+constexpr double kGreatestCopyScore = 0.999;
+
+constexpr uint32_t kSimilarInliers = 6;
+
+// In summed weights of code matches. journal/scores.md has their distribution for copies and for unrelated images.
+constexpr double kSimilarWeight = 1.2;
+constexpr double kCopyWeight = 5;
+// In a dense collection unrelated images can reach kCopyWeight. So a copy must also stand out in the index, or else
+// match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
+constexpr float kCopyDistinctVotes = 0.8F;
+constexpr double kCopyShare = 0.05;
+// Images too small to reach those weights are alike if they match this share.
+constexpr double kTinyImageShare = 0.45;
+// A match of less weight is not worth reporting.
+constexpr float kCountedWeight = 0.1F;
+
+// A descriptor that this many candidates match may belong to an overlay.
+constexpr uint16_t kOverlaySharers = 4;
+
+template <typename Predicate>
+double weight_where(std::span<const vision::CodeMatch> matches, Predicate counts) {
+  return std::accumulate(matches.begin(), matches.end(), 0.0, [&](double sum, const vision::CodeMatch& match) {
+    return counts(match) ? sum + match.weight : sum;
+  });
+}
+
+double total_weight(std::span<const vision::CodeMatch> matches) {
+  return weight_where(matches, [](const vision::CodeMatch&) { return true; });
+}
+
+}  // namespace
+
+Region region_of(vision::Area area, uint32_t width, uint32_t height) {
+  constexpr double kUnitsInLongerSide = 65536;
+  const bool known = width > 0 && height > 0;
+  const double across = kUnitsInLongerSide * (known ? std::min(1.0, static_cast<double>(width) / height) : 1);
+  const double down = kUnitsInLongerSide * (known ? std::min(1.0, static_cast<double>(height) / width) : 1);
+  const double x = std::min(area.x / across, 1.0);
+  const double y = std::min(area.y / down, 1.0);
+  return {.x = x, .y = y, .width = std::min(area.width / across, 1 - x), .height = std::min(area.height / down, 1 - y)};
+}
+
+bool Verdicts::add(Record record) {
+  const Body body = std::exchange(record.body, {});
+  Compared& compared = compared_.emplace_back(Compared{.record = std::move(record)});
+  bool convincing = true;
+  if (compared.record.id != query_.id) {
+    if (!query_.body.keypoints.empty() && !body.keypoints.empty()) {
+      compared.geometry = vision::compare({query_.body.codes, query_.body.keypoints}, {body.codes, body.keypoints});
+      convincing = compared.geometry->inliers >= kSimilarInliers;
+    } else {
+      compared.matches = vision::match_codes(query_.body.codes, body.codes);
+      convincing = total_weight(compared.matches) >= kCopyWeight;
+    }
+  }
+  convincing_ += convincing ? 1 : 0;
+  return convincing;
+}
+
+void Verdicts::set_distinct_votes(dht::Key image, float votes) {
+  const auto found = std::ranges::find(compared_, image, [](const Compared& one) { return one.record.id.key; });
+  if (found != compared_.end()) {
+    found->distinct_votes = votes;
+  }
+}
+
+// Without keypoints, a caption that many pictures carry looks just like a picture with many copies. The difference
+// shows when some candidate matches the rest of the query and not that part: then the part is an overlay.
+void Verdicts::discount_overlays() {
+  if (compared_.size() <= kOverlaySharers) {
+    return;
+  }
+  std::vector<uint16_t> sharers(query_.body.codes.size());
+  for (const Compared& compared : compared_) {
+    for (const vision::CodeMatch& match : compared.matches) {
+      sharers[match.query] += match.weight >= kCountedWeight ? 1 : 0;
+    }
+  }
+  const auto is_shared = [&](const vision::CodeMatch& match) { return sharers[match.query] >= kOverlaySharers; };
+  const auto matches_only_the_rest = [&](const Compared& compared) {
+    const double shared = weight_where(compared.matches, is_shared);
+    return shared < kSimilarWeight && total_weight(compared.matches) - shared >= 2 * kCopyWeight;
+  };
+  if (std::ranges::any_of(compared_, matches_only_the_rest)) {
+    for (Compared& compared : compared_) {
+      // The whole overlay counts for a likeness, but for no more.
+      const double shared = weight_where(compared.matches, is_shared);
+      const auto discount = static_cast<float>(kSimilarWeight / std::max(shared, kSimilarWeight));
+      for (vision::CodeMatch& match : compared.matches) {
+        match.weight *= is_shared(match) ? discount : 1;
+      }
+    }
+  }
+}
+
+std::optional<SearchResult> Verdicts::judge_by_geometry(const Compared& compared) const {
+  const vision::Evidence& evidence = *compared.geometry;
+  if (!evidence.is_copy() && evidence.inliers < kSimilarInliers) {
+    return std::nullopt;
+  }
+  return SearchResult{.score = evidence.score(),
+                      .match = evidence.is_copy() ? Match::copy : Match::similar,
+                      .matched_descriptors = evidence.inliers,
+                      .placement = Placement{
+                          .mirrored = evidence.mirrored,
+                          .in_query = region_of(evidence.query_area, query_.width, query_.height),
+                          .in_result = region_of(evidence.stored_area, compared.record.width, compared.record.height)}};
+}
+
+std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) const {
+  const double weight = total_weight(compared.matches);
+  const auto query_size = static_cast<double>(query_.body.codes.size());
+  const double stored_size = std::max(compared.record.descriptor_count, 1U);
+  const double share = weight / std::min(query_size, stored_size);
+  if (weight < kSimilarWeight && share < kTinyImageShare) {
+    return std::nullopt;
+  }
+  SearchResult result{
+      .matched_descriptors = static_cast<uint32_t>(std::ranges::count_if(
+          compared.matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; }))};
+  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare)) {
+    result.match = Match::copy;
+    result.score =
+        std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));
+  } else {
+    result.score = kGreatestSimilarScore * weight / (weight + (kCopyWeight / 2));
+  }
+  return result;
+}
+
+std::vector<SearchResult> Verdicts::results() && {
+  discount_overlays();
+  std::vector<SearchResult> results;
+  for (Compared& compared : compared_) {
+    std::optional<SearchResult> result;
+    if (compared.record.id == query_.id) {
+      result = {.score = 1, .match = Match::identical, .matched_descriptors = compared.record.descriptor_count};
+    } else {
+      result = compared.geometry ? judge_by_geometry(compared) : judge_by_codes(compared);
+    }
+    if (result) {
+      result->record = std::move(compared.record);
+      results.push_back(std::move(*result));
+    }
+  }
+  std::ranges::sort(results, {}, [](const SearchResult& result) { return std::pair(-result.score, result.record.id); });
+  return results;
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,59 @@
+// Decides what each candidate is to the query, by comparing the two images whole. So a score does not depend on what
+// was pruned, on the vocabulary or on the size of the collection.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "search/query/query.h"
+#include "vision/geometry.h"
+#include "vision/likeness.h"
+
+namespace mosaic::search {
+
+struct QueryImage {
+  ImageId id;
+  Body body;
+  // In pixels. Zero if unknown.
+  uint32_t width = 0;
+  uint32_t height = 0;
+};
+
+// In fractions of a picture of this size in pixels. One of unknown size counts as square.
+Region region_of(vision::Area area, uint32_t width, uint32_t height);
+
+class Verdicts {
+ public:
+  // `query` must outlive this.
+  explicit Verdicts(const QueryImage& query) : query_(query) {}
+
+  // Takes a live record, with its body unless it is the query's own. Returns whether it shares much with the query.
+  bool add(Record record);
+  // Says how far a record's hits stood out among all that the index holds. Call it before `results`.
+  void set_distinct_votes(dht::Key image, float votes);
+  // How many of the records share much with the query.
+  size_t convincing() const { return convincing_; }
+
+  // Best first, without the records that are unlike the query.
+  std::vector<SearchResult> results() &&;
+
+ private:
+  struct Compared {
+    Record record;
+    // Where both images have keypoints. Otherwise `matches` are the evidence.
+    std::optional<vision::Evidence> geometry;
+    std::vector<vision::CodeMatch> matches;
+    float distinct_votes = 0;
+  };
+
+  void discount_overlays();
+  std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
+  std::optional<SearchResult> judge_by_codes(const Compared& compared) const;
+
+  const QueryImage& query_;
+  std::vector<Compared> compared_;
+  size_t convincing_ = 0;
+};
+
+}  // namespace mosaic::search

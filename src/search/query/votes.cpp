@@ -1,0 +1,117 @@
+#include "search/query/votes.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "vision/geometry.h"
+
+namespace mosaic::search {
+namespace {
+
+// No hit farther than this says anything, however empty the index is.
+constexpr float kFarthestMatch = 500;
+// A hit nearer than this share of the background is a match, even if all the lookup's hits are as near.
+constexpr float kCloseShareOfBackground = 0.4F;
+// Such hits are either many copies or something that unrelated images share. Records tell which.
+constexpr float kSharedVote = 0.5F;
+// Up to three hits agree on a placement by chance.
+constexpr uint32_t kChanceAgreement = 3;
+constexpr float kAgreeingVote = 1;
+
+struct Vote {
+  dht::Key image{};
+  uint16_t ordinal = 0;
+  uint16_t descriptor = 0;
+  float distinction = 0;
+  float weight = 0;
+  vision::Keypoint keypoint;
+};
+
+float nearness(uint16_t distance, float limit) {
+  const auto own = static_cast<float>(distance);
+  return own < limit ? 1 - (own / limit) : 0;
+}
+
+// Keeps the strongest vote for each stored descriptor, so that a repeated texture counts once. Sorted by image.
+std::vector<Vote> collect_votes(std::span<const Findings> findings) {
+  std::vector<Vote> votes;
+  votes.reserve(findings.size() * 4);
+  for (const Findings& found : findings) {
+    const float close = std::max(kCloseShareOfBackground * static_cast<float>(found.background), 1.0F);
+    for (const index::Hit& hit : found.hits) {
+      const float distinction = found.distinction(hit);
+      votes.push_back({.image = hit.image,
+                       .ordinal = hit.ordinal,
+                       .descriptor = found.descriptor,
+                       .distinction = distinction,
+                       .weight = std::max(distinction, kSharedVote * nearness(hit.distance, close)),
+                       .keypoint = hit.keypoint});
+    }
+  }
+  std::ranges::sort(votes, [](const Vote& a, const Vote& b) {
+    return std::tie(a.image, a.ordinal, b.weight, a.descriptor) < std::tie(b.image, b.ordinal, a.weight, b.descriptor);
+  });
+  const auto repeats = std::ranges::unique(
+      votes, [](const Vote& a, const Vote& b) { return a.image == b.image && a.ordinal == b.ordinal; });
+  votes.erase(repeats.begin(), repeats.end());
+  return votes;
+}
+
+float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoint> keypoints) {
+  if (keypoints.empty() || votes.size() <= kChanceAgreement) {
+    return 0;
+  }
+  std::ranges::sort(votes, {}, [](const Vote& vote) { return std::pair(-vote.weight, vote.ordinal); });
+  std::vector<vision::Correspondence> pairs;
+  for (const Vote& vote : votes) {
+    if (vote.keypoint.known()) {
+      pairs.push_back({.query = keypoints[vote.descriptor], .stored = vote.keypoint});
+    }
+  }
+  const uint32_t agreeing = vision::count_consistent(pairs);
+  return agreeing > kChanceAgreement ? kAgreeingVote * static_cast<float>(agreeing - kChanceAgreement) : 0;
+}
+
+}  // namespace
+
+void Findings::add(std::span<const index::Hit> more, uint16_t their_background) {
+  if (background == 0) {
+    background = their_background;
+  }
+  const bool first = hits.empty();
+  hits.insert(hits.end(), more.begin(), more.end());
+  if (!first) {
+    std::ranges::sort(hits, {}, [](const index::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
+    hits.erase(std::ranges::unique(hits, {}, &index::Hit::image).begin(), hits.end());
+    std::ranges::sort(hits, {}, [](const index::Hit& hit) { return std::pair(hit.distance, hit.image); });
+  }
+  hits.resize(std::min<size_t>(hits.size(), wanted_hits));
+}
+
+float Findings::distinction(const index::Hit& hit) const {
+  return nearness(hit.distance, full() ? std::min<float>(hits.back().distance, kFarthestMatch) : kFarthestMatch);
+}
+
+std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,
+                                   float least_votes) {
+  std::vector<Vote> votes = collect_votes(findings);
+  std::vector<Candidate> candidates;
+  for (auto first = votes.begin(); first != votes.end();) {
+    Candidate candidate{.image = first->image};
+    auto end = first;
+    for (; end != votes.end() && end->image == candidate.image; ++end) {
+      candidate.distinct_votes += end->distinction;
+      candidate.votes += end->weight;
+    }
+    candidate.votes += votes_for_agreement({first, end}, keypoints);
+    if (candidate.votes >= least_votes) {
+      candidates.push_back(candidate);
+    }
+    first = end;
+  }
+  std::ranges::sort(candidates, {},
+                    [](const Candidate& candidate) { return std::pair(-candidate.votes, candidate.image); });
+  return candidates;
+}
+
+}  // namespace mosaic::search

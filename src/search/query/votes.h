@@ -1,0 +1,43 @@
+// Turns the hits of a search's lookups into candidates.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/store/lookup.h"
+
+namespace mosaic::search {
+
+// What the index said about one query descriptor.
+struct Findings {
+  // Its position in the query.
+  uint16_t descriptor = 0;
+  uint8_t wanted_hits = 0;
+  uint16_t background = 0;
+  // Nearest first, one for each image, and at most `wanted_hits`.
+  boost::container::small_vector<index::Hit, 4> hits;
+
+  // Merges in an answer from another word, or a longer one from the same.
+  void add(std::span<const index::Hit> more, uint16_t their_background);
+  // Whether the index may hold further hits.
+  bool full() const { return hits.size() == wanted_hits; }
+  // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
+  float distinction(const index::Hit& hit) const;
+};
+
+struct Candidate {
+  dht::Key image{};
+  // The sum of its hits' distinction. Noise seldom reaches 0.5 in a collection of any size.
+  float distinct_votes = 0;
+  // Also counts, at a discount, close hits that other images share, and hits whose keypoints agree.
+  float votes = 0;
+};
+
+// The images with at least `least_votes`, best first. An image gets one vote at most from each query descriptor, and
+// one for each of its own. `keypoints` are the query's, or none.
+std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,
+                                   float least_votes);
+
+}  // namespace mosaic::search
