@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "dht/peer_info.h"
+#include "runtime/clock.h"
+
+namespace mosaic::dht {
+
+// Follows a quantile of a stream of delays, in constant space.
+class RunningQuantile {
+ public:
+  RunningQuantile(double quantile, Duration guess);
+  void add(Duration sample);
+  Duration value() const { return Duration(static_cast<int64_t>(micros_)); }
+
+ private:
+  double quantile_;
+  double micros_;
+};
+
+// What this peer has learned about how quickly others answer reads. In a large network it seldom asks the same peer
+// twice, so most is learned for each region, and only the exceptions for single peers.
+class LatencyModel {
+ public:
+  LatencyModel(const Clock& clock, uint32_t own_region) : clock_(clock), own_region_(own_region) {}
+
+  Duration expected(const PeerInfo& peer);
+  // After how long a message to the peer is late.
+  Duration patience(const PeerInfo& peer);
+
+  void answered(const PeerInfo& peer, Duration took, Duration queue_delay);
+  // The peer is passed over for a while, which doubles until it answers in time.
+  void late(const PeerInfo& peer);
+
+ private:
+  struct Region {
+    uint32_t id;
+    bool measured;
+    RunningQuantile median;
+    RunningQuantile tail;
+  };
+
+  struct Peer {
+    PeerId id{};
+    Time avoid_until;
+    Time reported_at;
+    Duration queue_delay{};
+    int strikes = 0;
+  };
+
+  static constexpr size_t kMaxRegions = 32;
+  static constexpr size_t kPeerSlots = 512;
+
+  Region& region_of(const PeerInfo& peer);
+  Peer& slot_of(PeerId id) { return peers_[static_cast<uint64_t>(id) % kPeerSlots]; }
+  Peer& claim_slot(PeerId id);
+
+  const Clock& clock_;
+  uint32_t own_region_;
+  std::vector<Region> regions_;
+  // A peer takes over the slot of any other that shares it.
+  std::array<Peer, kPeerSlots> peers_{};
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,106 @@
+// The asking side of reads.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/routing/admission.h"
+#include "dht/routing/holder_choice.h"
+#include "dht/routing/latency_model.h"
+#include "dht/routing/read_server.h"
+#include "dht/routing/reads.h"
+
+namespace mosaic::dht {
+
+// What all of a peer's sessions share.
+struct ReadContext {
+  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+
+  Clock& clock;
+  transport::Rpc& rpc;
+  Directory& directory;
+  ReadCounters counters;
+  ReadServer server;
+  LatencyModel latency;
+  HolderChoice choice;
+  Admission admission;
+  // How many reads may still be hedged. First tries refill it.
+  double hedge_budget;
+  // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
+  std::list<transport::Rpc::Call> calls;
+  // Kept between uses for their capacity.
+  std::vector<HolderChoice::Wish> wishes;
+  std::vector<ServiceQuestion> questions;
+};
+
+// The state of one ReadSession.
+class ReadRun : public std::enable_shared_from_this<ReadRun> {
+ public:
+  ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer);
+
+  void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  Future<> finish();
+
+ private:
+  static constexpr uint32_t kNoAttempt = ~uint32_t{0};
+
+  struct Read {
+    Key key{};
+    uint64_t tag = 0;
+    uint32_t question_start = 0;
+    uint16_t question_size = 0;
+    ServiceId service{};
+    bool ended = false;
+    // The one attempt whose failure sends this read elsewhere. Earlier ones may still answer it.
+    uint32_t attempt = kNoAttempt;
+    TriedHolders tried;
+  };
+
+  // Reads that went to one peer in one message, or that rest because nobody is left to try.
+  struct Attempt {
+    std::optional<PeerInfo> holder;
+    // Their indexes are in `attempted_`.
+    uint32_t first = 0;
+    uint32_t count = 0;
+    // When to move on. Time::max() once that is settled.
+    Time due = Time::max();
+    bool over_budget = false;
+  };
+
+  ServiceQuestion question_of(const Read& read) const;
+  void enqueue(uint32_t read);
+  // Sends what is queued, then ends the session or sets its timer.
+  void advance();
+  void dispatch();
+  uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
+  void send(uint32_t attempt);
+  void answer_locally(uint32_t attempt);
+  void rest(uint32_t attempt);
+  void take_reply(uint32_t attempt, std::string_view reply);
+  void on_timer();
+  void move_on(uint32_t attempt);
+  void end(uint32_t read, std::optional<std::string_view> answer);
+
+  ReadContext& context_;
+  const Time deadline_;
+  ReadSession::AnswerHandler on_answer_;
+  std::string question_bytes_;
+  std::vector<Read> reads_;
+  std::vector<uint32_t> queued_;
+  std::vector<Attempt> attempts_;
+  std::vector<uint32_t> attempted_;
+  size_t open_reads_ = 0;
+  Duration next_rest_;
+  // Whether `advance` is sure to run soon.
+  bool will_advance_ = false;
+  std::optional<Promise<>> finished_;
+  Time timer_due_;
+  Timer timer_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,76 @@
+// The holder's side of a read, and the messages that both sides share. See docs/formats/routing.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/routing/reads.h"
+#include "runtime/bytes.h"
+
+namespace mosaic::dht {
+
+struct ServiceQuestion {
+  ServiceId service{};
+  Question question;
+};
+
+void pack_question(std::string& request, const ServiceQuestion& asked);
+
+enum class Verdict : uint8_t {
+  answered,
+  // With a description of the holder's route for the key, unless the reply has that already.
+  not_mine,
+  // The reply is full. Ask again.
+  deferred,
+};
+
+// Takes a reply apart. A malformed one reads as a series of `not_mine`.
+class ReplyReader {
+ public:
+  struct Item {
+    Verdict verdict;
+    std::string_view bytes;
+  };
+
+  explicit ReplyReader(std::string_view reply) : reader_(reply), queue_delay_(reader_.read<uint32_t>()) {}
+
+  // How long searches have lately waited at the holder.
+  Duration queue_delay() const { return queue_delay_; }
+  Item next();
+
+ private:
+  ByteReader reader_;
+  Duration queue_delay_;
+};
+
+class ReadServer {
+ public:
+  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadCounters& counters);
+
+  void serve(ServiceId id, ReadService service);
+  // The reply to these questions.
+  std::string answer(std::span<const ServiceQuestion> questions);
+
+ private:
+  void on_request(const transport::Request& request);
+  const ReadService* find(ServiceId id) const;
+  void prepare(std::span<const ServiceQuestion> questions);
+  Verdict append_answer(const ServiceQuestion& asked, std::string& out);
+  void append_route(Key key, std::string& out);
+
+  transport::Rpc& rpc_;
+  Directory& directory_;
+  ReplicaView& replicas_;
+  ReadCounters& counters_;
+  std::array<ReadService, kServiceCount> services_;
+  // Kept between messages for their capacity.
+  std::vector<ServiceQuestion> parsed_;
+  std::vector<Question> batch_;
+  std::vector<Range> described_;
+};
+
+}  // namespace mosaic::dht
