@@ -242,9 +242,8 @@ void ReadRun::send(uint32_t index) {
   const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent,
                          index](const std::optional<transport::Reply>& reply) {
     if (reply) {
-      const Duration queue_delay = ReplyReader(reply->body).queue_delay();
-      context.latency.answered(holder, context.clock.now() - sent, queue_delay);
-      context.admission.observe(std::max(queue_delay, context.rpc.queue_delay()));
+      context.latency.answered(holder, context.clock.now() - sent, reply->queue_delay);
+      context.admission.observe(std::max(reply->queue_delay, context.rpc.queue_delay()));
       if (const std::shared_ptr<ReadRun> run = weak.lock()) {
         run->will_advance_ = true;
         run->take_reply(index, reply->body);

@@ -17,7 +17,6 @@ constexpr int kVerdictBits = 8;
 constexpr size_t kUsualAnswerBytes = 256;
 // Leaves room for the header that says `deferred`.
 constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t);
-constexpr Duration kLongestReportedDelay = 1min;
 
 }  // namespace
 
@@ -43,7 +42,7 @@ ReplyReader::Item ReplyReader::next() {
 }
 
 ReadServer::ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadCounters& counters)
-    : rpc_(rpc), directory_(directory), replicas_(replicas), counters_(counters) {
+    : directory_(directory), replicas_(replicas), counters_(counters) {
   rpc.serve(kReadMethod, [this](const transport::Request& request) { on_request(request); });
 }
 
@@ -71,7 +70,6 @@ void ReadServer::on_request(const transport::Request& request) {
 std::string ReadServer::answer(std::span<const ServiceQuestion> questions) {
   std::string out;
   out.reserve(questions.size() * kUsualAnswerBytes);
-  append(out, static_cast<uint32_t>(std::min(rpc_.queue_delay(), kLongestReportedDelay).count()));
   described_.clear();
   for (size_t index = 0; index < questions.size(); ++index) {
     if (index == 0 || questions[index].service != questions[index - 1].service) {

@@ -36,15 +36,12 @@ class ReplyReader {
     std::string_view bytes;
   };
 
-  explicit ReplyReader(std::string_view reply) : reader_(reply), queue_delay_(reader_.read<uint32_t>()) {}
+  explicit ReplyReader(std::string_view reply) : reader_(reply) {}
 
-  // How long searches have lately waited at the holder.
-  Duration queue_delay() const { return queue_delay_; }
   Item next();
 
  private:
   ByteReader reader_;
-  Duration queue_delay_;
 };
 
 class ReadServer {
@@ -62,7 +59,6 @@ class ReadServer {
   Verdict append_answer(const ServiceQuestion& asked, std::string& out);
   void append_route(Key key, std::string& out);
 
-  transport::Rpc& rpc_;
   Directory& directory_;
   ReplicaView& replicas_;
   ReadCounters& counters_;
