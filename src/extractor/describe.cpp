@@ -1,5 +1,7 @@
 #include "extractor/describe.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <cmath>
 #include <opencv2/features2d.hpp>
@@ -13,13 +15,13 @@ namespace {
 
 // A quarter of OpenCV's default, so that skies and skin have candidates too.
 constexpr double kContrastThreshold = 0.01;
-constexpr size_t kMaxCandidates = 1500;
+constexpr size_t kMaxCandidates = 5000;
 constexpr float kSizePower = 0.5;
 constexpr float kRespPower = 1;
 constexpr float kCrowd = 0.3;
 constexpr float kRadius = 0.08;
 constexpr float kSame = 0.7;
-constexpr float kHand = 0;
+constexpr float kCrowd2 = 0;
 constexpr float kCanon = 1;
 constexpr float kBorder = 0;
 constexpr float kCap = 1;
@@ -28,34 +30,40 @@ constexpr float kEdge = 10;
 
 struct Candidate {
   cv::KeyPoint point;
-  vision::Descriptor descriptor{};
   float merit = 0;
   // How many chosen features lie near it.
   float crowding = 0;
 
-  float priority() const { return merit / (1 + (kCrowd * crowding)); }
+  float priority() const { return merit / (1 + (kCrowd * crowding) + kCrowd2 * crowding * crowding); }
 };
 
-std::vector<Candidate> find_candidates(const cv::Mat& grey) {
-  std::vector<cv::KeyPoint> points;
-  cv::Mat descriptors;
-  cv::SIFT::create(kMaxCandidates, 3, kContrastThreshold, kEdge, 1.6, CV_8U)
-      ->detectAndCompute(grey, cv::noArray(), points, descriptors);
-  std::vector<Candidate> candidates(points.size());
-  for (size_t i = 0; i < points.size(); ++i) {
-    Candidate& c = candidates[i];
-    c.point = points[i];
-    std::copy_n(descriptors.ptr(static_cast<int>(i)), vision::kDimensions, c.descriptor.begin());
+std::vector<cv::KeyPoint> choose(const std::vector<cv::KeyPoint>& points, cv::Size picture) {
+  std::vector<Candidate> candidates;
+  for (const cv::KeyPoint& point : points) {
+    Candidate c{point};
     c.merit =
         std::pow(std::min(kCap, c.point.response), kRespPower) * std::pow(std::min(kSizeCap, c.point.size), kSizePower);
-    c.merit *= 1 - kHand * std::max(0.F, 1 - std::abs(vision::handedness(c.descriptor)) / 200.F);
-    const float room = std::min({c.point.pt.x, c.point.pt.y, grey.cols - c.point.pt.x, grey.rows - c.point.pt.y});
+    const float room =
+        std::min({c.point.pt.x, c.point.pt.y, picture.width - c.point.pt.x, picture.height - c.point.pt.y});
     if (kBorder > 0) c.merit *= std::min(1.F, room / (kBorder * c.point.size));
+    candidates.push_back(c);
   }
   std::ranges::sort(candidates, {}, [](const Candidate& c) {
     return std::tie(c.point.pt.y, c.point.pt.x, c.point.size, c.point.angle);
   });
-  return candidates;
+  const float radius_squared = kRadius * kRadius * static_cast<float>(picture.area());
+  std::vector<cv::KeyPoint> chosen;
+  while (!candidates.empty() && chosen.size() < kWantedFeatures) {
+    const auto best = std::ranges::max_element(candidates, {}, &Candidate::priority);
+    chosen.push_back(best->point);
+    candidates.erase(best);
+    for (Candidate& other : candidates) {
+      const cv::Point2f apart = other.point.pt - chosen.back().pt;
+      other.crowding += std::max(0.F, 1 - (apart.dot(apart) / radius_squared));
+      if (other.point.pt == chosen.back().pt) other.merit *= kSame;
+    }
+  }
+  return chosen;
 }
 
 vision::Keypoint to_keypoint(const cv::KeyPoint& point, cv::Size picture) {
@@ -74,23 +82,27 @@ vision::Keypoint to_keypoint(const cv::KeyPoint& point, cv::Size picture) {
 void start_sift() {
   cv::setUseOptimized(false);
   cv::setNumThreads(1);
+  // SIFT builds its pyramids twice for each picture. Keeping the memory saves a sixth of the time in page faults.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
 vision::Features describe(const cv::Mat& grey) {
-  std::vector<Candidate> candidates = find_candidates(grey);
-  const float radius_squared = kRadius * kRadius * static_cast<float>(grey.total());
+  const auto sift = cv::SIFT::create(kMaxCandidates, 3, kContrastThreshold, kEdge, 1.6, CV_8U);
+  std::vector<cv::KeyPoint> points;
+  sift->detect(grey, points);
+  points = choose(points, grey.size());
+  if (points.empty()) {
+    return {};
+  }
+  cv::Mat descriptors;
+  sift->compute(grey, points, descriptors);
   vision::Features features;
-  while (!candidates.empty() && features.descriptors.size() < kWantedFeatures) {
-    const auto best = std::ranges::max_element(candidates, {}, &Candidate::priority);
-    const Candidate chosen = *best;
-    candidates.erase(best);
-    features.descriptors.push_back(kCanon ? vision::mirror_canonical(chosen.descriptor) : chosen.descriptor);
-    features.keypoints.push_back(to_keypoint(chosen.point, grey.size()));
-    for (Candidate& other : candidates) {
-      const cv::Point2f apart = other.point.pt - chosen.point.pt;
-      other.crowding += std::max(0.F, 1 - (apart.dot(apart) / radius_squared));
-      if (other.point.pt == chosen.point.pt) other.merit *= kSame;
-    }
+  for (int i = 0; i < descriptors.rows; ++i) {
+    vision::Descriptor descriptor;
+    std::copy_n(descriptors.ptr(i), vision::kDimensions, descriptor.begin());
+    features.descriptors.push_back(kCanon ? vision::mirror_canonical(descriptor) : descriptor);
+    features.keypoints.push_back(to_keypoint(points[i], grey.size()));
   }
   return features;
 }

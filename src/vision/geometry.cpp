@@ -14,7 +14,7 @@ namespace mosaic::vision {
 namespace {
 
 constexpr uint32_t kCopyInliers = 8;
-constexpr double kCopySpread = 0.55;
+constexpr double kCopySpread = 0.48;
 
 // Squared distances between codes: to suggest a placement, and to confirm one.
 constexpr uint16_t kMaxSuggestingDistance = 600;

@@ -8,14 +8,16 @@ namespace mosaic::vision {
 namespace {
 
 // The grid is as fine as leaves this many inliers for each cell, if they are spread evenly.
-constexpr float kInliersPerCell = 2;
+constexpr float kInliersPerCell = 4;
+constexpr float kMix = 0.7;
+constexpr float kRate = 0.3;
 constexpr int kMinGridSide = 3;
 constexpr int kMaxGridSide = 8;
 // Of the bell that weighs the cells, in sides of the grid.
-constexpr float kMiddleDeviation = 0.25;
+constexpr float kMiddleDeviation = 0.23;
 // An overlap that is a smaller share than this of both pictures counts in proportion.
 constexpr float kFullOverlap = 0.5;
-constexpr float kCellCap = 1;
+constexpr float kCellCap = 0.5;
 
 // One picture's keypoints that fall within the other picture.
 struct Shared {
@@ -62,21 +64,24 @@ std::vector<float> count_by_cell(std::span<const Point> points, const Box& box, 
 
 // The weighted share of cells that have an inlier. Cells without keypoints, such as a clear sky, say nothing.
 float share_of_cells(const Shared& own, const Shared& other, std::span<const Point> inliers) {
-  const int side =
-      std::clamp(static_cast<int>(std::sqrt(inliers.size() / kInliersPerCell)), kMinGridSide, kMaxGridSide);
+  const float possible = std::min(own.here.size(), other.there.size());
+  const int side = std::clamp(static_cast<int>(std::sqrt(possible / kInliersPerCell)), kMinGridSide, kMaxGridSide);
   const std::vector<float> matched = count_by_cell(inliers, own.box, side);
   const std::vector<float> own_spots = count_by_cell(own.here, own.box, side);
   const std::vector<float> other_spots = count_by_cell(other.there, own.box, side);
-  const float mean_spots = static_cast<float>(own.here.size() + other.there.size()) / (side * side);
+  const float mean_spots = possible / (side * side);
   float agreeing = 0;
   float all = 0;
   for (int cell = 0; cell < side * side; ++cell) {
     const int row = cell / side;
     const Point from_middle{((cell % side) + 0.5F) / side - 0.5F, (row + 0.5F) / side - 0.5F};
+    const float both = std::min(own_spots[cell], other_spots[cell]);
+    const float either = possible * (own_spots[cell] / own.here.size() + other_spots[cell] / other.there.size()) / 2;
+    const float expected = kMix * either + (1 - kMix) * both;
     const float weight = std::exp(-from_middle.squared_length() / (2 * kMiddleDeviation * kMiddleDeviation)) *
-                         std::min(kCellCap, (own_spots[cell] + other_spots[cell]) / mean_spots);
+                         std::min(kCellCap, expected / mean_spots);
     all += weight;
-    agreeing += matched[cell] > 0 ? weight : 0;
+    agreeing += expected > 0 ? weight * std::min(1.F, matched[cell] / (kRate * expected)) : 0;
   }
   return agreeing / all;
 }

@@ -1,0 +1,53 @@
+"""Judges a set from make_set.py pair by pair, without an index: the ceiling that extraction and geometry allow."""
+
+import argparse
+import subprocess
+from collections import defaultdict
+from itertools import islice, permutations
+from pathlib import Path
+
+import numpy as np
+from make_set import Search, read_searches
+
+PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/compare_pairs"
+# With fewer close codes than this, a search is unlikely to get the picture on its shortlist.
+FINDABLE = 5
+
+
+def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tuple[str, str]]]:
+    by_kind = defaultdict(list)
+    for search in searches:
+        by_kind[search.kind].append(search)
+    pairs = {}
+    for kind, group in by_kind.items():
+        if kind.startswith("same_") or kind == "unpublished":
+            pairs[kind] = list(islice(permutations([search.query for search in group], 2), unrelated))
+        else:
+            pairs[kind] = [(search.query, original) for search in group for original in search.originals]
+    return pairs
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("set", type=Path)
+    parser.add_argument("--cache", type=Path, required=True, help="for features; empty it when the extractor changes")
+    parser.add_argument("--unrelated", type=int, default=20_000, help="pairs of unrelated photographs to try")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    args = parser.parse_args()
+
+    pairs = pairs_by_kind(read_searches(args.set), args.unrelated)
+    lines = "".join(f"{query} {stored}\n" for group in pairs.values() for query, stored in group)
+    command = [args.program, args.cache.resolve()]
+    output = subprocess.run(command, input=lines, cwd=args.set, text=True, stdout=subprocess.PIPE, check=True).stdout
+    rows = iter(output.splitlines())
+    print(f"{'':22}{'pairs':>7}{'copy':>7}{'copy %':>8}{'findable %':>12}{'inliers':>9}{'spread':>8}{'us':>6}")
+    for kind, group in pairs.items():
+        copy, _, inliers, spread, close, took = np.loadtxt(islice(rows, len(group)), ndmin=2).T
+        print(
+            f"{kind:22}{len(group):7}{copy.sum():7.0f}{100 * copy.mean():8.1f}{100 * np.mean(close >= FINDABLE):12.1f}"
+            f"{np.median(inliers):9.0f}{np.median(spread):8.2f}{took.mean():6.0f}"
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,107 @@
+// Compares pairs of picture files without a network, to tune extraction and geometry. check_pairs.py drives it.
+//
+// Reads lines "QUERY STORED" and prints "COPY SCORE INLIERS SPREAD CLOSE MICROSECONDS" for each. CLOSE counts the
+// query's codes that have a partner near enough for a large index to return it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <iterator>
+#include <map>
+#include <thread>
+#include <vector>
+
+#include "app/extraction/extractor.h"
+#include "runtime/hash.h"
+#include "vision/geometry.h"
+
+namespace mosaic {
+namespace {
+
+constexpr uint16_t kCloseDistance = 150;
+constexpr int kThreads = 8;
+
+struct Coded {
+  std::vector<vision::Code> codes;
+  std::vector<vision::Keypoint> keypoints;
+};
+
+// Empty for a picture that is refused.
+Coded load(app::Extractor& extractor, const std::string& picture, const std::filesystem::path& cache) {
+  const std::filesystem::path cached = cache / fmt::format("{:016x}", hash64(picture));
+  if (!std::filesystem::exists(cached)) {
+    std::ofstream(cached) << vision::serialize_extraction(extractor.extract_file(picture));
+  }
+  std::ifstream file(cached);
+  const vision::Extraction extraction = vision::parse_extraction(std::string(std::istreambuf_iterator(file), {}));
+  Coded coded;
+  if (const auto* features = std::get_if<vision::Features>(&extraction)) {
+    std::ranges::transform(features->descriptors, std::back_inserter(coded.codes), vision::encode);
+    coded.keypoints = features->keypoints;
+  }
+  return coded;
+}
+
+void load_all(std::map<std::string, Coded>& pictures, const std::filesystem::path& cache) {
+  std::vector<std::pair<const std::string, Coded>*> work;
+  work.reserve(pictures.size());
+  for (auto& picture : pictures) {
+    work.push_back(&picture);
+  }
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      app::Extractor extractor;
+      for (size_t i = next++; i < work.size(); i = next++) {
+        work[i]->second = load(extractor, work[i]->first, cache);
+      }
+    });
+  }
+}
+
+void report(const Coded& query, const Coded& stored) {
+  const auto start = std::chrono::steady_clock::now();
+  const vision::Evidence evidence = vision::compare({query.codes, query.keypoints}, {stored.codes, stored.keypoints});
+  const std::chrono::duration<double, std::micro> took = std::chrono::steady_clock::now() - start;
+  std::vector<uint16_t> distances(stored.codes.size());
+  const auto close = std::ranges::count_if(query.codes, [&](const vision::Code& code) {
+    vision::distances(code, stored.codes, distances);
+    return std::ranges::any_of(distances, [](uint16_t distance) { return distance <= kCloseDistance; });
+  });
+  fmt::print("{:d} {:.4f} {} {:.3f} {} {:.0f}\n", evidence.is_copy(), evidence.score(), evidence.inliers,
+             evidence.spread, close, took.count());
+}
+
+void run(const std::filesystem::path& cache) {
+  std::filesystem::create_directories(cache);
+  std::map<std::string, Coded> pictures;
+  std::vector<std::pair<const Coded*, const Coded*>> pairs;
+  for (std::string query, stored; std::cin >> query >> stored;) {
+    pairs.emplace_back(&pictures[query], &pictures[stored]);
+  }
+  load_all(pictures, cache);
+  for (const auto& [query, stored] : pairs) {
+    report(*query, *stored);
+  }
+}
+
+}  // namespace
+}  // namespace mosaic
+
+int main(int argc, char** argv) {
+  if (argc != 2) {
+    std::cerr << "Usage: compare_pairs FEATURE_CACHE_FOLDER < PAIRS\n";
+    return 2;
+  }
+  try {
+    mosaic::run(argv[1]);
+  } catch (const std::exception& error) {
+    std::cerr << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,115 @@
+"""Turns folders of photographs into pictures to publish and searches with known answers.
+
+Writes OUT/published/*, OUT/queries/* and OUT/searches.json. See docs/matching.md.
+"""
+
+import argparse
+import json
+from dataclasses import asdict, dataclass
+from itertools import islice
+from multiprocessing import Pool
+from pathlib import Path
+
+import cv2
+import edits
+import numpy as np
+
+OVERLAID_PICTURES = 40
+MIN_SIDE = 200
+
+
+@dataclass(frozen=True)
+class Search:
+    kind: str
+    # Relative to the set's folder.
+    query: str
+    # The published pictures that it is a copy of. Any other `copy` is false.
+    originals: list[str]
+
+
+@dataclass(frozen=True)
+class Maker:
+    """Each method writes the files for one photograph or two, and returns their searches."""
+
+    out: Path
+    seed: int
+
+    def rng(self, photo: Path) -> np.random.Generator:
+        return np.random.default_rng([self.seed, *photo.name.encode()])
+
+    def save(self, name: str, picture: edits.Picture) -> str:
+        cv2.imwrite(str(self.out / name), picture, [cv2.IMWRITE_JPEG_QUALITY, 92])
+        return name
+
+    def link(self, folder: str, photo: Path) -> str:
+        name = f"{folder}/{photo.stem}.jpg"
+        (self.out / name).symlink_to(photo.resolve())
+        return name
+
+    def edited(self, photo: Path) -> list[Search]:
+        original, picture, rng = self.link("published", photo), cv2.imread(str(photo)), self.rng(photo)
+        return [
+            Search(kind, self.save(f"queries/{kind}-{photo.stem}.jpg", edit(picture, rng)), [original])
+            for kind, edit in edits.EDITS.items()
+        ]
+
+    def side_by_side(self, left: Path, right: Path) -> list[Search]:
+        wall = edits.on_wall([cv2.imread(str(left)), cv2.imread(str(right))], self.rng(left))
+        originals = [f"published/{photo.stem}.jpg" for photo in (left, right)]
+        return [Search("two_on_wall", self.save(f"queries/two_on_wall-{left.stem}.jpg", wall), originals)]
+
+    def crop_published(self, photo: Path) -> list[Search]:
+        crop = edits.crop(cv2.imread(str(photo)), 0.25, self.rng(photo))
+        published = self.save(f"published/crop-{photo.stem}.jpg", crop)
+        return [Search("whole_from_quarter", self.link("queries", photo), [published])]
+
+    def overlaid(self, kind: str, photo: Path) -> list[Search]:
+        picture = edits.OVERLAYS[kind](cv2.imread(str(photo)), self.rng(photo))
+        published = self.save(f"published/{kind}-{photo.stem}.jpg", picture)
+        return [Search(f"same_{kind}", published, [published])]
+
+    def unpublished(self, photo: Path) -> list[Search]:
+        return [Search("unpublished", self.link("queries", photo), [])]
+
+
+def read_searches(folder: Path) -> list[Search]:
+    return [Search(**search) for search in json.loads((folder / "searches.json").read_text())]
+
+
+def large_enough(photo: Path) -> bool:
+    return bool(min(cv2.imread(str(photo), cv2.IMREAD_REDUCED_GRAYSCALE_8).shape) * 8 >= MIN_SIDE)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("photos", type=Path, nargs="+", help="folders of JPEGs, all with different names")
+    parser.add_argument("--edited", type=int, default=200, help="photographs that get each edit")
+    parser.add_argument("--unpublished", type=int, default=1000, help="photographs that should match nothing")
+    parser.add_argument("--others", type=int, default=3000, help="at most this many are published as they are")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=8)
+    args = parser.parse_args()
+
+    found = sorted(path for folder in args.photos for path in folder.rglob("*.[jJ][pP]*[gG]"))
+    photos = filter(large_enough, (found[i] for i in np.random.default_rng(args.seed).permutation(len(found))))
+    for folder in ("published", "queries"):
+        (args.out / folder).mkdir(parents=True)
+    maker = Maker(args.out, args.seed)
+    with Pool(args.jobs, cv2.setNumThreads, (1,)) as pool:
+        edited = list(islice(photos, args.edited))
+        groups = pool.map(maker.edited, edited)
+        groups += pool.starmap(maker.side_by_side, zip(edited, edited[1:] + edited[:1], strict=True))
+        groups += pool.map(maker.crop_published, islice(photos, args.edited))
+        for kind in edits.OVERLAYS:
+            groups += pool.starmap(maker.overlaid, [(kind, photo) for photo in islice(photos, OVERLAID_PICTURES)])
+    groups += map(maker.unpublished, islice(photos, args.unpublished))
+    for photo in islice(photos, args.others):
+        maker.link("published", photo)
+    searches = [asdict(search) for group in groups for search in group]
+    (args.out / "searches.json").write_text(json.dumps(searches, indent=1))
+    print(f"{len(list((args.out / 'published').iterdir()))} pictures to publish, {len(searches)} searches")
+
+
+if __name__ == "__main__":
+    main()

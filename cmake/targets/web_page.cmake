@@ -1,0 +1,16 @@
+# Turns the files of src/app/web/page into string literals for src/app/web/assets.cpp.
+set(web_type.html "text/html; charset=utf-8")
+set(web_type.css "text/css; charset=utf-8")
+set(web_type.js "text/javascript; charset=utf-8")
+set(web_type.svg "image/svg+xml")
+
+file(GLOB web_files CONFIGURE_DEPENDS src/app/web/page/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web_files})
+set(web_literals "")
+foreach(web_file IN LISTS web_files)
+  cmake_path(GET web_file FILENAME name)
+  cmake_path(GET web_file EXTENSION extension)
+  file(READ ${web_file} text)
+  string(APPEND web_literals "{\"/web/${name}\", {\"${web_type${extension}}\", R\"embedded(${text})embedded\"}},\n")
+endforeach()
+file(CONFIGURE OUTPUT ${generated_dir}/web_files.inc CONTENT "@web_literals@" @ONLY)
