@@ -75,7 +75,7 @@ struct Load {
 struct RangeStatus {
   Range range;
   Epoch epoch = 0;
-  // This peer's part: "serving", "filling" or "witness".
+  // This peer's part: "serving", "filling", "witness", or "restarted" until it is readmitted.
   std::string role;
   std::vector<PeerInfo> serving;
   std::vector<PeerInfo> filling;

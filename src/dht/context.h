@@ -1,0 +1,43 @@
+#pragma once
+
+#include "dht/dht.h"
+#include "dht/routing/directory.h"
+
+namespace mosaic::dht {
+
+// What every part of one peer's replication shares.
+struct Context {
+  Runtime& runtime;
+  transport::Rpc& rpc;
+  Store& store;
+  Directory& directory;
+  const Options& options;
+  PeerInfo self;
+  // This peer is handing over its ranges and seats.
+  bool leaving = false;
+  // When the store last failed to take or sync a write.
+  std::optional<Time> store_failed_at = std::nullopt;
+
+  Clock& clock() const { return runtime.clock; }
+  Time now() const { return runtime.clock.now(); }
+};
+
+namespace method {
+
+using transport::Method;
+using transport::Priority;
+
+inline constexpr Method kLearn{1, Priority::control};
+inline constexpr Method kPropose{2, Priority::control};
+inline constexpr Method kHeartbeat{3, Priority::control};
+inline constexpr Method kSurvey{4, Priority::control};
+inline constexpr Method kOffer{5, Priority::control};
+inline constexpr Method kVersion{6, Priority::write};
+inline constexpr Method kWrite{7, Priority::write};
+inline constexpr Method kBackgroundWrite{8, Priority::background};
+inline constexpr Method kForward{9, Priority::write};
+inline constexpr Method kDifference{10, Priority::background};
+
+}  // namespace method
+
+}  // namespace mosaic::dht

@@ -1,0 +1,214 @@
+#include "dht/dht.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "dht/epochs/acceptor.h"
+#include "dht/placement/balancer.h"
+#include "dht/placement/forced_recovery.h"
+#include "dht/placement/founding.h"
+#include "dht/repair/filler.h"
+#include "dht/routing/gossip.h"
+#include "dht/routing/reads.h"
+#include "dht/writes/replicator.h"
+#include "dht/writes/writer.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr std::string_view kIdNote = "peer-id";
+constexpr Duration kLeavePollInterval = 100ms;
+
+PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
+  if (!store.notes().contains(kIdNote)) {
+    store.put_note(kIdNote, bytes_of(runtime.random()));
+  }
+  return {ByteReader(store.notes().find(kIdNote)->second).read<PeerId>(), rpc.self().incarnation, rpc.self().address,
+          static_cast<uint32_t>(hash64(options.machine)), static_cast<uint32_t>(hash64(options.region))};
+}
+
+std::string role_name(Role role) {
+  return role == Role::serving ? "serving" : (role == Role::filling ? "filling" : "witness");
+}
+
+}  // namespace
+
+struct Dht::Parts {
+  Parts(Runtime& runtime, transport::Rpc& rpc, Store& store, Options given)
+      : options(std::move(given)),
+        gossip(runtime, rpc, options.client_only),
+        directory(runtime, rpc, gossip, identify(runtime, rpc, store, options), options.contacts, options.client_only),
+        context{runtime, rpc, store, directory, options, directory.self()},
+        seats(context, [this](Seat& seat, const std::optional<Config>& earlier) { epoch_changed(seat, earlier); }),
+        reads(runtime, rpc, directory, seats),
+        loads(context, seats),
+        leases(context, seats,
+               {[this] { return loads.own(); },
+                [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
+        acceptor(context, seats),
+        surveyor(context, seats, leases),
+        steward(context, seats, leases, loads, surveyor),
+        balancer(context, seats, loads, steward),
+        filler(context, seats, [this] { steward.review_soon(); }),
+        replicator(context, seats),
+        writer(context) {
+    tasks.spawn(tick_forever());
+    tasks.spawn(found_network(context, seats));
+  }
+
+  void epoch_changed(Seat& seat, const std::optional<Config>& earlier) {
+    replicator.epoch_changed(seat.config.range);
+    filler.epoch_changed(seat, earlier);
+    leases.hurry();
+    steward.review_soon();
+  }
+
+  // All routine work shares one wake-up.
+  Task<> tick_forever() {
+    co_await context.store.sync();
+    steward.review_soon();
+    // Peers that start together should not beat together.
+    co_await Sleep(context.clock(), context.runtime.random.jitter(kHeartbeatInterval) / 2);
+    while (true) {
+      loads.tick();
+      leases.beat();
+      filler.tick();
+      balancer.tick();
+      steward.review_soon();
+      co_await Sleep(context.clock(), kHeartbeatInterval);
+    }
+  }
+
+  bool has_part_in(const Seat& seat) const {
+    return seat.config.seat_of(context.self) || seat.config.lists(context.self);
+  }
+
+  bool has_caught_up(const Seat& seat) const {
+    if (!seat.config.seat_of(context.self)) {
+      return true;
+    }
+    return seat.place && !seat.outdated && (!seat.holds() || seats.can_answer(seat.config.range.first));
+  }
+
+  Options options;
+  Gossip gossip;
+  Directory directory;
+  Context context;
+  Seats seats;
+  Reads reads;
+  Loads loads;
+  Leases leases;
+  Acceptor acceptor;
+  Surveyor surveyor;
+  Steward steward;
+  Balancer balancer;
+  Filler filler;
+  Replicator replicator;
+  Writer writer;
+  bool was_ready = false;
+  TaskScope tasks;
+};
+
+Dht::Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options)
+    : parts_(std::make_unique<Parts>(runtime, rpc, store, std::move(options))) {}
+
+Dht::~Dht() = default;
+
+Task<WriteResult> Dht::write(Batch batch, WriteOptions options) {
+  return parts_->writer.write(std::move(batch), options);
+}
+
+Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
+  return parts_->writer.take_version(key, deadline);
+}
+
+Reads& Dht::reads() { return parts_->reads; }
+
+void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
+
+std::vector<Range> Dht::led_ranges() const {
+  std::vector<Range> ranges;
+  for (const auto& [first, seat] : parts_->seats.all()) {
+    if (seat.leads()) {
+      ranges.push_back(seat.config.range);
+    }
+  }
+  return ranges;
+}
+
+std::optional<Epoch> Dht::leads(Key key) const {
+  const Seat* seat = parts_->seats.containing(key);
+  return seat != nullptr && seat->leads() ? std::optional(seat->config.epoch) : std::nullopt;
+}
+
+Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->seats.containing(key)); }
+
+Future<bool> Dht::write_as_first_holder(const Batch& batch) {
+  return parts_->replicator.write_as_first_holder(*parts_->seats.containing((*batch.begin()).key), batch);
+}
+
+const PeerInfo& Dht::self() const { return parts_->context.self; }
+
+Directory& Dht::directory() { return parts_->directory; }
+
+Gossip& Dht::gossip() { return parts_->gossip; }
+
+Load Dht::mean_load() const { return parts_->loads.mean(); }
+
+Status Dht::status() const {
+  Status status{.epochs_decided = parts_->steward.epochs_decided(),
+                .repair_bytes_received = parts_->filler.bytes_received()};
+  bool caught_up = true;
+  const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
+  for (const auto& [first, seat] : parts_->seats.all()) {
+    const Config& config = seat.config;
+    const std::optional<size_t> mine = config.seat_of(self());
+    caught_up &= parts_->has_caught_up(seat);
+    if (!mine) {
+      continue;
+    }
+    const bool short_of_copies = config.count(Role::serving) < possible_holders || config.count(Role::filling) > 0;
+    status.repairs_in_progress += short_of_copies || !seat.place || seat.holding.damaged ? 1 : 0;
+    status.ranges.push_back({config.range, config.epoch, seat.place ? role_name(seat.me()->role) : "restarted",
+                             config.peers(Role::serving), config.peers(Role::filling), parts_->loads.of(seat)});
+  }
+  parts_->was_ready |= caught_up && parts_->directory.covers_ring();
+  status.ready = parts_->was_ready;
+  return status;
+}
+
+Task<std::optional<std::string>> Dht::leave(Time deadline) {
+  Context& context = parts_->context;
+  const auto parts_left = [this] {
+    return std::ranges::count_if(parts_->seats.all(),
+                                 [this](const auto& entry) { return parts_->has_part_in(entry.second); });
+  };
+  if (context.leaving) {
+    co_return "this peer is already leaving";
+  }
+  if (parts_left() > 0 && context.directory.peer_count() <= kMinCopies) {
+    co_return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
+  }
+  context.leaving = true;
+  context.directory.report_gone(context.self);
+  parts_->steward.review_soon();
+  // The last pause lets the final decisions reach the other members.
+  for (bool done = false; context.now() < deadline;) {
+    co_await Sleep(context.clock(), kLeavePollInterval);
+    if (std::exchange(done, parts_left() == 0) && done) {
+      co_return std::nullopt;
+    }
+  }
+  context.leaving = false;
+  context.directory.report_staying();
+  co_return fmt::format("{} of this peer's ranges could not be handed over in time; it stays in the network",
+                        parts_left());
+}
+
+Task<std::vector<Range>> Dht::force_recovery() {
+  return dht::force_recovery(parts_->context, parts_->seats, parts_->surveyor);
+}
+
+}  // namespace mosaic::dht

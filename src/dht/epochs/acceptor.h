@@ -1,0 +1,23 @@
+#pragma once
+
+#include "dht/epochs/seats.h"
+
+namespace mosaic::dht {
+
+// The voter's half of the one round of Paxos by which the voters of an epoch decide the next. It votes whether or not
+// it has restarted: the proposer decides what that vote is worth.
+class Acceptor {
+ public:
+  Acceptor(Context& context, Seats& seats);
+
+ private:
+  Task<wire::Vote> vote(wire::Proposal proposal);
+  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out.
+  static Time withhold_leases(Seat& seat, const wire::Successors& value);
+
+  Context& context_;
+  Seats& seats_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

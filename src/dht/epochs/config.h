@@ -1,0 +1,76 @@
+// Who holds a range and who decides its future, in one epoch.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dht/peer_info.h"
+#include "dht/replication.pb.h"
+
+namespace mosaic::dht {
+
+inline constexpr size_t kHolders = 4;
+inline constexpr size_t kVoters = 7;
+// Fewer holders than this never acknowledge a write, and a range never has fewer voters by choice.
+inline constexpr size_t kMinCopies = 3;
+
+enum class Role : uint8_t { witness, filling, serving };
+
+struct Member {
+  PeerInfo peer;
+  Role role = Role::witness;
+  // The epoch that made it a holder. A fill counts for that admission only.
+  Epoch admitted = 0;
+  bool votes = true;
+  // Holds the range only until its replacement serves.
+  bool retiring = false;
+
+  bool holds() const { return role != Role::witness; }
+  bool operator==(const Member&) const = default;
+};
+
+// Peers that all synced some of the range's writes.
+using DiskSet = std::vector<PeerInfo>;
+
+struct Config {
+  Range range;
+  Epoch epoch = 0;
+  std::vector<Member> members;
+  // Every acknowledged write is on all the disks of at least one of these sets.
+  std::vector<DiskSet> history;
+  // The last epoch in which the history started afresh.
+  Epoch history_since = 0;
+  // Beyond kHolders, for a hot range.
+  size_t extra_holders = 0;
+
+  // The member that is this very run.
+  std::optional<size_t> place_of(Incarnation incarnation) const;
+  // The member that the peer answers for: itself in any run, or else the one formerly at its address.
+  std::optional<size_t> seat_of(const PeerInfo& peer) const;
+  std::vector<PeerInfo> peers(Role role) const;
+  size_t count(Role role) const;
+  size_t holder_count() const { return members.size() - count(Role::witness); }
+  size_t voter_count() const;
+  size_t majority() const { return (voter_count() / 2) + 1; }
+  // The first that is serving.
+  const Member* first_holder() const;
+  // Whether recovery may need the peer's disk.
+  bool lists(const PeerInfo& peer) const;
+  Route route() const { return {range, epoch, peers(Role::serving)}; }
+
+  // Whether these peers' votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
+  bool is_quorum(std::span<const PeerInfo> answered) const;
+  // Whether these peers' disks together hold every acknowledged write, even if two of each set are old.
+  bool is_recovered_by(std::span<const PeerInfo> read) const;
+  // Brings `history` up to date after the members have changed.
+  void record_holders();
+
+  bool operator==(const Config&) const = default;
+};
+
+wire::Config to_wire(const Config& config);
+Config from_wire(const wire::Config& config);
+wire::RangeEpoch range_epoch(const Config& config);
+
+}  // namespace mosaic::dht

@@ -1,0 +1,232 @@
+#include "dht/epochs/leases.h"
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+// A holder trusts a promise for less long than it binds the voter, which covers clocks that are each 2% off.
+constexpr Duration kTrustedLease = kLease * 95 / 100;
+// Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
+constexpr Duration kLate = 300ms;
+constexpr Duration kFirstRetry = 20ms;
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kWitnessCheckInterval = 10s;
+// A member that nobody has contacted for this long may have missed its own dismissal.
+constexpr Duration kOrphanedAfter = 30s;
+constexpr Duration kForgetNeighbourAfter = 60s;
+
+}  // namespace
+
+Leases::Leases(Context& context, Seats& seats, LoadExchange loads)
+    : context_(context),
+      seats_(seats),
+      loads_(std::move(loads)),
+      last_beat_(context.now()),
+      awake_since_(context.now()),
+      retry_after_(kFirstRetry),
+      retry_(context.clock()) {
+  context_.rpc.serve(method::kHeartbeat, [this](const transport::Request& request) {
+    if (wire::Heartbeat heartbeat; heartbeat.ParseFromString(request.body)) {
+      request.reply(answer(request.from.incarnation, heartbeat).SerializeAsString());
+    }
+  });
+}
+
+Time Leases::last_heard(const Seat& seat, size_t member) const {
+  const Time now = context_.now();
+  if (member == seat.place || now - last_beat_ > 2 * kHeartbeatInterval) {
+    return now;
+  }
+  const auto found = neighbours_.find(seat.config.members[member].peer.incarnation);
+  return std::max(
+      {awake_since_, seat.ties[member].known_since, found == neighbours_.end() ? Time{} : found->second.heard});
+}
+
+void Leases::beat() {
+  const Time now = context_.now();
+  if (now - last_beat_ > 2 * kHeartbeatInterval) {
+    awake_since_ = now;
+  }
+  last_beat_ = now;
+  std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
+
+  Round round;
+  for (auto& [first, seat] : seats_.all()) {
+    add_routine_claims(round, seat);
+  }
+  send(std::move(round));
+  if (!retry_.pending()) {
+    retry_.set(now + kLate, [this] { renew_short_leases(); });
+  }
+}
+
+void Leases::add_routine_claims(Round& round, Seat& seat) {
+  const Config& config = seat.config;
+  const Time now = context_.now();
+  if (seat.holds() && !seat.outdated) {
+    for (size_t i = 0; i < config.members.size(); ++i) {
+      const Member& member = config.members[i];
+      const bool check_witness = seat.leads() && now - last_heard(seat, i) > kWitnessCheckInterval;
+      if (member.holds() ? member.votes : check_witness) {
+        claim(round, seat, member.peer.contact());
+      }
+    }
+    if (now - seat.last_contact < kOrphanedAfter) {
+      return;
+    }
+  }
+  const bool seated = config.seat_of(context_.self).has_value();
+  const bool unsure = seated && (seat.outdated || !seat.place);
+  if ((seated || config.lists(context_.self)) && now - seat.last_contact >= (unsure ? kLease : kOrphanedAfter)) {
+    seat.last_contact = now;
+    for (const transport::Contact& contact : seats_.contacts(config)) {
+      claim(round, seat, contact);
+    }
+    // All the members that this peer remembers may be gone.
+    for (const PeerInfo& holder : context_.directory.route(config.range.first).value_or(Route{}).holders) {
+      claim(round, seat, holder.contact());
+    }
+  }
+}
+
+void Leases::claim(Round& round, const Seat& seat, transport::Contact to) {
+  Message& message = round.try_emplace(to.address, Message{to, {}}).first->second;
+  if (message.claims.empty() || message.claims.back().range != seat.config.range) {
+    message.claims.push_back({seat.config.range, seat.config.epoch});
+  }
+}
+
+bool Leases::is_short(const Seat& seat) const {
+  return seat.holds() && !seat.outdated && !seat.resigned &&
+         seat.holding.lease_until <
+             std::max(last_beat_, context_.now() - kHeartbeatInterval) + kTrustedLease - (kHeartbeatInterval / 2);
+}
+
+void Leases::hurry() {
+  retry_after_ = kFirstRetry;
+  retry_.set(std::max(context_.now(), last_hurried_ + kFirstRetry), [this] { renew_short_leases(); });
+}
+
+void Leases::renew_short_leases() {
+  Round round;
+  for (auto& [first, seat] : seats_.all()) {
+    for (const Member& member : seat.config.members) {
+      if (member.votes && is_short(seat)) {
+        claim(round, seat, member.peer.contact());
+      }
+    }
+  }
+  if (round.empty()) {
+    return;
+  }
+  last_hurried_ = context_.now();
+  retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
+  retry_.set(last_hurried_ + retry_after_, [this] { renew_short_leases(); });
+  send(std::move(round));
+}
+
+void Leases::send(Round round) {
+  for (auto& [address, message] : round) {
+    tasks_.spawn(exchange(std::move(message)));
+  }
+}
+
+Task<> Leases::exchange(Message message) {
+  const Time asked_at = context_.now();
+  Neighbour& neighbour = neighbours_[message.to.incarnation];
+  neighbour.last_used = asked_at;
+  neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
+  wire::Heartbeat heartbeat;
+  heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
+  for (const Claim& claimed : message.claims) {
+    wire::RangeEpoch& added = *heartbeat.add_claims();
+    *added.mutable_range() = to_wire(claimed.range);
+    added.set_epoch(claimed.epoch);
+  }
+
+  const std::optional<transport::Reply> reply = co_await context_.rpc.call(
+      message.to, method::kHeartbeat, heartbeat.SerializeAsString(), {.timeout = kReplyTimeout});
+  wire::HeartbeatReply answered;
+  if (!reply || !answered.ParseFromString(reply->body) ||
+      std::cmp_not_equal(answered.verdicts_size(), message.claims.size())) {
+    co_return;
+  }
+  neighbours_[reply->from] = {.heard = context_.now(), .last_used = context_.now()};
+  loads_.heard(message.to.address, answered.load());
+  seats_.adopt(answered.newer());
+  for (size_t i = 0; i < message.claims.size(); ++i) {
+    Seat* seat = seats_.at(message.claims[i].range, message.claims[i].epoch);
+    const wire::Verdict verdict = answered.verdicts(static_cast<int>(i));
+    if (seat != nullptr && verdict == wire::GRANTED) {
+      count_grant(*seat, reply->from, asked_at);
+    } else if (seat != nullptr && verdict == wire::BEHIND) {
+      seats_.teach(message.to, *seat);
+    }
+  }
+  // An idle peer whose leases are all renewed has no reason to wake again before the next beat.
+  if (std::ranges::none_of(seats_.all(), [this](const auto& entry) { return is_short(entry.second); })) {
+    retry_.cancel();
+  }
+}
+
+wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& heartbeat) {
+  const Time now = context_.now();
+  // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
+  if (!heartbeat.deaf()) {
+    Neighbour& neighbour = neighbours_[from];
+    neighbour.heard = neighbour.last_used = now;
+  }
+  wire::HeartbeatReply reply;
+  for (const wire::RangeEpoch& claimed : heartbeat.claims()) {
+    const Range range = from_wire(claimed.range());
+    Seat* seat = seats_.at(range, claimed.epoch());
+    if (seat == nullptr) {
+      reply.add_verdicts(seats_.answer_mismatch(range, claimed.epoch(), *reply.mutable_newer()));
+      continue;
+    }
+    const bool granted = !heartbeat.deaf() && promise(*seat, from);
+    if (granted && from != context_.self.incarnation) {
+      seat->last_contact = now;
+    }
+    reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
+  }
+  *reply.mutable_load() = loads_.own();
+  return reply;
+}
+
+bool Leases::promise(Seat& seat, Incarnation holder) {
+  const Time now = context_.now();
+  const std::optional<size_t> asker = seat.config.place_of(holder);
+  // A restarted voter has no place, and may have forgotten what it accepted.
+  if (!seat.place || seat.accepted || !asker || !seat.config.members[*asker].holds() ||
+      now < seat.ties[*asker].withheld_until) {
+    return false;
+  }
+  seat.ties[*asker].promised_until = now + kLease;
+  return true;
+}
+
+void Leases::count_grant(Seat& seat, Incarnation voter, Time asked_at) {
+  const std::optional<size_t> place = seat.config.place_of(voter);
+  if (!place || !seat.config.members[*place].votes || seat.resigned) {
+    return;
+  }
+  std::optional<Time>& granted_at = seat.ties[*place].granted_at;
+  granted_at = std::max(granted_at.value_or(asked_at), asked_at);
+
+  std::vector<Time> grants;
+  for (const Tie& tie : seat.ties) {
+    if (tie.granted_at) {
+      grants.push_back(*tie.granted_at);
+    }
+  }
+  if (const size_t majority = seat.config.majority(); grants.size() >= majority) {
+    std::ranges::sort(grants, std::greater());
+    seat.holding.lease_until = std::max(seat.holding.lease_until, grants[majority - 1] + kTrustedLease);
+  }
+}
+
+}  // namespace mosaic::dht

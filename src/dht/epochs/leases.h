@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/epochs/seats.h"
+
+namespace mosaic::dht {
+
+inline constexpr Duration kHeartbeatInterval = 1s;
+
+// Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
+// silent, and brings whichever of them is behind up to date.
+class Leases {
+ public:
+  // Replies carry the replier's load, since neighbours are a free sample of the network.
+  struct LoadExchange {
+    std::function<wire::Load()> own;
+    std::function<void(Address, const wire::Load&)> heard;
+  };
+
+  Leases(Context& context, Seats& seats, LoadExchange loads);
+
+  // Call it every kHeartbeatInterval.
+  void beat();
+  // Asks every voter, soon, for the leases that are missing or about to end.
+  void hurry();
+
+  // When the member was last known to be there. Time that this peer spent stalled does not count as silence.
+  Time last_heard(const Seat& seat, size_t member) const;
+
+ private:
+  struct Claim {
+    Range range;
+    Epoch epoch;
+  };
+  struct Message {
+    transport::Contact to;
+    std::vector<Claim> claims;
+  };
+  using Round = std::map<Address, Message>;
+  struct Neighbour {
+    Time heard{};
+    Time last_used{};
+    std::optional<Time> unanswered_since;
+  };
+
+  void add_routine_claims(Round& round, Seat& seat);
+  void claim(Round& round, const Seat& seat, transport::Contact to);
+  void renew_short_leases();
+  bool is_short(const Seat& seat) const;
+  void send(Round round);
+  Task<> exchange(Message message);
+  wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
+  bool promise(Seat& seat, Incarnation holder);
+  void count_grant(Seat& seat, Incarnation voter, Time asked_at);
+
+  Context& context_;
+  Seats& seats_;
+  LoadExchange loads_;
+  std::map<Incarnation, Neighbour> neighbours_;
+  Time last_beat_;
+  Time awake_since_;
+  Time last_hurried_{};
+  Duration retry_after_;
+  Timer retry_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,149 @@
+#include "dht/placement/balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr int kShallowestDepth = 4;
+// One hot key cannot be divided, so splitting for load has to stop somewhere.
+constexpr int kExtraDepthForLoad = 3;
+constexpr size_t kMaxExtraHolders = 28;
+// The rest are shares of the mean peer's load. A range averages an eighth at each holder.
+constexpr double kHeavyRange = 0.4;
+constexpr double kHotRange = 0.7;
+constexpr double kCooledRange = 0.2;
+constexpr double kBusyPeer = 1.12;
+constexpr double kIdlePeer = 0.6;
+// A move must be clearly worth its copying, or ranges would follow noise.
+constexpr double kLeastGain = 0.15;
+constexpr int kLongestRestSeconds = 20;
+
+// Grows steeply, so that evening out the largest loads counts for most.
+double strain(Share share, double capacity) {
+  return capacity * (std::pow(share.data / capacity, 4) + std::pow(share.reads / capacity, 4));
+}
+
+bool is_settled(const Seat& seat) {
+  const Config& config = seat.config;
+  return seat.is_whole() && !seat.outdated && config.count(Role::filling) == 0 &&
+         std::ranges::none_of(config.members, &Member::retiring);
+}
+
+// Whether the range would be spread over at least as many machines and regions with `successor` in place of `leaver`.
+bool keeps_spread(const Config& config, const PeerInfo& leaver, const PeerInfo& successor) {
+  std::vector<PeerInfo> others = config.peers(Role::serving);
+  std::erase(others, leaver);
+  const auto no_worse = [&](auto label) {
+    return std::ranges::count(others, std::invoke(label, successor), label) == 0 ||
+           std::ranges::count(others, std::invoke(label, successor), label) <=
+               std::ranges::count(others, std::invoke(label, leaver), label);
+  };
+  return no_worse(&PeerInfo::machine) && no_worse(&PeerInfo::region);
+}
+
+}  // namespace
+
+uint8_t natural_depth(size_t peers) {
+  return std::max<int>(kShallowestDepth, std::lround(std::log2(2.0 * static_cast<double>(std::max<size_t>(peers, 1)))));
+}
+
+void Balancer::tick() {
+  std::vector<const Seat*> movable;
+  bool moving = shedding_;
+  for (const auto& [first, seat] : seats_.all()) {
+    moving |= seat.holds() && seat.me()->retiring;
+    if (!is_settled(seat)) {
+      continue;
+    }
+    movable.push_back(&seat);
+    if (const std::optional<Wish> wish = seat.leads() ? reshape(seat) : std::nullopt) {
+      steward_.wish(seat, *wish);
+    }
+  }
+  if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_ && wants_to_shed()) {
+    tasks_.spawn(shed(movable[context_.runtime.random.below(movable.size())]->config));
+  }
+}
+
+std::optional<Wish> Balancer::reshape(const Seat& seat) const {
+  const Config& config = seat.config;
+  const int natural = natural_depth(context_.directory.peer_count());
+  if (config.range.depth < natural) {
+    return Wish{.split = true};
+  }
+  if (!context_.options.balance) {
+    return std::nullopt;
+  }
+  const Share share = loads_.share(seat);
+  const size_t holders = config.holder_count();
+  if (config.extra_holders > 0 && share.reads < kCooledRange) {
+    return Wish{.extra_holders = config.extra_holders / 2};
+  }
+  if (config.extra_holders == 0 && share.largest() > kHeavyRange && config.range.depth < natural + kExtraDepthForLoad) {
+    return Wish{.split = true};
+  }
+  const size_t most = std::min(kHolders + kMaxExtraHolders, context_.directory.peer_count());
+  if (share.reads > kHotRange && holders < most && holders == kHolders + config.extra_holders) {
+    return Wish{.extra_holders = std::min(most, holders + (holders / 2)) - kHolders};
+  }
+  return std::nullopt;
+}
+
+bool Balancer::wants_to_shed() const {
+  const double own = loads_.share(loads_.own()).largest() / context_.options.capacity;
+  const bool uneven = own > kBusyPeer || (own > 1 && loads_.idlest() < kIdlePeer);
+  return context_.store.room_bytes() == 0 || (context_.options.balance && uneven);
+}
+
+double Balancer::gain(const Seat& seat, const wire::Offer& offer) const {
+  const Share range = loads_.share(seat);
+  const Share mine = loads_.share(loads_.own());
+  const Share theirs = loads_.share(offer.load());
+  const double capacity = offer.load().capacity();
+  const double burden = strain(theirs + range, capacity) - strain(theirs, capacity);
+  if (context_.store.room_bytes() == 0) {
+    return kLeastGain + (range.data / (1 + burden));
+  }
+  return strain(mine, context_.options.capacity) - strain(mine + (range * -1), context_.options.capacity) - burden;
+}
+
+Task<> Balancer::shed(Config config) {
+  shedding_ = true;
+  const std::vector<wire::Offer> offers = co_await loads_.ask_near(config, {});
+
+  // A peer's ranges lie close together on the ring, so the offers for one of them will do for the others.
+  double best_gain = kLeastGain;
+  std::optional<Candidate> successor;
+  for (const auto& [first, seat] : seats_.all()) {
+    for (const wire::Offer& offer : offers) {
+      const PeerInfo peer = from_wire(offer.peer());
+      const std::optional<size_t> its_seat = seat.config.seat_of(peer);
+      // The slack keeps a range from moving to a peer that it would fill.
+      if (!is_settled(seat) || offer.settling() || (its_seat && seat.config.members[*its_seat].holds()) ||
+          static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(seat).bytes ||
+          !keeps_spread(seat.config, context_.self, peer)) {
+        continue;
+      }
+      if (const double gained = gain(seat, offer); gained > best_gain) {
+        best_gain = gained;
+        successor = Candidate{peer};
+        config = seat.config;
+      }
+    }
+  }
+
+  fruitless_tries_ = successor ? 0 : std::min(fruitless_tries_ + 1, kLongestRestSeconds);
+  rest_until_ = context_.now() + (fruitless_tries_ * 1s);
+  if (successor && co_await loads_.reserve(successor->peer)) {
+    if (const Seat* seat = seats_.at(config)) {
+      steward_.wish(*seat, {.successor = successor});
+    }
+  }
+  shedding_ = false;
+}
+
+}  // namespace mosaic::dht

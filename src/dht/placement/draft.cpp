@@ -1,0 +1,240 @@
+#include "dht/placement/draft.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace mosaic::dht {
+namespace {
+
+// The candidate with the lowest rank, of those that have one.
+template <typename Rank>
+const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
+  const Candidate* best = nullptr;
+  decltype(rank(candidates.front())) best_rank;
+  for (const Candidate& candidate : candidates) {
+    if (const auto ranked = rank(candidate); ranked && (!best_rank || *ranked < *best_rank)) {
+      best = &candidate;
+      best_rank = ranked;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+Draft::Draft(const Config& current)
+    : current_(current), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
+  for (const Member& member : current.members) {
+    slots_.push_back({member});
+  }
+}
+
+Config Draft::found(Range range, std::span<const Candidate> candidates) {
+  Draft draft(Config{.range = range});
+  draft.recruit(candidates);
+  for (size_t member = 0; member < draft.slots_.size(); ++member) {
+    draft.promote(member);
+  }
+  return *draft.finish();
+}
+
+void Draft::readmit(size_t member, const PeerInfo& run) {
+  slots_[member].peer = run;
+  slots_[member].retiring = false;
+  refill(member);
+}
+
+void Draft::refill(size_t member) {
+  if (Slot& slot = slots_[member]; slot.holds()) {
+    slot.role = Role::filling;
+    slot.admitted = epoch_;
+  }
+}
+
+void Draft::promote(size_t member) {
+  if (Slot& slot = slots_[member]; slot.holds()) {
+    slot.role = Role::serving;
+  }
+}
+
+void Draft::dismiss(size_t member, bool for_good) {
+  release(member);
+  slots_[member].presence = for_good ? Presence::gone_for_good : Presence::absent;
+}
+
+void Draft::retire(size_t member, bool retiring) { slots_[member].retiring = retiring && slots_[member].holds(); }
+
+void Draft::release(size_t member) {
+  Slot& slot = slots_[member];
+  slot.role = Role::witness;
+  slot.admitted = 0;
+  slot.retiring = false;
+}
+
+void Draft::set_extra_holders(size_t count) {
+  extra_holders_ = count;
+  for (auto slot = slots_.rbegin(); staying_holders() > wanted_holders(); ++slot) {
+    slot->retiring = slot->holds();
+  }
+}
+
+const Draft::Slot* Draft::slot_of(PeerId id) const {
+  const auto found = std::ranges::find(slots_, id, [](const Slot& slot) { return slot.peer.id; });
+  return found == slots_.end() ? nullptr : &*found;
+}
+
+size_t Draft::present_on(uint32_t machine, PeerId besides) const {
+  return std::ranges::count_if(slots_, [&](const Slot& slot) {
+    return slot.presence == Presence::present && !slot.retiring && slot.peer.machine == machine &&
+           slot.peer.id != besides;
+  });
+}
+
+size_t Draft::holders_on(uint32_t machine) const {
+  return std::ranges::count_if(
+      slots_, [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.machine == machine; });
+}
+
+size_t Draft::present_count() const { return std::ranges::count(slots_, Presence::present, &Slot::presence); }
+
+size_t Draft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
+
+size_t Draft::serving_besides(size_t member, bool count_retiring) const {
+  return std::ranges::count_if(slots_, [&](const Slot& slot) {
+    return &slot != &slots_[member] && slot.role == Role::serving && (count_retiring || !slot.retiring);
+  });
+}
+
+bool Draft::any_filling() const { return std::ranges::count(slots_, Role::filling, &Slot::role) > 0; }
+
+std::optional<size_t> Draft::crowded_holder() const {
+  for (size_t member = slots_.size(); extra_holders_ == 0 && member-- > 0;) {
+    if (slots_[member].stays_as_holder() && holders_on(slots_[member].peer.machine) > 1) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Draft::has_crowded_machine() const {
+  return extra_holders_ == 0 && std::ranges::any_of(slots_, [this](const Slot& slot) {
+           return !slot.retiring && present_on(slot.peer.machine, slot.peer.id) > 0;
+         });
+}
+
+bool Draft::lacks_members() const {
+  return staying_holders() < wanted_holders() || present_count() < kVoters || has_crowded_machine();
+}
+
+const Candidate* Draft::best_holder(std::span<const Candidate> candidates) const {
+  using Rank = std::tuple<size_t, size_t, double, size_t>;
+  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+    const PeerInfo& peer = candidate.peer;
+    const Slot* slot = slot_of(peer.id);
+    if (!candidate.can_hold || (slot != nullptr && (slot->holds() || slot->presence != Presence::present))) {
+      return std::nullopt;
+    }
+    const size_t in_region = std::ranges::count_if(
+        slots_, [&](const Slot& other) { return other.stays_as_holder() && other.peer.region == peer.region; });
+    return Rank(holders_on(peer.machine), in_region, candidate.load, present_on(peer.machine, peer.id));
+  });
+}
+
+const Candidate* Draft::best_witness(std::span<const Candidate> candidates) const {
+  using Rank = std::tuple<size_t, size_t>;
+  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+    const PeerInfo& peer = candidate.peer;
+    if (slot_of(peer.id) != nullptr) {
+      return std::nullopt;
+    }
+    const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
+    return Rank(present_on(peer.machine, peer.id), in_region);
+  });
+}
+
+void Draft::add_holder(const PeerInfo& peer) {
+  if (slot_of(peer.id) == nullptr) {
+    slots_.push_back({{.peer = peer}});
+  }
+  Slot& slot = slots_[slot_of(peer.id) - slots_.data()];
+  slot.peer = peer;
+  slot.role = Role::filling;
+  slot.admitted = epoch_;
+}
+
+void Draft::recruit(std::span<const Candidate> candidates) {
+  if (const std::optional<size_t> crowded = crowded_holder(); crowded && !any_filling()) {
+    const Candidate* better = best_holder(candidates);
+    if (better != nullptr && holders_on(better->peer.machine) == 0 && staying_holders() == wanted_holders()) {
+      retire(*crowded, true);
+    }
+  }
+  while (staying_holders() < wanted_holders()) {
+    const Candidate* chosen = best_holder(candidates);
+    if (chosen == nullptr) {
+      break;
+    }
+    add_holder(chosen->peer);
+  }
+  while (const Candidate* chosen = best_witness(candidates)) {
+    const size_t crowding = present_on(chosen->peer.machine, chosen->peer.id);
+    const bool spreads_votes = present_count() == kVoters && std::ranges::any_of(slots_, [&](const Slot& slot) {
+                                 return !slot.holds() && present_on(slot.peer.machine, slot.peer.id) > crowding;
+                               });
+    if (present_count() >= kVoters && !spreads_votes) {
+      break;
+    }
+    slots_.push_back({{.peer = chosen->peer}});
+  }
+}
+
+std::vector<bool> Draft::choose_voters() const {
+  std::vector<bool> votes(slots_.size());
+  size_t voting_holders = 0;
+  for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
+    // The first holders vote because their heartbeats then make up each other's majority.
+    const auto rank = [&](size_t member) {
+      const Slot& slot = slots_[member];
+      size_t crowding = 0;
+      for (size_t other = 0; other < slots_.size(); ++other) {
+        crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
+      }
+      const bool core = slot.stays_as_holder() && voting_holders < kHolders;
+      return std::tuple(bool{votes[member]}, slot.presence, !core, slot.holds(), crowding);
+    };
+    size_t best = 0;
+    for (size_t member = 1; member < slots_.size(); ++member) {
+      best = rank(member) < rank(best) ? member : best;
+    }
+    if (slots_[best].presence == Presence::gone_for_good && chosen >= kMinCopies) {
+      break;
+    }
+    votes[best] = true;
+    voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
+  }
+  return votes;
+}
+
+std::optional<Config> Draft::finish() const {
+  Config next = current_;
+  next.members.clear();
+  next.extra_holders = extra_holders_;
+  const std::vector<bool> votes = choose_voters();
+  // Serving holders come first and keep their order, so the first holder changes only when it must.
+  for (const Role role : {Role::serving, Role::filling, Role::witness}) {
+    for (size_t member = 0; member < slots_.size(); ++member) {
+      if (slots_[member].role == role && (slots_[member].holds() || votes[member])) {
+        next.members.push_back(static_cast<const Member&>(slots_[member]));
+        next.members.back().votes = votes[member];
+      }
+    }
+  }
+  if (next == current_) {
+    return std::nullopt;
+  }
+  next.epoch = epoch_;
+  next.record_holders();
+  return next;
+}
+
+}  // namespace mosaic::dht

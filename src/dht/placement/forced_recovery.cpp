@@ -1,0 +1,69 @@
+#include "dht/placement/forced_recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Outranks any epochs that the lost members decided without the survivors' hearing.
+constexpr Epoch kEpochLeap = 1000;
+
+// Every survivor becomes a voter, and the holders fill from all the survivors' disks.
+Config rebuilt_from(const Config& config, const std::vector<PeerInfo>& survivors, Epoch epoch) {
+  Config rebuilt{.range = config.range, .epoch = epoch, .history_since = epoch};
+  for (const PeerInfo& peer : survivors) {
+    const bool holds = rebuilt.members.size() < kHolders;
+    rebuilt.members.push_back({peer, holds ? Role::filling : Role::witness, holds ? epoch : 0});
+  }
+  // One set for each disk, so that all of them are read.
+  for (const PeerInfo& peer : survivors) {
+    rebuilt.history.push_back({peer});
+  }
+  return rebuilt;
+}
+
+Task<bool> force_if_stuck(Context& context, Seats& seats, Surveyor& surveyor, Config config) {
+  if (seats.at(config) == nullptr) {
+    co_return false;
+  }
+  const std::vector<PeerInfo> survivors = (co_await surveyor.survey(config, true)).answered();
+  const bool has_data = config.first_holder() != nullptr || config.is_recovered_by(survivors);
+  if (seats.at(config) == nullptr || (config.is_quorum(survivors) && has_data)) {
+    co_return false;
+  }
+  // Random, so that two operators do not give one epoch two meanings.
+  const Epoch epoch = config.epoch + kEpochLeap + static_cast<Epoch>(context.runtime.random.below(kEpochLeap));
+  wire::Configs rebuilt;
+  *rebuilt.add_configs() = to_wire(rebuilt_from(config, survivors, epoch));
+  seats.announce(rebuilt, {});
+  context.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from {} of its {} members",
+                                       config.range.text(), survivors.size(), config.members.size()));
+  co_return true;
+}
+
+}  // namespace
+
+Task<std::vector<Range>> force_recovery(Context& context, Seats& seats, Surveyor& surveyor) {
+  std::vector<Range> ranges;
+  std::vector<Task<bool>> attempts;
+  for (const auto& [first, seat] : seats.all()) {
+    if (!seat.outdated && seat.config.seat_of(context.self)) {
+      ranges.push_back(seat.config.range);
+      attempts.push_back(force_if_stuck(context, seats, surveyor, seat.config));
+    }
+  }
+  const std::vector<bool> forced = co_await when_all(context.clock(), std::move(attempts));
+  std::vector<Range> rebuilt;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (forced[i]) {
+      rebuilt.push_back(ranges[i]);
+    }
+  }
+  co_return rebuilt;
+}
+
+}  // namespace mosaic::dht

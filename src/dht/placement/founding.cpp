@@ -1,0 +1,151 @@
+#include "dht/placement/founding.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "dht/common_wire.h"
+#include "dht/placement/balancer.h"
+#include "dht/placement/draft.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr std::string_view kRosterFile = "founding-roster";
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kTellTimeout = 3s;
+constexpr int kTellRounds = 10;
+constexpr size_t kToldAtOnce = 256;
+constexpr size_t kWindow = 12;
+constexpr size_t kWidestWindow = 512;
+
+template <typename Label>
+size_t distinct(const std::vector<PeerInfo>& peers, Label label) {
+  std::set<uint32_t> labels;
+  std::ranges::transform(peers, std::inserter(labels, labels.end()), label);
+  return labels.size();
+}
+
+Task<bool> tell(Context& context, transport::Contact contact, std::string configs) {
+  co_return (co_await context.rpc.call(contact, method::kLearn, std::move(configs), {.timeout = kTellTimeout}))
+      .has_value();
+}
+
+Task<> tell_members(Context& context, Seats& seats, std::vector<PeerInfo> roster) {
+  // Serialized messages merge by concatenation.
+  std::map<PeerId, std::string> news;
+  for (const Config& config : deal_ranges(roster)) {
+    wire::Configs one;
+    *one.add_configs() = to_wire(config);
+    for (const Member& member : config.members) {
+      news[member.peer.id] += one.SerializeAsString();
+    }
+  }
+  // Members pass their configurations on to each other, so a few that never answer do no harm.
+  for (int round = 0; round < kTellRounds && !roster.empty(); ++round) {
+    std::vector<PeerInfo> unreached;
+    for (size_t first = 0; first < roster.size(); first += kToldAtOnce) {
+      std::vector<Task<bool>> calls;
+      for (size_t i = first; i < std::min(roster.size(), first + kToldAtOnce); ++i) {
+        calls.push_back(tell(context, seats.contacts({roster[i]}).front(), news[roster[i].id]));
+      }
+      const std::vector<bool> reached = co_await when_all(context.clock(), std::move(calls));
+      for (size_t i = 0; i < reached.size(); ++i) {
+        if (!reached[i]) {
+          unreached.push_back(roster[first + i]);
+        }
+      }
+    }
+    roster = std::move(unreached);
+  }
+}
+
+// The file is a checksum and then the peers.
+Task<bool> save_roster(Disk& disk, const std::vector<PeerInfo>& roster) {
+  wire::DiskSet peers;
+  for (const PeerInfo& peer : roster) {
+    *peers.add_peers() = to_wire(peer);
+  }
+  const std::string bytes = peers.SerializeAsString();
+  co_return co_await disk.replace(std::string(kRosterFile), std::string(bytes_of(hash64(bytes))) + bytes);
+}
+
+std::vector<PeerInfo> load_roster(Disk& disk) {
+  const std::shared_ptr<const MappedFile> file = disk.map(std::string(kRosterFile));
+  ByteReader reader(file ? file->bytes() : std::string_view());
+  const auto checksum = reader.read<uint64_t>();
+  std::vector<PeerInfo> roster;
+  if (wire::DiskSet peers; hash64(reader.rest()) == checksum && peers.ParseFromString(std::string(reader.rest()))) {
+    for (const wire::Peer& peer : peers.peers()) {
+      roster.push_back(from_wire(peer));
+    }
+  }
+  return roster;
+}
+
+}  // namespace
+
+std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
+  std::ranges::sort(roster, {}, &PeerInfo::id);
+  const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
+  const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
+  const uint8_t depth = natural_depth(roster.size());
+  const uint64_t ranges = uint64_t{1} << depth;
+  std::map<PeerId, double> held;
+  std::map<PeerId, int> led;
+
+  std::vector<Config> configs;
+  for (uint64_t index = 0; index < ranges; ++index) {
+    // The least loaded of the next few peers tend to be the same group as last time, which keeps neighbours few.
+    std::vector<PeerInfo> window;
+    for (size_t at = index * roster.size() / ranges; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
+      window.push_back(roster[at % roster.size()]);
+      if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
+          distinct(window, &PeerInfo::region) >= regions) {
+        break;
+      }
+    }
+    std::vector<Candidate> candidates;
+    std::ranges::transform(window, std::back_inserter(candidates),
+                           [&](const PeerInfo& peer) { return Candidate{peer, held[peer.id]}; });
+    Config config = Draft::found({Key{index << (64 - depth)}, depth}, candidates);
+
+    const std::span holders = std::span(config.members).first(config.holder_count());
+    std::swap(holders.front(),
+              *std::ranges::min_element(holders, {}, [&](const Member& holder) { return led[holder.peer.id]; }));
+    ++led[holders.front().peer.id];
+    for (const Member& holder : holders) {
+      ++held[holder.peer.id];
+    }
+    configs.push_back(std::move(config));
+  }
+  return configs;
+}
+
+Task<> found_network(Context& context, Seats& seats) {
+  Disk& disk = context.runtime.disk;
+  std::vector<PeerInfo> roster = load_roster(disk);
+  const size_t wanted = context.options.founding_peers;
+  while (roster.empty()) {
+    if (wanted == 0 || context.directory.has_routes() || !seats.all().empty()) {
+      co_return;
+    }
+    if (context.directory.peer_count() < std::max(wanted, kMinCopies)) {
+      co_await Sleep(context.clock(), kPollInterval);
+      continue;
+    }
+    roster = context.directory.peers_near(Key{}, context.directory.peer_count());
+    while (!co_await save_roster(disk, roster)) {
+      context.runtime.log.warn("cannot found the network until the data folder can be written to");
+      co_await Sleep(context.clock(), kTellTimeout);
+    }
+    context.runtime.log.info(fmt::format("founding the network with {} peers", roster.size()));
+  }
+  co_await tell_members(context, seats, roster);
+  disk.remove(std::string(kRosterFile));
+}
+
+}  // namespace mosaic::dht

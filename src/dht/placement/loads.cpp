@@ -1,0 +1,207 @@
+#include "dht/placement/loads.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "dht/common_wire.h"
+#include "dht/gather.h"
+
+namespace mosaic::dht {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// What an empty range counts for, so that ranges spread out before there is any data.
+constexpr double kBytesOfEmptyRange = 256 * 1024;
+// Below this rate reads are not worth moving data for, and are mostly noise.
+constexpr double kReadsWorthBalancing = 200;
+constexpr Seconds kReadRateMemory = 4s;
+constexpr Duration kSampleInterval = 3s;
+constexpr Duration kSampleLife = 30s;
+constexpr Duration kOfferTimeout = 500ms;
+constexpr Duration kReservation = 1s;
+constexpr Duration kShunnedAfterStoreFailure = 30s;
+// Members come from the peers nearest the range, so that a lost route can be found by asking there.
+constexpr size_t kNeighbourhood = 48;
+constexpr size_t kWidestNeighbourhood = 1024;
+constexpr size_t kCandidatesAsked = 12;
+
+}  // namespace
+
+Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
+  own_.set_capacity(static_cast<float>(context.options.capacity));
+  context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
+    if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {
+      request.reply(offer(asked.reserve()).SerializeAsString());
+    }
+  });
+}
+
+Load Loads::of(const Seat& seat) const {
+  return {static_cast<double>(context_.store.bytes_in(seat.config.range)), seat.holding.reads_per_second};
+}
+
+Share Loads::share(const wire::Load& load) const {
+  return {(load.bytes() + (load.ranges() * kBytesOfEmptyRange)) /
+              (mean_.bytes() + (std::max(mean_ranges_, 1.0) * kBytesOfEmptyRange)),
+          load.reads_per_second() / std::max<double>(mean_.reads_per_second(), kReadsWorthBalancing)};
+}
+
+Share Loads::share(const Seat& seat) const {
+  const Load measured = of(seat);
+  wire::Load load;
+  load.set_bytes(static_cast<float>(measured.bytes));
+  load.set_reads_per_second(static_cast<float>(measured.reads_per_second));
+  load.set_ranges(1);
+  return share(load);
+}
+
+void Loads::tick() {
+  const Time now = context_.now();
+  measure_own(now - std::exchange(last_tick_, now));
+  std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
+  average_samples();
+  if (now >= next_sample_ && !context_.options.client_only) {
+    next_sample_ = now + kSampleInterval;
+    for (const PeerInfo& peer : context_.directory.random_peers(1)) {
+      tasks_.spawn(sample(peer));
+    }
+  }
+}
+
+void Loads::measure_own(Duration elapsed) {
+  const double weight = 1 - std::exp(-Seconds(elapsed) / kReadRateMemory);
+  Load total;
+  uint32_t ranges = 0;
+  for (auto& [first, seat] : seats_.all()) {
+    Seat::Holding& holding = seat.holding;
+    if (seat.holds() && elapsed > 0s) {
+      const double rate = static_cast<double>(std::exchange(holding.reads_since_tick, 0)) / Seconds(elapsed).count();
+      holding.reads_per_second += weight * (rate - holding.reads_per_second);
+      total.bytes += of(seat).bytes;
+      total.reads_per_second += holding.reads_per_second;
+      ++ranges;
+    }
+    // A new range's reads take a while to show in the rate.
+    if (seat.holds() && seat.me()->role == Role::filling && mean_.reads_per_second() > kReadsWorthBalancing) {
+      settling_until_ = context_.now() + std::chrono::duration_cast<Duration>(kReadRateMemory);
+    }
+  }
+  own_.set_bytes(static_cast<float>(total.bytes));
+  own_.set_reads_per_second(static_cast<float>(total.reads_per_second));
+  own_.set_ranges(ranges);
+  heard(context_.self.address, own_);
+}
+
+void Loads::average_samples() {
+  Load total;
+  double ranges = 0;
+  double capacity = 0;
+  for (const auto& [address, sample] : samples_) {
+    total.bytes += sample.load.bytes();
+    total.reads_per_second += sample.load.reads_per_second();
+    ranges += sample.load.ranges();
+    capacity += sample.load.capacity();
+  }
+  mean_.set_bytes(static_cast<float>(total.bytes / capacity));
+  mean_.set_reads_per_second(static_cast<float>(total.reads_per_second / capacity));
+  mean_ranges_ = ranges / capacity;
+  idlest_ = 1;
+  for (const auto& [address, sample] : samples_) {
+    idlest_ = std::min(idlest_, share(sample.load).largest() / sample.load.capacity());
+  }
+}
+
+void Loads::heard(Address from, const wire::Load& load) {
+  if (load.capacity() > 0) {
+    samples_[from] = {context_.now(), load};
+  }
+}
+
+Task<> Loads::sample(PeerInfo peer) {
+  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), 2s);
+  if (offered && offered->can_vote()) {
+    heard(peer.address, offered->load());
+  }
+}
+
+wire::Offer Loads::offer(bool reserve) {
+  const Time now = context_.now();
+  wire::Offer offer;
+  *offer.mutable_peer() = to_wire(context_.self);
+  *offer.mutable_load() = own_;
+  // Counted afresh, so that the repairs after a crash do not all choose the same peer.
+  uint32_t ranges = 0;
+  uint32_t filling = 0;
+  for (const auto& [first, seat] : seats_.all()) {
+    ranges += seat.holds() ? 1 : 0;
+    filling += seat.holds() && seat.me()->role == Role::filling ? 1 : 0;
+  }
+  offer.mutable_load()->set_ranges(ranges);
+  offer.mutable_load()->set_bytes(own_.bytes() + static_cast<float>(filling * mean_.bytes() / (mean_ranges_ + 1)));
+  offer.set_can_vote(!context_.options.client_only && !context_.leaving);
+  const bool failed = context_.store_failed_at && now - *context_.store_failed_at < kShunnedAfterStoreFailure;
+  offer.set_room_bytes(failed ? 0 : context_.store.room_bytes());
+  offer.set_settling(filling > 0 || now < settling_until_);
+  if (reserve && !offer.settling()) {
+    settling_until_ = now + kReservation;
+  }
+  return offer;
+}
+
+std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::vector<PeerId>& excluded) {
+  std::vector<PeerInfo> near;
+  for (size_t count = kNeighbourhood; count <= kWidestNeighbourhood; count *= 4) {
+    near = context_.directory.peers_near(config.range.first, count);
+    std::set<uint32_t> machines;
+    std::ranges::transform(near, std::inserter(machines, machines.end()), &PeerInfo::machine);
+    if (machines.size() >= kVoters || near.size() < count) {
+      break;
+    }
+  }
+  std::erase_if(near, [&](const PeerInfo& peer) {
+    const std::optional<size_t> seat = config.seat_of(peer);
+    return std::ranges::count(excluded, peer.id) > 0 || (seat && config.members[*seat].holds());
+  });
+  std::ranges::shuffle(near, context_.runtime.random);
+
+  // One peer of each machine and region first, so that the sample is sure to include any that the range lacks.
+  std::vector<PeerInfo> chosen;
+  const auto take_new = [&](auto label) {
+    for (const PeerInfo& peer : near) {
+      const auto is_like = [&](const PeerInfo& other) { return std::invoke(label, other) == std::invoke(label, peer); };
+      if (chosen.size() < kCandidatesAsked && std::ranges::none_of(chosen, is_like)) {
+        chosen.push_back(peer);
+      }
+    }
+  };
+  take_new(&PeerInfo::region);
+  take_new(&PeerInfo::machine);
+  take_new(&PeerInfo::id);
+  return chosen;
+}
+
+Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId> excluded) {
+  std::vector<transport::Contact> contacts;
+  std::ranges::transform(choose_candidates(config, excluded), std::back_inserter(contacts), &PeerInfo::contact);
+  // Dead peers are likely among them, so a large sample does not wait for its last few.
+  const size_t enough = contacts.size() - (contacts.size() / 6);
+  std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
+      context_, contacts, method::kOffer, {}, kOfferTimeout,
+      [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });
+  std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
+  for (const wire::Offer& offer : offers) {
+    heard(Address::unpack(offer.peer().address()), offer.load());
+  }
+  co_return offers;
+}
+
+Task<bool> Loads::reserve(PeerInfo peer) {
+  wire::OfferRequest request;
+  request.set_reserve(true);
+  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request, kOfferTimeout);
+  co_return offered && !offered->settling();
+}
+
+}  // namespace mosaic::dht

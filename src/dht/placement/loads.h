@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/epochs/seats.h"
+
+namespace mosaic::dht {
+
+// Load in each of the two things that are balanced, as a multiple of the mean peer's.
+struct Share {
+  double data = 0;
+  double reads = 0;
+
+  double largest() const { return std::max(data, reads); }
+  Share operator+(Share other) const { return {data + other.data, reads + other.reads}; }
+  Share operator*(double factor) const { return {data * factor, reads * factor}; }
+};
+
+// Measures this peer's load, samples other peers', and trades offers to take on ranges.
+class Loads {
+ public:
+  Loads(Context& context, Seats& seats);
+
+  // Call it about once a second.
+  void tick();
+  void heard(Address from, const wire::Load& load);
+
+  const wire::Load& own() const { return own_; }
+  Load of(const Seat& seat) const;
+  // For a peer of capacity 1.
+  Load mean() const { return {mean_.bytes(), mean_.reads_per_second()}; }
+  // Not divided by the peer's capacity.
+  Share share(const wire::Load& load) const;
+  Share share(const Seat& seat) const;
+  // The lowest share for its capacity among the sampled peers.
+  double idlest() const { return idlest_; }
+
+  // Offers from the range's witnesses and from some of the peers near it, apart from `excluded`.
+  Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded);
+  // Claims a peer for one balancing move, so that several busy peers do not all choose it.
+  Task<bool> reserve(PeerInfo peer);
+
+ private:
+  struct Sample {
+    Time taken;
+    wire::Load load;
+  };
+
+  void measure_own(Duration elapsed);
+  void average_samples();
+  Task<> sample(PeerInfo peer);
+  wire::Offer offer(bool reserve);
+  std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded);
+
+  Context& context_;
+  Seats& seats_;
+  wire::Load own_;
+  wire::Load mean_;
+  double mean_ranges_ = 0;
+  double idlest_ = 1;
+  std::map<Address, Sample> samples_;
+  Time last_tick_;
+  Time next_sample_{};
+  Time settling_until_{};
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

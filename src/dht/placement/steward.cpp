@@ -1,0 +1,299 @@
+#include "dht/placement/steward.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Holders notice a death at the same moment, so each waits this long for the one before it.
+constexpr Duration kTurn = 300ms;
+constexpr Duration kRest = 150ms;
+constexpr Duration kRestWhenStuck = 700ms;
+// Witnesses are checked every ten seconds.
+constexpr Duration kWitnessDeadAfter = 15s;
+constexpr Duration kSeatForfeitAfter = 10min;
+constexpr Duration kLongestRoutinePause = 60s;
+
+wire::Successors halves_of(Config config) {
+  wire::Successors halves;
+  ++config.epoch;
+  for (const Range half : {config.range.lower_half(), config.range.upper_half()}) {
+    config.range = half;
+    *halves.add_configs() = to_wire(config);
+    // So that the two halves' writes go through different peers.
+    std::ranges::rotate(config.members.begin(), config.members.begin() + 1,
+                        config.members.begin() + static_cast<ptrdiff_t>(config.count(Role::serving)));
+  }
+  return halves;
+}
+
+}  // namespace
+
+Steward::Steward(Context& context, Seats& seats, Leases& leases, Loads& loads, Surveyor& surveyor)
+    : context_(context),
+      seats_(seats),
+      leases_(leases),
+      loads_(loads),
+      surveyor_(surveyor),
+      proposer_(context, seats),
+      timer_(context.clock()) {}
+
+void Steward::review_soon() {
+  timer_.set(context_.now(), [this] { review(); });
+}
+
+void Steward::review() {
+  const Time now = context_.now();
+  std::erase_if(efforts_, [this](const auto& entry) {
+    return !entry.second.under_way && seats_.at(entry.first.first, entry.first.second) == nullptr;
+  });
+  const size_t peers = context_.directory.peer_count();
+  const bool peers_joined = peers > std::exchange(peers_at_last_review_, peers);
+
+  Time next_review = Time::max();
+  std::vector<Config> to_attend;
+  for (const auto& [first, seat] : seats_.all()) {
+    if (seat.outdated || !seat.config.seat_of(context_.self)) {
+      continue;
+    }
+    Efforts& efforts = efforts_[{seat.config.range, seat.config.epoch}];
+    if (peers_joined) {
+      efforts.next_routine = now;
+    }
+    const std::optional<Time> wanted = efforts.under_way ? std::nullopt : due(seat, efforts);
+    if (!wanted) {
+      continue;
+    }
+    const Time when = std::max({*wanted, efforts.rest_until, seat.contested_until});
+    if (when <= now) {
+      to_attend.push_back(seat.config);
+    } else {
+      next_review = std::min(next_review, when);
+    }
+  }
+  // Anything later is seen by the review that follows each heartbeat, which saves an idle peer a wake-up.
+  if (next_review < now + kHeartbeatInterval) {
+    timer_.set(next_review, [this] { review(); });
+  }
+  for (Config& config : to_attend) {
+    tasks_.spawn(attend(std::move(config), {}));
+  }
+}
+
+Duration Steward::silence(const Seat& seat, size_t member) const {
+  return context_.now() - leases_.last_heard(seat, member);
+}
+
+std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const {
+  const Time now = context_.now();
+  if (seat.accepted || has_own_business(seat)) {
+    return now;
+  }
+  std::optional<Time> earliest;
+  if (seat.leads() && needs_routine_care(seat)) {
+    earliest = efforts.next_routine;
+  }
+  if (!seat.holds() || !seat.me()->votes) {
+    return earliest;
+  }
+  Duration longest_silence{};
+  int turns_before_mine = 0;
+  for (size_t member = 0; member < seat.config.members.size(); ++member) {
+    if (seat.config.members[member].holds()) {
+      longest_silence = std::max(longest_silence, silence(seat, member));
+      turns_before_mine += member < *seat.place && silence(seat, member) < 2 * kHeartbeatInterval ? 1 : 0;
+    }
+  }
+  const Time suspect_at = now - longest_silence + kLease + (turns_before_mine * kTurn);
+  return std::min(earliest.value_or(suspect_at), suspect_at);
+}
+
+bool Steward::has_own_business(const Seat& seat) const {
+  const Member* me = seat.me();
+  if (me == nullptr || context_.leaving || seat.holding.damaged || (seat.holds() && seat.holding.unfit)) {
+    return true;
+  }
+  const bool nobody_fills = seat.config.count(Role::filling) == 0;
+  return (me->role == Role::filling && seat.holding.filled) || (me->retiring && nobody_fills);
+}
+
+bool Steward::needs_routine_care(const Seat& seat) const {
+  for (size_t member = 0; member < seat.config.members.size(); ++member) {
+    if (silence(seat, member) > kWitnessDeadAfter || context_.directory.is_gone(seat.config.members[member].peer.id)) {
+      return true;
+    }
+  }
+  return Draft(seat.config).lacks_members();
+}
+
+void Steward::wish(const Seat& seat, const Wish& wish) {
+  if (!efforts_[{seat.config.range, seat.config.epoch}].under_way && context_.now() >= seat.contested_until) {
+    tasks_.spawn(attend(seat.config, wish));
+  }
+}
+
+Task<> Steward::attend(Config config, Wish wish) {
+  Efforts& efforts = efforts_[{config.range, config.epoch}];
+  efforts.under_way = true;
+  efforts.rest_until = {};
+  std::vector<PeerInfo> dead;
+  const std::optional<wire::Successors> value = co_await plan(config, wish, dead);
+  const Seat* seat = seats_.at(config);
+  if (seat != nullptr && (value || seat->accepted) && context_.now() >= seat->contested_until) {
+    if (co_await proposer_.propose(config, value)) {
+      report(config, *value, dead);
+    }
+  } else if (!value) {
+    efforts.routine_pause = std::clamp<Duration>(efforts.routine_pause * 2, 1s, kLongestRoutinePause);
+    efforts.next_routine = context_.now() + efforts.routine_pause;
+  }
+  const bool is_stuck = !value && !efforts.waiting_for_holder_since;
+  efforts.rest_until = context_.now() + context_.runtime.random.jitter(is_stuck ? kRestWhenStuck : kRest);
+  efforts.under_way = false;
+  review_soon();
+}
+
+Task<std::optional<wire::Successors>> Steward::plan(Config config, Wish wish, std::vector<PeerInfo>& dead) {
+  const Survey survey = co_await surveyor_.survey(config, false);
+  Seat* seat = seats_.at(config);
+  if (seat == nullptr || !config.is_quorum(survey.answered())) {
+    co_return std::nullopt;
+  }
+  Draft draft(config);
+  // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
+  // stall writes for a second lease.
+  if (!apply_findings(draft, *seat, survey, dead)) {
+    std::optional<Time>& since = efforts_[{config.range, config.epoch}].waiting_for_holder_since;
+    since = since.value_or(context_.now());
+    if (context_.now() - *since < kLease + kHeartbeatInterval) {
+      co_return std::nullopt;
+    }
+  }
+
+  const bool healthy =
+      !draft.finish() && config.count(Role::serving) == draft.staying_holders() && !draft.any_filling();
+  if (healthy && wish.split) {
+    co_return halves_of(config);
+  }
+  if (healthy && wish.extra_holders) {
+    draft.set_extra_holders(*wish.extra_holders);
+  }
+  if (healthy && wish.successor) {
+    draft.retire(*seat->place, true);
+    draft.recruit({&*wish.successor, 1});
+  }
+  const bool must_go = seat->holds() && (context_.leaving || seat->holding.unfit);
+  if (must_go) {
+    draft.retire(*seat->place, true);
+  }
+  if (draft.lacks_members()) {
+    draft.recruit(co_await find_candidates(config, survey));
+    seat = seats_.at(config);
+    if (seat == nullptr) {
+      co_return std::nullopt;
+    }
+  }
+
+  wire::Successors value;
+  if (may_resign(draft, *seat)) {
+    seat->resigned = true;
+    seat->holding.lease_until = {};
+    value.set_resigned(static_cast<uint64_t>(context_.self.incarnation));
+    context_.leaving ? draft.dismiss(*seat->place, true) : draft.release(*seat->place);
+  } else if (seat->holds() && !must_go && draft.staying_holders() < draft.wanted_holders()) {
+    draft.retire(*seat->place, false);
+  }
+  const std::optional<Config> next = draft.finish();
+  // A holder that has resigned serves nothing until this epoch ends, so it must end even if nothing changes.
+  if (!next && !seat->resigned) {
+    co_return std::nullopt;
+  }
+  *value.add_configs() = to_wire(next.value_or(config));
+  value.mutable_configs(0)->set_epoch(config.epoch + 1);
+  co_return value;
+}
+
+bool Steward::apply_findings(Draft& draft, const Seat& seat, const Survey& survey, std::vector<PeerInfo>& dead) const {
+  const Config& config = seat.config;
+  bool certain = true;
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const Member& member = config.members[place];
+    const std::optional<wire::SurveyReply>& reply = survey.replies[place];
+    if (!reply && member.holds()) {
+      if (survey.finds_dead(config, place)) {
+        draft.dismiss(place, false);
+        dead.push_back(member.peer);
+      } else {
+        certain = false;
+      }
+    } else if (!reply) {
+      // Only the first holder listens for witnesses.
+      const Duration silent_for = seat.leads() ? silence(seat, place) : Duration(0);
+      if (silent_for > kWitnessDeadAfter || context_.directory.is_gone(member.peer.id)) {
+        draft.dismiss(place, silent_for > kSeatForfeitAfter);
+      }
+    } else if (const PeerInfo run = from_wire(reply->peer()); run != member.peer) {
+      draft.readmit(place, run);
+    } else if (reply->damaged()) {
+      draft.refill(place);
+    } else if (reply->filled()) {
+      draft.promote(place);
+    }
+    if (reply && reply->leaving() && (member.role != Role::serving || from_wire(reply->peer()) != member.peer)) {
+      draft.dismiss(place, true);
+    }
+  }
+  return certain;
+}
+
+bool Steward::may_resign(const Draft& draft, const Seat& seat) const {
+  if (!seat.holds()) {
+    return false;
+  }
+  const size_t me = *seat.place;
+  const bool copies_suffice = draft.serving_besides(me, true) >= kMinCopies;
+  // While an unfit holder stays, the range takes no writes.
+  if (seat.holding.unfit) {
+    return copies_suffice || seat.me()->role == Role::filling;
+  }
+  const bool replaced = draft.serving_besides(me, false) >= draft.wanted_holders();
+  return seat.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.any_filling()));
+}
+
+Task<std::vector<Candidate>> Steward::find_candidates(Config config, Survey survey) {
+  std::vector<PeerId> silent;
+  for (size_t member = 0; member < config.members.size(); ++member) {
+    if (!survey.replies[member]) {
+      silent.push_back(config.members[member].peer.id);
+    }
+  }
+  const uint64_t bytes = context_.store.bytes_in(config.range);
+  std::vector<Candidate> candidates;
+  for (const wire::Offer& offer : co_await loads_.ask_near(config, silent)) {
+    // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
+    const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
+    const double load = loads_.share(offer.load()).largest() / offer.load().capacity();
+    candidates.push_back({from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes});
+  }
+  co_return candidates;
+}
+
+void Steward::report(const Config& before, const wire::Successors& decided, const std::vector<PeerInfo>& dead) {
+  for (const PeerInfo& peer : dead) {
+    context_.directory.report_gone(peer);
+    context_.runtime.log.warn(
+        fmt::format("range {}: dropped {}, which has stopped answering", before.range.text(), peer.address.text()));
+  }
+  for (const wire::Config& successor : decided.configs()) {
+    const Config config = from_wire(successor);
+    context_.runtime.log.info(fmt::format("range {}: epoch {} has {} serving, {} filling and {} voters",
+                                          config.range.text(), config.epoch, config.count(Role::serving),
+                                          config.count(Role::filling), config.voter_count()));
+  }
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "dht/epochs/leases.h"
+
+namespace mosaic::dht {
+
+// What a range's members say of themselves and of each other.
+struct Survey {
+  // For each member, the answer of whoever now sits in its seat.
+  std::vector<std::optional<wire::SurveyReply>> replies;
+
+  std::vector<PeerInfo> answered() const;
+  // Whether a majority of the voters has stopped hearing the holder, so that one deaf voter evicts nobody.
+  bool finds_dead(const Config& config, size_t holder) const;
+};
+
+// Asks the members before a proposal, and answers such questions. A survey binds nobody.
+class Surveyor {
+ public:
+  Surveyor(Context& context, Seats& seats, Leases& leases);
+
+  // Adopts any newer configuration that it hears of. With `patient` it waits even for members that seem dead.
+  Task<Survey> survey(Config config, bool patient);
+
+ private:
+  wire::SurveyReply answer(const Config& config);
+
+  Context& context_;
+  Seats& seats_;
+  Leases& leases_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,186 @@
+#include "dht/repair/difference.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "dht/common_wire.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Each bounds how long one step keeps a peer's thread from searches.
+constexpr size_t kStretchEntries = 1024;
+constexpr size_t kStretchBytes = size_t{512} * 1024;
+constexpr size_t kPageBytes = size_t{64} * 1024;
+// Up to this many hashes cost less than the round trip that a digest might waste.
+constexpr size_t kHashesWorthSending = 64;
+constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
+constexpr Duration kPageTimeout = 4s;
+
+uint64_t hash_of(const Entry& entry) {
+  return hash64(entry.name, hash64(bytes_of(entry.version), static_cast<uint64_t>(entry.key)));
+}
+
+template <typename Place>
+wire::Position position_of(const Place& place) {
+  wire::Position position;
+  position.set_key(static_cast<uint64_t>(place.key));
+  position.set_name(std::string(place.name));
+  return position;
+}
+
+bool is_before(const Entry& entry, const wire::Position& position) {
+  return std::tuple(entry.key, entry.name) < std::tuple(Key{position.key()}, std::string_view(position.name()));
+}
+
+}  // namespace
+
+Difference::Difference(Context& context, Seats& seats) : context_(context), seats_(seats) {
+  context_.rpc.answer<wire::DifferenceRequest>(
+      method::kDifference, tasks_,
+      [this](transport::Contact /*from*/, wire::DifferenceRequest request) { return answer(std::move(request)); });
+}
+
+Difference::Stretch Difference::read_stretch(Range range, const Cursor& from) {
+  Stretch stretch;
+  size_t bytes = 0;
+  context_.store.scan(from.key, from.name, range.last(), [&](const Entry& entry) {
+    if (stretch.hashes.size() == kStretchEntries || bytes >= kStretchBytes) {
+      stretch.until = {entry.key, std::string(entry.name)};
+      return false;
+    }
+    stretch.hashes.push_back(hash_of(entry));
+    bytes += entry.value.size();
+    return true;
+  });
+  return stretch;
+}
+
+Task<std::optional<PeerInfo>> Difference::pull(Config config, transport::Contact from, Source source, Cursor& cursor) {
+  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
+  wire::DifferenceRequest request;
+  *request.mutable_at() = range_epoch(config);
+  request.set_history_since(source == Source::listed_disk ? config.history_since : 0);
+  std::optional<PeerInfo> supplier;
+  bool expect_difference = false;
+  size_t unsynced_bytes = 0;
+  while (true) {
+    const Stretch stretch = read_stretch(config.range, cursor);
+    *request.mutable_from() = position_of(cursor);
+    request.clear_until();
+    if (stretch.until) {
+      *request.mutable_until() = position_of(*stretch.until);
+    }
+    if (expect_difference || stretch.hashes.size() <= kHashesWorthSending) {
+      request.set_hashes(std::string(bytes_of_all<uint64_t>(stretch.hashes)));
+    } else {
+      request.set_digest(std::reduce(stretch.hashes.begin(), stretch.hashes.end()));
+    }
+
+    auto reply = co_await context_.rpc.ask<wire::DifferenceReply>(from, method::kDifference, request, kPageTimeout);
+    Seat* seat = seats_.containing(config.range.first);
+    if (!reply || seat->config.range != config.range || !seat->holds() || seat->me()->admitted != admitted) {
+      co_return std::nullopt;
+    }
+    if (reply->verdict() == wire::BEHIND && !seat->outdated) {
+      seats_.teach(from, *seat);
+    }
+    const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
+    const PeerInfo answering = from_wire(reply->source());
+    if (reply->verdict() != wire::GRANTED || !entries || supplier.value_or(answering) != answering) {
+      co_return std::nullopt;
+    }
+    supplier = answering;
+    if (!entries->empty() && !context_.store.apply(*entries)) {
+      context_.store_failed_at = context_.now();
+      seat->holding.unfit = true;
+      co_return std::nullopt;
+    }
+    bytes_received_ += entries->bytes().size();
+    unsynced_bytes += entries->bytes().size();
+    expect_difference = reply->differs() || !entries->empty();
+
+    if (reply->has_resume()) {
+      cursor = {Key{reply->resume().key()}, reply->resume().name()};
+    } else if (!reply->differs() && stretch.until) {
+      cursor = *stretch.until;
+    } else if (!reply->differs()) {
+      co_return supplier;
+    }
+    // Syncing as we go keeps the store's memory, and the next writer's sync, small.
+    if (unsynced_bytes >= kBytesBetweenSyncs) {
+      unsynced_bytes = 0;
+      co_await context_.store.sync();
+    }
+  }
+}
+
+wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) const {
+  const Range range = from_wire(request.at().range());
+  const Seat* seat = std::as_const(seats_).containing(range.first);
+  // Until it knows the asker's epoch, this peer could still acknowledge a write that the asker never gets.
+  if (seat == nullptr || seat->config.epoch < request.at().epoch()) {
+    return wire::BEHIND;
+  }
+  // A disk that a newer history leaves out may have been emptied.
+  const bool has_data = request.history_since() == 0 ? seat->is_whole()
+                                                     : seat->config.history_since == request.history_since() &&
+                                                           seat->config.lists(context_.self);
+  return has_data && seat->config.range == range ? wire::GRANTED : wire::REFUSED;
+}
+
+void Difference::compare(const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
+  std::vector<uint64_t> held;
+  for (ByteReader reader(request.hashes()); !reader.done();) {
+    held.push_back(reader.read<uint64_t>());
+  }
+  std::ranges::sort(held);
+
+  Batch missing;
+  uint64_t digest = 0;
+  size_t entries = 0;
+  size_t bytes = 0;
+  const Key last = from_wire(request.at().range()).last();
+  context_.store.scan(Key{request.from().key()}, request.from().name(), last, [&](const Entry& entry) {
+    if (request.has_until() && !is_before(entry, request.until())) {
+      return false;
+    }
+    if (entries == 2 * kStretchEntries || bytes >= 2 * kStretchBytes || missing.bytes().size() >= kPageBytes) {
+      *reply.mutable_resume() = position_of(entry);
+      return false;
+    }
+    ++entries;
+    bytes += entry.value.size();
+    const uint64_t hash = hash_of(entry);
+    digest += hash;
+    if (request.has_hashes() && !std::ranges::binary_search(held, hash)) {
+      missing.add(entry);
+    }
+    return true;
+  });
+  if (request.has_hashes()) {
+    reply.set_entries(missing.bytes());
+  } else {
+    reply.set_differs(reply.has_resume() || digest != request.digest());
+    reply.clear_resume();
+  }
+}
+
+Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) {
+  wire::DifferenceReply reply;
+  *reply.mutable_source() = to_wire(context_.self);
+  if (may_supply(request) == wire::GRANTED) {
+    compare(request, reply);
+  }
+  // Asked again, because the scan itself may have found damage.
+  reply.set_verdict(may_supply(request));
+
+  const Time now = context_.now();
+  const Time send_at = std::max(paid_until_, now);
+  paid_until_ = send_at + (Duration(1s) * reply.entries().size() / context_.options.repair_bytes_per_second);
+  co_await Sleep(context_.clock(), send_at - now);
+  co_return reply;
+}
+
+}  // namespace mosaic::dht

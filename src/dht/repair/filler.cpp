@@ -1,0 +1,124 @@
+#include "dht/repair/filler.h"
+
+#include <algorithm>
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kRoutineComparison = 6h;
+// A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
+constexpr Duration kComparisonAfterCrash = 30s;
+
+}  // namespace
+
+Filler::Filler(Context& context, Seats& seats, std::function<void()> on_filled)
+    : context_(context), seats_(seats), on_filled_(std::move(on_filled)), difference_(context, seats) {}
+
+void Filler::epoch_changed(const Seat& seat, const std::optional<Config>& earlier) {
+  const Range range = seat.config.range;
+  if (seat.holds() && seat.me()->role == Role::filling && !seat.holding.filled &&
+      fills_.emplace(range, seat.me()->admitted).second) {
+    tasks_.spawn(fill(range, seat.me()->admitted));
+  }
+  const Member* former = earlier ? earlier->first_holder() : nullptr;
+  const Member* first = seat.config.first_holder();
+  if (seat.is_whole() && former != nullptr && !former->retiring && former->peer != first->peer) {
+    compare_at_[range] = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
+  }
+}
+
+Seat* Filler::filling(Range range, Epoch admitted) {
+  Seat* seat = seats_.containing(range.first);
+  const bool goes_on = seat->config.range == range && !seat->outdated && seat->holds() &&
+                       seat->me()->role == Role::filling && seat->me()->admitted == admitted && !seat->holding.damaged;
+  return goes_on ? seat : nullptr;
+}
+
+Task<> Filler::fill(Range range, Epoch admitted) {
+  co_await Sleep(context_.clock(), 0s);
+  Difference::Cursor cursor{range.first, {}};
+  std::vector<PeerInfo> disks_read;
+  Epoch disks_read_in = 0;
+  while (const Seat* seat = filling(range, admitted)) {
+    const Config config = seat->config;
+    const std::vector<PeerInfo> sources = config.peers(Role::serving);
+    bool complete = false;
+    if (sources.empty()) {
+      if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
+        disks_read.clear();
+      }
+      complete = co_await read_history(config, disks_read);
+    } else {
+      const PeerInfo& source = sources[context_.runtime.random.below(sources.size())];
+      complete =
+          (co_await difference_.pull(config, source.contact(), Difference::Source::serving_holder, cursor)).has_value();
+    }
+    if (complete && co_await context_.store.sync()) {
+      if (Seat* filled = filling(range, admitted)) {
+        filled->holding.filled = true;
+        on_filled_();
+      }
+      break;
+    }
+    co_await Sleep(context_.clock(), context_.runtime.random.jitter(kRetryPause));
+  }
+  fills_.erase({range, admitted});
+}
+
+Task<bool> Filler::read_history(Config config, std::vector<PeerInfo>& read) {
+  std::vector<PeerInfo> listed;
+  for (const DiskSet& set : config.history) {
+    std::ranges::copy(set, std::back_inserter(listed));
+  }
+  if (read.empty()) {
+    read.push_back(context_.self);
+  }
+  for (const transport::Contact& contact : seats_.contacts(listed)) {
+    // Members have just shown that they are there, so they are read even if enough disks have been, for slack.
+    const bool is_holder = std::ranges::any_of(
+        config.members, [&](const Member& member) { return member.holds() && member.peer.address == contact.address; });
+    if (std::ranges::count(read, contact.address, &PeerInfo::address) > 0 ||
+        (!is_holder && config.is_recovered_by(read))) {
+      continue;
+    }
+    Difference::Cursor cursor{config.range.first, {}};
+    if (const auto disk = co_await difference_.pull(config, contact, Difference::Source::listed_disk, cursor)) {
+      read.push_back(*disk);
+    }
+  }
+  co_return config.is_recovered_by(read);
+}
+
+void Filler::tick() {
+  const Time now = context_.now();
+  std::erase_if(compare_at_, [this](const auto& entry) {
+    const Seat* seat = seats_.containing(entry.first.first);
+    return seat->config.range != entry.first || !seat->is_whole();
+  });
+  for (const auto& [first, seat] : seats_.all()) {
+    if (!seat.is_whole() || seat.outdated) {
+      continue;
+    }
+    const auto [due, is_new] = compare_at_.try_emplace(seat.config.range, now);
+    if (is_new || (due->second <= now && !comparing_ && seat.config.count(Role::filling) == 0)) {
+      due->second = now + context_.runtime.random.jitter(kRoutineComparison);
+      if (!is_new) {
+        tasks_.spawn(compare_with_holders(seat.config));
+      }
+    }
+  }
+}
+
+Task<> Filler::compare_with_holders(Config config) {
+  comparing_ = true;
+  for (const PeerInfo& holder : config.peers(Role::serving)) {
+    if (holder != context_.self) {
+      Difference::Cursor cursor{config.range.first, {}};
+      co_await difference_.pull(config, holder.contact(), Difference::Source::serving_holder, cursor);
+    }
+  }
+  comparing_ = false;
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,177 @@
+#include "dht/writes/writer.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "dht/replication.pb.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Storing this much keeps the holder's thread from searches for about a third of a millisecond.
+constexpr size_t kParcelBytes = size_t{64} * 1024;
+constexpr Duration kCallTimeout = 8s;
+constexpr Duration kWatchInterval = 200ms;
+// A healthy holder may take a second to answer, because it gathers batches.
+constexpr Duration kRefreshInterval = 2s;
+constexpr Duration kFirstBackOff = 4ms;
+constexpr int kBackOffDoublings = 6;
+// The first retries are usually for a new epoch or a redirect, which need no search for a route.
+constexpr int kAttemptsBeforeRefresh = 3;
+
+void merge(WriteResult& total, WriteResult part) {
+  total.status = std::max(total.status, part.status);
+  for (Refusal& refusal : part.refusals) {
+    if (std::ranges::count(total.refusals, refusal.key, &Refusal::key) == 0) {
+      total.refusals.push_back(std::move(refusal));
+    }
+  }
+}
+
+Batch only_keys(const Batch& batch, const std::set<uint64_t>& keys) {
+  Batch kept;
+  for (const Entry& entry : batch) {
+    if (keys.contains(static_cast<uint64_t>(entry.key))) {
+      kept.add(entry);
+    }
+  }
+  return kept;
+}
+
+}  // namespace
+
+std::optional<PeerInfo> Writer::first_holder(Key key) const {
+  const std::optional<Route> route = context_.directory.route(key);
+  return route && !route->holders.empty() ? std::optional(route->holders.front()) : std::nullopt;
+}
+
+std::vector<Writer::Parcel> Writer::pack(const Batch& batch) const {
+  std::vector<Parcel> parcels;
+  std::map<Address, size_t> open_parcels;
+  std::map<Key, std::optional<PeerInfo>> holders;
+  for (const Entry& entry : batch) {
+    const auto [holder, is_new_key] = holders.try_emplace(entry.key);
+    if (is_new_key) {
+      holder->second = first_holder(entry.key);
+    }
+    const auto [open, is_new] = open_parcels.try_emplace(holder->second.value_or(PeerInfo{}).address);
+    if (is_new || parcels[open->second].batch.bytes().size() >= kParcelBytes) {
+      open->second = parcels.size();
+      parcels.push_back({holder->second, {}});
+    }
+    parcels[open->second].batch.add(entry);
+  }
+  return parcels;
+}
+
+Task<WriteResult> Writer::write(Batch batch, WriteOptions options) { return deliver_all(std::move(batch), options, 0); }
+
+Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
+  std::vector<Task<WriteResult>> deliveries;
+  for (Parcel& parcel : pack(batch)) {
+    deliveries.push_back(deliver(std::move(parcel), options, attempt));
+  }
+  WriteResult total{WriteResult::Status::saved, {}};
+  for (WriteResult& part : co_await when_all(context_.clock(), std::move(deliveries))) {
+    merge(total, std::move(part));
+  }
+  co_return total;
+}
+
+Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attempt) {
+  WriteResult result{WriteResult::Status::saved, {}};
+  while (context_.now() < options.deadline) {
+    std::optional<std::string> body;
+    if (parcel.to) {
+      wire::WriteRequest request;
+      request.set_entries(parcel.batch.bytes());
+      request.set_only_in_epoch(options.only_in_epoch.value_or(0));
+      body = co_await call(*parcel.to, (*parcel.batch.begin()).key,
+                           options.background ? method::kBackgroundWrite : method::kWrite, request.SerializeAsString(),
+                           options.deadline);
+    }
+    if (wire::WriteReply reply; body && reply.ParseFromString(*body)) {
+      for (const std::string& route : reply.routes()) {
+        context_.directory.absorb(route);
+      }
+      for (const wire::WriteReply::Refusal& refusal : reply.refusals()) {
+        result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
+      }
+      if (reply.epoch_over()) {
+        result.status = WriteResult::Status::epoch_over;
+      }
+      if (reply.epoch_over() || reply.unsaved_keys().empty()) {
+        co_return result;
+      }
+      parcel.batch = only_keys(parcel.batch, {reply.unsaved_keys().begin(), reply.unsaved_keys().end()});
+      if (parcel.batch.empty()) {
+        break;
+      }
+    }
+    co_await back_off((*parcel.batch.begin()).key, attempt++, options.deadline);
+    std::vector<Parcel> repacked = pack(parcel.batch);
+    if (repacked.size() > 1) {
+      merge(result, co_await deliver_all(std::move(parcel.batch), options, attempt));
+      co_return result;
+    }
+    parcel = std::move(repacked.front());
+  }
+  result.status = WriteResult::Status::busy;
+  co_return result;
+}
+
+Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
+  wire::VersionRequest request;
+  request.set_key(static_cast<uint64_t>(key));
+  for (int attempt = 0; context_.now() < deadline; ++attempt) {
+    if (const std::optional<PeerInfo> holder = first_holder(key)) {
+      const auto body = co_await call(*holder, key, method::kVersion, request.SerializeAsString(), deadline);
+      if (wire::VersionReply reply; body && reply.ParseFromString(*body)) {
+        if (reply.version() != 0) {
+          co_return Version{reply.version()};
+        }
+        context_.directory.absorb(reply.route());
+      }
+    }
+    co_await back_off(key, attempt, deadline);
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transport::Method method, std::string body,
+                                              Time deadline) {
+  const Promise<std::optional<std::string>> outcome(context_.clock());
+  const transport::Rpc::Call pending = context_.rpc.start(
+      holder.contact(), method, std::move(body), {.timeout = std::min(kCallTimeout, deadline - context_.now())},
+      [outcome](std::optional<transport::Reply> reply) {
+        outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
+      });
+  TaskScope watcher;
+  watcher.spawn(watch_route(holder, key, deadline, outcome));
+  co_return co_await outcome.future();
+}
+
+Task<> Writer::watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome) {
+  Time refresh_at = context_.now() + kRefreshInterval;
+  co_await Sleep(context_.clock(), kRefreshInterval / 2);
+  while (first_holder(key) == holder) {
+    co_await Sleep(context_.clock(), kWatchInterval);
+    if (context_.now() >= refresh_at) {
+      co_await context_.directory.refresh(key, std::min(deadline, context_.now() + kWatchInterval));
+      refresh_at = context_.now() + (kRefreshInterval / 4);
+    }
+  }
+  outcome.set(std::nullopt);
+}
+
+Task<> Writer::back_off(Key key, int attempt, Time deadline) {
+  const Duration pause = context_.runtime.random.jitter(kFirstBackOff * (1 << std::min(attempt, kBackOffDoublings)));
+  const Time until = std::min(deadline, context_.now() + pause);
+  if (attempt >= kAttemptsBeforeRefresh) {
+    co_await context_.directory.refresh(key, until);
+  }
+  co_await Sleep(context_.clock(), std::max(Duration(0), until - context_.now()));
+}
+
+}  // namespace mosaic::dht

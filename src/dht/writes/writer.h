@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dht/context.h"
+
+namespace mosaic::dht {
+
+// The asking side of writes: finds each key's first holder, and keeps trying until the deadline.
+class Writer {
+ public:
+  explicit Writer(Context& context) : context_(context) {}
+
+  // See Dht::write and Dht::take_version.
+  Task<WriteResult> write(Batch batch, WriteOptions options);
+  Task<std::optional<Version>> take_version(Key key, Time deadline);
+
+ private:
+  // Entries that fit one message to one first holder.
+  struct Parcel {
+    std::optional<PeerInfo> to;
+    Batch batch;
+  };
+
+  std::optional<PeerInfo> first_holder(Key key) const;
+  std::vector<Parcel> pack(const Batch& batch) const;
+  Task<WriteResult> deliver(Parcel parcel, WriteOptions options, int attempt);
+  Task<WriteResult> deliver_all(Batch batch, WriteOptions options, int attempt);
+  // Gives up early if the key gets another first holder, since this one is then probably dead.
+  Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
+                                        Time deadline);
+  Task<> watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome);
+  Task<> back_off(Key key, int attempt, Time deadline);
+
+  Context& context_;
+};
+
+}  // namespace mosaic::dht
