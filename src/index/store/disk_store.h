@@ -35,6 +35,8 @@ struct StoreTotals {
   // Live ones.
   uint64_t postings = 0;
   uint64_t lists = 0;
+  // Sorted parts of lists in files. A lookup reads a little of each of its list's.
+  uint64_t segments = 0;
   uint64_t disk_bytes = 0;
   // Since the store was opened.
   uint64_t lookups = 0;

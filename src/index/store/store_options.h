@@ -13,9 +13,13 @@ struct StoreOptions {
   uint64_t min_free_bytes = uint64_t{256} << 20;
   // A log file ends at this size, and the postings in memory then move to a list file. Simulations use a few
   // kilobytes, so that short runs reach merging and compaction.
-  uint64_t log_file_bytes = uint64_t{8} << 20;
+  uint64_t log_file_bytes = uint64_t{4} << 20;
   // How long a posting's tombstone is kept, at least.
   Duration tombstone_lifetime = 1h;
+  // How often every file is read through, to find damage before a search does.
+  Duration scrub_interval = 24h;
+
+  uint32_t tombstone_seconds() const { return std::chrono::ceil<std::chrono::seconds>(tombstone_lifetime).count(); }
 };
 
 }  // namespace mosaic::index

@@ -1,0 +1,190 @@
+#include "index/store/compactor.h"
+
+#include <algorithm>
+
+namespace mosaic::index {
+namespace {
+
+constexpr Duration kReviewDelay = 2s;
+// Bounds the memory of a merge, and the room that it needs on the disk.
+constexpr uint64_t kMaxSegmentBytes = (uint64_t{2} << 20) * kStoredRowBytes[RowKind::posting];
+constexpr uint64_t kSegmentShareOfLimit = 16;
+// Small merges share a file, up to this many times the size of a log.
+constexpr uint64_t kLogsPerSharedFile = 2;
+// Once writes stop, a log above this share of its full size is flushed, so that an idle peer needs little memory.
+constexpr uint64_t kIdleLogShare = 16;
+// What a posting takes in the log.
+constexpr uint64_t kLoggedPostingBytes = 100;
+
+}  // namespace
+
+Compactor::Compactor(Runtime& runtime, StoreFiles& files, Contents& contents, FileWriter& writer, Saver& saver,
+                     const StoreOptions& options)
+    : runtime_(runtime),
+      files_(files),
+      contents_(contents),
+      writer_(writer),
+      saver_(saver),
+      options_(options),
+      review_timer_(runtime.clock),
+      tombstone_timer_(runtime.clock) {}
+
+void Compactor::review_soon() {
+  if (!review_timer_.pending()) {
+    review_timer_.set(runtime_.clock.now() + runtime_.random.jitter(kReviewDelay), [this] { review(); });
+  }
+}
+
+void Compactor::start() {
+  wanted_ = true;
+  if (working_.size() == 0) {
+    working_.spawn(work());
+  }
+}
+
+void Compactor::review() {
+  const uint64_t written = saver_.recorded_bytes() - std::exchange(bytes_at_review_, saver_.recorded_bytes());
+  const uint64_t lookups = std::exchange(recent_lookups_, 0);
+  eager_ = lookups * kLoggedPostingBytes >= written;
+  files_.measure_disk();
+
+  const bool tails_slow_lookups = lookups > 0 && std::ranges::any_of(contents_.lists(), [](const auto& listed) {
+                                    return listed.second.outdated_tail_postings() >= 2 * kLeastTrainedLength;
+                                  });
+  const bool idle_with_log = written == 0 && saver_.bytes_since_checkpoint() > options_.log_file_bytes / kIdleLogShare;
+  if (tails_slow_lookups || idle_with_log || contents_.values().has_waste()) {
+    saver_.request_checkpoint();
+  }
+  if (written > 0) {
+    review_soon();
+  }
+  start();
+}
+
+Task<> Compactor::work() {
+  while (std::exchange(wanted_, false)) {
+    co_await Sleep(runtime_.clock, Duration::zero());
+    const bool trained = co_await train_lists();
+    const bool merged = co_await merge_some();
+    if (merged || !files_.unused().empty()) {
+      co_await saver_.commit_files();
+    }
+    wanted_ = wanted_ || trained || merged;
+  }
+  await_tombstones();
+}
+
+Task<bool> Compactor::train_lists() {
+  std::vector<dht::Key> words;
+  for (const auto& [word, list] : contents_.lists()) {
+    if (needs_new_tree(list)) {
+      words.push_back(word);
+    }
+  }
+  bool trained = false;
+  for (const dht::Key word : words) {
+    const PostingList* list = contents_.list(word);
+    const uint64_t length = list != nullptr ? trainable_length(*list) : 0;
+    std::shared_ptr<const CellTree> tree = contents_.untrained_tree();
+    if (length >= kLeastTrainedLength) {
+      tree = co_await writer_.write_tree({list->segments().begin(), list->segments().end()}, length);
+    }
+    if (!tree) {
+      break;
+    }
+    if (PostingList* still_there = contents_.list(word)) {
+      still_there->set_tree(std::move(tree));
+      trained = true;
+    }
+  }
+  co_return trained;
+}
+
+Task<bool> Compactor::merge_some() {
+  const FileWriter::Plans plans = writer_.finalize(plan_merges());
+  if (plans->empty()) {
+    co_return false;
+  }
+  const std::optional<std::vector<std::shared_ptr<Segment>>> segments = co_await writer_.write_segments(plans);
+  // The merge has left out superseded rows, so the rows that superseded them must be durable before it counts.
+  if (!segments || !co_await saver_.sync()) {
+    co_return false;
+  }
+  for (size_t i = 0; i < plans->size(); ++i) {
+    contents_.install((*plans)[i], (*segments)[i]);
+  }
+  co_return true;
+}
+
+MergeConditions Compactor::conditions() const {
+  MergeConditions conditions{
+      .max_segment_bytes = std::min(kMaxSegmentBytes, files_.limit_bytes() / kSegmentShareOfLimit),
+      .eager = eager_,
+      .now = contents_.calendar_seconds(),
+      .tombstone_seconds = options_.tombstone_seconds()};
+  struct Use {
+    uint64_t used_bytes = 0;
+    uint64_t file_bytes = 0;
+  };
+  std::map<FileNumber, Use> uses;
+  for (const auto& [word, list] : contents_.lists()) {
+    for (const std::shared_ptr<Segment>& segment : list.segments()) {
+      Use& use = uses[segment->file().number];
+      use = {use.used_bytes + segment->stored_bytes(), segment->file().body.size()};
+    }
+  }
+  for (const auto& [number, use] : uses) {
+    if (2 * use.used_bytes < use.file_bytes) {
+      conditions.sparse_files.insert(number);
+    }
+  }
+  return conditions;
+}
+
+std::vector<MergePlan> Compactor::plan_merges() {
+  const MergeConditions now = conditions();
+  const uint64_t shared_file_bytes = std::min(kLogsPerSharedFile * options_.log_file_bytes, now.max_segment_bytes);
+  // Merging is how a full store shrinks, so only the disk's own free space stops it.
+  const uint64_t free_bytes = files_.free_bytes();
+  const Contents::Lists& lists = contents_.lists();
+  std::vector<MergePlan> plans;
+  uint64_t planned_bytes = 0;
+  auto listed = lists.upper_bound(last_merged_);
+  for (size_t left = lists.size(); left > 0; --left, ++listed) {
+    listed = listed == lists.end() ? lists.begin() : listed;
+    const std::vector<std::shared_ptr<Segment>> chosen = choose_merge(listed->second, now);
+    if (chosen.empty()) {
+      continue;
+    }
+    MergePlan plan = listed->second.plan_merge(chosen);
+    const uint64_t bytes = planned_bytes + plan.expected_bytes();
+    if (!plans.empty() && bytes > shared_file_bytes) {
+      break;
+    }
+    if (2 * bytes <= free_bytes) {
+      planned_bytes = bytes;
+      last_merged_ = plan.word;
+      plans.push_back(std::move(plan));
+    }
+  }
+  return plans;
+}
+
+void Compactor::await_tombstones() {
+  const uint64_t now = contents_.calendar_seconds();
+  std::optional<uint64_t> first_due;
+  for (const auto& [word, list] : contents_.lists()) {
+    for (const std::shared_ptr<Segment>& segment : list.segments()) {
+      if (const std::optional<uint64_t> due = tombstones_due_at(*segment, options_.tombstone_seconds()); due > now) {
+        first_due = std::min(first_due.value_or(*due), *due);
+      }
+    }
+  }
+  if (first_due) {
+    tombstone_timer_.set(runtime_.clock.now() + std::chrono::seconds(*first_due - now), [this] { start(); });
+  } else {
+    tombstone_timer_.cancel();
+  }
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,51 @@
+// Merges segments, trains cells and gives space back, one job at a time. A store that nobody writes to sets no timer,
+// once its tombstones have expired.
+#pragma once
+
+#include "index/store/contents.h"
+#include "index/store/file_writer.h"
+#include "index/store/merge_policy.h"
+#include "index/store/saver.h"
+
+namespace mosaic::index {
+
+class Compactor {
+ public:
+  Compactor(Runtime& runtime, StoreFiles& files, Contents& contents, FileWriter& writer, Saver& saver,
+            const StoreOptions& options);
+
+  // Something changed that may call for work.
+  void review_soon();
+  // Looks for work at once.
+  void start();
+  void count_lookups(size_t lookups) { recent_lookups_ += lookups; }
+
+ private:
+  void review();
+  Task<> work();
+  // These return whether they changed anything.
+  Task<bool> train_lists();
+  Task<bool> merge_some();
+  MergeConditions conditions() const;
+  std::vector<MergePlan> plan_merges();
+  void await_tombstones();
+
+  Runtime& runtime_;
+  StoreFiles& files_;
+  Contents& contents_;
+  FileWriter& writer_;
+  Saver& saver_;
+  const StoreOptions& options_;
+  // Since the last review.
+  uint64_t recent_lookups_ = 0;
+  uint64_t bytes_at_review_ = 0;
+  bool eager_ = false;
+  bool wanted_ = false;
+  // Lists take turns, so that a huge one cannot keep the others waiting.
+  dht::Key last_merged_{};
+  Timer review_timer_;
+  Timer tombstone_timer_;
+  TaskScope working_;
+};
+
+}  // namespace mosaic::index

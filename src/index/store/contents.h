@@ -1,0 +1,66 @@
+// What the store holds, as it stands in memory. It knows nothing of the log.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <ranges>
+#include <string>
+
+#include "index/store/manifest.h"
+#include "index/store/posting_list.h"
+#include "index/store/value_table.h"
+
+namespace mosaic::index {
+
+class Contents {
+ public:
+  using Notes = std::map<std::string, std::string, std::less<>>;
+  using Lists = std::map<dht::Key, PostingList>;
+
+  // `on_loss` hears of each key that loses entries to damage.
+  Contents(Clock& clock, StoreFiles& files, const StoreOptions& options, const std::function<void(dht::Key)>& on_loss);
+
+  // Returns how many of the manifest's segments and files were missing or damaged.
+  size_t load(const Manifest& manifest);
+  Manifest describe(FileNumber first_log) const;
+
+  // Whether the entry won, and so has to be saved. `now` is `calendar_seconds`.
+  bool merge(const dht::Entry& entry, uint32_t now);
+  void drop(dht::Range range);
+  void put_note(std::string_view name, std::string_view value);
+  void clear_notes() { notes_.clear(); }
+
+  void scan(dht::Key key, std::string_view name, dht::Key last, const dht::Store::Visitor& visit);
+  // Null if the word has none.
+  PostingList* list(dht::Key word);
+  // Call it after reading a list. Discards and reports the runs found damaged, and says whether there were any.
+  bool settle_damage(PostingList& list);
+  // Installs the result of a merge, unless the list has been dropped or has lost an input. False in the latter case.
+  bool install(const MergePlan& plan, std::shared_ptr<Segment> merged);
+
+  Lists& lists() { return lists_; }
+  const Lists& lists() const { return lists_; }
+  auto lists_in(dht::Range range) const {
+    return std::ranges::subrange(lists_.lower_bound(range.first), lists_.upper_bound(range.last()));
+  }
+  ValueTable& values() { return values_; }
+  const ValueTable& values() const { return values_; }
+  const Notes& notes() const { return notes_; }
+  const std::shared_ptr<const CellTree>& untrained_tree() const { return untrained_tree_; }
+  uint32_t calendar_seconds() const { return static_cast<uint32_t>(clock_.calendar_time().time_since_epoch().count()); }
+
+ private:
+  bool has_ended(dht::Key word) const { return values_.version_of(word, kFateName) == dht::Version::final; }
+  bool scan_key(dht::Key key, std::string_view name, const dht::Store::Visitor& visit);
+  bool scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit);
+
+  Clock& clock_;
+  StoreFiles& files_;
+  std::function<void(dht::Key)> on_loss_;
+  std::shared_ptr<const CellTree> untrained_tree_ = CellTree::untrained();
+  Lists lists_;
+  ValueTable values_;
+  Notes notes_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,36 @@
+// When a list's segments are merged, and when its cells are trained again.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "index/store/posting_list.h"
+
+namespace mosaic::index {
+
+struct MergeConditions {
+  // No merge makes a larger segment, unless it has a single input.
+  uint64_t max_segment_bytes = 0;
+  // Whether lookups outnumber writes, so that fewer segments are worth more rewriting.
+  bool eager = false;
+  // Calendar time.
+  uint32_t now = 0;
+  uint32_t tombstone_seconds = 0;
+  // Files of which so little is still in use that the rest should move.
+  std::set<FileNumber> sparse_files;
+};
+
+// The segments to merge next, or none.
+std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions);
+// The calendar time at which the segment will be worth rewriting for its tombstones, if ever.
+std::optional<uint64_t> tombstones_due_at(const Segment& segment, uint32_t tombstone_seconds);
+
+// Shorter lists are scanned whole.
+inline constexpr uint64_t kLeastTrainedLength = 1024;
+
+// Live postings in segments, which are all that training can sample.
+uint64_t trainable_length(const PostingList& list);
+bool needs_new_tree(const PostingList& list);
+
+}  // namespace mosaic::index

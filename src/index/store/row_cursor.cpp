@@ -1,0 +1,61 @@
+#include "index/store/row_cursor.h"
+
+#include <algorithm>
+
+namespace mosaic::index {
+
+RowCursor::RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, PostingId from)
+    : sources_(std::move(sources)) {
+  for (uint32_t index = 0; index < sources_.size(); ++index) {
+    const Source& source = sources_[index];
+    for (const RowKind kind : kinds) {
+      Stream stream{.place = {kind, 0}, .next_rank = source.run->rank_of(from, kind, source.order), .source = index};
+      if (step(stream)) {
+        heap_.push_back(stream);
+      }
+    }
+  }
+  std::ranges::sort(heap_, {}, &Stream::id);
+}
+
+void RowCursor::advance() {
+  if (!step(heap_.front())) {
+    heap_.front() = heap_.back();
+    heap_.pop_back();
+  }
+  sink_first();
+}
+
+bool RowCursor::step(Stream& stream) {
+  const Source& source = sources_[stream.source];
+  const RowKind kind = stream.place.kind();
+  while (stream.next_rank < source.run->row_count(kind)) {
+    const uint32_t rank = stream.next_rank++;
+    stream.place = {kind, source.order != nullptr ? (*source.order)[kind][rank] : rank};
+    if (source.superseded->contains(stream.place)) {
+      continue;
+    }
+    stream.row = source.run->row(stream.place);
+    if (stream.row == nullptr) {
+      break;
+    }
+    stream.id = stream.row->id();
+    return true;
+  }
+  met_damage_ = met_damage_ || source.run->damaged();
+  return false;
+}
+
+void RowCursor::sink_first() {
+  for (size_t at = 0, child = 1; child < heap_.size(); at = child, child = (2 * at) + 1) {
+    if (child + 1 < heap_.size() && heap_[child + 1].id < heap_[child].id) {
+      ++child;
+    }
+    if (heap_[at].id <= heap_[child].id) {
+      return;
+    }
+    std::swap(heap_[at], heap_[child]);
+  }
+}
+
+}  // namespace mosaic::index

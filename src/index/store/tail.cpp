@@ -1,0 +1,121 @@
+#include "index/store/tail.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kFirstSlots = 16;
+constexpr size_t kWordsPerSignature = sizeof(Signature) / sizeof(uint32_t);
+
+uint32_t tag_of(PostingId id) { return static_cast<uint32_t>(hash64(bytes_of(id.image), id.ordinal)) | (1U << 31); }
+
+size_t room_for(uint32_t count) { return count == 0 ? 0 : std::bit_ceil(count); }
+
+template <typename KindOfRow>
+uint32_t add_row(std::vector<KindOfRow>& rows, KindOfRow row, dht::Key word) {
+  row.checksum = row_checksum(row, word);
+  rows.push_back(row);
+  return static_cast<uint32_t>(rows.size() - 1);
+}
+
+}  // namespace
+
+Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree)
+    : Run(word, std::move(tree)), slots_(kFirstSlots), blocks_(this->tree()->cell_count()) {}
+
+void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
+  const Row head{.image = posting.id.image, .version = posting.version, .ordinal = posting.id.ordinal};
+  Place place;
+  if (posting.value) {
+    place = {RowKind::posting, add_row(postings_, {head, *posting.value}, word())};
+    set_rows(RowKind::posting, postings_.data(), postings_.size());
+    add_to_cell(posting.value->code, place.index());
+  } else {
+    place = {RowKind::tombstone, add_row(tombstones_, {head, now}, word())};
+    set_rows(RowKind::tombstone, tombstones_.data(), tombstones_.size());
+  }
+  remember(posting.id, place);
+  if (overrides) {
+    overriding_.push_back(place);
+  }
+  image_count_ += std::exchange(last_image_, posting.id.image) != posting.id.image ? 1 : 0;
+}
+
+void Tail::add_to_cell(const vision::Code& code, uint32_t row_index) {
+  const Cell home = tree()->home_of(code);
+  Block& block = blocks_[home];
+  const size_t room = room_for(block.count + 1);
+  if (room != room_for(block.count)) {
+    const size_t start = arena_.size();
+    arena_.resize(start + (room * (kWordsPerSignature + 1)));
+    const size_t signature_words = block.count * kWordsPerSignature;
+    std::copy_n(&arena_[block.start], signature_words, &arena_[start]);
+    std::copy_n(&arena_[block.start + signature_words], block.count, &arena_[start + (room * kWordsPerSignature)]);
+    block.start = static_cast<uint32_t>(start);
+  }
+  const Signature signature = signature_kernels().sign(code, tree()->centre(home));
+  std::memcpy(&arena_[block.start + (block.count * kWordsPerSignature)], signature.data(), sizeof signature);
+  arena_[block.start + (room * kWordsPerSignature) + block.count] = row_index;
+  ++block.count;
+}
+
+CellContents Tail::cell(Cell cell) const {
+  const Block block = blocks_[cell];
+  const uint32_t* start = arena_.data() + block.start;
+  return {reinterpret_cast<const Signature*>(start), start + (room_for(block.count) * kWordsPerSignature), block.count};
+}
+
+size_t Tail::slot_of(PostingId id) const {
+  const uint32_t tag = tag_of(id);
+  const size_t mask = slots_.size() - 1;
+  size_t at = tag & mask;
+  while (slots_[at].tag != 0 && (slots_[at].tag != tag || unchecked_row(slots_[at].place).id() != id)) {
+    at = (at + 1) & mask;
+  }
+  return at;
+}
+
+void Tail::remember(PostingId id, Place place) {
+  if (2 * (postings_.size() + tombstones_.size()) > slots_.size()) {
+    const std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(2 * slots_.size()));
+    const size_t mask = slots_.size() - 1;
+    for (const Slot slot : old) {
+      size_t at = slot.tag & mask;
+      while (slot.tag != 0 && slots_[at].tag != 0) {
+        at = (at + 1) & mask;
+      }
+      if (slot.tag != 0) {
+        slots_[at] = slot;
+      }
+    }
+  }
+  slots_[slot_of(id)] = {tag_of(id), place};
+}
+
+std::optional<Place> Tail::find(PostingId id) const {
+  const Slot slot = slots_[slot_of(id)];
+  return slot.tag != 0 ? std::optional(slot.place) : std::nullopt;
+}
+
+std::shared_ptr<const RowOrder> Tail::order(std::shared_ptr<const RowOrder> known) const {
+  const auto complete = [&](RowKind kind) { return (*known)[kind].size() == row_count(kind); };
+  if (known && std::ranges::all_of(kRowKinds, complete)) {
+    return known;
+  }
+  auto order = std::make_shared<RowOrder>();
+  for (const RowKind kind : kRowKinds) {
+    const std::span<const uint32_t> old = known ? (*known)[kind] : std::span<const uint32_t>();
+    const auto id_of = [&](uint32_t index) { return unchecked_row({kind, index}).id(); };
+    std::vector<uint32_t> added(row_count(kind) - old.size());
+    std::ranges::generate(added, [next = old.size()]() mutable { return static_cast<uint32_t>(next++); });
+    std::ranges::sort(added, {}, id_of);
+    (*order)[kind].resize(row_count(kind));
+    std::ranges::merge(old, added, (*order)[kind].begin(), {}, id_of, id_of);
+  }
+  return order;
+}
+
+}  // namespace mosaic::index
