@@ -13,9 +13,10 @@ constexpr Duration kNearGuess = 2ms;
 constexpr Duration kFarGuess = 100ms;
 constexpr Duration kLeastMargin = 2ms;
 
+constexpr Duration kNotableQueue = 500us;
 constexpr Duration kQueueReportLife = 100ms;
 constexpr Duration kFirstAvoidance = 20ms;
-constexpr int kMaxStrikes = 8;
+constexpr int kMaxStrikes = 5;
 // A peer that is being avoided is still better than one across an ocean, unless it is late again and again.
 constexpr Duration kPenaltyForEachStrike = 50ms;
 
@@ -39,20 +40,22 @@ LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
   return regions_.emplace_back(Region{peer.region, false, {0.5, guess}, {kTailQuantile, 2 * guess}});
 }
 
-LatencyModel::Peer& LatencyModel::claim_slot(PeerId id) {
-  Peer& slot = slot_of(id);
-  if (slot.id != id) {
-    slot = {.id = id};
+LatencyModel::Peer& LatencyModel::exception_for(PeerId id) {
+  if (exceptions_.size() == kMaxExceptions && !exceptions_.contains(id)) {
+    exceptions_.erase(std::ranges::min_element(exceptions_, {}, [](const auto& entry) {
+      return std::max(entry.second.avoid_until, entry.second.reported_at);
+    }));
   }
-  return slot;
+  return exceptions_[id];
 }
 
 Duration LatencyModel::expected(const PeerInfo& peer) {
   Duration delay = region_of(peer).median.value();
-  if (const Peer& slot = slot_of(peer.id); slot.id == peer.id) {
+  if (const auto found = exceptions_.find(peer.id); found != exceptions_.end()) {
+    const Peer& known = found->second;
     const Time now = clock_.now();
-    delay += now < slot.reported_at + kQueueReportLife ? slot.queue_delay : 0us;
-    delay += now < slot.avoid_until ? kPenaltyForEachStrike * slot.strikes : 0us;
+    delay += now < known.reported_at + kQueueReportLife ? known.queue_delay : 0us;
+    delay += now < known.avoid_until ? kPenaltyForEachStrike * known.strikes : 0us;
   }
   return delay;
 }
@@ -63,11 +66,14 @@ Duration LatencyModel::patience(const PeerInfo& peer) {
 }
 
 void LatencyModel::answered(const PeerInfo& peer, Duration took, Duration queue_delay) {
-  Peer& slot = claim_slot(peer.id);
-  slot.reported_at = clock_.now();
-  slot.queue_delay = queue_delay;
-  if (took <= patience(peer)) {
-    slot.strikes = 0;
+  const bool in_time = took <= patience(peer);
+  if (in_time && queue_delay < kNotableQueue) {
+    exceptions_.erase(peer.id);
+  } else {
+    Peer& known = exception_for(peer.id);
+    known.reported_at = clock_.now();
+    known.queue_delay = queue_delay;
+    known.strikes = in_time ? 0 : known.strikes;
   }
   Region& region = region_of(peer);
   if (!region.measured && peer.region != own_region_) {
@@ -79,9 +85,9 @@ void LatencyModel::answered(const PeerInfo& peer, Duration took, Duration queue_
 
 void LatencyModel::late(const PeerInfo& peer) {
   // Messages that were sent together are late together, and that is one offence.
-  if (Peer& slot = claim_slot(peer.id); slot.strikes == 0 || slot.avoid_until <= clock_.now()) {
-    slot.strikes = std::min(slot.strikes + 1, kMaxStrikes);
-    slot.avoid_until = clock_.now() + (kFirstAvoidance * (1 << slot.strikes) / 2);
+  if (Peer& known = exception_for(peer.id); known.strikes == 0 || known.avoid_until <= clock_.now()) {
+    known.strikes = std::min(known.strikes + 1, kMaxStrikes);
+    known.avoid_until = clock_.now() + (kFirstAvoidance * (1 << (2 * (known.strikes - 1))));
   }
 }
 

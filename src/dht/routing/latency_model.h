@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "dht/peer_info.h"
@@ -33,7 +33,7 @@ class LatencyModel {
   Duration patience(const PeerInfo& peer);
 
   void answered(const PeerInfo& peer, Duration took, Duration queue_delay);
-  // The peer is passed over for a while, which doubles until it answers in time.
+  // The peer is passed over for a while, which grows fourfold until it answers in time.
   void late(const PeerInfo& peer);
 
  private:
@@ -45,7 +45,6 @@ class LatencyModel {
   };
 
   struct Peer {
-    PeerId id{};
     Time avoid_until;
     Time reported_at;
     Duration queue_delay{};
@@ -53,17 +52,16 @@ class LatencyModel {
   };
 
   static constexpr size_t kMaxRegions = 32;
-  static constexpr size_t kPeerSlots = 512;
+  static constexpr size_t kMaxExceptions = 256;
 
   Region& region_of(const PeerInfo& peer);
-  Peer& slot_of(PeerId id) { return peers_[static_cast<uint64_t>(id) % kPeerSlots]; }
-  Peer& claim_slot(PeerId id);
+  Peer& exception_for(PeerId id);
 
   const Clock& clock_;
   uint32_t own_region_;
   std::vector<Region> regions_;
-  // A peer takes over the slot of any other that shares it.
-  std::array<Peer, kPeerSlots> peers_{};
+  // Peers that were late, or had a queue.
+  std::map<PeerId, Peer> exceptions_;
 };
 
 }  // namespace mosaic::dht

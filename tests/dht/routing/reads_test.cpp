@@ -1,0 +1,224 @@
+#include "dht/routing/reads.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "tests/dht/routing/routing_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+struct Outcome {
+  size_t answered = 0;
+  size_t failed = 0;
+  Duration took{};
+};
+
+// Reads random keys in one session, and checks that each read ends once and with its own answer.
+Task<Outcome> search(RoutingNetwork* network, size_t asker, size_t reads, Duration limit = 2s) {
+  simulated::World& world = network->world();
+  const Time start = world.now();
+  Outcome outcome;
+  std::vector<int> ends(reads);
+  ReadSession session((*network)[asker].reads, network->after(asker, limit),
+                      [&](uint64_t tag, std::optional<std::string_view> answer) {
+                        ++ends[tag];
+                        ++(answer ? outcome.answered : outcome.failed);
+                        EXPECT_TRUE(!answer || answer == std::to_string(tag));
+                      });
+  for (size_t tag = 0; tag < reads; ++tag) {
+    session.add(kEcho, Key{world.random()()}, std::to_string(tag), tag);
+  }
+  co_await session.finish();
+  EXPECT_EQ(ends, std::vector<int>(reads, 1));
+  outcome.took = world.now() - start;
+  co_return outcome;
+}
+
+// The longest of `count` complete searches.
+Duration slowest_of(RoutingNetwork& network, size_t asker, int count) {
+  Duration slowest{};
+  for (int index = 0; index < count; ++index) {
+    const Outcome outcome = network.world().run(search(&network, asker, 128));
+    EXPECT_EQ(outcome.failed, 0);
+    slowest = std::max(slowest, outcome.took);
+    network.world().run_for(5ms);
+  }
+  return slowest;
+}
+
+class ReadsTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network.grow(16));
+    ASSERT_TRUE(network.deal(6));
+  }
+  const ReadCounters& counters() { return network[0].reads.counters(); }
+
+  RoutingNetwork network{1};
+};
+
+TEST_F(ReadsTest, UsesFewMessagesAndNoHedgesWhenAllIsWell) {
+  slowest_of(network, 0, 100);
+  EXPECT_LE(counters().messages, 6 * 100);
+  EXPECT_EQ(counters().hedge_messages, 0);
+  EXPECT_GT(counters().local_reads, 0);
+}
+
+TEST_F(ReadsTest, HedgesThroughThreeDeadHoldersAndThenAvoidsThem) {
+  for (const size_t dead : {5, 6, 7}) {
+    network.crash(dead);
+  }
+  EXPECT_LT(slowest_of(network, 0, 300), 20ms);
+  EXPECT_LT(counters().hedge_messages, counters().messages / 15);
+}
+
+TEST_F(ReadsTest, HidesASlowPeer) {
+  network.world().fabric().set_links([slow = network.address(6)](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == slow ? 200ms : 100us};
+  });
+  EXPECT_LT(slowest_of(network, 0, 500), 10ms);
+  EXPECT_LT(counters().hedge_messages, counters().messages / 20);
+}
+
+TEST_F(ReadsTest, HidesLoss) {
+  network.world().fabric().set_all_links({.loss = 0.01});
+  EXPECT_LT(slowest_of(network, 0, 500), 20ms);
+  EXPECT_GT(counters().hedge_messages, 0);
+}
+
+TEST_F(ReadsTest, FailsExactlyTheReadsWithoutAHolderAndOnlyAtTheDeadline) {
+  for (size_t index = 0; index < network.size(); ++index) {
+    std::erase_if(network[index].held, [](Range range) { return Range{}.lower_half().contains(range.first); });
+  }
+  const Outcome outcome = network.world().run(search(&network, 0, 200, 500ms));
+  EXPECT_NEAR(outcome.failed, 100, 30);
+  EXPECT_EQ(counters().failed_reads, outcome.failed);
+  EXPECT_GE(outcome.took, 500ms);
+  EXPECT_LT(outcome.took, 510ms);
+}
+
+TEST_F(ReadsTest, KeepsTryingUntilALeaseReturns) {
+  std::vector<std::vector<Range>> held;
+  for (size_t index = 0; index < network.size(); ++index) {
+    held.push_back(std::exchange(network[index].held, {}));
+  }
+  Timer lease(network.world().clock());
+  lease.set(network.world().now() + 1s, [&] {
+    for (size_t index = 0; index < network.size(); ++index) {
+      network[index].held = held[index];
+    }
+  });
+  EXPECT_EQ(network.world().run(search(&network, 0, 128)).failed, 0);
+}
+
+TEST_F(ReadsTest, DiscardsAnAnswerIfTheLeaseEndedDuringTheRead) {
+  constexpr ServiceId kSlow{1};
+  for (size_t index = 0; index < network.size(); ++index) {
+    RoutingPeer& peer = network[index];
+    peer.reads.serve(kSlow, {.answer = [&peer](Key, std::string_view, std::string& out) {
+                       out += "stale";
+                       peer.held.clear();
+                     }});
+  }
+  EXPECT_EQ(network.world().run(network[0].reads.read(kSlow, Key{1}, "", network.after(0, 300ms))), std::nullopt);
+}
+
+TEST_F(ReadsTest, CarriesManyLargeAnswersAndReadsAddedByTheHandler) {
+  constexpr ServiceId kLarge{2};
+  constexpr size_t kBytes = 100'000;
+  size_t prepared = 0;
+  for (size_t index = 0; index < network.size(); ++index) {
+    network[index].reads.serve(kLarge, {[](Key, std::string_view, std::string& out) { out.append(kBytes, 'x'); },
+                                        [&](std::span<const Question> batch) { prepared += batch.size(); }});
+  }
+  size_t answered = 0;
+  ReadSession session(network[0].reads, network.after(0, 2s),
+                      [&](uint64_t tag, std::optional<std::string_view> answer) {
+                        answered += answer && answer->size() == kBytes ? 1 : 0;
+                        if (tag == 0) {
+                          session.add(kLarge, Key{network.world().random()()}, "", 1);
+                        }
+                      });
+  for (int read = 0; read < 30; ++read) {
+    session.add(kLarge, Key{network.world().random()()}, "", 0);
+  }
+  network.world().run(session.finish());
+  EXPECT_EQ(answered, 60);
+  EXPECT_GE(prepared, 60);
+}
+
+TEST_F(ReadsTest, AnAbandonedSessionHearsNothing) {
+  int heard = 0;
+  network[0].held.clear();
+  for (const bool after_sending : {false, true}) {
+    ReadSession session(network[0].reads, network.after(0, 1s),
+                        [&](uint64_t, std::optional<std::string_view>) { ++heard; });
+    session.add(kEcho, Key{}, "", 0);
+    ASSERT_TRUE(!after_sending || network.world().run_until([&] { return counters().messages > 0; }));
+  }
+  network.world().run_for(3s);
+  EXPECT_EQ(heard, 0);
+}
+
+TEST_F(ReadsTest, ReadAllNamesEveryHolderAndWhatItSaid) {
+  network.assign({Key{}, 6}, 2, {3, 4, 9, 12});
+  network.world().run_for(1s);
+  network.crash(9);
+  network[12].held.clear();
+  const auto answers = network.world().run(network[0].reads.read_all(kEcho, Key{}, "hello", network.after(0, 5s)));
+  ASSERT_EQ(answers.size(), 4);
+  EXPECT_EQ(answers[0].holder, network.info(3));
+  EXPECT_EQ(answers[0].answer, "hello");
+  EXPECT_EQ(answers[1].answer, "hello");
+  EXPECT_EQ(answers[2].answer, std::nullopt);
+  EXPECT_EQ(answers[3].answer, std::nullopt);
+}
+
+TEST(Reads, AStalePeerFindsAKeyWhoseKnownHoldersAreAllDead) {
+  RoutingNetwork network(2);
+  ASSERT_TRUE(network.grow(12));
+  const size_t stale = network.add({.client_only = true});
+  network.assign({}, 1, {1, 2, 3, 4});
+  ASSERT_TRUE(network.await_all([](RoutingPeer& peer) { return peer.directory.covers_ring(); }, 3s));
+  // Just after one of its polls, so that gossip cannot be what tells it.
+  const uint64_t polls = network[stale].gossip.counters().calls;
+  ASSERT_TRUE(network.world().run_until([&] { return network[stale].gossip.counters().calls > polls; }));
+  network.world().fabric().isolate(network.address(stale));
+  for (const size_t dead : {1, 2, 3, 4}) {
+    network.crash(dead);
+  }
+  network.assign({}, 9, {8, 9, 10, 11});
+  network.world().run_for(200ms);
+  network.world().fabric().heal();
+  ASSERT_EQ(network[stale].directory.route(Key{}).value_or(Route{}).epoch, 1);
+  EXPECT_EQ(network.world().run(search(&network, stale, 20, 100ms)).failed, 0);
+}
+
+TEST(Reads, StayInTheAskersRegion) {
+  RoutingNetwork network(3);
+  std::map<Address, size_t> region;
+  network.world().fabric().set_links(
+      [&](Address from, Address to) { return simulated::Link{.delay = region[from] == region[to] ? 100us : 75ms}; });
+  ASSERT_TRUE(network.grow(15, 3));
+  for (size_t index = 0; index < network.size(); ++index) {
+    region[network.address(index)] = index % 3;
+  }
+  ASSERT_TRUE(network.deal(6));
+  EXPECT_LT(slowest_of(network, 0, 50), 5ms);
+}
+
+TEST(Reads, ShareAHotRangeEvenlyAmongAllItsHolders) {
+  RoutingNetwork network(4);
+  ASSERT_TRUE(network.grow(9));
+  network.assign({}, 1, {1, 2, 3, 4, 5, 6, 7, 8});
+  network.world().run_for(1s);
+  slowest_of(network, 0, 800);
+  for (size_t holder = 1; holder <= 8; ++holder) {
+    EXPECT_NEAR(network[holder].reads.counters().reads_served, 100 * 128, 35 * 128);
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
