@@ -5,12 +5,17 @@
 #include <cstdio>
 #include <exception>
 
+#include "app/cluster/commands.h"
+#include "app/load/commands.h"
+
 namespace {
 
 int run(int argc, char** argv) {
   CLI::App program("Search by image on a network of peers.", "mosaic");
   program.set_version_flag("--version", MOSAIC_VERSION);
   program.require_subcommand(1);
+  mosaic::app::add_cluster_commands(program);
+  mosaic::app::add_load_commands(program);
 
   try {
     program.parse(argc, argv);
