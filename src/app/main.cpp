@@ -15,7 +15,7 @@ int run(int argc, char** argv) {
   program.set_version_flag("--version", MOSAIC_VERSION);
   program.require_subcommand(1);
   mosaic::app::add_cluster_commands(program);
-  mosaic::app::add_load_commands(program);
+  mosaic::app::load::add_load_commands(program);
 
   try {
     program.parse(argc, argv);

@@ -22,7 +22,7 @@ namespace {
 namespace asio = boost::asio;
 namespace beast = boost::beast;
 using asio::ip::tcp;
-using Failure = HttpResponse::Failure;
+using Failure = ClientResponse::Failure;
 using Connection = beast::basic_stream<tcp, asio::io_context::executor_type>;
 
 constexpr size_t kMaxIdleConnections = 4096;
@@ -47,7 +47,7 @@ struct Completion {
   beast::error_code error;
 };
 
-std::string head_of(Address peer, const HttpRequest& request, const std::string& token) {
+std::string head_of(Address peer, const ClientRequest& request, const std::string& token) {
   std::string head = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", request.method, request.target,
                                  peer.text(), request.body.size());
   if (!request.content_type.empty()) {
@@ -60,7 +60,7 @@ std::string head_of(Address peer, const HttpRequest& request, const std::string&
 }
 
 // Closes the connection unless it can carry another request.
-Task<HttpResponse> exchange(Connection& connection, std::string_view head, std::string_view body) {
+Task<ClientResponse> exchange(Connection& connection, std::string_view head, std::string_view body) {
   const std::array<asio::const_buffer, 2> parts{asio::buffer(head), asio::buffer(body)};
   beast::error_code error = co_await Completion([&](auto done) { asio::async_write(connection, parts, done); });
   const bool wrote_all = !error;
@@ -77,13 +77,13 @@ Task<HttpResponse> exchange(Connection& connection, std::string_view head, std::
     connection.close();
   }
   if (error) {
-    co_return HttpResponse{.failure = error == beast::error::timeout ? Failure::timed_out : Failure::broken,
-                           .body = error.message()};
+    co_return ClientResponse{.failure = error == beast::error::timeout ? Failure::timed_out : Failure::broken,
+                             .body = error.message()};
   }
   auto& response = parser.get();
-  co_return HttpResponse{.status = static_cast<int>(response.result_int()),
-                         .has_retry_after = response.count(beast::http::field::retry_after) > 0,
-                         .body = std::move(response.body())};
+  co_return ClientResponse{.status = static_cast<int>(response.result_int()),
+                           .has_retry_after = response.count(beast::http::field::retry_after) > 0,
+                           .body = std::move(response.body())};
 }
 
 }  // namespace
@@ -160,7 +160,7 @@ struct HttpLoop::State {
 HttpLoop::HttpLoop(std::string token) : state_(std::make_unique<State>()) { state_->token = std::move(token); }
 HttpLoop::~HttpLoop() = default;
 
-Task<HttpResponse> HttpLoop::fetch(Address peer, const HttpRequest& request) {
+Task<ClientResponse> HttpLoop::fetch(Address peer, const ClientRequest& request) {
   const auto deadline = SteadyClock::now() + request.timeout;
   const std::string head = head_of(peer, request, state_->token);
 
@@ -169,7 +169,7 @@ Task<HttpResponse> HttpLoop::fetch(Address peer, const HttpRequest& request) {
   const bool was_kept = connection != nullptr;
   if (was_kept) {
     connection->expires_at(deadline);
-    HttpResponse response = co_await exchange(*connection, head, request.body);
+    ClientResponse response = co_await exchange(*connection, head, request.body);
     if (response.failure != Failure::broken) {
       state_->keep_if_open(peer, std::move(connection));
       co_return response;
@@ -184,9 +184,9 @@ Task<HttpResponse> HttpLoop::fetch(Address peer, const HttpRequest& request) {
     connection->socket().set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
   }
   if (error) {
-    co_return HttpResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = error.message()};
+    co_return ClientResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = error.message()};
   }
-  HttpResponse response = co_await exchange(*connection, head, request.body);
+  ClientResponse response = co_await exchange(*connection, head, request.body);
   state_->keep_if_open(peer, std::move(connection));
   co_return response;
 }
@@ -205,10 +205,10 @@ void HttpLoop::run() {
   state_->context.run();
 }
 
-HttpResponse HttpLoop::fetch_now(Address peer, const HttpRequest& request) {
-  HttpResponse response;
-  spawn([](Task<HttpResponse> fetching, HttpResponse& result) -> Task<> { result = co_await fetching; }(
-                                                                  fetch(peer, request), response));
+ClientResponse HttpLoop::fetch_now(Address peer, const ClientRequest& request) {
+  ClientResponse response;
+  spawn([](Task<ClientResponse> fetching, ClientResponse& result) -> Task<> { result = co_await fetching; }(
+                                                                      fetch(peer, request), response));
   run();
   return response;
 }

@@ -21,7 +21,7 @@ Address resolve_url(std::string_view url);
 // For a value in a query string.
 std::string percent_encode(std::string_view text);
 
-struct HttpRequest {
+struct ClientRequest {
   std::string method = "GET";
   std::string target;
   std::string content_type;
@@ -29,7 +29,7 @@ struct HttpRequest {
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
 };
 
-struct HttpResponse {
+struct ClientResponse {
   enum class Failure : uint8_t {
     none,
     // The peer never saw the request.
@@ -57,7 +57,7 @@ class HttpLoop {
   ~HttpLoop();
 
   // `request` must outlive the task.
-  Task<HttpResponse> fetch(Address peer, const HttpRequest& request);
+  Task<ClientResponse> fetch(Address peer, const ClientRequest& request);
   Task<> sleep_until(SteadyClock::time_point when);
 
   void spawn(Task<> task);
@@ -65,7 +65,7 @@ class HttpLoop {
   // Returns when every task has ended.
   void run();
   // Blocks. Not for use inside a task.
-  HttpResponse fetch_now(Address peer, const HttpRequest& request);
+  ClientResponse fetch_now(Address peer, const ClientRequest& request);
 
  private:
   struct State;

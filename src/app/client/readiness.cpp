@@ -4,12 +4,12 @@
 
 namespace mosaic::app {
 
-const HttpRequest& readiness_request() {
-  static const HttpRequest kRequest{.target = "/v1/status", .timeout = std::chrono::seconds(5)};
+const ClientRequest& readiness_request() {
+  static const ClientRequest kRequest{.target = "/v1/status", .timeout = std::chrono::seconds(5)};
   return kRequest;
 }
 
-bool says_ready(const HttpResponse& response) {
+bool says_ready(const ClientResponse& response) {
   auto status = nlohmann::json::parse(response.body, nullptr, false);
   return response.ok() && status.is_object() && status["ready"] == true;
 }

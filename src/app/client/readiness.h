@@ -5,7 +5,7 @@
 
 namespace mosaic::app {
 
-const HttpRequest& readiness_request();
-bool says_ready(const HttpResponse& response);
+const ClientRequest& readiness_request();
+bool says_ready(const ClientResponse& response);
 
 }  // namespace mosaic::app

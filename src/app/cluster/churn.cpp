@@ -83,7 +83,7 @@ class Churn {
 
   void leave(const ClusterPeer& peer) const {
     report(peer.name + " is leaving");
-    const HttpResponse response = HttpLoop(token_).fetch_now(
+    const ClientResponse response = HttpLoop(token_).fetch_now(
         resolve_url(peer.http), {.method = "POST", .target = "/v1/leave", .timeout = kTimeToLeaveOrJoin});
     if (!response.ok()) {
       throw std::runtime_error(response.body);

@@ -12,7 +12,7 @@
 #include "app/load/passes.h"
 #include "app/load/summary.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 namespace fs = std::filesystem;
@@ -236,4 +236,4 @@ void add_load_commands(CLI::App& program) {
   });
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

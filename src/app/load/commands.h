@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 // `load`, and `load preload`, `verify`, `recall`, `merge` and `export`.
 void add_load_commands(CLI::App& program);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

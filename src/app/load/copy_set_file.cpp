@@ -9,7 +9,7 @@
 
 #include "runtime/bytes.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 template <Packed T>
@@ -66,4 +66,4 @@ vision::Features CopySetFile::image(size_t position) const {
   return features;
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

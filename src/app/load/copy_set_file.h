@@ -8,7 +8,7 @@
 
 #include "vision/features.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 // Thread-safe. Failures throw std::runtime_error.
 class CopySetFile {
@@ -31,4 +31,4 @@ class CopySetFile {
   std::vector<uint64_t> starts_;
 };
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

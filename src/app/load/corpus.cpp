@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 std::string name_of(Edit edit) { return edit == Edit::easy ? "easy" : "hard"; }
 
@@ -58,4 +58,4 @@ vision::Features Corpus::unrelated(uint64_t variant, uint64_t present) const {
                                    : generator_.unrelated(variant, present);
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -10,7 +10,7 @@
 #include "app/load/copy_set_file.h"
 #include "vision/synthetic/generator.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 using vision::synthetic::Edit;
 
@@ -62,4 +62,4 @@ class Corpus {
 
 std::string name_of(Edit edit);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -8,17 +8,17 @@
 
 #include "runtime/bytes.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
-using Failure = HttpResponse::Failure;
+using Failure = ClientResponse::Failure;
 
 constexpr int kPeersTried = 4;
 // Past this, a thread counts a request as unanswered without sending it.
 constexpr size_t kMaxRequestsInFlight = 4000;
 constexpr size_t kBodyBytesQuoted = 200;
 
-HttpRequest post(std::string target, const vision::Features& image) {
+ClientRequest post(std::string target, const vision::Features& image) {
   return {.method = "POST",
           .target = std::move(target),
           .content_type = "application/x-descriptors",
@@ -26,7 +26,7 @@ HttpRequest post(std::string target, const vision::Features& image) {
 }
 
 // Null if there is no such field.
-nlohmann::json field(const HttpResponse& response, const char* name) {
+nlohmann::json field(const ClientResponse& response, const char* name) {
   auto body = nlohmann::json::parse(response.body, nullptr, false);
   return body.is_object() ? body[name] : nullptr;
 }
@@ -53,14 +53,14 @@ void Driver::wrong(const std::string& problem) {
   report_.note_problem(fmt::format("at {:.1f} s: {}", Seconds(SteadyClock::now() - context_.start).count(), problem));
 }
 
-Task<HttpResponse> Driver::send(std::string kind, HttpRequest request, Instant due) {
+Task<ClientResponse> Driver::send(std::string kind, ClientRequest request, Instant due) {
   request.timeout = std::chrono::duration_cast<std::chrono::milliseconds>(Seconds(context_.options.timeout_s));
   ++tally(due).counts[kind + ".sent"];
   tally(due).waits["generator.late"].add(SteadyClock::now() - due);
 
   // As a user would, try another peer if this one is dead. A write that it may have seen is not repeated.
   const bool only_reads = kind == "search" || kind == "audit";
-  HttpResponse response{.failure = Failure::not_connected};
+  ClientResponse response{.failure = Failure::not_connected};
   Address peer;
   for (int tried = 0; tried < kPeersTried && http_.running_tasks() <= kMaxRequestsInFlight; ++tried) {
     peer = context_.targets.pick(peer_choice_());
@@ -88,7 +88,7 @@ Task<std::optional<SearchAnswer>> Driver::search(vision::Features query, Instant
   const DriverOptions& options = context_.options;
   const std::string target = fmt::format("/v1/search?k={}{}{}", options.results_per_search,
                                          options.search_parameters.empty() ? "" : "&", options.search_parameters);
-  const HttpResponse response = co_await send("search", post(target, query), due);
+  const ClientResponse response = co_await send("search", post(target, query), due);
   const auto wait = SteadyClock::now() - due;
   if (!response.ok()) {
     co_return std::nullopt;
@@ -106,7 +106,7 @@ Task<std::optional<SearchAnswer>> Driver::search(vision::Features query, Instant
   co_return std::move(answer);
 }
 
-WriteOutcome Driver::finish_write(const std::string& kind, const HttpResponse& response, Instant due) {
+WriteOutcome Driver::finish_write(const std::string& kind, const ClientResponse& response, Instant due) {
   if (response.ok()) {
     tally(due).waits[kind + ".complete"].add(SteadyClock::now() - due);
     return WriteOutcome::acknowledged;
@@ -115,7 +115,7 @@ WriteOutcome Driver::finish_write(const std::string& kind, const HttpResponse& r
 }
 
 Task<WriteOutcome> Driver::publish(uint64_t number, vision::Features image, search::ImageId id, Instant due) {
-  const HttpResponse response =
+  const ClientResponse response =
       co_await send("publish", post(fmt::format("/v1/images?name=load-{}", number), image), due);
   if (response.ok() && field(response, "id") != id.text()) {
     wrong(fmt::format("image {} has the id {}, but its publish answered {}", number, id.text(), response.body));
@@ -124,7 +124,8 @@ Task<WriteOutcome> Driver::publish(uint64_t number, vision::Features image, sear
 }
 
 Task<WriteOutcome> Driver::remove(search::ImageId id, bool surely_listed, Instant due) {
-  const HttpResponse response = co_await send("remove", {.method = "DELETE", .target = "/v1/images/" + id.text()}, due);
+  const ClientResponse response =
+      co_await send("remove", {.method = "DELETE", .target = "/v1/images/" + id.text()}, due);
   if (response.ok() && (field(response, "other_listings") != 0 || (surely_listed && field(response, "removed") != 1))) {
     wrong(fmt::format("removing the only listing of {} answered {}", id.text(), response.body));
   }
@@ -132,7 +133,7 @@ Task<WriteOutcome> Driver::remove(search::ImageId id, bool surely_listed, Instan
 }
 
 Task<std::optional<uint64_t>> Driver::audit(search::ImageId id) {
-  const HttpResponse response =
+  const ClientResponse response =
       co_await send("audit", {.target = "/v1/images/" + id.text() + "/audit"}, SteadyClock::now());
   if (!response.ok() && response.status != 404) {
     co_return std::nullopt;
@@ -193,4 +194,4 @@ Report drive(const LoadContext& context, const std::function<void(Driver&, unsig
   return report;
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -14,7 +14,7 @@
 #include "app/load/search_answer.h"
 #include "app/load/targets.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 using Instant = SteadyClock::time_point;
 using Seconds = std::chrono::duration<double>;
@@ -71,8 +71,8 @@ class Driver {
   void wrong(const std::string& problem);
 
  private:
-  Task<HttpResponse> send(std::string kind, HttpRequest request, Instant due);
-  WriteOutcome finish_write(const std::string& kind, const HttpResponse& response, Instant due);
+  Task<ClientResponse> send(std::string kind, ClientRequest request, Instant due);
+  WriteOutcome finish_write(const std::string& kind, const ClientResponse& response, Instant due);
 
   LoadContext context_;
   uint64_t worker_;
@@ -85,4 +85,4 @@ class Driver {
 // Runs `work` on each of the threads with a driver of its own, and measures the peers from the start to the end.
 Report drive(const LoadContext& context, const std::function<void(Driver&, unsigned thread)>& work);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

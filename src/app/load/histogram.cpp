@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 constexpr double kBucketsPerDoubling = 64;
@@ -42,4 +42,4 @@ double Histogram::percentile_ms(double percent, uint64_t endless) const {
   return endless > 0 ? std::numeric_limits<double>::infinity() : std::numeric_limits<double>::quiet_NaN();
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

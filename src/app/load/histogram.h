@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <map>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 // Waits, kept to within 0.6%. Unlike percentiles, histograms from several machines add up.
 struct Histogram {
@@ -17,4 +17,4 @@ struct Histogram {
   std::map<int, uint64_t> buckets;
 };
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

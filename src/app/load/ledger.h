@@ -8,7 +8,7 @@
 #include "app/client/http_loop.h"
 #include "search/image_id.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 enum class WriteOutcome : uint8_t {
   acknowledged,
@@ -59,4 +59,4 @@ class Ledger {
   std::map<search::ImageId, size_t> positions_;
 };
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -6,7 +6,7 @@
 #include <array>
 #include <cmath>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 using search::ImageId;
@@ -222,4 +222,4 @@ Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options,
   });
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -7,7 +7,7 @@
 #include "app/load/driver.h"
 #include "app/load/ledger.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 struct OpenLoopOptions {
   static constexpr uint32_t kMaxRun = (1 << 20) - 1;
@@ -29,4 +29,4 @@ struct OpenLoopOptions {
 // The warm-up ends at the context's start. Each thread keeps its new images in one of the ledgers.
 Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, std::span<Ledger> ledgers);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

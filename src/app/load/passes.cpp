@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 using search::ImageId;
@@ -168,4 +168,4 @@ Report measure_recall(const LoadContext& context, const PassOptions& options) {
   });
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

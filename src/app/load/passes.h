@@ -7,7 +7,7 @@
 #include "app/load/driver.h"
 #include "app/load/ledger.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 struct PassOptions {
   // Requests in flight, over all threads.
@@ -29,4 +29,4 @@ Report verify_ledgers(const LoadContext& context, const PassOptions& options, st
 // Asks for each easy and each hard copy once, and for as many unrelated images.
 Report measure_recall(const LoadContext& context, const PassOptions& options);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 constexpr int kFormatVersion = 1;
@@ -85,4 +85,4 @@ void Report::note_problem(const std::string& problem) {
   }
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

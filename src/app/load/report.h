@@ -9,7 +9,7 @@
 
 #include "app/load/histogram.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 // Keys are a kind of request ("search", "publish", "remove") or of query ("easy", "hard", "unrelated"), a dot, and
 // what became of it.
@@ -56,4 +56,4 @@ struct Report {
   uint64_t unmeasured_peers = 0;
 };
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

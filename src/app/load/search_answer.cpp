@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 using nlohmann::json;
@@ -66,4 +66,4 @@ std::variant<SearchAnswer, BrokenRule> read_search_answer(std::string_view body,
   }
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

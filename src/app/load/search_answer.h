@@ -10,7 +10,7 @@
 
 #include "search/image_id.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 struct SearchAnswer {
   struct Result {
@@ -35,4 +35,4 @@ std::variant<SearchAnswer, BrokenRule> read_search_answer(std::string_view body,
                                                           std::span<const vision::Descriptor> query,
                                                           size_t most_results);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

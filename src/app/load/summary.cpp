@@ -7,7 +7,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 using nlohmann::json;
@@ -202,4 +202,4 @@ std::string timeline_text(const json& summary) {
   return text + "\n";
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

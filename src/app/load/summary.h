@@ -6,11 +6,11 @@
 
 #include "app/load/report.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 nlohmann::json summarize(const Report& report);
 // For people, from what `summarize` returns.
 std::string summary_text(const nlohmann::json& summary);
 std::string timeline_text(const nlohmann::json& summary);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

@@ -11,15 +11,15 @@
 #include "app/cluster/cluster_file.h"
 #include "runtime/clock.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 namespace {
 
 constexpr auto kRefreshPeriod = 1s;
 constexpr auto kMetricsTimeout = 10s;
 
 Task<> read_metrics_of(HttpLoop& http, Address peer, PeerUsage& usage) {
-  const HttpRequest request{.target = "/metrics", .timeout = kMetricsTimeout};
-  const HttpResponse response = co_await http.fetch(peer, request);
+  const ClientRequest request{.target = "/metrics", .timeout = kMetricsTimeout};
+  const ClientResponse response = co_await http.fetch(peer, request);
   std::istringstream lines(response.ok() ? response.body : "");
   for (std::string line; std::getline(lines, line);) {
     const std::string name = line.substr(0, line.find_first_of("{ "));
@@ -145,4 +145,4 @@ void record_usage(const std::map<std::string, PeerUsage>& before, const std::map
   report.unmeasured_peers = all.size() - report.peers.size();
 }
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load

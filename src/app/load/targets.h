@@ -13,7 +13,7 @@
 #include "app/client/http_loop.h"
 #include "app/load/report.h"
 
-namespace mosaic::app {
+namespace mosaic::app::load {
 
 struct TargetOptions {
   // Folders or files. They are read again every second.
@@ -65,4 +65,4 @@ class Targets {
 void record_usage(const std::map<std::string, PeerUsage>& before, const std::map<std::string, PeerUsage>& after,
                   Report& report);
 
-}  // namespace mosaic::app
+}  // namespace mosaic::app::load
