@@ -1,0 +1,145 @@
+#include "app/http/image_reader.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+
+#include "app/http/descriptor_formats.h"
+#include "app/http/form.h"
+#include "app/http/text.h"
+#include "vision/features_format.h"
+
+namespace mosaic::app {
+
+namespace {
+
+// Twice what the most descriptors take as floats.
+constexpr size_t kMaxDescriptorBodyBytes = 2 * vision::kMaxDescriptors * vision::kDimensions * sizeof(float);
+
+enum class Format : uint8_t { picture, features, descriptors, npy, form, unnamed, unsupported };
+
+Format format_of(std::string_view content_type) {
+  const std::string type = media_type_of(content_type);
+  if (type == "application/x-descriptors") {
+    return Format::descriptors;
+  }
+  if (type == vision::kFeaturesMediaType) {
+    return Format::features;
+  }
+  if (type == "application/x-npy") {
+    return Format::npy;
+  }
+  if (type.starts_with("image/")) {
+    return Format::picture;
+  }
+  if (type == "multipart/form-data") {
+    return Format::form;
+  }
+  // What curl and most libraries send when they are told nothing.
+  const bool unnamed = type.empty() || type == "application/octet-stream" || type == "application/x-www-form-urlencoded";
+  return unnamed ? Format::unnamed : Format::unsupported;
+}
+
+// Raw descriptors have no mark, and are never guessed: any file of the right length would pass for them.
+Format judge_by_content(std::string_view bytes) {
+  if (vision::looks_like_features(bytes)) {
+    return Format::features;
+  }
+  return looks_like_npy(bytes) ? Format::npy : Format::picture;
+}
+
+// Leaves only the form's file in `body`, and returns its format.
+Outcome<Format> unwrap_form(std::string_view content_type, std::string& body, Parameters& parameters) {
+  const Outcome<std::vector<FormPart>> parts = parse_form(content_type, body);
+  if (!parts) {
+    return parts.failure();
+  }
+  if (std::ranges::count_if(*parts, &FormPart::is_file) != 1) {
+    return bad_request("the form must hold exactly one file; with curl, use -F image=@FILE");
+  }
+  for (const FormPart& part : *parts) {
+    if (!part.is_file) {
+      parameters.add(std::string(part.name), std::string(part.bytes));
+    }
+  }
+  const FormPart& file = *std::ranges::find_if(*parts, &FormPart::is_file);
+  // Browsers guess a part's type from the file's name, so it counts only where the content cannot tell.
+  const Format format = format_of(file.content_type) == Format::descriptors ? Format::descriptors : Format::unnamed;
+  body.erase(0, file.bytes.data() - body.data()).resize(file.bytes.size());
+  return format;
+}
+
+Outcome<vision::Features> features_of(ParsedDescriptors descriptors) {
+  if (!descriptors) {
+    return descriptors.failure();
+  }
+  return vision::Features{.descriptors = std::move(*descriptors)};
+}
+
+Outcome<vision::Features> features_of(std::variant<vision::Features, vision::MalformedFeatures> parsed) {
+  if (auto* malformed = std::get_if<vision::MalformedFeatures>(&parsed)) {
+    return bad_request(std::move(malformed->reason));
+  }
+  return std::get<vision::Features>(std::move(parsed));
+}
+
+}  // namespace
+
+Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
+  static const std::string kDescriptorAdvice =
+      fmt::format("; an image may have at most {} descriptors", vision::kMaxDescriptors);
+  switch (format_of(content_type)) {
+    case Format::features:
+    case Format::descriptors:
+    case Format::npy:
+      return BodyLimit{kMaxDescriptorBodyBytes, kDescriptorAdvice};
+    case Format::picture:
+    case Format::form:
+    case Format::unnamed:
+      return BodyLimit{vision::kMaxPictureBytes, " for a picture; send a smaller copy"};
+    case Format::unsupported:
+      break;
+  }
+  return Failure{Failure::Kind::unsupported_type,
+                 fmt::format("an image cannot be sent as {:.100}; use image/*, {}, application/x-descriptors, "
+                             "application/x-npy or multipart/form-data",
+                             media_type_of(content_type), vision::kFeaturesMediaType)};
+}
+
+Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std::string body, Parameters* parameters) {
+  Outcome<Format> format = format_of(content_type);
+  if (*format == Format::form) {
+    format = unwrap_form(content_type, body, *parameters);
+  }
+  if (!format) {
+    co_return format.failure();
+  }
+  switch (*format == Format::unnamed ? judge_by_content(body) : *format) {
+    case Format::descriptors:
+      co_return features_of(parse_raw_descriptors(body));
+    case Format::npy:
+      co_return features_of(parse_npy(body));
+    case Format::features:
+      co_return features_of(vision::parse_features(body));
+    default:
+      co_return co_await extract(std::move(body));
+  }
+}
+
+Task<Outcome<vision::Features>> ImageReader::extract(std::string picture) {
+  if (picture.empty()) {
+    co_return bad_request("the body is empty; send the image in it, for example with curl --data-binary @FILE");
+  }
+  const Promise<vision::Extraction> promise(process_.runtime().clock);
+  extraction_.submit(std::move(picture), [&io = process_.io(), promise](vision::Extraction result) {
+    boost::asio::post(io, [promise, result = std::move(result)]() mutable { promise.set(std::move(result)); });
+  });
+  vision::Extraction extraction = co_await promise.future();
+  if (auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
+    co_return Failure{kind_of(refusal->kind), std::move(refusal->message)};
+  }
+  co_return std::get<vision::Features>(std::move(extraction));
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,47 @@
+#include "app/http/message.h"
+
+#include "app/http/json.h"
+
+namespace mosaic::app {
+
+namespace {
+
+struct ErrorCode {
+  int status;
+  std::string_view name;
+  std::string_view headers;
+};
+
+ErrorCode code_of(Failure::Kind kind) {
+  switch (kind) {
+    case Failure::Kind::bad_request:
+      return {400, "bad_request", ""};
+    case Failure::Kind::unauthorized:
+      return {401, "unauthorized", "WWW-Authenticate: Bearer\r\n"};
+    case Failure::Kind::forbidden:
+      return {403, "forbidden", ""};
+    case Failure::Kind::not_found:
+      return {404, "not_found", ""};
+    case Failure::Kind::too_large:
+      return {413, "too_large", ""};
+    case Failure::Kind::unsupported_type:
+      return {415, "unsupported_type", ""};
+    case Failure::Kind::no_features:
+      return {422, "no_features", ""};
+    case Failure::Kind::busy:
+      break;
+  }
+  return {503, "busy", "Retry-After: 1\r\n"};
+}
+
+}  // namespace
+
+HttpResponse HttpResponse::of(const Failure& failure) {
+  const ErrorCode code = code_of(failure.kind);
+  HttpResponse response = json_response({{"error", code.name}, {"message", failure.message}});
+  response.status = code.status;
+  response.headers = code.headers;
+  return response;
+}
+
+}  // namespace mosaic::app

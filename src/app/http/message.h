@@ -1,0 +1,51 @@
+// HTTP requests and responses, free of the library that carries them.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "search/outcome.h"
+
+namespace mosaic::app {
+
+using search::Failure;
+using search::Outcome;
+
+// A header that was not sent is empty.
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  // Still percent-encoded, without the question mark.
+  std::string query;
+  std::string host;
+  std::string origin;
+  std::string fetch_site;
+  std::string authorization;
+  std::string content_type;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string_view media_type = "application/json";
+  std::string body;
+  // Further header lines, each ending in CRLF.
+  std::string_view headers;
+  // Runs once the response has been sent, or could not be.
+  std::function<void()> afterwards;
+
+  static HttpResponse of(const Failure& failure);
+};
+
+// What may follow a request's headers.
+struct BodyLimit {
+  size_t bytes = 0;
+  // Ends the sentence "the body is over the limit of N bytes".
+  std::string_view advice;
+};
+
+inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }
+
+}  // namespace mosaic::app

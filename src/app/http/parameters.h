@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "app/http/message.h"
+
+namespace mosaic::app {
+
+// A request's named values, from its URL and its form. A reader that meets a wrong value returns nothing and keeps the
+// first such failure, so a handler reads them all and then asks once.
+class Parameters {
+ public:
+  // `known` lists the names that the route takes, separated by spaces. A misspelt name is an error, not a silent default.
+  Parameters(std::string_view query, std::string_view known);
+  void add(std::string name, std::string value);
+
+  std::optional<std::string> text(std::string_view name) const;
+  std::optional<uint64_t> integer(std::string_view name, uint64_t least, uint64_t most);
+  std::optional<double> fraction(std::string_view name);
+  bool flag(std::string_view name);
+
+  // `parse` returns an optional. `expected` ends the sentence "NAME must be".
+  template <typename Parse>
+  auto parsed(std::string_view name, std::string_view expected, Parse parse) -> decltype(parse(name)) {
+    const auto found = values_.find(name);
+    if (found == values_.end()) {
+      return std::nullopt;
+    }
+    auto value = parse(found->second);
+    if (!value) {
+      fail(std::string(name) + " must be " + std::string(expected));
+    }
+    return value;
+  }
+
+  const std::optional<Failure>& failure() const { return failure_; }
+
+ private:
+  void fail(std::string message);
+
+  std::string_view known_;
+  std::map<std::string, std::string, std::less<>> values_;
+  std::optional<Failure> failure_;
+};
+
+// A number from 0 to 1.
+std::optional<double> parse_fraction(std::string_view text);
+
+}  // namespace mosaic::app

@@ -1,0 +1,302 @@
+#include "app/http/server.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <list>
+
+#include "runtime/future.h"
+
+namespace mosaic::app {
+
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+using Parser = http::request_parser<http::string_body>;
+
+// Beast reads 512 bytes at a time into a buffer with no room reserved.
+constexpr size_t kHeaderReadBytes = 2048;
+constexpr size_t kBodyReadBytes = size_t{64} * 1024;
+constexpr size_t kSmallBodyBytes = size_t{1} << 20;
+constexpr Duration kAcceptPause = 100ms;
+
+// `co_await Io([&](auto done) { socket.async_x(..., done); })` yields the operation's error.
+template <typename Start>
+class [[nodiscard]] Io {
+ public:
+  explicit Io(Start start) : start_(std::move(start)) {}
+
+  bool await_ready() const { return false; }
+  void await_suspend(std::coroutine_handle<> waiter) {
+    start_([this, waiter](ErrorCode error, auto... /*bytes*/) {
+      error_ = error;
+      waiter.resume();
+    });
+  }
+  ErrorCode await_resume() const { return error_; }
+
+ private:
+  Start start_;
+  ErrorCode error_;
+};
+
+HttpRequest head_of(const Parser& parser) {
+  const auto& message = parser.get();
+  const std::string_view target = message.target();
+  const size_t mark = std::min(target.find('?'), target.size());
+  return {.method = message.method_string(),
+          .path = std::string(target.substr(0, mark)),
+          .query = std::string(target.substr(std::min(mark + 1, target.size()))),
+          .host = message[http::field::host],
+          .origin = message[http::field::origin],
+          .fetch_site = message["Sec-Fetch-Site"],
+          .authorization = message[http::field::authorization],
+          .content_type = message[http::field::content_type]};
+}
+
+std::string serialize(const HttpResponse& response, bool keep_alive, bool with_body) {
+  return fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n"
+      "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n{}\r\n{}",
+      response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
+      response.media_type, response.body.size(), keep_alive ? "keep-alive" : "close", response.headers,
+      with_body ? std::string_view(response.body) : "");
+}
+
+Failure too_large(const BodyLimit& limit) {
+  return {Failure::Kind::too_large, fmt::format("the body is over the limit of {} bytes{}", limit.bytes, limit.advice)};
+}
+
+// What a server's connections share.
+struct Shared {
+  Clock& clock;
+  HttpService& service;
+  HttpLimits limits;
+  size_t body_bytes_held = 0;
+};
+
+class Connection {
+ public:
+  Connection(Shared& shared, tcp::socket socket) : shared_(shared), socket_(std::move(socket)) {
+    ErrorCode ignored;
+    ignored = socket_.set_option(tcp::no_delay(true), ignored);
+  }
+
+  Task<> serve() {
+    while (co_await serve_request()) {
+    }
+  }
+
+  // Answers without reading the rest of the request. Closing with unread bytes would reset the connection and could
+  // destroy the answer, so they are discarded for a while.
+  Task<> refuse_and_close(Failure failure) {
+    co_await send(serialize(HttpResponse::of(failure), false, true));
+    ErrorCode error;
+    error = socket_.shutdown(tcp::socket::shutdown_send, error);
+    buffer_.clear();
+    allow(shared_.limits.stall_time);
+    while (!error && shared_.clock.now() < deadline_) {
+      error = co_await Io([&](auto done) { socket_.async_read_some(buffer_.prepare(kBodyReadBytes), done); });
+    }
+  }
+
+  // One timer for all connections calls this: a timer for each read would cost system calls on every search.
+  void stop_if_stalled(Time now) {
+    if (now > deadline_) {
+      ErrorCode ignored;
+      ignored = socket_.cancel(ignored);
+    }
+  }
+
+ private:
+  void allow(Duration time) { deadline_ = shared_.clock.now() + time; }
+
+  // Whether the connection may take another request.
+  Task<bool> serve_request() {
+    parser_.emplace();
+    parser_->header_limit(shared_.limits.header_bytes);
+    parser_->body_limit(UINT64_MAX);
+    buffer_.shrink_to_fit();
+    buffer_.reserve(kHeaderReadBytes);
+    allow(shared_.limits.idle_time);
+    if (const ErrorCode error =
+            co_await Io([&](auto done) { http::async_read_header(socket_, buffer_, *parser_, done); })) {
+      if (error == http::error::header_limit) {
+        co_await refuse_and_close({Failure::Kind::too_large, fmt::format("the URL and headers are over the limit of {} bytes",
+                                                                   shared_.limits.header_bytes)});
+      } else if (parser_->got_some()) {
+        co_await refuse_and_close(bad_request("this is not a whole HTTP/1.1 request: " + error.message()));
+      }
+      co_return false;
+    }
+
+    HttpRequest request = head_of(*parser_);
+    const bool with_body = request.method != "HEAD";
+    const Outcome<BodyLimit> limit = shared_.service.screen(request);
+    // Reading the small body of a refused request keeps the connection usable.
+    const bool worth_reading = limit || !expects_continue();
+    const std::optional<Failure> unread =
+        worth_reading ? co_await read_body(limit ? *limit : BodyLimit{.bytes = kSmallBodyBytes}) : limit.failure();
+    if (unread) {
+      parser_.reset();
+      release_body();
+      co_await refuse_and_close(limit ? *unread : limit.failure());
+      co_return false;
+    }
+
+    const bool keep_alive = parser_->keep_alive();
+    request.body = std::move(parser_->get().body());
+    deadline_ = Time::max();
+    const HttpResponse response =
+        limit ? co_await shared_.service.answer(std::move(request)) : HttpResponse::of(limit.failure());
+    release_body();
+    const bool sent = co_await send(serialize(response, keep_alive, with_body));
+    if (response.afterwards) {
+      response.afterwards();
+    }
+    co_return sent && keep_alive;
+  }
+
+  bool expects_continue() const { return boost::beast::iequals(parser_->get()[http::field::expect], "100-continue"); }
+
+  // Counts a body of this size against the limits.
+  std::optional<Failure> hold_body(uint64_t bytes, const BodyLimit& limit) {
+    if (bytes > limit.bytes) {
+      return too_large(limit);
+    }
+    release_body();
+    const size_t room = bytes <= kSmallBodyBytes ? shared_.limits.body_bytes : shared_.limits.body_bytes / 8 * 7;
+    if (shared_.body_bytes_held + bytes > room) {
+      return Failure{Failure::Kind::busy, "this peer is receiving as many uploads as it can hold; try again shortly"};
+    }
+    body_bytes_held_ = bytes;
+    shared_.body_bytes_held += bytes;
+    return std::nullopt;
+  }
+
+  void release_body() { shared_.body_bytes_held -= std::exchange(body_bytes_held_, 0); }
+
+  Task<std::optional<Failure>> read_body(BodyLimit limit) {
+    if (parser_->is_done()) {
+      co_return std::nullopt;
+    }
+    const uint64_t announced = parser_->content_length().value_or(0);
+    std::optional<Failure> failure = hold_body(announced, limit);
+    if (!failure && expects_continue()) {
+      co_await send("HTTP/1.1 100 Continue\r\n\r\n");
+    }
+    parser_->eager(true);
+    buffer_.reserve(kBodyReadBytes);
+    while (!failure && !parser_->is_done()) {
+      allow(shared_.limits.stall_time);
+      if (const ErrorCode error =
+              co_await Io([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
+        co_return bad_request(fmt::format("the body was cut off or malformed after {} bytes; send it again",
+                                          parser_->get().body().size()));
+      }
+      failure = hold_body(std::max<uint64_t>(announced, parser_->get().body().size()), limit);
+    }
+    co_return failure;
+  }
+
+  Task<bool> send(std::string bytes) {
+    for (std::string_view rest = bytes; !rest.empty();) {
+      ErrorCode error;
+      rest.remove_prefix(socket_.write_some(asio::buffer(rest), error));
+      if (error == asio::error::would_block) {
+        allow(shared_.limits.stall_time);
+        error = co_await Io([&](auto done) { socket_.async_wait(tcp::socket::wait_write, done); });
+      }
+      if (error) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
+  Shared& shared_;
+  tcp::socket socket_;
+  boost::beast::flat_buffer buffer_;
+  std::optional<Parser> parser_;
+  size_t body_bytes_held_ = 0;
+  Time deadline_ = Time::max();
+};
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(asio::io_context& io, Address address, const Shared& shared) : shared_(shared), acceptor_(io) {
+    try {
+      acceptor_ = tcp::acceptor(io, {asio::ip::address_v4(address.host), address.port});
+    } catch (const boost::system::system_error& error) {
+      throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",
+                                           address.text(), error.code().message()));
+    }
+    tasks_.spawn(accept_connections());
+    tasks_.spawn(stop_stalled_connections());
+  }
+
+  Address address() const {
+    const tcp::endpoint bound = acceptor_.local_endpoint();
+    return {bound.address().to_v4().to_uint(), bound.port()};
+  }
+
+ private:
+  // Connections that are being told `busy`. Past these, new ones wait in the kernel's queue.
+  static constexpr size_t kMaxRefusals = 64;
+
+  Task<> accept_connections() {
+    for (;;) {
+      tcp::socket socket(acceptor_.get_executor());
+      if (connections_.size() >= shared_.limits.connections + kMaxRefusals ||
+          co_await Io([&](auto done) { acceptor_.async_accept(socket, done); })) {
+        co_await Sleep(shared_.clock, kAcceptPause);
+      } else {
+        socket.non_blocking(true);
+        tasks_.spawn(run(connections_.emplace(connections_.end(), shared_, std::move(socket))));
+      }
+    }
+  }
+
+  Task<> run(std::list<Connection>::iterator connection) {
+    if (connections_.size() <= shared_.limits.connections) {
+      co_await connection->serve();
+    } else {
+      co_await connection->refuse_and_close(
+          {Failure::Kind::busy, fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
+    }
+    connections_.erase(connection);
+  }
+
+  Task<> stop_stalled_connections() {
+    for (;;) {
+      co_await Sleep(shared_.clock, shared_.limits.stall_time / 2);
+      const Time now = shared_.clock.now();
+      for (Connection& connection : connections_) {
+        connection.stop_if_stalled(now);
+      }
+    }
+  }
+
+  Shared shared_;
+  tcp::acceptor acceptor_;
+  std::list<Connection> connections_;
+  TaskScope tasks_;
+};
+
+HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpService& service, HttpLimits limits)
+    : listener_(std::make_unique<Listener>(io, address, Shared{clock, service, limits})) {}
+
+HttpServer::~HttpServer() = default;
+
+Address HttpServer::address() const { return listener_->address(); }
+
+}  // namespace mosaic::app

@@ -1,0 +1,51 @@
+// HTTP/1.1 on the peer's own thread. It knows connections and their limits, and nothing of Mosaic's routes.
+#pragma once
+
+#include <memory>
+
+#include "app/http/message.h"
+#include "runtime/clock.h"
+#include "runtime/network.h"
+#include "runtime/task.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace mosaic::app {
+
+class HttpService {
+ public:
+  virtual ~HttpService() = default;
+  // Sees a request before its body is read, and may refuse it.
+  virtual Outcome<BodyLimit> screen(const HttpRequest& request) = 0;
+  // REQUIRES: `screen` accepted the request.
+  virtual Task<HttpResponse> answer(HttpRequest request) = 0;
+};
+
+struct HttpLimits {
+  size_t connections = 4096;
+  size_t header_bytes = size_t{32} * 1024;
+  // Of all the requests being read or answered. The last eighth is kept for small ones, so uploads cannot stop searches.
+  size_t body_bytes = size_t{320} << 20;
+  // Between requests, and within one.
+  Duration idle_time = 10min;
+  Duration stall_time = 10s;
+};
+
+class HttpServer {
+ public:
+  // Listens at once. Throws std::runtime_error if it cannot.
+  HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpService& service, HttpLimits limits = {});
+  // Closes every connection, and cancels the requests being answered. Do not run `io` again afterwards.
+  ~HttpServer();
+
+  // Tells the port if 0 was asked for.
+  Address address() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace mosaic::app
