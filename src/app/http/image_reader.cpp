@@ -84,6 +84,22 @@ Outcome<vision::Features> features_of(std::variant<vision::Features, vision::Mal
   return std::get<vision::Features>(std::move(parsed));
 }
 
+Failure::Kind kind_of(vision::Refusal::Kind kind) {
+  switch (kind) {
+    case vision::Refusal::Kind::unreadable:
+      return Failure::Kind::bad_request;
+    case vision::Refusal::Kind::too_large:
+      return Failure::Kind::too_large;
+    case vision::Refusal::Kind::unsupported:
+      return Failure::Kind::unsupported_type;
+    case vision::Refusal::Kind::no_features:
+      return Failure::Kind::no_features;
+    case vision::Refusal::Kind::busy:
+      break;
+  }
+  return Failure::Kind::busy;
+}
+
 }  // namespace
 
 Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {

@@ -87,6 +87,7 @@ class Connection {
   Connection(Shared& shared, tcp::socket socket) : shared_(shared), socket_(std::move(socket)) {
     ErrorCode ignored;
     ignored = socket_.set_option(tcp::no_delay(true), ignored);
+    ignored = socket_.non_blocking(true, ignored);
   }
 
   Task<> serve() {
@@ -229,74 +230,77 @@ class Connection {
   Time deadline_ = Time::max();
 };
 
-}  // namespace
-
-class HttpServer::Listener {
+class Connections {
  public:
-  Listener(asio::io_context& io, Address address, const Shared& shared) : shared_(shared), acceptor_(io) {
-    try {
-      acceptor_ = tcp::acceptor(io, {asio::ip::address_v4(address.host), address.port});
-    } catch (const boost::system::system_error& error) {
-      throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",
-                                           address.text(), error.code().message()));
-    }
-    tasks_.spawn(accept_connections());
-    tasks_.spawn(stop_stalled_connections());
-  }
+  explicit Connections(const Shared& shared) : shared_(shared) { tasks_.spawn(stop_stalled()); }
 
-  Address address() const {
-    const tcp::endpoint bound = acceptor_.local_endpoint();
-    return {bound.address().to_v4().to_uint(), bound.port()};
-  }
+  bool full() const { return open_.size() >= shared_.limits.connections + kMaxRefusals; }
+  void add(tcp::socket socket) { tasks_.spawn(run(open_.emplace(open_.end(), shared_, std::move(socket)))); }
 
  private:
   // Connections that are being told `busy`. Past these, new ones wait in the kernel's queue.
   static constexpr size_t kMaxRefusals = 64;
 
-  Task<> accept_connections() {
-    for (;;) {
-      tcp::socket socket(acceptor_.get_executor());
-      if (connections_.size() >= shared_.limits.connections + kMaxRefusals ||
-          co_await Io([&](auto done) { acceptor_.async_accept(socket, done); })) {
-        co_await Sleep(shared_.clock, kAcceptPause);
-      } else {
-        socket.non_blocking(true);
-        tasks_.spawn(run(connections_.emplace(connections_.end(), shared_, std::move(socket))));
-      }
-    }
-  }
-
   Task<> run(std::list<Connection>::iterator connection) {
-    if (connections_.size() <= shared_.limits.connections) {
+    if (open_.size() <= shared_.limits.connections) {
       co_await connection->serve();
     } else {
       co_await connection->refuse_and_close(
           {Failure::Kind::busy, fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
     }
-    connections_.erase(connection);
+    open_.erase(connection);
   }
 
-  Task<> stop_stalled_connections() {
+  Task<> stop_stalled() {
     for (;;) {
       co_await Sleep(shared_.clock, shared_.limits.stall_time / 2);
       const Time now = shared_.clock.now();
-      for (Connection& connection : connections_) {
+      for (Connection& connection : open_) {
         connection.stop_if_stalled(now);
       }
     }
   }
 
   Shared shared_;
-  tcp::acceptor acceptor_;
-  std::list<Connection> connections_;
+  std::list<Connection> open_;
   TaskScope tasks_;
 };
 
-HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpService& service, HttpLimits limits)
-    : listener_(std::make_unique<Listener>(io, address, Shared{clock, service, limits})) {}
+}  // namespace
+
+struct HttpServer::Listener {
+  Clock& clock;
+  HttpLimits limits;
+  tcp::acceptor acceptor;
+};
+
+HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpLimits limits) {
+  try {
+    listener_ = std::make_unique<Listener>(
+        Listener{clock, limits, tcp::acceptor(io, {asio::ip::address_v4(address.host), address.port})});
+  } catch (const boost::system::system_error& error) {
+    throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",
+                                         address.text(), error.code().message()));
+  }
+}
 
 HttpServer::~HttpServer() = default;
 
-Address HttpServer::address() const { return listener_->address(); }
+Address HttpServer::address() const {
+  const tcp::endpoint bound = listener_->acceptor.local_endpoint();
+  return {bound.address().to_v4().to_uint(), bound.port()};
+}
+
+Task<> HttpServer::serve(HttpService* service) {
+  Connections connections({listener_->clock, *service, listener_->limits});
+  for (;;) {
+    tcp::socket socket(listener_->acceptor.get_executor());
+    if (connections.full() || co_await Io([&](auto done) { listener_->acceptor.async_accept(socket, done); })) {
+      co_await Sleep(listener_->clock, kAcceptPause);
+    } else {
+      connections.add(std::move(socket));
+    }
+  }
+}
 
 }  // namespace mosaic::app

@@ -35,16 +35,18 @@ struct HttpLimits {
 
 class HttpServer {
  public:
-  // Listens at once. Throws std::runtime_error if it cannot.
-  HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpService& service, HttpLimits limits = {});
-  // Closes every connection, and cancels the requests being answered. Do not run `io` again afterwards.
+  // Takes the address at once. Throws std::runtime_error if it cannot.
+  HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpLimits limits = {});
   ~HttpServer();
 
   // Tells the port if 0 was asked for.
   Address address() const;
+  // Never returns. Destroying the task closes every connection and cancels the requests being answered, after which
+  // `io` must not run again.
+  Task<> serve(HttpService* service);
 
  private:
-  class Listener;
+  struct Listener;
   std::unique_ptr<Listener> listener_;
 };
 

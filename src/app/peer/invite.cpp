@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <ranges>
+#include <stdexcept>
 
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
@@ -51,6 +52,15 @@ std::string Invite::text() const {
   sodium_bin2base64(encoded.data(), encoded.size() + 1, reinterpret_cast<const unsigned char*>(bytes.data()),
                     bytes.size(), kAlphabet);
   return std::string(kPrefix) + encoded;
+}
+
+Invite require_invite(std::string_view option, std::string_view text) {
+  std::optional<Invite> invite = Invite::parse(text);
+  if (!invite) {
+    throw std::runtime_error(std::string(option) + ": this invite is mistyped or cut short. It starts with " +
+                             std::string(kPrefix) + ", and `mosaic invite` prints a new one");
+  }
+  return std::move(*invite);
 }
 
 }  // namespace mosaic::app

@@ -24,4 +24,7 @@ struct Invite {
   std::string text() const;
 };
 
+// Throws std::runtime_error, naming the command line's `option`, if the text is not an invite.
+Invite require_invite(std::string_view option, std::string_view text);
+
 }  // namespace mosaic::app

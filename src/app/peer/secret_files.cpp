@@ -1,6 +1,7 @@
 #include "app/peer/secret_files.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 #include <sodium.h>
 #include <unistd.h>
 
@@ -63,6 +64,9 @@ fs::path user_config_folder() {
   if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
     return fs::path(home) / ".config" / "mosaic";
   }
+  if (const passwd* user = getpwuid(getuid())) {
+    return fs::path(user->pw_dir) / ".config" / "mosaic";
+  }
   throw std::runtime_error("HOME is not set, so there is no default place for the token and the publisher key");
 }
 
@@ -75,9 +79,7 @@ std::optional<std::string> read_secret(const fs::path& file) {
     fail(errno, "read", file);
   }
   std::string line;
-  if (!(stream >> line)) {
-    throw std::runtime_error(file.string() + " is empty");
-  }
+  stream >> line;
   return line;
 }
 
@@ -89,6 +91,9 @@ void write_secret(const fs::path& file, std::string_view line) {
 std::string read_or_make_secret(const fs::path& file) {
   for (;;) {
     if (std::optional<std::string> line = read_secret(file)) {
+      if (line->empty()) {
+        throw std::runtime_error(file.string() + " is empty; delete it to have a new one made");
+      }
       return *line;
     }
     std::array<uint8_t, 32> secret{};

@@ -14,7 +14,7 @@ std::filesystem::path user_config_folder();
 inline std::filesystem::path default_token_file() { return user_config_folder() / "token"; }
 inline std::filesystem::path default_publisher_key_file() { return user_config_folder() / "publisher.key"; }
 
-// The line, without surrounding space. Nothing if there is no such file.
+// The line, which has no spaces within it. Nothing if there is no such file.
 std::optional<std::string> read_secret(const std::filesystem::path& file);
 // Durable on return, and atomic. Makes missing folders.
 void write_secret(const std::filesystem::path& file, std::string_view line);

@@ -1,0 +1,174 @@
+#include "app/http/api.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "dht/routing/directory.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr std::string_view kIdMark = "{id}";
+constexpr size_t kMaxVocabularyBytes = size_t{64} << 20;
+constexpr Duration kReadTime = 5s;
+constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
+constexpr Duration kOperationTime = 10min;
+
+enum class Body : uint8_t { none, image, vocabulary };
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  Reply (*handler)(Call);
+  std::string_view parameters = "deadline_ms";
+  Duration time_limit = kReadTime;
+  bool needs_token = false;
+  // Otherwise it is answered even before this peer has found its network.
+  bool needs_network = true;
+  Body body = Body::none;
+};
+
+Reply get_openapi(Call /*call*/) {
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wc23-extensions"
+  static constexpr unsigned char kDocument[] = {
+#embed "../../../docs/openapi.json"
+  };
+#pragma clang diagnostic pop
+  co_return HttpResponse{.body = std::string(std::begin(kDocument), std::end(kDocument))};
+}
+
+constexpr std::array kRoutes = {
+    Route{.method = "POST", .path = "/v1/search", .handler = search_images,
+          .parameters = "k deadline_ms exhaustive max_words min_score region exclude_publisher id", .time_limit = search::kDefaultSearchTime,
+          .body = Body::image},
+    Route{.method = "POST", .path = "/v1/images", .handler = publish_image,
+          .parameters = "name title url rights replace deadline_ms", .time_limit = kWriteTime, .needs_token = true,
+          .body = Body::image},
+    Route{.method = "GET", .path = "/v1/images/{id}", .handler = get_image},
+    Route{.method = "DELETE", .path = "/v1/images/{id}", .handler = remove_image, .parameters = "name deadline_ms",
+          .time_limit = kWriteTime, .needs_token = true},
+    Route{.method = "GET", .path = "/v1/images/{id}/audit", .handler = audit_image, .time_limit = kWriteTime},
+    Route{.method = "GET", .path = "/v1/images/{id}/thumbnail", .handler = get_thumbnail},
+    Route{.method = "GET", .path = "/v1/listings", .handler = list_listings,
+          .parameters = "name after limit publisher deadline_ms"},
+    Route{.method = "DELETE", .path = "/v1/listings", .handler = remove_listings, .parameters = "name deadline_ms",
+          .time_limit = kWriteTime, .needs_token = true},
+    Route{.method = "GET", .path = "/v1/status", .handler = get_status, .parameters = "detail", .needs_network = false},
+    Route{.method = "GET", .path = "/metrics", .handler = get_metrics, .parameters = "", .needs_network = false},
+    Route{.method = "GET", .path = "/v1/peers", .handler = list_peers, .parameters = "from limit", .needs_network = false},
+    Route{.method = "GET", .path = "/v1/words", .handler = list_words, .parameters = "limit deadline_ms"},
+    Route{.method = "GET", .path = "/v1/vocabulary", .handler = export_words, .parameters = ""},
+    Route{.method = "POST", .path = "/v1/vocabulary", .handler = import_words, .time_limit = kOperationTime,
+          .needs_token = true, .body = Body::vocabulary},
+    Route{.method = "POST", .path = "/v1/invite", .handler = make_invite, .parameters = "", .needs_token = true,
+          .needs_network = false},
+    Route{.method = "POST", .path = "/v1/leave", .handler = leave_network, .time_limit = kOperationTime,
+          .needs_token = true},
+    Route{.method = "POST", .path = "/v1/recover", .handler = force_recovery, .parameters = "", .needs_token = true,
+          .needs_network = false},
+    Route{.method = "GET", .path = "/openapi.json", .handler = get_openapi, .parameters = "", .needs_network = false},
+};
+
+// What stands in the place of the route's id, which is empty if it has none. Nothing if the path is not the route's.
+std::optional<std::string_view> match_path(const Route& route, std::string_view path) {
+  const size_t mark = route.path.find(kIdMark);
+  if (mark == std::string_view::npos) {
+    return path == route.path ? std::optional<std::string_view>("") : std::nullopt;
+  }
+  if (!path.starts_with(route.path.substr(0, mark))) {
+    return std::nullopt;
+  }
+  const std::string_view id = path.substr(mark, path.find('/', mark) - mark);
+  const bool matches = !id.empty() && path.substr(mark + id.size()) == route.path.substr(mark + kIdMark.size());
+  return matches ? std::optional(id) : std::nullopt;
+}
+
+bool is_get(const HttpRequest& request) { return request.method == "GET" || request.method == "HEAD"; }
+
+Outcome<const Route*> find_route(const HttpRequest& request) {
+  std::string other_methods;
+  for (const Route& route : kRoutes) {
+    if (match_path(route, request.path)) {
+      if (route.method == (is_get(request) ? std::string_view("GET") : request.method)) {
+        return &route;
+      }
+      other_methods += (other_methods.empty() ? "" : " or ") + std::string(route.method);
+    }
+  }
+  return Failure{Failure::Kind::not_found,
+                 other_methods.empty()
+                     ? fmt::format("there is nothing at {:.200}; /openapi.json lists the routes", request.path)
+                     : fmt::format("{:.200} takes {}, not {:.20}", request.path, other_methods, request.method)};
+}
+
+}  // namespace
+
+Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
+  if (std::optional<Failure> failure = access_.check_host(request)) {
+    return *failure;
+  }
+  if (std::optional<Failure> failure = Access::check_site(request)) {
+    return *failure;
+  }
+  const Outcome<const Route*> route = find_route(request);
+  if (!route) {
+    return route.failure();
+  }
+  if (std::optional<Failure> failure = (*route)->needs_token ? access_.check_token(request) : std::nullopt) {
+    return *failure;
+  }
+  switch ((*route)->body) {
+    case Body::image:
+      return ImageReader::limit_for(request.content_type);
+    case Body::vocabulary:
+      return BodyLimit{kMaxVocabularyBytes, " for a vocabulary"};
+    case Body::none:
+      break;
+  }
+  // Some clients send "{}" with every POST.
+  return BodyLimit{1024, "; this request needs no body"};
+}
+
+Task<HttpResponse> Api::answer(HttpRequest request) {
+  Outcome<HttpResponse> response = co_await dispatch(std::move(request));
+  co_return response ? std::move(*response) : HttpResponse::of(response.failure());
+}
+
+Reply Api::dispatch(HttpRequest request) {
+  const Route& route = **find_route(request);
+  Call call{.site = site_, .parameters = Parameters(request.query, route.parameters), .time_limit = route.time_limit};
+  if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
+    const std::optional<search::ImageId> id = search::ImageId::parse(text);
+    if (!id) {
+      co_return bad_request(fmt::format("'{:.80}' is not an image id, which is 32 hexadecimal digits", text));
+    }
+    call.id = *id;
+  }
+  const bool names_stored_image = call.parameters.text("id") && request.body.empty();
+  if (route.body != Body::image) {
+    call.body = std::move(request.body);
+  } else if (!call.parameters.failure() && !names_stored_image) {
+    Outcome<vision::Features> image =
+        co_await site_.images.read(std::move(request.content_type), std::move(request.body), &call.parameters);
+    if (!image) {
+      co_return image.failure();
+    }
+    call.image = std::move(*image);
+  }
+  const Duration longest = std::max(route.time_limit, search::kMaxSearchTime);
+  if (const std::optional<uint64_t> milliseconds = call.parameters.integer("deadline_ms", 1, longest / 1ms)) {
+    call.time_limit = std::chrono::milliseconds(*milliseconds);
+  }
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  if (route.needs_network && !site_.node.dht().directory().has_routes()) {
+    co_return Failure{Failure::Kind::busy, "this peer has not found its network yet; /v1/status says why"};
+  }
+  co_return co_await route.handler(std::move(call));
+}
+
+}  // namespace mosaic::app

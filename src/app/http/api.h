@@ -1,0 +1,24 @@
+#pragma once
+
+#include "app/http/access.h"
+#include "app/http/routes.h"
+#include "app/http/server.h"
+
+namespace mosaic::app {
+
+// Leads each request to its route, or to a file of the web page.
+class Api final : public HttpService {
+ public:
+  Api(Site site, Access access) : site_(std::move(site)), access_(std::move(access)) {}
+
+  Outcome<BodyLimit> screen(const HttpRequest& request) override;
+  Task<HttpResponse> answer(HttpRequest request) override;
+
+ private:
+  Reply dispatch(HttpRequest request);
+
+  Site site_;
+  Access access_;
+};
+
+}  // namespace mosaic::app

@@ -1,0 +1,235 @@
+#include <array>
+#include <cmath>
+
+#include "app/http/json.h"
+#include "app/http/routes.h"
+#include "app/http/text.h"
+#include "search/hex.h"
+
+namespace mosaic::app {
+
+namespace {
+
+using Extra = search::RecordQuery::Extra;
+
+// To four places, and never up to 1: only the identical image scores that.
+double shortened(double fraction) { return std::floor(fraction * 1e4) / 1e4; }
+
+void add_label(Json& object, const search::Label& label) {
+  object["name"] = label.name;
+  object["title"] = label.title;
+  object["url"] = label.url;
+  object["rights"] = label.rights;
+}
+
+Json describe(const std::vector<search::Listing>& listings) {
+  Json described = Json::array();
+  for (const search::Listing& listing : listings) {
+    Json& object = described.emplace_back();
+    add_label(object, listing.label);
+    object["publisher"] = search::to_hex(bytes_of(listing.publisher));
+  }
+  return described;
+}
+
+Json describe(const search::Region& region) {
+  Json object;
+  object["x"] = shortened(region.x);
+  object["y"] = shortened(region.y);
+  object["width"] = shortened(region.width);
+  object["height"] = shortened(region.height);
+  return object;
+}
+
+Json describe(const search::SearchResult& result) {
+  constexpr std::array kMatchNames = {"identical", "copy", "similar"};
+  Json object;
+  object["id"] = result.record.id.text();
+  object["score"] = shortened(result.score);
+  object["match"] = kMatchNames.at(static_cast<size_t>(result.match));
+  object["matched_descriptors"] = result.matched_descriptors;
+  if (result.placement) {
+    object["mirrored"] = result.placement->mirrored;
+    object["query_area"] = describe(result.placement->in_query);
+    object["result_area"] = describe(result.placement->in_result);
+  }
+  if (result.record.width > 0) {
+    object["width"] = result.record.width;
+    object["height"] = result.record.height;
+  }
+  object["listings"] = describe(result.record.listings);
+  return object;
+}
+
+Json describe(const search::SearchAnswer& answer) {
+  Json results = Json::array();
+  for (const search::SearchResult& result : answer.results) {
+    results.push_back(describe(result));
+  }
+  Json object;
+  object["results"] = std::move(results);
+  object["partial"] = answer.partial();
+  object["coverage"] = answer.coverage();
+  Json& words = object["words"];
+  words["total"] = answer.words.total();
+  words["answered"] = answer.words.answered;
+  words["pruned"] = answer.words.pruned;
+  words["failed"] = answer.words.failed;
+  object["unverified"] = answer.unverified;
+  return object;
+}
+
+Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
+  if (!removal) {
+    return removal.failure();
+  }
+  return json_response({{"removed", removal->removed}, {"other_listings", removal->other_listings}});
+}
+
+std::optional<search::Region> parse_region(std::string_view text) {
+  search::Region region;
+  for (double* part : {&region.x, &region.y, &region.width, &region.height}) {
+    const std::optional<double> fraction = parse_fraction(trimmed(take_until(text, ",")));
+    if (!fraction) {
+      return std::nullopt;
+    }
+    *part = *fraction;
+  }
+  return text.empty() ? std::optional(region) : std::nullopt;
+}
+
+std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::string_view name) {
+  return parameters.parsed(name, "a publisher's 64 hexadecimal digits", search::from_hex<search::PublisherId>);
+}
+
+}  // namespace
+
+Reply publish_image(Call call) {
+  const auto text = [&](std::string_view name) { return call.parameters.text(name).value_or(""); };
+  const search::Label label{text("name"), text("title"), text("url"), text("rights")};
+  const bool replace = call.parameters.flag("replace");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  if (replace && label.name.empty()) {
+    co_return bad_request("replace=true needs a name, to tell which earlier images this one replaces");
+  }
+  if (!call.site.thumbnails) {
+    call.image->thumbnail.clear();
+  }
+  search::Publisher& publisher = call.site.node.publisher();
+  const Time deadline = call.deadline();
+  const Outcome<search::ImageId> id = co_await publisher.publish(std::move(*call.image), label, deadline);
+  if (!id) {
+    co_return id.failure();
+  }
+  Json answer = {{"id", id->text()}};
+  if (replace) {
+    const Outcome<search::Removal> removal = co_await publisher.remove_named(label.name, *id, deadline);
+    if (!removal) {
+      co_return removal.failure();
+    }
+    answer["replaced"] = removal->removed;
+  }
+  co_return json_response(answer);
+}
+
+Reply search_images(Call call) {
+  Parameters& parameters = call.parameters;
+  search::Query query;
+  search::SearchOptions& options = query.options;
+  options.k = parameters.integer("k", 1, search::kMaxResults).value_or(options.k);
+  options.time_limit = call.time_limit;
+  options.exhaustive = parameters.flag("exhaustive");
+  options.min_score = parameters.fraction("min_score").value_or(options.min_score);
+  options.region = parameters.parsed("region", "x,y,width,height, in fractions of the picture from 0 to 1", parse_region);
+  options.exclude_publisher = read_publisher(parameters, "exclude_publisher");
+  const auto id = parameters.parsed("id", "an image's 32 hexadecimal digits", search::ImageId::parse);
+  if (parameters.failure()) {
+    co_return *parameters.failure();
+  }
+  if (id && call.image) {
+    co_return bad_request("give either an id or an image in the body, not both");
+  }
+  if (id) {
+    query.image = *id;
+  } else {
+    query.image = std::move(*call.image);
+  }
+  const Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
+  if (!answer) {
+    co_return answer.failure();
+  }
+  co_return json_response(describe(*answer));
+}
+
+Reply get_image(Call call) {
+  const Outcome<search::Record> record = co_await call.site.node.get(call.id, Extra::none, call.deadline());
+  if (!record) {
+    co_return record.failure();
+  }
+  co_return json_response({{"id", record->id.text()},
+                           {"listings", describe(record->listings)},
+                           {"descriptors", record->descriptor_count},
+                           {"has_keypoints", record->has_keypoints},
+                           {"width", record->width},
+                           {"height", record->height}});
+}
+
+Reply get_thumbnail(Call call) {
+  Outcome<search::Record> record = co_await call.site.node.get(call.id, Extra::thumbnail, call.deadline());
+  if (!record) {
+    co_return record.failure();
+  }
+  if (record->thumbnail.empty()) {
+    co_return Failure{Failure::Kind::not_found, "this image was published without a thumbnail"};
+  }
+  co_return HttpResponse{.media_type = "image/jpeg", .body = std::move(record->thumbnail)};
+}
+
+Reply audit_image(Call call) {
+  const Outcome<index::Audit> audit = co_await call.site.node.audit(call.id, call.deadline());
+  if (!audit) {
+    co_return audit.failure();
+  }
+  co_return json_response(
+      {{"postings", audit->postings}, {"min_copies", audit->min_copies}, {"min_machines", audit->min_machines}});
+}
+
+Reply remove_image(Call call) {
+  co_return respond(co_await call.site.node.publisher().remove(call.id, call.parameters.text("name"), call.deadline()));
+}
+
+Reply list_listings(Call call) {
+  constexpr size_t kMost = search::CatalogueQuery::kMaxItems;
+  const search::CatalogueQuery query{
+      .publisher = read_publisher(call.parameters, "publisher").value_or(call.site.node.publisher().id()),
+      .name = call.parameters.text("name"),
+      .after = call.parameters.text("after").value_or(""),
+      .limit = call.parameters.integer("limit", 1, kMost).value_or(kMost)};
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  const Outcome<search::CataloguePage> page = co_await call.site.node.catalogues().list(query, call.deadline());
+  if (!page) {
+    co_return page.failure();
+  }
+  Json listings = Json::array();
+  for (const search::CatalogueItem& item : page->items) {
+    Json& object = listings.emplace_back();
+    object["id"] = item.id.text();
+    add_label(object, item.label);
+  }
+  co_return json_response(
+      {{"publisher", search::to_hex(bytes_of(query.publisher))}, {"listings", std::move(listings)}, {"next", page->next}});
+}
+
+Reply remove_listings(Call call) {
+  const std::optional<std::string> name = call.parameters.text("name");
+  if (!name) {
+    co_return bad_request("give the name of the listings to remove");
+  }
+  co_return respond(co_await call.site.node.publisher().remove_named(*name, std::nullopt, call.deadline()));
+}
+
+}  // namespace mosaic::app

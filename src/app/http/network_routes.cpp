@@ -1,0 +1,157 @@
+#include <charconv>
+
+#include "app/http/json.h"
+#include "app/http/routes.h"
+#include "app/peer/invite.h"
+#include "dht/routing/directory.h"
+#include "index/vocabulary_file.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr size_t kUsualPeersListed = 64;
+constexpr size_t kMaxPeersListed = 256;
+constexpr size_t kUsualWordsListed = 10;
+constexpr size_t kMaxWordsListed = 100;
+// With this peer's own, enough that an invite outlives the departure of several.
+constexpr size_t kOtherInviteContacts = 4;
+
+std::optional<dht::PeerId> parse_peer_id(std::string_view text) {
+  uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(dht::PeerId{id}) : std::nullopt;
+}
+
+Task<Json> describe_peer(Site* site, dht::Directory::ListedPeer peer) {
+  Json object = {{"id", hex_number(peer.info.id)},
+                 {"address", peer.info.address.text()},
+                 {"self", peer.info.id == site->node.dht().self().id},
+                 {"gone", peer.gone}};
+  const std::optional<wire::PeerReport> report = peer.gone ? std::nullopt : co_await site->probes.report_of(peer.info);
+  object["answered"] = report.has_value();
+  if (report) {
+    object.update({{"machine", report->machine()},
+                   {"region", report->region()},
+                   {"ready", report->ready()},
+                   {"ranges", report->ranges()},
+                   {"postings", report->postings()},
+                   {"images", report->images()},
+                   {"bytes", report->bytes()},
+                   {"lookups", report->lookups()},
+                   {"reads_per_second", report->reads_per_second()}});
+  }
+  co_return object;
+}
+
+Json describe(const std::vector<index::WordReport>& words) {
+  Json described = Json::array();
+  for (const index::WordReport& word : words) {
+    Json object = {{"word", hex_number(word.word)},
+                   {"postings", word.postings},
+                   {"lookups_per_second", word.lookups_per_second},
+                   {"holders", addresses_of(word.holders)}};
+    if (word.handover) {
+      object["handover"] = {
+          {"rule", word.handover->rule}, {"cause", word.handover->cause}, {"progress", word.handover->progress}};
+    }
+    described.push_back(std::move(object));
+  }
+  return described;
+}
+
+}  // namespace
+
+Reply list_peers(Call call) {
+  const auto from = call.parameters.parsed("from", "a peer's id", parse_peer_id).value_or(dht::PeerId{});
+  const size_t limit = call.parameters.integer("limit", 1, kMaxPeersListed).value_or(kUsualPeersListed);
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  const dht::Directory& directory = call.site.node.dht().directory();
+  std::vector<Task<Json>> descriptions;
+  std::string next;
+  for (const dht::Directory::ListedPeer& peer : directory.list_peers(from, limit + 1)) {
+    if (peer.info.id < from) {
+      break;
+    }
+    if (descriptions.size() == limit) {
+      next = hex_number(peer.info.id);
+    } else {
+      descriptions.push_back(describe_peer(&call.site, peer));
+    }
+  }
+  const std::vector<Json> peers = co_await when_all(call.site.runtime.clock, std::move(descriptions));
+  co_return json_response({{"total", directory.peer_count()}, {"peers", peers}, {"next", next}});
+}
+
+Reply list_words(Call call) {
+  const size_t limit = call.parameters.integer("limit", 1, kMaxWordsListed).value_or(kUsualWordsListed);
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  const index::WordsReport report = co_await call.site.node.index().report_words(limit, call.deadline());
+  co_return json_response({{"words", call.site.node.index().status().words},
+                           {"postings", report.postings},
+                           {"peers_asked", report.peers_asked},
+                           {"peers_answered", report.peers_answered},
+                           {"largest", describe(report.largest)},
+                           {"busiest", describe(report.busiest)},
+                           {"handovers", describe(report.handovers)}});
+}
+
+Reply export_words(Call call) {
+  co_return HttpResponse{.media_type = "application/octet-stream",
+                         .body = index::export_vocabulary(call.site.node.index().vocabulary())};
+}
+
+Reply import_words(Call call) {
+  std::vector<index::Plan> plans;
+  if (!index::read_vocabulary_file(call.body, [&](index::Plan plan) { plans.push_back(std::move(plan)); })) {
+    co_return bad_request("this is not a whole vocabulary file; make one with `mosaic words --export`");
+  }
+  const size_t count = plans.size();
+  if (!co_await call.site.node.index().propose(std::move(plans), call.deadline())) {
+    co_return Failure{Failure::Kind::busy, "some of the words' holders did not answer in time; it is safe to repeat"};
+  }
+  co_return json_response({{"retirements", count}});
+}
+
+Reply make_invite(Call call) {
+  const search::NodeOptions& options = call.site.options;
+  Invite invite{.secret = options.secret};
+  if (!options.dht.client_only) {
+    invite.contacts.push_back(options.address);
+  }
+  for (const dht::PeerInfo& peer : call.site.node.dht().directory().random_peers(kOtherInviteContacts)) {
+    if (peer.address != options.address) {
+      invite.contacts.push_back(peer.address);
+    }
+  }
+  if (invite.contacts.empty()) {
+    co_return Failure{Failure::Kind::busy, "this client knows no peer to put in an invite yet"};
+  }
+  co_return json_response({{"invite", invite.text()}});
+}
+
+Reply leave_network(Call call) {
+  const Time deadline = call.deadline();
+  if (std::optional<std::string> reason = co_await call.site.node.dht().leave(deadline)) {
+    const bool timed_out = call.site.runtime.clock.now() >= deadline;
+    co_return Failure{timed_out ? Failure::Kind::busy : Failure::Kind::forbidden, std::move(*reason)};
+  }
+  call.site.runtime.log.info("left the network");
+  HttpResponse response = json_response({{"left", true}});
+  response.afterwards = call.site.stop;
+  co_return response;
+}
+
+Reply force_recovery(Call call) {
+  Json ranges = Json::array();
+  for (const dht::Range range : co_await call.site.node.dht().force_recovery()) {
+    ranges.push_back(range.text());
+  }
+  co_return json_response({{"ranges", std::move(ranges)}});
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,68 @@
+// The handlers of the HTTP routes. api.cpp has the table that leads to them, and docs/openapi.json describes them.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "app/http/image_reader.h"
+#include "app/http/parameters.h"
+#include "app/peer/probes.h"
+#include "search/node.h"
+
+namespace mosaic::app {
+
+// What the routes act on.
+struct Site {
+  Runtime& runtime;
+  search::Node& node;
+  Probes& probes;
+  ImageReader& images;
+  search::NodeOptions options;
+  // Whether publishes through this peer keep their thumbnails.
+  bool thumbnails = true;
+  // Ends the peer.
+  std::function<void()> stop;
+};
+
+// One request, with all that its route has in common with others already read and checked.
+struct Call {
+  Site& site;
+  Parameters parameters;
+  // For routes with an id in their path.
+  search::ImageId id;
+  // For routes that take an image. Nothing if a search names a stored one instead.
+  std::optional<vision::Features> image;
+  // For routes that take any other body.
+  std::string body;
+  // From `deadline_ms`, or the route's default.
+  Duration time_limit{};
+
+  Time deadline() const { return site.runtime.clock.now() + time_limit; }
+};
+
+using Reply = Task<Outcome<HttpResponse>>;
+
+// image_routes.cpp
+Reply publish_image(Call call);
+Reply search_images(Call call);
+Reply get_image(Call call);
+Reply get_thumbnail(Call call);
+Reply audit_image(Call call);
+Reply remove_image(Call call);
+Reply list_listings(Call call);
+Reply remove_listings(Call call);
+
+// network_routes.cpp
+Reply list_peers(Call call);
+Reply list_words(Call call);
+Reply export_words(Call call);
+Reply import_words(Call call);
+Reply make_invite(Call call);
+Reply leave_network(Call call);
+Reply force_recovery(Call call);
+
+// status_routes.cpp
+Reply get_status(Call call);
+Reply get_metrics(Call call);
+
+}  // namespace mosaic::app

@@ -1,0 +1,216 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <ctime>
+#include <fstream>
+
+#include "app/http/json.h"
+#include "app/http/routes.h"
+#include "dht/routing/directory.h"
+#include "dht/routing/reads.h"
+#include "search/hex.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr std::array<std::string_view, transport::kPriorities> kClassNames = {"control", "search", "write", "background"};
+
+struct ProcessUsage {
+  double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  uint64_t resident_bytes = 0;
+  // Resident, without mapped files, which the kernel can take back.
+  uint64_t private_bytes = 0;
+
+  static ProcessUsage now() {
+    uint64_t mapped_pages = 0;
+    uint64_t resident_pages = 0;
+    uint64_t file_pages = 0;
+    std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages;
+    const uint64_t page_bytes = getpagesize();
+    return {.resident_bytes = resident_pages * page_bytes, .private_bytes = (resident_pages - file_pages) * page_bytes};
+  }
+};
+
+transport::Traffic total(const std::array<transport::Traffic, transport::kPriorities>& classes) {
+  transport::Traffic sum;
+  for (const transport::Traffic& traffic : classes) {
+    sum = {sum.messages + traffic.messages, sum.datagrams + traffic.datagrams, sum.bytes + traffic.bytes};
+  }
+  return sum;
+}
+
+std::string explain_state(Site& site, const dht::Status& status) {
+  const dht::Directory& directory = site.node.dht().directory();
+  if (status.ready) {
+    return "ready";
+  }
+  if (directory.has_routes()) {
+    return "catching up with the network";
+  }
+  if (site.options.dht.founding_peers > 0) {
+    return fmt::format("founding the network once {} peers have joined; {} so far", site.options.dht.founding_peers,
+                       directory.peer_count());
+  }
+  return "looking for the network. If it was never founded, run `mosaic init` again and restart the first peer";
+}
+
+Json describe(const transport::Traffic& traffic) {
+  return {{"messages", traffic.messages}, {"datagrams", traffic.datagrams}, {"bytes", traffic.bytes}};
+}
+
+Json describe(const dht::RangeStatus& range) {
+  return {{"range", range.range.text()},
+          {"epoch", range.epoch},
+          {"role", range.role},
+          {"serving", addresses_of(range.serving)},
+          {"filling", addresses_of(range.filling)},
+          {"bytes", static_cast<uint64_t>(range.load.bytes)},
+          {"reads_per_second", range.load.reads_per_second}};
+}
+
+// The Prometheus text format. A name that ends in _total is a counter.
+class Metrics {
+ public:
+  template <typename Number>
+  void add(std::string_view name, std::string_view help, Number value) {
+    declare(name, help);
+    text_ += fmt::format("{} {}\n", name, value);
+  }
+
+  template <typename ValueOf>
+  void add_by_class(std::string_view name, std::string_view help, ValueOf value_of) {
+    declare(name, help);
+    for (size_t i = 0; i < kClassNames.size(); ++i) {
+      text_ += fmt::format("{}{{class=\"{}\"}} {}\n", name, kClassNames.at(i), value_of(i));
+    }
+  }
+
+  const std::string& text() const { return text_; }
+
+ private:
+  void declare(std::string_view name, std::string_view help) {
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  std::string text_;
+};
+
+void add_network_metrics(Metrics& metrics, search::Node& node) {
+  const dht::Status status = node.dht().status();
+  metrics.add("mosaic_ready", "1 once this peer has caught up.", status.ready ? 1 : 0);
+  metrics.add("mosaic_peers", "Live peers that this one knows.", node.dht().directory().peer_count());
+  metrics.add("mosaic_ranges", "Ranges that this peer holds or votes on.", status.ranges.size());
+  metrics.add("mosaic_repairs_in_progress", "Its ranges that lack holders or are being filled.", status.repairs_in_progress);
+  metrics.add("mosaic_epochs_decided_total", "Changes of its ranges' members.", status.epochs_decided);
+  metrics.add("mosaic_repair_bytes_received_total", "Received to fill ranges.", status.repair_bytes_received);
+
+  const dht::ReadCounters& reads = node.dht().reads().counters();
+  metrics.add("mosaic_searches_admitted_total", "Searches that this peer coordinated.", reads.searches_admitted);
+  metrics.add("mosaic_searches_refused_total", "Searches answered busy at the door.", reads.searches_refused);
+  metrics.add("mosaic_reads_total", "Lookups and record reads that this peer asked for.", reads.reads);
+  metrics.add("mosaic_reads_failed_total", "Reads that no holder answered in time.", reads.failed_reads);
+  metrics.add("mosaic_read_messages_total", "Messages that carried its reads.", reads.messages);
+  metrics.add("mosaic_hedge_messages_total", "Messages sent because a holder was late.", reads.hedge_messages);
+  metrics.add("mosaic_redirects_total", "Reads that went by a stale route.", reads.redirects);
+
+  const transport::Counters& rpc = node.rpc().counters();
+  metrics.add("mosaic_datagrams_sent_total", "To other peers.", total(rpc.sent).datagrams);
+  metrics.add("mosaic_bytes_sent_total", "To other peers.", total(rpc.sent).bytes);
+  metrics.add("mosaic_datagrams_received_total", "From other peers.", total(rpc.received).datagrams);
+  metrics.add("mosaic_bytes_received_total", "From other peers.", total(rpc.received).bytes);
+  metrics.add_by_class("mosaic_class_datagrams_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).datagrams; });
+  metrics.add_by_class("mosaic_class_bytes_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).bytes; });
+  metrics.add_by_class("mosaic_requests_dropped_total", "Other peers' requests given up under load.",
+                       [&](size_t i) { return rpc.requests_dropped.at(i); });
+  metrics.add("mosaic_datagrams_resent_total", "Sent again after a loss or a silence.", rpc.datagrams_resent);
+  metrics.add("mosaic_datagrams_rejected_total", "Forged, replayed or of another network.", rpc.datagrams_rejected);
+  metrics.add("mosaic_call_timeouts_total", "Calls to other peers that got no reply.", rpc.timeouts);
+  metrics.add("mosaic_queue_delay_seconds", "How long lookups have lately waited here.",
+              std::chrono::duration<double>(node.rpc().queue_delay()).count());
+}
+
+void add_index_metrics(Metrics& metrics, search::Node& node) {
+  const index::StoreTotals store = node.store().totals();
+  metrics.add("mosaic_postings_stored", "Live postings on this peer.", store.postings);
+  metrics.add("mosaic_images_stored", "Records on this peer.", node.images_stored());
+  metrics.add("mosaic_records_to_tidy", "Records awaiting a check or clean-up.", node.records_to_tidy());
+  metrics.add("mosaic_disk_bytes", "Size of the store's files.", store.disk_bytes);
+  metrics.add("mosaic_disk_room_bytes", "What the store may still take on.", node.store().room_bytes());
+  metrics.add("mosaic_lookups_served_total", "Lookups answered from this peer's lists.", store.lookups);
+  metrics.add("mosaic_postings_scanned_total", "Signatures compared for those lookups.", store.postings_scanned);
+  metrics.add("mosaic_disk_bytes_written_total", "Including compaction.", store.bytes_written);
+  metrics.add("mosaic_disk_syncs_total", "Calls to sync the disk.", store.syncs);
+  metrics.add("mosaic_disk_damage_total", "Failed checksums.", store.damage_found);
+
+  const index::IndexStatus words = node.index().status();
+  metrics.add("mosaic_words", "Words in the vocabulary that this peer knows.", words.words);
+  metrics.add("mosaic_word_splits_total", "Words that retired by splitting.", words.splits);
+  metrics.add("mosaic_word_merges_total", "Words that retired by merging.", words.merges);
+  metrics.add("mosaic_handovers_in_progress", "Of words that this peer holds.", words.in_progress);
+  metrics.add("mosaic_postings_handed_over_total", "Copied to successors by this peer.", words.postings_handed_over);
+}
+
+}  // namespace
+
+Reply get_status(Call call) {
+  const bool detail = call.parameters.flag("detail");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  Site& site = call.site;
+  search::Node& node = site.node;
+  const dht::Status status = node.dht().status();
+  const index::IndexStatus words = node.index().status();
+  const index::StoreTotals store = node.store().totals();
+  const Reachability& reachability = site.probes.reachability();
+  const ProcessUsage usage = ProcessUsage::now();
+  Json answer = {
+      {"ready", status.ready},
+      {"peers", node.dht().directory().peer_count()},
+      {"vocabulary",
+       {{"words", words.words}, {"digest", hex_number(words.digest)}, {"splits", words.splits}, {"merges", words.merges},
+        {"stripes", words.stripes}, {"in_progress", words.in_progress}, {"split_at", words.split_at}}},
+      {"stored",
+       {{"postings", store.postings}, {"images", node.images_stored()}, {"bytes", store.disk_bytes},
+        {"room_bytes", node.store().room_bytes()}}},
+      {"served", {{"lookups", store.lookups}, {"postings_scanned", store.postings_scanned}}},
+      {"repairs_in_progress", status.repairs_in_progress},
+      {"state", explain_state(site, status)},
+      {"version", MOSAIC_VERSION},
+      {"id", hex_number(node.dht().self().id)},
+      {"address", site.options.address.text()},
+      {"machine", site.options.dht.machine},
+      {"region", site.options.dht.region},
+      {"client_only", site.options.dht.client_only},
+      {"publisher", search::to_hex(bytes_of(node.publisher().id()))},
+      {"reads_pictures", site.images.reads_pictures()},
+      {"reachability",
+       {{"reachable", reachability.reachable ? Json(*reachability.reachable) : Json()},
+        {"explanation", reachability.explanation}}},
+      {"traffic",
+       {{"sent", describe(total(node.rpc().counters().sent))}, {"received", describe(total(node.rpc().counters().received))}}},
+      {"process",
+       {{"cpu_seconds", usage.cpu_seconds}, {"resident_bytes", usage.resident_bytes}, {"private_bytes", usage.private_bytes}}}};
+  if (detail) {
+    Json& ranges = answer["ranges"] = Json::array();
+    for (const dht::RangeStatus& range : status.ranges) {
+      ranges.push_back(describe(range));
+    }
+  }
+  co_return json_response(answer);
+}
+
+Reply get_metrics(Call call) {
+  Metrics metrics;
+  const ProcessUsage usage = ProcessUsage::now();
+  metrics.add("process_cpu_seconds_total", "User and system time, without the extractor's.", usage.cpu_seconds);
+  metrics.add("process_resident_memory_bytes", "Including mapped files.", usage.resident_bytes);
+  metrics.add("mosaic_private_memory_bytes", "Resident memory without mapped files.", usage.private_bytes);
+  add_network_metrics(metrics, call.site.node);
+  add_index_metrics(metrics, call.site.node);
+  co_return HttpResponse{.media_type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics.text()};
+}
+
+}  // namespace mosaic::app

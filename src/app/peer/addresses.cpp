@@ -1,0 +1,45 @@
+#include "app/peer/addresses.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <stdexcept>
+
+namespace mosaic::app {
+
+Address resolve_address(std::string_view option, const std::string& text) {
+  if (const std::optional<Address> numeric = Address::parse(text)) {
+    return *numeric;
+  }
+  const size_t colon = text.find(':');
+  std::optional<Address> address = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + text.substr(colon));
+  if (!address || colon == 0) {
+    throw std::runtime_error(
+        fmt::format("{} needs HOST:PORT, with an IPv4 address or a name, such as 127.0.0.1:7100, not '{}'", option, text));
+  }
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &hints, &found); error != 0) {
+    throw std::runtime_error(fmt::format("{} {}: {}", option, text, gai_strerror(error)));
+  }
+  address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
+  freeaddrinfo(found);
+  return *address;
+}
+
+void require_advertisable(Address address) {
+  if (address.host == kAnyHost) {
+    throw std::runtime_error(
+        fmt::format("other peers cannot send to {}; give --advertise HOST:PORT with this machine's address", address.text()));
+  }
+}
+
+bool is_local(Address address) {
+  const auto within = [&](uint32_t block, int bits) { return address.host >> (32 - bits) == block >> (32 - bits); };
+  // 10/8, 172.16/12, 192.168/16 and 100.64/10.
+  return is_loopback(address) || within(0x0a000000, 8) || within(0xac100000, 12) || within(0xc0a80000, 16) ||
+         within(0x64400000, 10);
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,23 @@
+// Addresses as operators type them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "runtime/network.h"
+
+namespace mosaic::app {
+
+inline constexpr uint32_t kAnyHost = 0;
+inline constexpr uint32_t kLoopbackHost = 0x7f000001;
+
+// Reads HOST:PORT, where HOST is an IPv4 address or a name to look up now. Throws std::runtime_error, naming `option`.
+Address resolve_address(std::string_view option, const std::string& text);
+// Throws std::runtime_error if other peers could not send to it.
+void require_advertisable(Address address);
+
+inline bool is_loopback(Address address) { return address.host >> 24 == kLoopbackHost >> 24; }
+// Loopback, or one of the blocks that the Internet does not route.
+bool is_local(Address address);
+
+}  // namespace mosaic::app

@@ -1,0 +1,90 @@
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/peer/addresses.h"
+#include "app/peer/commands.h"
+#include "app/peer/defaults.h"
+#include "app/peer/membership.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr size_t kFewestPeers = 3;
+constexpr size_t kMostFoundingPeers = 100'000;
+
+struct InitSettings {
+  std::filesystem::path data;
+  std::string listen{kDefaultListenAddress};
+  std::string advertise;
+  std::string invite;
+  size_t peers = kFewestPeers;
+  bool json = false;
+};
+
+Invite choose_invite(const InitSettings& settings, const std::optional<Membership>& earlier, Address self) {
+  if (!settings.invite.empty()) {
+    return require_invite("--invite", settings.invite);
+  }
+  Invite invite{.contacts = {self}};
+  if (earlier) {
+    invite.secret = earlier->invite.secret;
+  } else {
+    randombytes_buf(invite.secret.data(), invite.secret.size());
+  }
+  return invite;
+}
+
+void init(const InitSettings& settings) {
+  const std::optional<Membership> earlier = Membership::load(settings.data);
+  if (earlier && (earlier->joined || !earlier->founder)) {
+    throw std::runtime_error(
+        fmt::format("{} already belongs to a network. Start it with `mosaic peer`, and get an invite with `mosaic invite`",
+                    settings.data.string()));
+  }
+  Membership membership{.listen = resolve_address("--listen", settings.listen), .founder = true};
+  if (!settings.advertise.empty()) {
+    membership.advertise = resolve_address("--advertise", settings.advertise);
+  }
+  const Address self = membership.advertise.value_or(*membership.listen);
+  if (settings.invite.empty()) {
+    require_advertisable(self);
+    if (self.port == 0) {
+      throw std::runtime_error("the invite must name the founder's port, so it cannot be 0");
+    }
+  }
+  membership.invite = choose_invite(settings, earlier, self);
+  membership.right_to_found = {settings.peers, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())};
+  membership.save(settings.data);
+
+  if (settings.json) {
+    fmt::print("{{\"invite\":\"{}\"}}\n", membership.invite.text());
+    return;
+  }
+  fmt::print("{}\n", membership.invite.text());
+  std::fflush(stdout);
+  fmt::print(stderr,
+             "That is the invite. Keep it secret: whoever has it can join.\n"
+             "Within {} minutes run `mosaic peer --data {}`. The network begins once {} more peers have joined with\n"
+             "`mosaic peer --data DIR --listen HOST:PORT --join INVITE`.\n",
+             RightToFound::kLifetime.count(), settings.data.string(), settings.peers - 1);
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& program) {
+  const auto settings = std::make_shared<InitSettings>();
+  CLI::App& command = *program.add_subcommand("init", "Found a network, once, and print its invite");
+  command.add_option("--data", settings->data, "The founding peer's data folder")->type_name("DIR")->required();
+  command.add_option("--listen", settings->listen, "The founding peer's UDP address")->type_name("HOST:PORT")->capture_default_str();
+  command.add_option("--advertise", settings->advertise, "Where others reach it, if not at --listen")->type_name("HOST:PORT");
+  command.add_option("--peers,--founding-peers", settings->peers, "Begin once this many peers have joined, and share the ranges among them")
+      ->check(CLI::Range(kFewestPeers, kMostFoundingPeers))->capture_default_str();
+  command.add_option("--invite", settings->invite, "Use this new, unused invite instead of drawing a secret")->type_name("INVITE");
+  command.add_flag("--json", settings->json, "Print JSON");
+  command.callback([settings] { init(*settings); });
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,193 @@
+#include "app/peer/peer.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "app/http/api.h"
+#include "app/peer/addresses.h"
+#include "app/peer/defaults.h"
+#include "app/peer/membership.h"
+#include "app/peer/publisher_key_file.h"
+#include "app/peer/secret_files.h"
+#include "dht/routing/directory.h"
+#include "runtime/hash.h"
+
+namespace mosaic::app {
+
+namespace {
+
+// For a peer that serves over the Internet, probably from someone's home.
+constexpr uint64_t kDefaultPublicUpload = uint64_t{2} << 20;
+
+// The folder's membership, as --join changes it.
+Membership find_membership(const PeerSettings& settings) {
+  std::optional<Membership> membership;
+  try {
+    membership = Membership::load(settings.data);
+  } catch (const DamagedMembership&) {
+    if (settings.invite.empty()) {
+      throw;
+    }
+  }
+  if (settings.invite.empty()) {
+    if (!membership) {
+      throw std::runtime_error(fmt::format(
+          "{} belongs to no network yet. Join one with --join INVITE, or found one with `mosaic init`", settings.data.string()));
+    }
+    return *membership;
+  }
+  const Invite invite = require_invite("--join", settings.invite);
+  if (!membership || (membership->invite.secret != invite.secret && !membership->joined)) {
+    return {.invite = invite};
+  }
+  if (membership->invite.secret != invite.secret) {
+    throw std::runtime_error(fmt::format("{} holds data of another network than the invite's; use an empty folder",
+                                         settings.data.string()));
+  }
+  membership->invite = invite;
+  return *membership;
+}
+
+// Settles `listen` and `advertise`. A client's port is not remembered, since any will do.
+Address choose_listen_address(const PeerSettings& settings, Membership& membership) {
+  if (!settings.listen.empty()) {
+    const Address given = resolve_address("--listen", settings.listen);
+    if (membership.listen != given) {
+      membership.advertise.reset();
+    }
+    membership.listen = given;
+  }
+  if (!settings.advertise.empty()) {
+    membership.advertise = resolve_address("--advertise", settings.advertise);
+  }
+  const bool one_machine = std::ranges::all_of(membership.invite.contacts, is_loopback);
+  if (settings.node.dht.client_only) {
+    return membership.listen.value_or(Address{one_machine ? kLoopbackHost : kAnyHost, 0});
+  }
+  if (!membership.listen && !one_machine) {
+    throw std::runtime_error(
+        "the network is on other machines, so give --listen HOST:PORT with an address at which they can reach this "
+        "one, or --client-only if there is none");
+  }
+  const Address listen = membership.listen.value_or(*Address::parse(kDefaultListenAddress));
+  require_advertisable(membership.advertise.value_or(listen));
+  return listen;
+}
+
+// The port after the peer's own, so that several peers on one machine need only --listen.
+Address choose_http_address(const PeerSettings& settings, Address listen) {
+  if (!settings.http.empty()) {
+    return resolve_address("--http", settings.http);
+  }
+  return listen.port == 0 ? *Address::parse(kDefaultHttpAddress)
+                          : Address{kLoopbackHost, static_cast<uint16_t>(listen.port + 1)};
+}
+
+// Hashed, since systemd asks programs not to reveal the machine's id.
+std::string this_machine() {
+  const std::string id = read_secret("/etc/machine-id").value_or("");
+  return fmt::format("{:016x}", hash64("mosaic machine " + (id.empty() ? boost::asio::ip::host_name() : id)));
+}
+
+Access choose_access(const PeerSettings& settings) {
+  Access access{read_or_make_secret(settings.token_file), settings.http_names};
+  access.host_names.push_back(boost::asio::ip::host_name());
+  access.host_names.push_back(settings.http.substr(0, settings.http.find(':')));
+  return access;
+}
+
+// Connections and the store's files can pass the usual soft limit of 1,024.
+void allow_many_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// The number of peers to found with, or zero. The caller must save the membership before it acts on this.
+size_t use_right_to_found(Membership& membership, Runtime& runtime) {
+  const std::optional<RightToFound> right = std::exchange(membership.right_to_found, std::nullopt);
+  if (right && right->valid_at(runtime.clock.calendar_time())) {
+    runtime.log.info(fmt::format("founding a network once {} peers, this one included, have joined", right->peers));
+    return right->peers;
+  }
+  if (membership.founder && !membership.joined) {
+    runtime.log.warn(
+        "the right to found has expired or was used by an earlier start. If the network does not exist yet, stop this "
+        "peer, run `mosaic init` again and start it within 10 minutes; the invite stays the same");
+  }
+  return 0;
+}
+
+// Notes on disk that the network exists, after which `mosaic init` refuses this folder.
+Task<> watch_joining(Runtime* runtime, search::Node* node, Membership membership, std::filesystem::path data) {
+  constexpr Duration kInterval = 200ms;
+  while (!node->dht().directory().has_routes()) {
+    co_await Sleep(runtime->clock, kInterval);
+  }
+  if (!std::exchange(membership.joined, true)) {
+    try {
+      membership.save(data);
+    } catch (const std::runtime_error& error) {
+      runtime->log.warn(error.what());
+    }
+  }
+  while (!node->dht().status().ready) {
+    co_await Sleep(runtime->clock, kInterval);
+  }
+  runtime->log.info(fmt::format("ready, in a network of {} peers", node->dht().directory().peer_count()));
+}
+
+}  // namespace
+
+void run_peer(PeerSettings settings) {
+  Membership membership = find_membership(settings);
+  const Address listen = choose_listen_address(settings, membership);
+  const Address http_address = choose_http_address(settings, listen);
+  allow_many_files();
+  real::Process process({.data = settings.data, .listen = listen, .impairment = settings.impairment});
+  Runtime& runtime = process.runtime();
+  boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
+  signals.async_wait([&process](const boost::system::error_code& /*error*/, int /*signal*/) { process.stop(); });
+
+  if (settings.token_file.empty()) {
+    settings.token_file = default_token_file();
+  }
+  Access access = choose_access(settings);
+  search::NodeOptions& options = settings.node;
+  options.publisher_seed = read_or_make_publisher_key(settings.publisher_key_file);
+  options.secret = membership.invite.secret;
+  options.address = membership.advertise.value_or(process.address());
+  options.dht.contacts = membership.invite.contacts;
+  std::erase(options.dht.contacts, options.address);
+  if (options.dht.machine.empty()) {
+    options.dht.machine = this_machine();
+  }
+  // Whatever may still stop this start comes before the right to found is used up.
+  HttpServer server(process.io(), runtime.clock, http_address);
+  options.dht.founding_peers = options.dht.client_only ? 0 : use_right_to_found(membership, runtime);
+  membership.save(settings.data);
+
+  search::Node node(runtime, options);
+  const bool unlimited = options.dht.client_only || is_local(options.address);
+  node.rpc().limit_upload(settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload));
+  Probes probes(runtime, node, options.dht);
+  ImageReader images(process);
+  Api api({runtime, node, probes, images, options, !settings.no_thumbnails, [&process] { process.stop(); }},
+          std::move(access));
+  TaskScope tasks;
+  tasks.spawn(server.serve(&api));
+  tasks.spawn(watch_joining(&runtime, &node, membership, settings.data));
+  runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}", options.address.text(),
+                               server.address().text(), settings.token_file.string()));
+  if (!is_loopback(http_address)) {
+    runtime.log.warn("HTTP is open to other machines, unencrypted; anyone who reaches it can search");
+  }
+  process.run();
+  runtime.log.info("stopping");
+}
+
+}  // namespace mosaic::app

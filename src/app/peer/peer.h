@@ -1,0 +1,35 @@
+// One real peer: the node, its probes and its HTTP server, on the real runtime.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/real/process.h"
+#include "search/node.h"
+
+namespace mosaic::app {
+
+// What the command line and the config file say. An empty text means the default.
+struct PeerSettings {
+  std::filesystem::path data;
+  std::string listen;
+  std::string advertise;
+  std::string http;
+  std::vector<std::string> http_names;
+  std::string invite;
+  std::filesystem::path token_file;
+  std::filesystem::path publisher_key_file;
+  // Bytes a second, or 0 for no limit.
+  std::optional<uint64_t> max_upload;
+  bool no_thumbnails = false;
+  real::Impairment impairment;
+  // Its secret, address, key, contacts and founding are filled in from the above and the data folder.
+  search::NodeOptions node;
+};
+
+// Returns after SIGTERM or SIGINT, or once the peer has left its network. Throws std::runtime_error if it cannot start.
+void run_peer(PeerSettings settings);
+
+}  // namespace mosaic::app
