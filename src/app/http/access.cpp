@@ -22,9 +22,10 @@ std::optional<Failure> Access::check_host(const HttpRequest& request) const {
 }
 
 std::optional<Failure> Access::check_site(const HttpRequest& request) {
-  const bool own_origin =
-      request.origin.empty() || request.origin == "http://" + request.host || request.origin == "https://" + request.host;
-  const bool own_site = request.fetch_site.empty() || request.fetch_site == "same-origin" || request.fetch_site == "none";
+  const bool own_origin = request.origin.empty() || request.origin == "http://" + request.host ||
+                          request.origin == "https://" + request.host;
+  const bool own_site =
+      request.fetch_site.empty() || request.fetch_site == "same-origin" || request.fetch_site == "none";
   if (own_origin && own_site) {
     return std::nullopt;
   }

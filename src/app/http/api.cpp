@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "app/web/assets.h"
 #include "dht/routing/directory.h"
 
 namespace mosaic::app {
@@ -41,33 +42,69 @@ Reply get_openapi(Call /*call*/) {
 }
 
 constexpr std::array kRoutes = {
-    Route{.method = "POST", .path = "/v1/search", .handler = search_images,
-          .parameters = "k deadline_ms exhaustive max_words min_score region exclude_publisher id", .time_limit = search::kDefaultSearchTime,
+    Route{.method = "POST",
+          .path = "/v1/search",
+          .handler = search_images,
+          .parameters = "k deadline_ms exhaustive max_words min_score region exclude_publisher id",
+          .time_limit = search::kDefaultSearchTime,
           .body = Body::image},
-    Route{.method = "POST", .path = "/v1/images", .handler = publish_image,
-          .parameters = "name title url rights replace deadline_ms", .time_limit = kWriteTime, .needs_token = true,
+    Route{.method = "POST",
+          .path = "/v1/images",
+          .handler = publish_image,
+          .parameters = "name title url rights replace deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true,
           .body = Body::image},
     Route{.method = "GET", .path = "/v1/images/{id}", .handler = get_image},
-    Route{.method = "DELETE", .path = "/v1/images/{id}", .handler = remove_image, .parameters = "name deadline_ms",
-          .time_limit = kWriteTime, .needs_token = true},
+    Route{.method = "DELETE",
+          .path = "/v1/images/{id}",
+          .handler = remove_image,
+          .parameters = "name deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true},
     Route{.method = "GET", .path = "/v1/images/{id}/audit", .handler = audit_image, .time_limit = kWriteTime},
     Route{.method = "GET", .path = "/v1/images/{id}/thumbnail", .handler = get_thumbnail},
-    Route{.method = "GET", .path = "/v1/listings", .handler = list_listings,
+    Route{.method = "GET",
+          .path = "/v1/listings",
+          .handler = list_listings,
           .parameters = "name after limit publisher deadline_ms"},
-    Route{.method = "DELETE", .path = "/v1/listings", .handler = remove_listings, .parameters = "name deadline_ms",
-          .time_limit = kWriteTime, .needs_token = true},
+    Route{.method = "DELETE",
+          .path = "/v1/listings",
+          .handler = remove_listings,
+          .parameters = "name deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true},
     Route{.method = "GET", .path = "/v1/status", .handler = get_status, .parameters = "detail", .needs_network = false},
     Route{.method = "GET", .path = "/metrics", .handler = get_metrics, .parameters = "", .needs_network = false},
-    Route{.method = "GET", .path = "/v1/peers", .handler = list_peers, .parameters = "from limit", .needs_network = false},
+    Route{.method = "GET",
+          .path = "/v1/peers",
+          .handler = list_peers,
+          .parameters = "from limit",
+          .needs_network = false},
     Route{.method = "GET", .path = "/v1/words", .handler = list_words, .parameters = "limit deadline_ms"},
     Route{.method = "GET", .path = "/v1/vocabulary", .handler = export_words, .parameters = ""},
-    Route{.method = "POST", .path = "/v1/vocabulary", .handler = import_words, .time_limit = kOperationTime,
-          .needs_token = true, .body = Body::vocabulary},
-    Route{.method = "POST", .path = "/v1/invite", .handler = make_invite, .parameters = "", .needs_token = true,
+    Route{.method = "POST",
+          .path = "/v1/vocabulary",
+          .handler = import_words,
+          .time_limit = kOperationTime,
+          .needs_token = true,
+          .body = Body::vocabulary},
+    Route{.method = "POST",
+          .path = "/v1/invite",
+          .handler = make_invite,
+          .parameters = "",
+          .needs_token = true,
           .needs_network = false},
-    Route{.method = "POST", .path = "/v1/leave", .handler = leave_network, .time_limit = kOperationTime,
+    Route{.method = "POST",
+          .path = "/v1/leave",
+          .handler = leave_network,
+          .time_limit = kOperationTime,
           .needs_token = true},
-    Route{.method = "POST", .path = "/v1/recover", .handler = force_recovery, .parameters = "", .needs_token = true,
+    Route{.method = "POST",
+          .path = "/v1/recover",
+          .handler = force_recovery,
+          .parameters = "",
+          .needs_token = true,
           .needs_network = false},
     Route{.method = "GET", .path = "/openapi.json", .handler = get_openapi, .parameters = "", .needs_network = false},
 };
@@ -87,6 +124,10 @@ std::optional<std::string_view> match_path(const Route& route, std::string_view 
 }
 
 bool is_get(const HttpRequest& request) { return request.method == "GET" || request.method == "HEAD"; }
+
+std::optional<Asset> asset_for(const HttpRequest& request) {
+  return is_get(request) ? find_asset(request.path) : std::nullopt;
+}
 
 Outcome<const Route*> find_route(const HttpRequest& request) {
   std::string other_methods;
@@ -109,6 +150,10 @@ Outcome<const Route*> find_route(const HttpRequest& request) {
 Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
   if (std::optional<Failure> failure = access_.check_host(request)) {
     return *failure;
+  }
+  // Other sites may link to the page, which holds no data.
+  if (asset_for(request)) {
+    return BodyLimit{};
   }
   if (std::optional<Failure> failure = Access::check_site(request)) {
     return *failure;
@@ -133,6 +178,12 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
 }
 
 Task<HttpResponse> Api::answer(HttpRequest request) {
+  if (const std::optional<Asset> asset = asset_for(request)) {
+    static const std::string kPageHeaders =
+        fmt::format("Content-Security-Policy: {}\r\nReferrer-Policy: no-referrer\r\n", kContentSecurityPolicy);
+    co_return HttpResponse{
+        .media_type = asset->content_type, .body = std::string(asset->bytes), .headers = kPageHeaders};
+  }
   Outcome<HttpResponse> response = co_await dispatch(std::move(request));
   co_return response ? std::move(*response) : HttpResponse::of(response.failure());
 }
@@ -143,7 +194,8 @@ Reply Api::dispatch(HttpRequest request) {
   if (const std::string_view text = *match_path(route, request.path); !text.empty()) {
     const std::optional<search::ImageId> id = search::ImageId::parse(text);
     if (!id) {
-      co_return bad_request(fmt::format("'{:.80}' is not an image id, which is 32 hexadecimal digits", text));
+      co_return Failure{Failure::Kind::not_found,
+                        fmt::format("no image has the id '{:.80}'; an id is 32 hexadecimal digits", text)};
     }
     call.id = *id;
   }

@@ -37,7 +37,8 @@ Format format_of(std::string_view content_type) {
     return Format::form;
   }
   // What curl and most libraries send when they are told nothing.
-  const bool unnamed = type.empty() || type == "application/octet-stream" || type == "application/x-www-form-urlencoded";
+  const bool unnamed =
+      type.empty() || type == "application/octet-stream" || type == "application/x-www-form-urlencoded";
   return unnamed ? Format::unnamed : Format::unsupported;
 }
 

@@ -141,8 +141,10 @@ Reply search_images(Call call) {
   options.k = parameters.integer("k", 1, search::kMaxResults).value_or(options.k);
   options.time_limit = call.time_limit;
   options.exhaustive = parameters.flag("exhaustive");
+  options.max_words = parameters.integer("max_words", 1, vision::kMaxDescriptors);
   options.min_score = parameters.fraction("min_score").value_or(options.min_score);
-  options.region = parameters.parsed("region", "x,y,width,height, in fractions of the picture from 0 to 1", parse_region);
+  options.region =
+      parameters.parsed("region", "x,y,width,height, in fractions of the picture from 0 to 1", parse_region);
   options.exclude_publisher = read_publisher(parameters, "exclude_publisher");
   const auto id = parameters.parsed("id", "an image's 32 hexadecimal digits", search::ImageId::parse);
   if (parameters.failure()) {
@@ -220,8 +222,9 @@ Reply list_listings(Call call) {
     object["id"] = item.id.text();
     add_label(object, item.label);
   }
-  co_return json_response(
-      {{"publisher", search::to_hex(bytes_of(query.publisher))}, {"listings", std::move(listings)}, {"next", page->next}});
+  co_return json_response({{"publisher", search::to_hex(bytes_of(query.publisher))},
+                           {"listings", std::move(listings)},
+                           {"next", page->next}});
 }
 
 Reply remove_listings(Call call) {

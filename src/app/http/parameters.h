@@ -14,7 +14,8 @@ namespace mosaic::app {
 // first such failure, so a handler reads them all and then asks once.
 class Parameters {
  public:
-  // `known` lists the names that the route takes, separated by spaces. A misspelt name is an error, not a silent default.
+  // `known` lists the names that the route takes, separated by spaces. A misspelt name is an error, not a silent
+  // default.
   Parameters(std::string_view query, std::string_view known);
   void add(std::string name, std::string value);
 

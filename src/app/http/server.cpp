@@ -130,8 +130,9 @@ class Connection {
     if (const ErrorCode error =
             co_await Io([&](auto done) { http::async_read_header(socket_, buffer_, *parser_, done); })) {
       if (error == http::error::header_limit) {
-        co_await refuse_and_close({Failure::Kind::too_large, fmt::format("the URL and headers are over the limit of {} bytes",
-                                                                   shared_.limits.header_bytes)});
+        co_await refuse_and_close(
+            {Failure::Kind::too_large,
+             fmt::format("the URL and headers are over the limit of {} bytes", shared_.limits.header_bytes)});
       } else if (parser_->got_some()) {
         co_await refuse_and_close(bad_request("this is not a whole HTTP/1.1 request: " + error.message()));
       }
@@ -162,7 +163,7 @@ class Connection {
     if (response.afterwards) {
       response.afterwards();
     }
-    co_return sent && keep_alive;
+    co_return sent&& keep_alive;
   }
 
   bool expects_continue() const { return boost::beast::iequals(parser_->get()[http::field::expect], "100-continue"); }
@@ -246,7 +247,8 @@ class Connections {
       co_await connection->serve();
     } else {
       co_await connection->refuse_and_close(
-          {Failure::Kind::busy, fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
+          {Failure::Kind::busy,
+           fmt::format("this peer is at its limit of {} connections", shared_.limits.connections)});
     }
     open_.erase(connection);
   }

@@ -26,7 +26,8 @@ class HttpService {
 struct HttpLimits {
   size_t connections = 4096;
   size_t header_bytes = size_t{32} * 1024;
-  // Of all the requests being read or answered. The last eighth is kept for small ones, so uploads cannot stop searches.
+  // Of all the requests being read or answered. The last eighth is kept for small ones, so uploads cannot stop
+  // searches.
   size_t body_bytes = size_t{320} << 20;
   // Between requests, and within one.
   Duration idle_time = 10min;

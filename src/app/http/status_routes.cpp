@@ -15,7 +15,8 @@ namespace mosaic::app {
 
 namespace {
 
-constexpr std::array<std::string_view, transport::kPriorities> kClassNames = {"control", "search", "write", "background"};
+constexpr std::array<std::string_view, transport::kPriorities> kClassNames = {"control", "search", "write",
+                                                                              "background"};
 
 struct ProcessUsage {
   double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
@@ -91,7 +92,8 @@ class Metrics {
 
  private:
   void declare(std::string_view name, std::string_view help) {
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, name.ends_with("_total") ? "counter" : "gauge");
+    text_ +=
+        fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, name.ends_with("_total") ? "counter" : "gauge");
   }
 
   std::string text_;
@@ -102,7 +104,8 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_ready", "1 once this peer has caught up.", status.ready ? 1 : 0);
   metrics.add("mosaic_peers", "Live peers that this one knows.", node.dht().directory().peer_count());
   metrics.add("mosaic_ranges", "Ranges that this peer holds or votes on.", status.ranges.size());
-  metrics.add("mosaic_repairs_in_progress", "Its ranges that lack holders or are being filled.", status.repairs_in_progress);
+  metrics.add("mosaic_repairs_in_progress", "Its ranges that lack holders or are being filled.",
+              status.repairs_in_progress);
   metrics.add("mosaic_epochs_decided_total", "Changes of its ranges' members.", status.epochs_decided);
   metrics.add("mosaic_repair_bytes_received_total", "Received to fill ranges.", status.repair_bytes_received);
 
@@ -120,7 +123,8 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_bytes_sent_total", "To other peers.", total(rpc.sent).bytes);
   metrics.add("mosaic_datagrams_received_total", "From other peers.", total(rpc.received).datagrams);
   metrics.add("mosaic_bytes_received_total", "From other peers.", total(rpc.received).bytes);
-  metrics.add_by_class("mosaic_class_datagrams_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).datagrams; });
+  metrics.add_by_class("mosaic_class_datagrams_sent_total", "By purpose.",
+                       [&](size_t i) { return rpc.sent.at(i).datagrams; });
   metrics.add_by_class("mosaic_class_bytes_sent_total", "By purpose.", [&](size_t i) { return rpc.sent.at(i).bytes; });
   metrics.add_by_class("mosaic_requests_dropped_total", "Other peers' requests given up under load.",
                        [&](size_t i) { return rpc.requests_dropped.at(i); });
@@ -166,33 +170,42 @@ Reply get_status(Call call) {
   const index::StoreTotals store = node.store().totals();
   const Reachability& reachability = site.probes.reachability();
   const ProcessUsage usage = ProcessUsage::now();
-  Json answer = {
-      {"ready", status.ready},
-      {"peers", node.dht().directory().peer_count()},
-      {"vocabulary",
-       {{"words", words.words}, {"digest", hex_number(words.digest)}, {"splits", words.splits}, {"merges", words.merges},
-        {"stripes", words.stripes}, {"in_progress", words.in_progress}, {"split_at", words.split_at}}},
-      {"stored",
-       {{"postings", store.postings}, {"images", node.images_stored()}, {"bytes", store.disk_bytes},
-        {"room_bytes", node.store().room_bytes()}}},
-      {"served", {{"lookups", store.lookups}, {"postings_scanned", store.postings_scanned}}},
-      {"repairs_in_progress", status.repairs_in_progress},
-      {"state", explain_state(site, status)},
-      {"version", MOSAIC_VERSION},
-      {"id", hex_number(node.dht().self().id)},
-      {"address", site.options.address.text()},
-      {"machine", site.options.dht.machine},
-      {"region", site.options.dht.region},
-      {"client_only", site.options.dht.client_only},
-      {"publisher", search::to_hex(bytes_of(node.publisher().id()))},
-      {"reads_pictures", site.images.reads_pictures()},
-      {"reachability",
-       {{"reachable", reachability.reachable ? Json(*reachability.reachable) : Json()},
-        {"explanation", reachability.explanation}}},
-      {"traffic",
-       {{"sent", describe(total(node.rpc().counters().sent))}, {"received", describe(total(node.rpc().counters().received))}}},
-      {"process",
-       {{"cpu_seconds", usage.cpu_seconds}, {"resident_bytes", usage.resident_bytes}, {"private_bytes", usage.private_bytes}}}};
+  Json answer = {{"ready", status.ready},
+                 {"peers", node.dht().directory().peer_count()},
+                 {"vocabulary",
+                  {{"words", words.words},
+                   {"digest", hex_number(words.digest)},
+                   {"splits", words.splits},
+                   {"merges", words.merges},
+                   {"stripes", words.stripes},
+                   {"in_progress", words.in_progress},
+                   {"split_at", words.split_at}}},
+                 {"stored",
+                  {{"postings", store.postings},
+                   {"images", node.images_stored()},
+                   {"bytes", store.disk_bytes},
+                   {"room_bytes", node.store().room_bytes()}}},
+                 {"served", {{"lookups", store.lookups}, {"postings_scanned", store.postings_scanned}}},
+                 {"repairs_in_progress", status.repairs_in_progress},
+                 {"state", explain_state(site, status)},
+                 {"version", MOSAIC_VERSION},
+                 {"id", hex_number(node.dht().self().id)},
+                 {"address", site.options.address.text()},
+                 {"machine", site.options.dht.machine},
+                 {"region", site.options.dht.region},
+                 {"client_only", site.options.dht.client_only},
+                 {"publisher", search::to_hex(bytes_of(node.publisher().id()))},
+                 {"reads_pictures", site.images.reads_pictures()},
+                 {"reachability",
+                  {{"reachable", reachability.reachable ? Json(*reachability.reachable) : Json()},
+                   {"explanation", reachability.explanation}}},
+                 {"traffic",
+                  {{"sent", describe(total(node.rpc().counters().sent))},
+                   {"received", describe(total(node.rpc().counters().received))}}},
+                 {"process",
+                  {{"cpu_seconds", usage.cpu_seconds},
+                   {"resident_bytes", usage.resident_bytes},
+                   {"private_bytes", usage.private_bytes}}}};
   if (detail) {
     Json& ranges = answer["ranges"] = Json::array();
     for (const dht::RangeStatus& range : status.ranges) {

@@ -13,10 +13,11 @@ Address resolve_address(std::string_view option, const std::string& text) {
     return *numeric;
   }
   const size_t colon = text.find(':');
-  std::optional<Address> address = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + text.substr(colon));
+  std::optional<Address> address =
+      colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + text.substr(colon));
   if (!address || colon == 0) {
-    throw std::runtime_error(
-        fmt::format("{} needs HOST:PORT, with an IPv4 address or a name, such as 127.0.0.1:7100, not '{}'", option, text));
+    throw std::runtime_error(fmt::format(
+        "{} needs HOST:PORT, with an IPv4 address or a name, such as 127.0.0.1:7100, not '{}'", option, text));
   }
   const addrinfo hints{.ai_family = AF_INET};
   addrinfo* found = nullptr;
@@ -30,8 +31,8 @@ Address resolve_address(std::string_view option, const std::string& text) {
 
 void require_advertisable(Address address) {
   if (address.host == kAnyHost) {
-    throw std::runtime_error(
-        fmt::format("other peers cannot send to {}; give --advertise HOST:PORT with this machine's address", address.text()));
+    throw std::runtime_error(fmt::format(
+        "other peers cannot send to {}; give --advertise HOST:PORT with this machine's address", address.text()));
   }
 }
 

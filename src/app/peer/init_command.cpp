@@ -40,9 +40,9 @@ Invite choose_invite(const InitSettings& settings, const std::optional<Membershi
 void init(const InitSettings& settings) {
   const std::optional<Membership> earlier = Membership::load(settings.data);
   if (earlier && (earlier->joined || !earlier->founder)) {
-    throw std::runtime_error(
-        fmt::format("{} already belongs to a network. Start it with `mosaic peer`, and get an invite with `mosaic invite`",
-                    settings.data.string()));
+    throw std::runtime_error(fmt::format(
+        "{} already belongs to a network. Start it with `mosaic peer`, and get an invite with `mosaic invite`",
+        settings.data.string()));
   }
   Membership membership{.listen = resolve_address("--listen", settings.listen), .founder = true};
   if (!settings.advertise.empty()) {
@@ -56,7 +56,8 @@ void init(const InitSettings& settings) {
     }
   }
   membership.invite = choose_invite(settings, earlier, self);
-  membership.right_to_found = {settings.peers, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())};
+  membership.right_to_found = {settings.peers,
+                               std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())};
   membership.save(settings.data);
 
   if (settings.json) {
@@ -78,11 +79,18 @@ void add_init_command(CLI::App& program) {
   const auto settings = std::make_shared<InitSettings>();
   CLI::App& command = *program.add_subcommand("init", "Found a network, once, and print its invite");
   command.add_option("--data", settings->data, "The founding peer's data folder")->type_name("DIR")->required();
-  command.add_option("--listen", settings->listen, "The founding peer's UDP address")->type_name("HOST:PORT")->capture_default_str();
-  command.add_option("--advertise", settings->advertise, "Where others reach it, if not at --listen")->type_name("HOST:PORT");
-  command.add_option("--peers,--founding-peers", settings->peers, "Begin once this many peers have joined, and share the ranges among them")
-      ->check(CLI::Range(kFewestPeers, kMostFoundingPeers))->capture_default_str();
-  command.add_option("--invite", settings->invite, "Use this new, unused invite instead of drawing a secret")->type_name("INVITE");
+  command.add_option("--listen", settings->listen, "The founding peer's UDP address")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command.add_option("--advertise", settings->advertise, "Where others reach it, if not at --listen")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--peers,--founding-peers", settings->peers,
+                  "Begin once this many peers have joined, and share the ranges among them")
+      ->check(CLI::Range(kFewestPeers, kMostFoundingPeers))
+      ->capture_default_str();
+  command.add_option("--invite", settings->invite, "Use this new, unused invite instead of drawing a secret")
+      ->type_name("INVITE");
   command.add_flag("--json", settings->json, "Print JSON");
   command.callback([settings] { init(*settings); });
 }

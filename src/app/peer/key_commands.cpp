@@ -49,7 +49,9 @@ void add_key_commands(CLI::App& program) {
   CLI::App& key = *program.add_subcommand("key", "Show, export or import the publisher key")->require_subcommand(1);
   const auto add = [&](const std::string& name, const std::string& help) {
     CLI::App* command = key.add_subcommand(name, help);
-    command->add_option("--publisher-key", settings->key_file, "The peer's key (default: ~/.config/mosaic/publisher.key)")->type_name("FILE");
+    command
+        ->add_option("--publisher-key", settings->key_file, "The peer's key (default: ~/.config/mosaic/publisher.key)")
+        ->type_name("FILE");
     return command;
   };
   const auto add_copy = [&](const std::string& name, const std::string& help) {

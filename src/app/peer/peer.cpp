@@ -34,8 +34,9 @@ Membership find_membership(const PeerSettings& settings) {
   }
   if (settings.invite.empty()) {
     if (!membership) {
-      throw std::runtime_error(fmt::format(
-          "{} belongs to no network yet. Join one with --join INVITE, or found one with `mosaic init`", settings.data.string()));
+      throw std::runtime_error(
+          fmt::format("{} belongs to no network yet. Join one with --join INVITE, or found one with `mosaic init`",
+                      settings.data.string()));
     }
     return *membership;
   }
@@ -44,8 +45,8 @@ Membership find_membership(const PeerSettings& settings) {
     return {.invite = invite};
   }
   if (membership->invite.secret != invite.secret) {
-    throw std::runtime_error(fmt::format("{} holds data of another network than the invite's; use an empty folder",
-                                         settings.data.string()));
+    throw std::runtime_error(
+        fmt::format("{} holds data of another network than the invite's; use an empty folder", settings.data.string()));
   }
   membership->invite = invite;
   return *membership;

@@ -25,9 +25,10 @@ Probes::Probes(Runtime& runtime, search::Node& node, dht::Options options)
   transport::Rpc& rpc = node.rpc();
   rpc.serve(kPing, [](const transport::Request& request) { request.reply({}); });
   rpc.serve(kReport, [this](const transport::Request& request) { request.reply(own_report().SerializeAsString()); });
-  rpc.answer<wire::CallBackQuestion>(kCallBack, tasks_, [this](transport::Contact from, wire::CallBackQuestion question) {
-    return call_back(from, std::move(question));
-  });
+  rpc.answer<wire::CallBackQuestion>(kCallBack, tasks_,
+                                     [this](transport::Contact from, wire::CallBackQuestion question) {
+                                       return call_back(from, std::move(question));
+                                     });
   if (options_.client_only) {
     reachability_.explanation = "This peer is only a client, so no other peer needs to reach it.";
   } else {
@@ -103,7 +104,8 @@ Task<std::optional<Reachability>> Probes::check() {
     co_return std::nullopt;
   }
   if (answer->incarnation_reached() == static_cast<uint64_t>(self.incarnation)) {
-    co_return Reachability{true, fmt::format("The peer at {} reached this one at {}.", helper.text(), self.address.text())};
+    co_return Reachability{true,
+                           fmt::format("The peer at {} reached this one at {}.", helper.text(), self.address.text())};
   }
   co_return Reachability{
       false, fmt::format("The peer at {} could not reach this one at {}, and sees its datagrams come from {}. Forward "
