@@ -17,7 +17,6 @@ int run(int argc, char** argv) {
   program.require_subcommand(1);
   mosaic::app::add_cluster_commands(program);
   mosaic::app::load::add_load_commands(program);
-  mosaic::app::add_load_commands(program);
   mosaic::app::add_init_command(program);
   mosaic::app::add_peer_command(program);
   mosaic::app::add_key_commands(program);
