@@ -1,0 +1,84 @@
+#include "index/word_policy.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/simulated/seeded_random.h"
+#include "tests/index/clusters.h"
+
+namespace mosaic::index {
+namespace {
+
+class WordPolicyTest : public testing::Test {
+ protected:
+  static std::vector<Member> members_with(const std::vector<WordLoad>& loads) {
+    std::vector<Member> members;
+    members.reserve(loads.size());
+    for (const WordLoad load : loads) {
+      members.push_back({Word{members.size()}, load});
+    }
+    return members;
+  }
+
+  size_t merging(const std::vector<WordLoad>& loads, std::optional<WordLoad> pool = {}, Cause cause = Cause::length) {
+    return members_to_merge(Plan::stripe(kFirstWord, 8, cause, 1000), members_with(loads), pool, limits).size();
+  }
+
+  simulated::SeededRandom random{1};
+  Limits limits{.most = {1000, 1000}};
+};
+
+TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
+  EXPECT_DOUBLE_EQ(Limits::from({}, {}, {}).most.postings, 4000);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, {}).most.postings, 1e6);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, {}).most.lookups_per_second, 1000);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {}, {.split_at = 50}).most.postings, 50);
+  EXPECT_EQ(Limits::from({3e6, 3000}, {}, {.adapt = false}).share({0, 1e9}), 0);
+}
+
+TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
+  const WordLoad peer{.lookups_per_second = 16'000};
+  EXPECT_LT(Limits::from({}, peer, {}).share({.lookups_per_second = 2000}), 1);
+}
+
+TEST_F(WordPolicyTest, IdenticalCodesAreStripedAndOthersSplit) {
+  std::vector<vision::Code> codes(950, random_code(random));
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::stripe);
+  std::ranges::copy(random_codes(50, random), std::back_inserter(codes));
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::stripe);
+  std::ranges::copy(random_codes(1000, random), std::back_inserter(codes));
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::split);
+}
+
+TEST_F(WordPolicyTest, TrafficForOneCodeSplitsNothing) {
+  std::vector<vision::Code> lookups(700, random_code(random));
+  std::ranges::copy(random_codes(300, random), std::back_inserter(lookups));
+  EXPECT_FALSE(plan_for_traffic(kFirstWord, 5000, lookups, 1));
+  EXPECT_TRUE(plan_for_traffic(kFirstWord, 5000, cluster(lookups[0], 1000, random), 1));
+}
+
+TEST_F(WordPolicyTest, AFreshSplitIsNotUndoneHoweverUneven) {
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {125, 0})), 0);
+  EXPECT_EQ(merging({{1, 0}, {1, 0}, {2, 0}, {800, 0}}), 0);
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {1, 125})), 0);
+}
+
+TEST_F(WordPolicyTest, APoolIsFilledHalfwayAtMost) {
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {60, 60})), 8);
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {90, 0})), 5);
+  EXPECT_EQ(merging(std::vector<WordLoad>(3, {90, 0}), WordLoad{450, 0}), 0);
+  EXPECT_EQ(merging(std::vector<WordLoad>(3, {90, 0}), WordLoad{400, 0}), 1);
+}
+
+TEST_F(WordPolicyTest, ALoneWordDoesNotMoveToAnEmptyPool) { EXPECT_EQ(merging({{10, 0}, {600, 0}}), 0); }
+
+TEST_F(WordPolicyTest, ALullUndoesNoSplitForTrafficUnlessTheListsEmptyToo) {
+  limits.most.postings = 1e6;
+  const std::vector<WordLoad> cold(8, {125, 0});
+  EXPECT_EQ(merging(cold, {}, Cause::traffic), 8);
+  limits.quiet = true;
+  EXPECT_EQ(merging(cold, {}, Cause::traffic), 0);
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {10, 0}), {}, Cause::traffic), 8);
+}
+
+}  // namespace
+}  // namespace mosaic::index
