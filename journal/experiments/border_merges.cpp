@@ -160,9 +160,9 @@ int main(int argc, char** argv) {
   run("no drift", false, false, 1, 0);
   run("frozen after one era", true, true, 1, 0);
   run("splits only", true, false, 1, 0);
-  for (const double crowded : {0.0, 0.05, 0.1, 0.15, 0.25}) {
+  for (const double crowded : {0.05, 0.07, 0.1}) {
     run("border merges at " + std::to_string(crowded).substr(0, 4), true, false, crowded, 16);
   }
-  run("no drift, merges at 0.10", false, false, 0.1, 16);
-  run("no drift, merges at 0.15", false, false, 0.15, 16);
+  run("no drift, merges at 0.05", false, false, 0.05, 16);
+  run("no drift, merges at 0.07", false, false, 0.07, 16);
 }

@@ -13,6 +13,7 @@ namespace mosaic::index {
 namespace {
 
 constexpr size_t kMaxListed = 1000;
+constexpr uint16_t kMaxSampled = 2048;
 constexpr size_t kMaxPeersAsked = 1024;
 // Their answers must fit a socket's buffer.
 constexpr size_t kPeersAskedAtOnce = 64;
@@ -46,6 +47,11 @@ Census::Census(Clock& clock, transport::Rpc& rpc, dht::Dht& dht, DiskStore& stor
     : clock_(clock), rpc_(rpc), dht_(dht), store_(store), traffic_(traffic), handovers_(handovers) {
   dht_.reads().serve(kWordLoadService, {.answer = [this](Word word, std::string_view /*question*/, std::string& out) {
                        describe(word).AppendToString(&out);
+                     }});
+  dht_.reads().serve(kSampleService, {.answer = [this](Word word, std::string_view question, std::string& out) {
+                       const std::vector<vision::Code> codes =
+                           store_.sample_codes(word, std::min(ByteReader(question).read<uint16_t>(), kMaxSampled));
+                       out.append(bytes_of_all(std::span(codes)));
                      }});
   rpc_.serve(kListWordsMethod, [this](const transport::Request& request) {
     if (wire::ListWords question; question.ParseFromString(request.body)) {
@@ -103,6 +109,14 @@ Task<std::optional<WordLoad>> Census::load_of(Word word, Time deadline) {
     }
   }
   co_return most;
+}
+
+Task<std::vector<vision::Code>> Census::sample_of(Word word, uint16_t count, Time deadline) {
+  const std::string answer =
+      (co_await dht_.reads().read(kSampleService, word, std::string(bytes_of(count)), deadline)).value_or("");
+  std::vector<vision::Code> codes(answer.size() / sizeof(vision::Code));
+  std::ranges::generate(codes, [reader = ByteReader(answer)]() mutable { return reader.read<vision::Code>(); });
+  co_return codes;
 }
 
 Task<WordsReport> Census::report(size_t count, Time deadline) {

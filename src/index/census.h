@@ -23,6 +23,8 @@ class Census {
 
   // The most that any holder reports. Nothing if none answered, or if the word is ending.
   Task<std::optional<WordLoad>> load_of(Word word, Time deadline);
+  // About `count` codes of the word's postings, or none if no holder answered.
+  Task<std::vector<vision::Code>> sample_of(Word word, uint16_t count, Time deadline);
   // See Index::report_words.
   Task<WordsReport> report(size_t count, Time deadline);
 

@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "dht/routing/directory.h"
+
 namespace mosaic::index {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr Duration kIdlePeriod = 2s;
 // While lists grow or move.
 constexpr Duration kBusyPeriod = 250ms;
 constexpr size_t kMaxHandoversBegun = 4;
-constexpr size_t kTrainingSample = 4096;
+constexpr size_t kTrainingSample = 2048;
 // Outlasts a burst, and the lag of the network's mean load.
 constexpr Duration kHotPatience = 10s;
 constexpr Duration kMaxHotPatience = 10min;
@@ -36,7 +38,8 @@ Limits Gardener::limits() const {
   const auto bytes = static_cast<double>(tools_.store.bytes_in({}));
   // The DHT counts bytes, of records too. This peer's own mix converts them.
   const double mean_postings = bytes > 0 ? mean.bytes * postings / bytes : 0;
-  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()}, options_);
+  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()},
+                      tools_.dht.directory().peer_count(), options_);
 }
 
 bool Gardener::is_live(Word word) const { return !tools_.store.version_of(word, kFateName); }
@@ -68,19 +71,41 @@ Task<> Gardener::divide_long_words() {
   std::erase_if(lists, [limit](const ListSummary& list) { return static_cast<double>(list.length) < limit; });
   std::ranges::sort(lists, std::greater(), [](const ListSummary& list) { return std::pair(list.length, list.word); });
   for (const ListSummary list : lists) {
-    if (tools_.handovers.running() >= kMaxHandoversBegun || !tools_.dht.leads(list.word) || !is_live(list.word)) {
-      continue;
+    if (tools_.handovers.running() < kMaxHandoversBegun && tools_.dht.leads(list.word) && is_live(list.word)) {
+      co_await divide(list, limit);
     }
-    std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, kTrainingSample);
-    if (sample.empty()) {
-      continue;
-    }
-    std::optional<Plan> plan = co_await plan_on_worker([list, sample = std::move(sample), seed = runtime_.random()] {
-      return plan_for_length(list.word, list.length, sample, seed);
-    });
-    if (plan) {
-      tools_.handovers.begin(std::move(*plan));
-    }
+  }
+}
+
+Task<> Gardener::divide(ListSummary list, double limit) {
+  std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, kTrainingSample);
+  if (sample.empty()) {
+    co_return;
+  }
+  const Time deadline = runtime_.clock.now() + kAskTimeout;
+  const std::optional<Word> neighbour =
+      options_.border_merges ? neighbour_to_join(tools_.vocabulary, list.word, sample) : std::nullopt;
+  const std::optional<WordLoad> beyond =
+      neighbour ? co_await tools_.census.load_of(*neighbour, deadline) : std::nullopt;
+  // A neighbour that is due to split itself might choose another partner at the same moment.
+  const bool joining = beyond && beyond->postings < limit;
+  ListSummary whole = list;
+  if (joining) {
+    whole = {union_of(list.word, *neighbour), list.length + static_cast<uint64_t>(beyond->postings)};
+    const auto count = static_cast<uint16_t>(sample.size() * (whole.length - list.length) / list.length);
+    std::ranges::copy(co_await tools_.census.sample_of(*neighbour, count, deadline), std::back_inserter(sample));
+  }
+  const std::optional<Plan> plan =
+      co_await plan_on_worker([whole, sample = std::move(sample), seed = runtime_.random()] {
+        return plan_for_length(whole.word, whole.length, sample, seed);
+      });
+  if (plan && !joining) {
+    tools_.handovers.begin(*plan);
+  } else if (plan && co_await tools_.writer.propose({*plan}, deadline)) {
+    // The union has split before anything merges into it, so each posting moves once.
+    co_await tools_.writer.propose(
+        {Plan::merge(list.word, whole.word, Cause::border), Plan::merge(*neighbour, whole.word, Cause::border)},
+        deadline);
   }
 }
 

@@ -39,6 +39,8 @@ class Gardener {
 
   Task<> tend_lists();
   Task<> divide_long_words();
+  // Splits or stripes the word, together with a neighbour if their border is crowded.
+  Task<> divide(ListSummary list, double limit);
   Task<> divide_hot_words();
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);

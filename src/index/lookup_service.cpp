@@ -8,8 +8,8 @@
 namespace mosaic::index {
 namespace {
 
-// Bounds the answers that wait in memory, at 1 KB each.
-constexpr size_t kMaxPrepared = 256;
+// Bounds the answers that wait in memory, at up to 8 KB each.
+constexpr size_t kMaxPrepared = 128;
 
 bool same(const Lookup& one, const Lookup& other) {
   return one.word == other.word && one.code == other.code && one.wanted_hits == other.wanted_hits &&

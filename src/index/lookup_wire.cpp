@@ -43,9 +43,7 @@ bool parse_answer(std::string_view bytes, Nearest& nearest, Redirect& redirect) 
   nearest.list_length = reader.read<uint32_t>();
   nearest.background = reader.read<uint16_t>();
   nearest.hit_count = reader.read<uint8_t>();
-  if (nearest.hit_count > kMaxHits) {
-    return false;
-  }
+  static_assert(kMaxHits == UINT8_MAX);
   for (size_t hit = 0; hit < nearest.hit_count; ++hit) {
     nearest.hit_slots[hit] = Hit::read(reader);
   }

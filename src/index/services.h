@@ -9,6 +9,7 @@ namespace mosaic::index {
 inline constexpr dht::ServiceId kLookupService{0};
 inline constexpr dht::ServiceId kAuditService{1};
 inline constexpr dht::ServiceId kWordLoadService{2};
+inline constexpr dht::ServiceId kSampleService{3};
 
 inline constexpr transport::Method kListWordsMethod{40, transport::Priority::write};
 

@@ -7,6 +7,10 @@ namespace {
 
 constexpr double kSmoothingSeconds = 10;
 constexpr double kQuietPerSecond = 0.05;
+// At full size a hot word draws only a few lookups a second, so after a while a smaller sample has to do.
+constexpr size_t kSampleSize = 1024;
+constexpr size_t kLeastSampleSize = 128;
+constexpr Duration kSamplingTime = 10s;
 // Lookups for words that do not exist must not fill the memory.
 constexpr size_t kMaxWords = 65'536;
 
@@ -18,7 +22,7 @@ void TrafficMeter::count(Word word, const vision::Code& code) {
   }
   Traffic& traffic = words_[word];
   ++traffic.since_update;
-  if (traffic.sampling && traffic.sample.size() < kSampleSize) {
+  if (traffic.sampling_since && traffic.sample.size() < kSampleSize) {
     traffic.sample.push_back(code);
   }
 }
@@ -47,10 +51,11 @@ double TrafficMeter::total_per_second() const {
 
 std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
   Traffic& traffic = words_[word];
-  traffic.sampling = traffic.sample.size() < kSampleSize;
-  if (traffic.sampling) {
+  traffic.sampling_since = traffic.sampling_since.value_or(updated_);
+  if (traffic.sample.size() < (updated_ - *traffic.sampling_since < kSamplingTime ? kSampleSize : kLeastSampleSize)) {
     return std::nullopt;
   }
+  traffic.sampling_since.reset();
   return std::exchange(traffic.sample, {});
 }
 

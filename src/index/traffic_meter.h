@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "index/word.h"
@@ -13,13 +14,11 @@ namespace mosaic::index {
 // The lookups that this peer serves, by word.
 class TrafficMeter {
  public:
-  static constexpr size_t kSampleSize = 1024;
-
   struct Traffic {
     // Smoothed over about ten seconds.
     double per_second = 0;
     uint64_t since_update = 0;
-    bool sampling = false;
+    std::optional<Time> sampling_since;
     std::vector<vision::Code> sample;
   };
 
@@ -33,7 +32,7 @@ class TrafficMeter {
   double total_per_second() const;
   const std::map<Word, Traffic>& words() const { return words_; }
 
-  // Starts to collect the codes that the word is asked for. Once there are kSampleSize, returns them and stops.
+  // Starts to collect the codes that the word is asked for. Once there are enough, returns them and stops.
   std::optional<std::vector<vision::Code>> take_sample(Word word);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 namespace mosaic::index {
@@ -9,11 +10,16 @@ namespace {
 
 constexpr size_t kFanout = 8;
 constexpr double kShareOfMeanPeer = 1.0 / 3;
-// Fewer postings than this train poor centres, and fewer lookups trouble no holder.
-constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 100};
+// Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
+constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
+// Over the whole network. A few searches a second trouble no holder.
+constexpr double kQuietLookupsPerSecond = 500;
 // A split is fruitless if one successor takes more than this.
 constexpr double kMostKeptByLength = 0.9;
 constexpr double kMostKeptByTraffic = 0.6;
+// A border is crowded if this share of a word's postings lies within one step of it. See journal/border-merges.md.
+constexpr double kCrowdedBorder = 0.07;
+constexpr uint32_t kNearBorder = 16;
 // A pool is filled to this share of the limit at most, so it has to double before it splits.
 constexpr double kFullPool = 0.5;
 // A fresh split's successors add up to the limit, and none merges until they have fallen below this share of it.
@@ -41,14 +47,19 @@ WordLoad total_of(std::span<const Member> members) {
 
 }  // namespace
 
-Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, const IndexOptions& options) {
+Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const IndexOptions& options) {
+  const double quiet_rate = kQuietLookupsPerSecond / static_cast<double>(std::max<size_t>(peers, 1));
+  const bool quiet = mean_peer.lookups_per_second < quiet_rate;
+  if (quiet) {
+    mean_peer.lookups_per_second = quiet_rate / kShareOfMeanPeer;
+  }
   const auto limit = [&](double WordLoad::* measure) {
     return std::max(kLeastLimit.*measure, kShareOfMeanPeer * std::max(mean_peer.*measure, this_peer.*measure / 2));
   };
   return {
       .most = {options.split_at ? static_cast<double>(*options.split_at) : limit(&WordLoad::postings),
                options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
-      .quiet = mean_peer.lookups_per_second < kLeastLimit.lookups_per_second,
+      .quiet = quiet,
   };
 }
 
@@ -70,6 +81,22 @@ std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const
     return std::nullopt;
   }
   return Plan::split(word, std::move(centres), Cause::traffic, length);
+}
+
+std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, std::span<const vision::Code> postings) {
+  std::map<Word, size_t> near;
+  for (const vision::Code& code : postings) {
+    const Quantized quantized = vocabulary.quantize(code);
+    if (quantized.word == word && quantized.second && quantized.margin < kNearBorder) {
+      ++near[*quantized.second];
+    }
+  }
+  const auto most = std::ranges::max_element(near, {}, [](const auto& neighbour) { return neighbour.second; });
+  if (most == near.end() ||
+      static_cast<double>(most->second) <= kCrowdedBorder * static_cast<double>(postings.size())) {
+    return std::nullopt;
+  }
+  return most->first;
 }
 
 bool has_shrunk(std::span<const Member> members, const Limits& limits) {

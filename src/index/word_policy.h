@@ -19,7 +19,7 @@ struct WordLoad {
 // The load at which a word is divided.
 struct Limits {
   // The network's mean lags behind a sudden rise, so this peer's own load sets a floor.
-  static Limits from(WordLoad mean_peer, WordLoad this_peer, const IndexOptions& options);
+  static Limits from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const IndexOptions& options);
 
   // 1 at either limit.
   double share(WordLoad load) const;
@@ -34,6 +34,10 @@ Plan plan_for_length(Word word, uint64_t length, std::span<const vision::Code> p
 // Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
 // then only more holders help.
 std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed);
+
+// The neighbour whose border with the word runs through a crowd of the word's postings, if there is one. A border that
+// was trained on the present postings avoids crowds, so this one is older than the cluster that it cuts.
+std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, std::span<const vision::Code> postings);
 
 struct Member {
   Word word{};

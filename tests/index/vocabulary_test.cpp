@@ -196,8 +196,8 @@ TEST_F(VocabularyTest, AnExportHasTheSameWordsAndShowsAnyDamage) {
   for (size_t place = 0; place < file.size(); ++place) {
     std::string damaged = file;
     damaged[place] ^= 1;
-    EXPECT_FALSE(
-        read_vocabulary_file(damaged, [&](const Plan& plan) { EXPECT_EQ(plan, *imported.retirement_of(plan.word())); }));
+    EXPECT_FALSE(read_vocabulary_file(
+        damaged, [&](const Plan& plan) { EXPECT_EQ(plan, *imported.retirement_of(plan.word())); }));
   }
 }
 

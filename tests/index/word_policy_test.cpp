@@ -28,16 +28,22 @@ class WordPolicyTest : public testing::Test {
 };
 
 TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
-  EXPECT_DOUBLE_EQ(Limits::from({}, {}, {}).most.postings, 4000);
-  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, {}).most.postings, 1e6);
-  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, {}).most.lookups_per_second, 1000);
-  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {}, {.split_at = 50}).most.postings, 50);
-  EXPECT_EQ(Limits::from({3e6, 3000}, {}, {.adapt = false}).share({0, 1e9}), 0);
+  EXPECT_DOUBLE_EQ(Limits::from({}, {}, 8, {}).most.postings, 4000);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, 8, {}).most.postings, 1e6);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {3e6, 3000}, 8, {}).most.lookups_per_second, 1000);
+  EXPECT_DOUBLE_EQ(Limits::from({3e6, 3000}, {}, 8, {.split_at = 50}).most.postings, 50);
+  EXPECT_EQ(Limits::from({3e6, 3000}, {}, 8, {.adapt = false}).share({0, 1e9}), 0);
+}
+
+TEST_F(WordPolicyTest, ARateThatIsTrivialForEightPeersCountsAtFullSize) {
+  const WordLoad peer{.lookups_per_second = 12};
+  EXPECT_LT(Limits::from(peer, peer, 8, {}).share(peer), 1);
+  EXPECT_DOUBLE_EQ(Limits::from(peer, peer, 60'000, {}).share(peer), 3);
 }
 
 TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
   const WordLoad peer{.lookups_per_second = 16'000};
-  EXPECT_LT(Limits::from({}, peer, {}).share({.lookups_per_second = 2000}), 1);
+  EXPECT_LT(Limits::from({}, peer, 8, {}).share({.lookups_per_second = 2000}), 1);
 }
 
 TEST_F(WordPolicyTest, IdenticalCodesAreStripedAndOthersSplit) {
