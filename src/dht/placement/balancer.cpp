@@ -13,14 +13,16 @@ constexpr int kShallowestDepth = 4;
 constexpr int kExtraDepthForLoad = 3;
 constexpr size_t kMaxExtraHolders = 28;
 // The rest are shares of the mean peer's load. A range averages an eighth at each holder.
-constexpr double kHeavyRange = 0.4;
+constexpr double kHeavyRange = 0.3;
 constexpr double kHotRange = 0.7;
 constexpr double kCooledRange = 0.2;
 constexpr double kBusyPeer = 1.12;
 constexpr double kIdlePeer = 0.6;
 // A move must be clearly worth its copying, or ranges would follow noise.
 constexpr double kLeastGain = 0.15;
-constexpr int kLongestRestSeconds = 20;
+// A busy peer that finds no move worth making probably has a range that is too heavy to move whole.
+constexpr int kTriesBeforeSplit = 3;
+constexpr int kLongestRestSeconds = 10;
 
 // Grows steeply, so that evening out the largest loads counts for most.
 double strain(Share share, double capacity) {
@@ -52,6 +54,9 @@ uint8_t natural_depth(size_t peers) {
 }
 
 void Balancer::tick() {
+  if (!wants_to_shed()) {
+    fruitless_tries_ = 0;
+  }
   std::vector<const Seat*> movable;
   bool moving = shedding_;
   for (const auto& [first, seat] : seats_.all()) {
@@ -83,7 +88,7 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   if (config.extra_holders > 0 && share.reads < kCooledRange) {
     return Wish{.extra_holders = config.extra_holders / 2};
   }
-  if (config.extra_holders == 0 && share.largest() > kHeavyRange && config.range.depth < natural + kExtraDepthForLoad) {
+  if (share.reads > kHotRange && may_split_for_load(config)) {
     return Wish{.split = true};
   }
   const size_t most = std::min(kHolders + kMaxExtraHolders, context_.directory.peer_count());
@@ -91,6 +96,25 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
     return Wish{.extra_holders = std::min(most, holders + (holders / 2)) - kHolders};
   }
   return std::nullopt;
+}
+
+bool Balancer::may_split_for_load(const Config& config) const {
+  return config.extra_holders == 0 &&
+         config.range.depth < natural_depth(context_.directory.peer_count()) + kExtraDepthForLoad;
+}
+
+void Balancer::split_heaviest() {
+  const Seat* heaviest = nullptr;
+  double heaviest_share = kHeavyRange;
+  for (const auto& [first, seat] : seats_.all()) {
+    if (is_settled(seat) && may_split_for_load(seat.config) && loads_.share(seat).largest() > heaviest_share) {
+      heaviest = &seat;
+      heaviest_share = loads_.share(seat).largest();
+    }
+  }
+  if (heaviest != nullptr) {
+    steward_.wish(*heaviest, {.split = true});
+  }
 }
 
 bool Balancer::wants_to_shed() const {
@@ -138,6 +162,9 @@ Task<> Balancer::shed(Config config) {
 
   fruitless_tries_ = successor ? 0 : std::min(fruitless_tries_ + 1, kLongestRestSeconds);
   rest_until_ = context_.now() + (fruitless_tries_ * 1s);
+  if (fruitless_tries_ >= kTriesBeforeSplit) {
+    split_heaviest();
+  }
   if (successor && co_await loads_.reserve(successor->peer)) {
     if (const Seat* seat = seats_.at(config)) {
       steward_.wish(*seat, {.successor = successor});

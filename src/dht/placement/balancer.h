@@ -19,6 +19,8 @@ class Balancer {
  private:
   // For the first holder: the change of shape that the range needs, if any.
   std::optional<Wish> reshape(const Seat& seat) const;
+  bool may_split_for_load(const Config& config) const;
+  void split_heaviest();
   bool wants_to_shed() const;
   Task<> shed(Config config);
   // How much more even the load would be if the offer's peer took the seat's range from this one.

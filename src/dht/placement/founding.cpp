@@ -19,7 +19,7 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kTellTimeout = 3s;
 constexpr int kTellRounds = 10;
 constexpr size_t kToldAtOnce = 256;
-constexpr size_t kWindow = 12;
+constexpr size_t kWindow = 48;
 constexpr size_t kWidestWindow = 512;
 
 template <typename Label>

@@ -114,7 +114,8 @@ void Loads::average_samples() {
 }
 
 void Loads::heard(Address from, const wire::Load& load) {
-  if (load.capacity() > 0) {
+  // Before the founding every peer is empty, which says nothing of the mean afterwards.
+  if (load.capacity() > 0 && (context_.directory.has_routes() || from == context_.self.address)) {
     samples_[from] = {context_.now(), load};
   }
 }

@@ -1,0 +1,71 @@
+#include "dht/epochs/config.h"
+
+#include <gtest/gtest.h>
+
+#include "dht/placement/draft.h"
+
+namespace mosaic::dht {
+namespace {
+
+PeerInfo peer(uint32_t number) { return {PeerId{number}, Incarnation{number}, {number, 1}, number, 0}; }
+
+PeerInfo restarted(uint32_t number) {
+  PeerInfo info = peer(number);
+  info.incarnation = Incarnation{number + 100};
+  return info;
+}
+
+PeerInfo wiped(uint32_t number) {
+  PeerInfo info = restarted(number);
+  info.id = PeerId{number + 100};
+  return info;
+}
+
+Config founded(uint32_t size) {
+  std::vector<Candidate> candidates;
+  for (uint32_t number = 1; number <= size; ++number) {
+    candidates.push_back({peer(number)});
+  }
+  return Draft::found({}, candidates);
+}
+
+using Peers = std::vector<PeerInfo>;
+
+TEST(Quorum, NeedsAMajorityOfUnrestartedVoters) {
+  EXPECT_TRUE(founded(7).is_quorum(Peers{peer(1), peer(2), peer(6), peer(7)}));
+  EXPECT_FALSE(founded(7).is_quorum(Peers{peer(1), peer(2), peer(3), restarted(4), restarted(5)}));
+  EXPECT_FALSE(founded(7).is_quorum(Peers{peer(1), peer(1), peer(2), peer(3), peer(8)}));
+}
+
+TEST(Quorum, OrTwoMoreOfAnyKind) {
+  EXPECT_TRUE(founded(7).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4), wiped(5), wiped(6)}));
+  EXPECT_TRUE(founded(3).is_quorum(Peers{restarted(1), restarted(2), wiped(3)}));
+  EXPECT_FALSE(founded(5).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4)}));
+}
+
+TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {
+  EXPECT_FALSE(founded(7).is_quorum(Peers{restarted(1), restarted(2), restarted(3), wiped(4), wiped(5), wiped(6)}));
+  EXPECT_FALSE(founded(3).is_quorum(Peers{restarted(1), wiped(2), wiped(3)}));
+}
+
+TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
+  Draft replacing(founded(7));
+  replacing.dismiss(0, false);
+  replacing.dismiss(1, false);
+  replacing.recruit(std::vector<Candidate>{{peer(5)}, {peer(6)}});
+  const Config short_of_copies = *replacing.finish();
+  EXPECT_TRUE(short_of_copies.lists(peer(1)));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Peers{peer(3), peer(4), peer(5), peer(6)}));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Peers{peer(1), peer(2), peer(3), peer(4)}));
+  EXPECT_TRUE(short_of_copies.is_recovered_by(Peers{peer(1), peer(3), peer(4), peer(5)}));
+
+  Draft promoting(short_of_copies);
+  promoting.promote(*short_of_copies.seat_of(peer(5)));
+  EXPECT_FALSE(promoting.finish()->lists(peer(1)));
+  EXPECT_FALSE(promoting.finish()->lists(peer(6)));
+}
+
+TEST(Config, SurvivesTheWire) { EXPECT_EQ(from_wire(to_wire(founded(7))), founded(7)); }
+
+}  // namespace
+}  // namespace mosaic::dht

@@ -1,0 +1,195 @@
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+class EverySize : public ::testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Peers, EverySize, ::testing::Values(3, 4, 5, 6, 7, 8, 20));
+
+TEST_P(EverySize, RestartOfAllWithOneDiskWipedLosesNothing) {
+  TestNetwork network(GetParam());
+  network.put_many(100);
+  TestPeer& wiped = *network.holders(network.saved.begin()->first).front();
+  for (TestPeer& peer : network.peers) {
+    peer.kill();
+  }
+  wiped.disk = {};
+  for (TestPeer& peer : network.peers) {
+    peer.start();
+  }
+  network.settle();
+  network.expect_nothing_lost();
+  network.put_many(20);
+}
+
+TEST_P(EverySize, TwoCrashesAtOnceLoseNothing) {
+  TestNetwork network(GetParam());
+  network.put_many(100);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  holders[0]->kill();
+  holders[1]->kill();
+  EXPECT_EQ(network.put(*holders[2], kKey, "after", 5s), GetParam() >= 5);
+  holders[0]->start();
+  holders[1]->start();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST_P(EverySize, AnOldDiskNeverAnswersWithOldData) {
+  TestNetwork network(GetParam());
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "old"));
+  TestPeer& returning = *network.holders(kKey).front();
+  const MemoryStore::Contents backup = returning.disk;
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "new"));
+  returning.kill();
+  returning.disk = backup;
+  returning.start();
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_EQ(network.get(returning, kKey).value_or("new"), "new");
+    network.world.run_for(50ms);
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Crashes, TwoOldDisksInARestartOfAllLoseNothing) {
+  TestNetwork network(8);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "old"));
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  const MemoryStore::Contents backups[] = {holders[0]->disk, holders[1]->disk};
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "new"));
+  for (TestPeer& peer : network.peers) {
+    peer.kill();
+  }
+  holders[0]->disk = backups[0];
+  holders[1]->disk = backups[1];
+  for (TestPeer& peer : network.peers) {
+    if (&peer != holders[3]) {
+      peer.start();
+    }
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Crashes, ReadsCarryOnWhileTwoHoldersAreReplaced) {
+  TestNetwork network(16);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
+  TestPeer& reader = network.stranger_to(kKey);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  holders[0]->kill();
+  holders[2]->kill();
+  for (int i = 0; i < 500; ++i) {
+    ASSERT_EQ(network.get(reader, kKey, 200ms), "value") << i;
+    network.world.run_for(20ms);
+  }
+  network.settle(1s);
+}
+
+TEST(Crashes, APausedHolderAnswersNothingStaleWhenItWakes) {
+  TestNetwork network(8);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "old"));
+  TestPeer& sleeper = *network.holders(kKey)[1];
+  sleeper.host.clock().pause();
+  network.world.fabric().isolate(sleeper.host.address());
+  ASSERT_TRUE(network.put(network.stranger_to(kKey), kKey, "new"));
+  sleeper.host.clock().resume();
+  EXPECT_EQ(network.get(sleeper, kKey), std::nullopt);
+  network.world.fabric().heal();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Crashes, AHolderThatCannotReceiveIsDropped) {
+  TestNetwork network(8);
+  TestPeer& deaf = *network.holders(kKey)[1];
+  TestPeer& writer = network.stranger_to(kKey);
+  for (const TestPeer& peer : network.peers) {
+    network.world.fabric().block(peer.host.address(), deaf.host.address());
+  }
+  EXPECT_TRUE(network.put(writer, kKey, "value", 12s));
+}
+
+TEST(Crashes, OneBrokenLinkEvictsNobody) {
+  TestNetwork network(8);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  network.world.fabric().partition({holders[1]->host.address()}, {holders[2]->host.address()});
+  network.world.run_for(20s);
+  EXPECT_EQ(network.holders(kKey), holders);
+}
+
+TEST(Crashes, AStallOfEveryPeerEvictsNobody) {
+  TestNetwork network(8);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  for (TestPeer& peer : network.peers) {
+    peer.host.clock().pause();
+  }
+  network.world.run_for(20s);
+  for (TestPeer& peer : network.peers) {
+    peer.host.clock().resume();
+    network.world.run_for(100ms);
+  }
+  network.world.run_for(10s);
+  EXPECT_EQ(network.holders(kKey), holders);
+}
+
+TEST(Crashes, EveryPeerMayComeBackAtANewAddress) {
+  TestNetwork network(7);
+  network.put_many(50);
+  for (TestPeer& peer : network.peers) {
+    peer.kill();
+    peer.host.move_to(network.world.new_address());
+  }
+  for (TestPeer& peer : network.peers) {
+    peer.options.contacts = {network.peers[0].host.address()};
+    peer.start();
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Crashes, DamageIsRepairedAndNeverServed) {
+  TestNetwork network(5);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
+  TestPeer& damaged = *network.holders(kKey).front();
+  damaged.running->store.lose(Range::around(kKey, 20));
+  EXPECT_EQ(network.get(damaged, kKey), "value");
+  network.world.run_for(3s);
+  network.settle();
+  EXPECT_TRUE(damaged.stores(kKey));
+}
+
+TEST(Crashes, ARestartCopiesOnlyTheDifference) {
+  TestNetwork network(4);
+  network.put_many(2000, 1000);
+  network.peers[1].kill();
+  network.put_many(20, 1000);
+  network.peers[1].start();
+  network.settle();
+  network.expect_nothing_lost();
+  EXPECT_LT(network.peers[1].dht().status().repair_bytes_received, 25'000);
+}
+
+TEST(Crashes, OnlyTheOperatorRevivesARangeWithoutAQuorum) {
+  TestNetwork network(7);
+  network.put_many(50);
+  for (size_t i = 3; i < 7; ++i) {
+    network.peers[i].kill();
+  }
+  network.world.run_for(30s);
+  EXPECT_EQ(network.get(network.peers[0], kKey), std::nullopt);
+  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).size(), 16);
+  std::erase_if(network.saved, [&](const auto& entry) {
+    return std::ranges::none_of(network.live(), [&](const TestPeer* peer) { return peer->stores(entry.first); });
+  });
+  ASSERT_GT(network.saved.size(), 20);
+  network.settle();
+  network.expect_nothing_lost();
+  network.put_many(20);
+  EXPECT_TRUE(network.world.run(network.peers[0].dht().force_recovery()).empty());
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing

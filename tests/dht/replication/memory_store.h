@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "dht/store.h"
+
+namespace mosaic::dht::testing {
+
+// The obvious store. A copy of its `Contents` is an old disk.
+class MemoryStore final : public Store {
+ public:
+  struct Contents {
+    std::map<std::pair<Key, std::string>, std::pair<Version, std::string>> entries;
+    std::map<std::string, std::string, std::less<>> notes;
+  };
+
+  MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
+
+  bool apply(const Batch& batch) override {
+    if (full) {
+      return false;
+    }
+    for (const Entry& entry : batch) {
+      auto& stored = contents_.entries[{entry.key, std::string(entry.name)}];
+      stored = std::max(stored, {entry.version, std::string(entry.value)});
+    }
+    return true;
+  }
+
+  Future<bool> sync() override {
+    const Promise<bool> synced(clock_);
+    clock_.schedule(clock_.now() + 1ms, [synced] { synced.set(true); });
+    return synced.future();
+  }
+
+  void scan(Key key, std::string_view name, Key last, const Visitor& visit) override {
+    auto at = contents_.entries.lower_bound({key, std::string(name)});
+    while (at != contents_.entries.end() && at->first.first <= last &&
+           visit({at->first.first, at->first.second, at->second.first, at->second.second})) {
+      ++at;
+    }
+  }
+
+  void drop(Range range) override {
+    std::erase_if(contents_.entries, [&](const auto& entry) { return range.contains(entry.first.first); });
+  }
+
+  uint64_t bytes_in(Range range) const override {
+    uint64_t bytes = 0;
+    for (auto at = contents_.entries.lower_bound({range.first, {}});
+         at != contents_.entries.end() && range.contains(at->first.first); ++at) {
+      bytes += at->second.second.size() + 1;
+    }
+    return bytes;
+  }
+
+  uint64_t room_bytes() const override { return full ? 0 : uint64_t{1} << 40; }
+  void on_loss(std::function<void(Range)> handler) override { on_loss_ = std::move(handler); }
+
+  void put_note(std::string_view name, std::string_view value) override {
+    contents_.notes.erase(std::string(name));
+    if (!value.empty()) {
+      contents_.notes.emplace(name, value);
+    }
+  }
+  const std::map<std::string, std::string, std::less<>>& notes() const override { return contents_.notes; }
+
+  void lose(Range range) {
+    drop(range);
+    on_loss_(range);
+  }
+
+  bool full = false;
+
+ private:
+  Clock& clock_;
+  Contents& contents_;
+  std::function<void(Range)> on_loss_;
+};
+
+}  // namespace mosaic::dht::testing

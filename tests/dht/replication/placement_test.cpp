@@ -1,0 +1,142 @@
+#include <ranges>
+
+#include "dht/placement/founding.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+size_t ranges_held(const TestPeer& peer) {
+  return std::ranges::count(peer.dht().status().ranges, "serving", &RangeStatus::role);
+}
+
+std::optional<std::string> leave(TestNetwork& network, TestPeer& peer) {
+  auto refusal = network.world.run(peer.dht().leave(peer.host.clock().now() + 30s));
+  if (!refusal) {
+    peer.kill();
+  }
+  return refusal;
+}
+
+TEST(Placement, FoundingSpreadsRangesEvenlyOverMachinesAndRegions) {
+  simulated::SeededRandom random(1);
+  std::vector<PeerInfo> roster;
+  for (uint32_t i = 0; i < 600; ++i) {
+    roster.push_back({PeerId{random()}, Incarnation{random()}, {i, 1}, i % 12, i % 3});
+  }
+  std::map<PeerId, int> held;
+  const std::vector<Config> configs = deal_ranges(roster);
+  for (const Config& config : configs) {
+    std::set<uint32_t> machines;
+    std::set<uint32_t> regions;
+    for (const PeerInfo& holder : config.peers(Role::serving)) {
+      ++held[holder.id];
+      machines.insert(holder.machine);
+      regions.insert(holder.region);
+    }
+    ASSERT_EQ(machines.size(), 4);
+    ASSERT_EQ(regions.size(), 3);
+    ASSERT_EQ(config.voter_count(), 7);
+  }
+  const double mean = 4.0 * static_cast<double>(configs.size()) / 600;
+  EXPECT_LT(std::ranges::max(held | std::views::values), 2 * mean);
+}
+
+TEST(Placement, ANetworkGrowsFromThreePeersByJoins) {
+  TestNetwork network(3);
+  network.put_many(200);
+  while (network.peers.size() < 32) {
+    network.add();
+  }
+  network.world.run_for(90s);
+  network.settle();
+  network.expect_nothing_lost();
+  for (const TestPeer& peer : network.peers) {
+    EXPECT_GE(ranges_held(peer), 4);
+    EXPECT_LE(ranges_held(peer), 11);
+  }
+  size_t copies = 0;
+  for (const TestPeer& peer : network.peers) {
+    copies += peer.disk.entries.size();
+  }
+  EXPECT_EQ(copies, 4 * network.saved.size());
+}
+
+TEST(Placement, LosingAWholeMachineLosesNothing) {
+  TestNetwork network(12, 3);
+  network.put_many(100);
+  for (size_t i = 1; i < 12; i += 3) {
+    network.peers[i].kill();
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Placement, PeersLeaveDownToThreeAndTheRestCanRestart) {
+  TestNetwork network(8);
+  network.put_many(100);
+  for (size_t i = 7; i >= 3; --i) {
+    ASSERT_EQ(leave(network, network.peers[i]), std::nullopt);
+    ASSERT_TRUE(network.put(network.peers[0], Key{i << 60}, "at once", 500ms));
+    network.expect_nothing_lost();
+  }
+  EXPECT_NE(leave(network, network.peers[2]), std::nullopt);
+  for (TestPeer* peer : network.live()) {
+    peer->kill();
+    peer->start();
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Placement, AFullPeerShedsItsRangesAndWritesGoOn) {
+  TestNetwork network(8);
+  network.put_many(50);
+  network.peers[3].running->store.full = true;
+  network.put_many(50);
+  network.world.run_for(30s);
+  EXPECT_EQ(ranges_held(network.peers[3]), 0);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Placement, ALargerPeerTakesMoreRanges) {
+  TestNetwork network(16);
+  network.peers[5].kill();
+  network.peers[5].options.capacity = 3;
+  network.peers[5].start();
+  network.world.run_for(120s);
+  EXPECT_GE(ranges_held(network.peers[5]), 15);
+}
+
+TEST(Placement, AHotKeyGainsHoldersAndLosesThemWhenItCools) {
+  constexpr Key kHot{42};
+  TestNetwork network(24);
+  ASSERT_TRUE(network.put(network.peers[0], kHot, "popular"));
+  for (const Time until = network.world.now() + 20s; network.world.now() < until;) {
+    ASSERT_EQ(network.get(network.peers[network.world.random().below(24)], kHot), "popular");
+    network.world.run_for(500us);
+  }
+  EXPECT_GE(network.holders(kHot).size(), 9);
+  network.world.run_for(60s);
+  EXPECT_EQ(network.holders(kHot).size(), 4);
+}
+
+TEST(Placement, AnIdleNetworkDecidesNoEpochs) {
+  TestNetwork network(32);
+  network.put_many(300);
+  network.world.run_for(60s);
+  const auto epochs = [&] {
+    uint64_t total = 0;
+    for (const TestPeer& peer : network.peers) {
+      total += peer.dht().status().epochs_decided;
+    }
+    return total;
+  };
+  const uint64_t before = epochs();
+  network.world.run_for(120s);
+  EXPECT_EQ(epochs(), before);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing

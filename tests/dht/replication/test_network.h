@@ -1,0 +1,168 @@
+// A simulated network of bare DHT peers that store one value under each key.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "dht/dht.h"
+#include "dht/routing/directory.h"
+#include "dht/routing/reads.h"
+#include "runtime/simulated/world.h"
+#include "tests/dht/replication/memory_store.h"
+
+namespace mosaic::dht::testing {
+
+inline constexpr ServiceId kGetValue{0};
+
+struct RunningPeer {
+  RunningPeer(simulated::Host& host, MemoryStore::Contents& contents, const Options& options)
+      : rpc(host.runtime(), {}, host.address()),
+        store(host.clock(), contents),
+        dht(host.runtime(), rpc, store, options) {
+    dht.reads().serve(kGetValue, {.answer = [this](Key key, std::string_view, std::string& out) {
+                        store.scan(key, {}, key, [&](const Entry& entry) {
+                          out += entry.value;
+                          return true;
+                        });
+                      }});
+  }
+
+  transport::Rpc rpc;
+  MemoryStore store;
+  Dht dht;
+};
+
+struct TestPeer {
+  simulated::Host& host;
+  Options options;
+  MemoryStore::Contents disk;
+  std::unique_ptr<RunningPeer> running;
+
+  Dht& dht() const { return running->dht; }
+  void start() { running = std::make_unique<RunningPeer>(host, disk, options); }
+  void kill() {
+    host.crash([this] { running.reset(); });
+  }
+  bool stores(Key key) const { return disk.entries.contains({key, "v"}); }
+};
+
+class TestNetwork {
+ public:
+  explicit TestNetwork(size_t size, size_t machines = 1000, uint64_t seed = 1) : world(seed), machines_(machines) {
+    for (size_t i = 0; i < size; ++i) {
+      add(i == 0 ? size : 0);
+    }
+    settle();
+  }
+
+  TestPeer& add(size_t founding_peers = 0) {
+    Options options{.machine = std::to_string(peers.size() % machines_), .founding_peers = founding_peers};
+    for (const TestPeer* peer : live()) {
+      options.contacts = {peer->host.address()};
+    }
+    TestPeer& peer = peers.emplace_back(world.add_host(), options, MemoryStore::Contents(), nullptr);
+    peer.start();
+    peer.options.founding_peers = 0;
+    if (peers.size() == 2) {
+      peers[0].options.contacts = {peer.host.address()};
+    }
+    return peer;
+  }
+
+  std::vector<TestPeer*> live() {
+    std::vector<TestPeer*> found;
+    for (TestPeer& peer : peers) {
+      if (peer.running) {
+        found.push_back(&peer);
+      }
+    }
+    return found;
+  }
+
+  // Runs until every live peer is ready and every range has all the live holders that it can have.
+  void settle(Duration limit = 60s) {
+    const Time until = world.now() + limit;
+    do {
+      world.run_for(100ms);
+    } while (!is_settled() && world.now() < until);
+    EXPECT_TRUE(is_settled());
+  }
+
+  // The serving holders as the first live peer knows them, in order.
+  std::vector<TestPeer*> holders(Key key) {
+    std::vector<TestPeer*> found;
+    for (const PeerInfo& holder : live().front()->dht().directory().route(key)->holders) {
+      found.push_back(
+          &*std::ranges::find(peers, holder.address, [](const TestPeer& peer) { return peer.host.address(); }));
+    }
+    return found;
+  }
+
+  TestPeer& stranger_to(Key key) {
+    const std::vector<TestPeer*> holding = holders(key);
+    const std::vector<TestPeer*> all = live();
+    return **std::ranges::find_if(all, [&](TestPeer* peer) { return std::ranges::count(holding, peer) == 0; });
+  }
+
+  bool put(TestPeer& through, Key key, const std::string& value, Duration patience = 10s) {
+    Batch batch;
+    batch.add({key, "v", Version{++versions_}, value});
+    const WriteResult result =
+        world.run(through.dht().write(batch, {.deadline = through.host.clock().now() + patience}));
+    if (result.status == WriteResult::Status::saved) {
+      saved[key] = value;
+    }
+    return result.status == WriteResult::Status::saved;
+  }
+
+  void put_many(size_t count, size_t value_bytes = 8) {
+    while (count-- > 0) {
+      const Key key{world.random()()};
+      ASSERT_TRUE(put(*live().front(), key, std::to_string(count) + std::string(value_bytes, '.')));
+    }
+  }
+
+  std::optional<std::string> get(TestPeer& through, Key key, Duration patience = 2s) {
+    return world.run(through.dht().reads().read(kGetValue, key, {}, through.host.clock().now() + patience));
+  }
+
+  void expect_nothing_lost() {
+    const std::vector<TestPeer*> all = live();
+    size_t turn = 0;
+    for (const auto& [key, value] : saved) {
+      ASSERT_EQ(get(*all[turn++ % all.size()], key), value);
+      ASSERT_GE(std::ranges::count_if(all, [&](const TestPeer* peer) { return peer->stores(key); }), 3);
+    }
+  }
+
+  simulated::World world;
+  std::deque<TestPeer> peers;
+  std::map<Key, std::string> saved;
+
+ private:
+  bool is_settled() {
+    std::set<Incarnation> runs;
+    size_t with_room = 0;
+    for (const TestPeer* peer : live()) {
+      runs.insert(peer->dht().self().incarnation);
+      with_room += peer->running->store.full ? 0 : 1;
+    }
+    return std::ranges::all_of(live(), [&](const TestPeer* peer) {
+      const Status status = peer->dht().status();
+      return status.ready && std::ranges::all_of(status.ranges, [&](const RangeStatus& range) {
+               return range.filling.empty() && range.serving.size() >= std::min<size_t>(4, with_room) &&
+                      std::ranges::all_of(range.serving,
+                                          [&](const PeerInfo& holder) { return runs.contains(holder.incarnation); });
+             });
+    });
+  }
+
+  size_t machines_;
+  uint64_t versions_ = 0;
+};
+
+}  // namespace mosaic::dht::testing
