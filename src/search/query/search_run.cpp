@@ -1,7 +1,6 @@
 #include "search/query/search_run.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "search/query/pruning.h"
@@ -10,7 +9,7 @@
 namespace mosaic::search {
 namespace {
 
-constexpr int kMaxRounds = 8;
+constexpr int kMaxRounds = 16;
 // A round may take this share of the time left, so that a silent holder leaves time to read records.
 constexpr int kRoundSharePercent = 70;
 
@@ -19,24 +18,6 @@ constexpr uint8_t kEffort = index::kDefaultEffort;
 constexpr uint8_t kExhaustiveEffort = 16;
 // An exhaustive search also asks the word beyond a border this near.
 constexpr uint32_t kSecondWordMargin = 12;
-
-// A candidate with kLikelyVotes is worth reading. If there is none, the best few with kPossibleVotes are.
-constexpr float kLikelyVotes = 0.7F;
-constexpr float kPossibleVotes = 0.42F;
-constexpr size_t kPossibleCandidates = 2;
-constexpr size_t kExhaustivePossibleCandidates = 8;
-// Votes order candidates only roughly, and an overlay can outvote the original.
-constexpr size_t kSpareCandidates = 10;
-
-// An image with this many hits of this distinction is read without waiting for the other lookups.
-constexpr uint8_t kClearHits = 3;
-constexpr float kClearDistinction = 0.45F;
-constexpr size_t kMaxEarlyReads = 4;
-
-// More hits are asked for when at least the first number of lookups are crowded, in at most the second.
-constexpr size_t kFewestCrowded = 2;
-constexpr size_t kMaxLookupsAgain = 24;
-constexpr size_t kHitsGrowth = 6;
 
 }  // namespace
 
@@ -52,7 +33,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     const Time now = clock_.now();
     co_await run(std::move(round), brings_hits ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
     if (brings_hits) {
-      candidates = count_votes(findings_, query_.body.keypoints, kPossibleVotes);
+      candidates = count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
     }
     round = next_round(candidates);
   }
@@ -61,7 +42,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     asked_[lookup].failed = true;
   }
   for (const dht::Key image : round.records) {
-    images_[image].standing = Standing::unreadable;
+    shortlist_.set_standing(image, Standing::unreadable);
   }
   co_return conclude(candidates);
 }
@@ -88,67 +69,12 @@ SearchRun::Round SearchRun::first_round() {
   return round;
 }
 
-SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
-  Round round{.records = shortlist(candidates)};
-  if (round.records.empty() && verdicts_.convincing() < options_.k) {
-    round.lookups = crowded_lookups();
+SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) const {
+  Round round{.records = shortlist_.worth_reading(candidates, findings_)};
+  if (round.records.empty()) {
+    round.lookups = shortlist_.worth_widening(findings_);
   }
   return round;
-}
-
-std::vector<dht::Key> SearchRun::shortlist(std::span<const Candidate> candidates) const {
-  // Removed and excluded images use up no places. Once copies abound, each has few votes and is worth a read.
-  const bool has_likely = std::ranges::any_of(candidates, [this](const Candidate& candidate) {
-    const Standing standing = standing_of(candidate.image);
-    return candidate.votes >= kLikelyVotes && standing != Standing::removed && standing != Standing::excluded;
-  });
-  size_t possible_places = has_likely ? 0 : kPossibleCandidates;
-  if (verdicts_.convincing() >= kFirstHits) {
-    possible_places = kMaxResults + kSpareCandidates;
-  } else if (options_.exhaustive) {
-    possible_places = kExhaustivePossibleCandidates;
-  }
-  size_t places = options_.k + kSpareCandidates;
-
-  std::vector<dht::Key> images;
-  for (const Candidate& candidate : candidates) {
-    const Standing standing = standing_of(candidate.image);
-    if (standing == Standing::removed || standing == Standing::excluded) {
-      continue;
-    }
-    const bool likely = candidate.votes >= kLikelyVotes;
-    if (places == 0 || (!likely && possible_places == 0)) {
-      break;
-    }
-    --places;
-    possible_places -= likely ? 0 : 1;
-    if (standing == Standing::unread) {
-      images.push_back(candidate.image);
-    }
-  }
-  return images;
-}
-
-// The lookups whose every hit is a copy, or an image that cannot be returned: others may hide behind those.
-std::vector<size_t> SearchRun::crowded_lookups() const {
-  const auto is_explained = [this](const index::Hit& hit) {
-    const Standing standing = standing_of(hit.image);
-    return standing == Standing::convincing || standing == Standing::excluded || standing == Standing::removed;
-  };
-  std::vector<size_t> crowded;
-  for (size_t i = 0; i < findings_.size(); ++i) {
-    const Findings& found = findings_[i];
-    if (!asked_[i].failed && found.full() && found.wanted_hits < index::kMaxHits &&
-        std::ranges::all_of(found.hits, is_explained)) {
-      crowded.push_back(i);
-    }
-  }
-  // Those that were widened before go first, and end the asking once they have reached past the crowd.
-  const auto widest = std::ranges::max(findings_, {}, &Findings::wanted_hits).wanted_hits;
-  std::erase_if(crowded, [&](size_t i) { return findings_[i].wanted_hits < widest; });
-  crowded.resize(
-      crowded.size() < std::min(kFewestCrowded, findings_.size()) ? 0 : std::min(crowded.size(), kMaxLookupsAgain));
-  return crowded;
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -159,14 +85,19 @@ Task<> SearchRun::run(Round round, Time deadline) {
     if (index::Lookups::owns(tag)) {
       lookups->on_read(tag, answer);
     } else {
-      on_record(records_read_[tag], RecordReader::parse(answer));
+      const dht::Key image = records_read_[tag];
+      shortlist_.set_standing(image, take_record(image, RecordReader::parse(answer)));
     }
   });
   lookups.emplace(index_, session, [&](uint32_t lookup, const index::Nearest* answer) {
-    if (answer != nullptr) {
-      on_hits(session, findings_[owners[lookup]], *answer);
-    } else {
+    if (answer == nullptr) {
       asked_[owners[lookup]].failed = true;
+      return;
+    }
+    Findings& found = findings_[owners[lookup]];
+    found.add(answer->hits(), answer->background);
+    for (const dht::Key image : shortlist_.obvious_after(found)) {
+      read_record(session, image);
     }
   });
 
@@ -175,8 +106,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
   }
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
-    const size_t more_hits = std::max(found.wanted_hits * kHitsGrowth, options_.k + kSpareCandidates);
-    found.wanted_hits = found.wanted_hits == 0 ? kFirstHits : std::min<size_t>(more_hits, index::kMaxHits);
+    found.wanted_hits = found.wanted_hits == 0 ? kFirstHits : shortlist_.widened_hits(found);
     const auto ask = [&](index::Word word) {
       owners.push_back(i);
       lookups->add({.word = word,
@@ -194,50 +124,29 @@ Task<> SearchRun::run(Round round, Time deadline) {
 }
 
 void SearchRun::read_record(dht::ReadSession& session, dht::Key image) {
-  images_[image].standing = Standing::reading;
+  shortlist_.set_standing(image, Standing::reading);
   const RecordQuery query = image == query_.id.key ? RecordQuery::of(query_.id)
                                                    : RecordQuery{.key = image, .extra = RecordQuery::Extra::body};
   RecordReader::add_to(session, query, records_read_.size());
   records_read_.push_back(image);
 }
 
-void SearchRun::on_hits(dht::ReadSession& session, Findings& findings, const index::Nearest& answer) {
-  findings.add(answer.hits(), answer.background);
-  for (const index::Hit& hit : findings.hits) {
-    if (early_reads_ == kMaxEarlyReads || findings.distinction(hit) < kClearDistinction) {
-      return;
-    }
-    Image& image = images_[hit.image];
-    if (image.standing == Standing::unread && ++image.clear_hits == kClearHits) {
-      ++early_reads_;
-      read_record(session, hit.image);
-    }
-  }
-}
-
-void SearchRun::on_record(dht::Key image, std::optional<Record> record) {
-  Image& known = images_[image];
+Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
   if (!record) {
-    known.standing = Standing::unreadable;
-    return;
+    return Standing::unreadable;
   }
   if (!record->live()) {
-    known.standing = Standing::removed;
-    known.cleaned_at = record->cleaned_at;
-    return;
+    if (record->cleaned_at != dht::Version::none) {
+      cleaned_at_[image] = record->cleaned_at;
+    }
+    return Standing::removed;
   }
   std::erase_if(record->listings,
                 [this](const Listing& listing) { return listing.publisher == options_.exclude_publisher; });
   if (!record->live()) {
-    known.standing = Standing::excluded;
-    return;
+    return Standing::excluded;
   }
-  known.standing = verdicts_.add(std::move(*record)) ? Standing::convincing : Standing::unlike;
-}
-
-SearchRun::Standing SearchRun::standing_of(dht::Key image) const {
-  const auto found = images_.find(image);
-  return found == images_.end() ? Standing::unread : found->second.standing;
+  return verdicts_.add(std::move(*record)) ? Standing::convincing : Standing::unlike;
 }
 
 Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates) {
@@ -249,11 +158,10 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
     return Failure{.kind = Failure::Kind::busy,
                    .message = "no peer answered this search's lookups in time; try again, or allow a longer deadline"};
   }
-  answer.unverified = static_cast<uint32_t>(
-      std::ranges::count_if(images_, [](const auto& image) { return image.second.standing == Standing::unreadable; }));
+  answer.unverified = static_cast<uint32_t>(shortlist_.count(Standing::unreadable));
 
   for (const Candidate& candidate : candidates) {
-    if (standing_of(candidate.image) == Standing::convincing) {
+    if (shortlist_.standing(candidate.image) == Standing::convincing) {
       verdicts_.set_distinct_votes(candidate.image, candidate.distinct_votes);
     }
   }
@@ -264,24 +172,19 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
 }
 
 std::vector<Leftovers> SearchRun::leftovers() const {
-  std::map<dht::Key, Leftovers> by_image;
-  if (std::ranges::any_of(images_, [](const auto& image) { return image.second.cleaned_at != dht::Version::none; })) {
+  std::vector<Leftovers> all;
+  for (const auto& [image, cleaned_at] : cleaned_at_) {
+    Leftovers leftovers{.image = image, .cleaned_at = cleaned_at};
     for (size_t i = 0; i < findings_.size(); ++i) {
       const Findings& found = findings_[i];
-      for (const index::Hit& hit : found.hits) {
-        const auto image = images_.find(hit.image);
-        if (image != images_.end() && hit.version < image->second.cleaned_at) {
-          by_image.try_emplace(hit.image, Leftovers{.image = hit.image, .cleaned_at = image->second.cleaned_at})
-              .first->second.postings.push_back(
-                  {hit.ordinal, query_.body.codes[found.descriptor], asked_[i].place.word});
-        }
+      const auto hit = std::ranges::find(found.hits, image, &index::Hit::image);
+      if (hit != found.hits.end() && hit->version < cleaned_at) {
+        leftovers.postings.push_back({hit->ordinal, query_.body.codes[found.descriptor], asked_[i].place.word});
       }
     }
-  }
-  std::vector<Leftovers> all;
-  all.reserve(by_image.size());
-  for (auto& [image, leftovers] : by_image) {
-    all.push_back(std::move(leftovers));
+    if (!leftovers.postings.empty()) {
+      all.push_back(std::move(leftovers));
+    }
   }
   return all;
 }

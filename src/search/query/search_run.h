@@ -5,9 +5,8 @@
 // read at once, so that a slow lookup and the read overlap.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <functional>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -17,6 +16,7 @@
 #include "index/lookups.h"
 #include "search/outcome.h"
 #include "search/query/query.h"
+#include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
 #include "search/query/votes.h"
 
@@ -39,15 +39,6 @@ class SearchRun {
   std::vector<Leftovers> leftovers() const;
 
  private:
-  // What is known of an image that a search has met.
-  enum class Standing : uint8_t { unread, reading, unreadable, unlike, convincing, excluded, removed };
-
-  struct Image {
-    Standing standing = Standing::unread;
-    uint8_t clear_hits = 0;
-    dht::Version cleaned_at = dht::Version::none;
-  };
-
   // One for each element of `findings_`.
   struct Asked {
     index::Quantized place;
@@ -63,16 +54,12 @@ class SearchRun {
   };
 
   Round first_round();
-  Round next_round(std::span<const Candidate> candidates);
-  std::vector<dht::Key> shortlist(std::span<const Candidate> candidates) const;
-  std::vector<size_t> crowded_lookups() const;
+  Round next_round(std::span<const Candidate> candidates) const;
 
   Task<> run(Round round, Time deadline);
   void read_record(dht::ReadSession& session, dht::Key image);
-  void on_hits(dht::ReadSession& session, Findings& findings, const index::Nearest& answer);
-  void on_record(dht::Key image, std::optional<Record> record);
+  Standing take_record(dht::Key image, std::optional<Record> record);
 
-  Standing standing_of(dht::Key image) const;
   Outcome<SearchAnswer> conclude(std::span<const Candidate> candidates);
 
   Clock& clock_;
@@ -83,10 +70,10 @@ class SearchRun {
 
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;
-  boost::unordered_flat_map<dht::Key, Image, std::hash<dht::Key>> images_;
+  Shortlist shortlist_{options_.k, options_.exhaustive};
+  std::map<dht::Key, dht::Version> cleaned_at_;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;
-  size_t early_reads_ = 0;
   Verdicts verdicts_{query_};
 };
 

@@ -12,6 +12,8 @@ namespace {
 constexpr float kFarthestMatch = 500;
 // A hit nearer than this share of the background is a match, even if all the lookup's hits are as near.
 constexpr float kCloseShareOfBackground = 0.4F;
+// So is one nearer than this: among thousands of copies, the background itself is made of copies.
+constexpr float kAlwaysClose = 120;
 // Such hits are either many copies or something that unrelated images share. Records tell which.
 constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
@@ -37,14 +39,13 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
   std::vector<Vote> votes;
   votes.reserve(findings.size() * 4);
   for (const Findings& found : findings) {
-    const float close = std::max(kCloseShareOfBackground * static_cast<float>(found.background), 1.0F);
     for (const index::Hit& hit : found.hits) {
       const float distinction = found.distinction(hit);
       votes.push_back({.image = hit.image,
                        .ordinal = hit.ordinal,
                        .descriptor = found.descriptor,
                        .distinction = distinction,
-                       .weight = std::max(distinction, kSharedVote * nearness(hit.distance, close)),
+                       .weight = std::max(distinction, kSharedVote * found.closeness(hit)),
                        .keypoint = hit.keypoint});
     }
   }
@@ -90,6 +91,10 @@ void Findings::add(std::span<const index::Hit> more, uint16_t their_background) 
 
 float Findings::distinction(const index::Hit& hit) const {
   return nearness(hit.distance, full() ? std::min<float>(hits.back().distance, kFarthestMatch) : kFarthestMatch);
+}
+
+float Findings::closeness(const index::Hit& hit) const {
+  return nearness(hit.distance, std::max(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose));
 }
 
 std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,

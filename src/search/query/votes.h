@@ -25,6 +25,10 @@ struct Findings {
   bool full() const { return hits.size() == wanted_hits; }
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const index::Hit& hit) const;
+  // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
+  float closeness(const index::Hit& hit) const;
+  // Whether even the last hit is close: the descriptor is in many copies, or in many unrelated images.
+  bool crowded() const { return full() && closeness(hits.back()) > 0; }
 };
 
 struct Candidate {

@@ -1,0 +1,137 @@
+#include "search/query/shortlist.h"
+
+#include <algorithm>
+
+namespace mosaic::search {
+namespace {
+
+// An image is obvious with this many hits of this distinction.
+constexpr uint8_t kClearHits = 3;
+constexpr float kClearDistinction = 0.45F;
+constexpr size_t kMaxObvious = 4;
+
+// A likely candidate is worth reading. If there is none, the best few possible ones are. journal/scores.md has the
+// share of copies and of noise above each.
+constexpr float kLikelyVotes = 0.7F;
+constexpr float kPossibleVotes = 0.42F;
+constexpr size_t kWeakPlaces = 2;
+constexpr size_t kExhaustiveWeakPlaces = 8;
+// Each weak candidate that proves to be a copy earns this many more a reading.
+constexpr size_t kPlacesPerWeakCopy = 8;
+// Votes order candidates only roughly, and an overlay can outvote the original.
+constexpr size_t kSpareCandidates = 10;
+
+// Where copies abound, every lookup returns different ones and none gathers votes. Crowded lookups betray that. Beside
+// a likely candidate it takes this share of them, since common textures crowd lookups too.
+constexpr size_t kFewestCrowded = 3;
+constexpr size_t kCrowdedPercentBesideLikely = 60;
+constexpr size_t kManyImages = 4;
+
+constexpr size_t kMaxWidened = 24;
+constexpr size_t kHitsGrowth = 6;
+
+bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
+
+}  // namespace
+
+Standing Shortlist::standing(dht::Key image) const {
+  const auto found = images_.find(image);
+  return found == images_.end() ? Standing::unread : found->second.standing;
+}
+
+size_t Shortlist::count(Standing standing) const {
+  return std::ranges::count_if(images_, [&](const auto& image) { return image.second.standing == standing; });
+}
+
+std::vector<dht::Key> Shortlist::obvious_after(const Findings& found) {
+  std::vector<dht::Key> obvious;
+  for (const index::Hit& hit : found.hits) {
+    if (obvious_ == kMaxObvious || found.distinction(hit) < kClearDistinction) {
+      break;
+    }
+    Image& image = images_[hit.image];
+    if (image.standing == Standing::unread && ++image.clear_hits == kClearHits) {
+      ++obvious_;
+      obvious.push_back(hit.image);
+    }
+  }
+  return obvious;
+}
+
+Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const {
+  bool has_likely = false;
+  size_t weak_copies = 0;
+  for (const Candidate& candidate : candidates) {
+    const Standing known = standing(candidate.image);
+    if (candidate.votes >= kLikelyVotes) {
+      has_likely = has_likely || (!is_withheld(known) && known != Standing::unlike);
+    } else if (known == Standing::convincing) {
+      ++weak_copies;
+    }
+  }
+  const size_t crowded = std::ranges::count_if(findings, &Findings::crowded);
+  const bool copies_may_abound =
+      count(Standing::convincing) >= kManyImages ||
+      (crowded >= kFewestCrowded && (!has_likely || crowded * 100 >= findings.size() * kCrowdedPercentBesideLikely));
+
+  Reach reach{.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes,
+              .places = weak_copies * kPlacesPerWeakCopy};
+  if (exhaustive_) {
+    reach.places += kExhaustiveWeakPlaces;
+  } else if (copies_may_abound || !has_likely) {
+    reach.places += kWeakPlaces;
+  }
+  return reach;
+}
+
+std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candidates,
+                                               std::span<const Findings> findings) const {
+  Reach weak = reach(candidates, findings);
+  size_t places = wanted_results_ + kSpareCandidates;
+  // Images that proved unlike the query give their places back, but only while copies keep turning up.
+  size_t refunds = count(Standing::convincing);
+  std::vector<dht::Key> images;
+  for (const Candidate& candidate : candidates) {
+    const bool likely = candidate.votes >= kLikelyVotes;
+    if (places == 0 || (!likely && (weak.places == 0 || candidate.votes < weak.least_votes))) {
+      break;
+    }
+    const Standing known = standing(candidate.image);
+    if (is_withheld(known)) {
+      continue;
+    }
+    weak.places -= likely ? 0 : 1;
+    --(known == Standing::unlike && refunds > 0 ? refunds : places);
+    if (known == Standing::unread) {
+      images.push_back(candidate.image);
+    }
+  }
+  return images;
+}
+
+std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
+  if (count(Standing::convincing) >= wanted_results_) {
+    return {};
+  }
+  const auto is_explained = [this](const index::Hit& hit) {
+    const Standing known = standing(hit.image);
+    return known == Standing::convincing || is_withheld(known);
+  };
+  // Once the widest lookups have reached past the crowd, there is nothing more to find.
+  const uint8_t widest = std::ranges::max_element(findings, {}, &Findings::wanted_hits)->wanted_hits;
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < findings.size() && positions.size() < kMaxWidened && widest < index::kMaxHits; ++i) {
+    const Findings& found = findings[i];
+    if (found.wanted_hits == widest && found.full() && std::ranges::all_of(found.hits, is_explained)) {
+      positions.push_back(i);
+    }
+  }
+  return positions;
+}
+
+uint8_t Shortlist::widened_hits(const Findings& found) const {
+  return std::min<size_t>(std::max(found.wanted_hits * kHitsGrowth, wanted_results_ + kSpareCandidates),
+                          index::kMaxHits);
+}
+
+}  // namespace mosaic::search

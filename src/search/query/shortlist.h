@@ -1,0 +1,59 @@
+// Decides what a search does next: which candidates' records to read, and which lookups to ask for more hits. It
+// spends little on a query that matches nothing, and goes on for as long as reading turns up copies.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "search/query/votes.h"
+
+namespace mosaic::search {
+
+// What a search knows of an image.
+enum class Standing : uint8_t { unread, reading, unreadable, unlike, convincing, excluded, removed };
+
+class Shortlist {
+ public:
+  // No candidate with fewer votes is ever read.
+  static constexpr float kFaintVotes = 0.1F;
+
+  Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
+
+  Standing standing(dht::Key image) const;
+  void set_standing(dht::Key image, Standing standing) { images_[image].standing = standing; }
+  size_t count(Standing standing) const;
+
+  // Takes one lookup's answer, and returns the images that it makes obvious enough to read before the others answer.
+  std::vector<dht::Key> obvious_after(const Findings& found);
+  // `candidates` come best first.
+  std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
+  // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
+  // are still lacking: others may hide behind those hits.
+  std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
+  // How many hits such a lookup should ask for.
+  uint8_t widened_hits(const Findings& found) const;
+
+ private:
+  struct Image {
+    Standing standing = Standing::unread;
+    uint8_t clear_hits = 0;
+  };
+
+  // How far below the likely candidates to read.
+  struct Reach {
+    float least_votes = 0;
+    size_t places = 0;
+  };
+
+  Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
+
+  size_t wanted_results_;
+  bool exhaustive_;
+  boost::unordered_flat_map<dht::Key, Image, std::hash<dht::Key>> images_;
+  size_t obvious_ = 0;
+};
+
+}  // namespace mosaic::search
