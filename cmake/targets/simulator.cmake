@@ -1,0 +1,18 @@
+# The whole-system simulator: a library, the program that runs seeds, and the named scenarios.
+file(GLOB simulator_sources CONFIGURE_DEPENDS tests/simulator/*.cpp)
+list(FILTER simulator_sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(mosaic_simulator STATIC ${simulator_sources})
+target_include_directories(mosaic_simulator PUBLIC ${CMAKE_SOURCE_DIR})
+target_link_libraries(mosaic_simulator PUBLIC mosaic_search)
+
+add_executable(mosaic-simulate tests/simulator/main.cpp)
+target_link_libraries(mosaic-simulate PRIVATE mosaic_simulator)
+
+find_package(GTest REQUIRED)
+file(GLOB scenario_sources CONFIGURE_DEPENDS tests/simulator/scenarios/*.cpp)
+add_executable(scenario_tests ${scenario_sources})
+target_link_libraries(scenario_tests PRIVATE mosaic_simulator GTest::gtest_main)
+
+enable_testing()
+add_test(NAME scenarios COMMAND scenario_tests)
+add_test(NAME seeds COMMAND mosaic-simulate --seeds 1..60 --jobs 2)

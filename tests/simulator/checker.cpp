@@ -1,0 +1,191 @@
+#include "tests/simulator/checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr size_t kPromisedCopies = 3;
+
+// Which of the picture's postings the store has, under any word.
+std::vector<bool> postings_in(index::DiskStore& store, const Picture& picture) {
+  std::vector<bool> found(picture.codes.size());
+  const index::PostingName first({.image = picture.id.key});
+  const std::string_view of_image = first.view().substr(0, index::PostingName::kBytes - sizeof(uint16_t));
+  for (const index::ListSummary& list : store.lists_in({})) {
+    store.scan_prefix(list.word, of_image, [&](const dht::Entry& entry) {
+      if (const auto posting = index::Posting::parse(entry); posting && posting->value) {
+        found.at(posting->id.ordinal) = posting->value->code == picture.codes.at(posting->id.ordinal);
+      }
+      return true;
+    });
+  }
+  return found;
+}
+
+std::string text_of(dht::Key key) { return fmt::format("{:016x}", static_cast<uint64_t>(key)); }
+
+}  // namespace
+
+Checker::Checker(simulated::World& world, Cluster& cluster, const std::deque<Image>& images)
+    : world_(world), cluster_(cluster), images_(images) {
+  for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
+    publishers_.push_back(cluster.peer(publisher).node->publisher().id());
+  }
+}
+
+void Checker::report(std::string_view rule, std::string_view what) {
+  const std::string line = fmt::format("{} at {:.6f} s: {}", rule,
+                                       std::chrono::duration<double>(world_.now().time_since_epoch()).count(), what);
+  cluster_.note("VIOLATION " + line);
+  violation_ = violation_.value_or(line);
+}
+
+void Checker::report(std::string_view rule, const Image& image, Span read, std::string_view what) {
+  report(rule, fmt::format("{}; image {}, read #{}..{}, writes {}", what, image.picture.id.text(), read.began,
+                           read.ended, image.history.text()));
+}
+
+void Checker::acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began) {
+  const Span now{.began = publish.ended + 1, .ended = publish.ended + 1};
+  if (image.history.of_image(now) != Expected::present) {
+    return;
+  }
+  std::vector<size_t> copies(image.picture.codes.size());
+  for (Peer& peer : cluster_.peers()) {
+    // A peer that was harmed while the acknowledgement travelled may have had the posting.
+    const bool excused = peer.harmed_at >= began;
+    const std::vector<bool> stored =
+        peer.up() ? postings_in(peer.node->store(), image.picture) : std::vector<bool>(copies.size());
+    for (size_t ordinal = 0; ordinal < copies.size(); ++ordinal) {
+      copies[ordinal] += excused || stored[ordinal] ? 1 : 0;
+    }
+  }
+  if (const auto fewest = std::ranges::min_element(copies); *fewest < kPromisedCopies) {
+    report("promise 1", image, now,
+           fmt::format("posting {} was acknowledged with {} copies", fewest - copies.begin(), *fewest));
+  }
+}
+
+void Checker::holders_store_every_posting(Moment now) {
+  const index::Vocabulary& vocabulary = cluster_.running().front()->node->index().vocabulary();
+  std::map<index::Word, std::vector<Peer*>> holders;
+  for (const Image& image : images_) {
+    if (const Span read{.began = now, .ended = now}; image.history.of_image(read) == Expected::present) {
+      holders_store(image, read, vocabulary, holders);
+    }
+  }
+  for (Peer* peer : cluster_.running()) {
+    for (const index::ListSummary& list : peer->node->store().lists_in({})) {
+      if (list.length > 0 && vocabulary.retirement_of(list.word) != nullptr &&
+          std::ranges::count(cluster_.holders_of(list.word), peer) > 0) {
+        report("clean-up", fmt::format("{} keeps the list of the retired word {}", peer->name(), text_of(list.word)));
+      }
+    }
+  }
+}
+
+void Checker::holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
+                            std::map<index::Word, std::vector<Peer*>>& holders) {
+  const Picture& picture = image.picture;
+  for (size_t ordinal = 0; ordinal < picture.codes.size(); ++ordinal) {
+    const index::Word word = vocabulary.word_for(picture.codes[ordinal], picture.id.key);
+    if (!holders.contains(word)) {
+      holders[word] = cluster_.holders_of(word);
+    }
+    for (Peer* holder : holders[word]) {
+      const auto posting = holder->node->store().find_posting(word, {picture.id.key, static_cast<uint16_t>(ordinal)});
+      if (!posting || !posting->value || posting->value->code != picture.codes[ordinal]) {
+        report("promise 1", image, now,
+               fmt::format("holder {} of word {} {} posting {}", holder->name(), text_of(word),
+                           posting ? "has deleted" : "lacks", ordinal));
+        return;
+      }
+    }
+  }
+}
+
+void Checker::published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer,
+                                     bool identical) {
+  const bool excused = identical ? answer.unverified > 0 : answer.partial();
+  if (excused || image.history.of_image(read) != Expected::present) {
+    return;
+  }
+  if (answer.results.empty() || answer.results.front().record.id != image.picture.id ||
+      (answer.results.front().match == search::Match::identical) != identical) {
+    report("promise 2", image, read,
+           fmt::format("a search for {} has {} results, and not the image first", identical ? "it" : "a copy",
+                       answer.results.size()));
+  }
+}
+
+void Checker::published_image_has_record(const Image& image, Span read, const search::Record* record) {
+  if (image.history.of_image(read) == Expected::present &&
+      (record == nullptr || record->body.codes != image.picture.codes)) {
+    report("promise 2", image, read, "its record is missing or wrong");
+  }
+}
+
+void Checker::listings_are_current(const search::Record& record, Span read) {
+  const auto image = std::ranges::find(images_, record.id, [](const Image& known) { return known.picture.id; });
+  if (image == images_.end() || !record.live()) {
+    report("promise 3", fmt::format("image {} was returned, and is unknown or has no listing", record.id.text()));
+    return;
+  }
+  std::vector<ListingId> shown;
+  for (const search::Listing& listing : record.listings) {
+    const auto publisher = static_cast<size_t>(std::ranges::find(publishers_, listing.publisher) - publishers_.begin());
+    shown.push_back({.publisher = publisher, .name = listing.label.name});
+    if (image->history.of_listing(shown.back(), read) == Expected::absent) {
+      report("promise 3", *image, read,
+             fmt::format("removed listing {}/{} was returned", publisher, shown.back().name));
+    }
+  }
+  for (const ListingId& listing : image->history.listings()) {
+    if (image->history.of_listing(listing, read) == Expected::present && std::ranges::count(shown, listing) == 0) {
+      report("promise 2", *image, read, fmt::format("listing {}/{} is missing", listing.publisher, listing.name));
+    }
+  }
+}
+
+void Checker::failure_is_busy(const search::Failure& failure) {
+  if (failure.kind != search::Failure::Kind::busy) {
+    report("promise 4", fmt::format("a good request failed with other than busy: {}", failure.message));
+  }
+}
+
+void Checker::words_add_up(const search::SearchAnswer& answer, size_t descriptors) {
+  if (answer.words.total() != descriptors || answer.words.answered == 0) {
+    report("promise 4", fmt::format("{} answered, {} pruned and {} failed words for {} descriptors",
+                                    answer.words.answered, answer.words.pruned, answer.words.failed, descriptors));
+  }
+}
+
+void Checker::answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer) {
+  const auto is_posting = [&](const index::Hit& hit) { return hit.image == image.picture.id.key && hit.distance == 0; };
+  if (image.history.of_image(read) == Expected::present && std::ranges::none_of(answer.hits(), is_posting)) {
+    report("promise 4", image, read, fmt::format("a lookup was answered without posting {}", ordinal));
+  }
+}
+
+void Checker::peers_agree_on_epochs() {
+  for (Peer* peer : cluster_.running()) {
+    for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
+      const Decision decision{
+          .range = status.range, .serving = std::move(status.serving), .filling = std::move(status.filling)};
+      std::vector<Decision>& known = decisions_[status.epoch];
+      const auto rival =
+          std::ranges::find_if(known, [&](const Decision& other) { return other.range.overlaps(decision.range); });
+      if (rival == known.end()) {
+        known.push_back(decision);
+      } else if (*rival != decision) {
+        report("one decision", fmt::format("{} knows a second configuration of {} in epoch {}", peer->name(),
+                                           decision.range.text(), status.epoch));
+      }
+    }
+  }
+}
+
+}  // namespace mosaic::simulator

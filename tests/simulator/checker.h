@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "index/store/lookup.h"
+#include "tests/simulator/cluster.h"
+#include "tests/simulator/history.h"
+#include "tests/simulator/pictures.h"
+
+namespace mosaic::simulator {
+
+struct Image {
+  Picture picture;
+  History history;
+};
+
+// Holds answers and stores to the four promises of docs/guarantees.md, and keeps the first violation.
+class Checker {
+ public:
+  Checker(simulated::World& world, Cluster& cluster, const std::deque<Image>& images);
+
+  const std::optional<std::string>& violation() const { return violation_; }
+  void report(std::string_view rule, std::string_view what);
+
+  // Promise 1, for a publish that began at `began` and is being acknowledged.
+  void acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began);
+  // Promise 1 in a settled network: each holder of a posting's word stores it, and no retired word keeps a list.
+  void holders_store_every_posting(Moment now);
+  // Promise 2. A copy is found through the postings alone.
+  void published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer, bool identical);
+  void published_image_has_record(const Image& image, Span read, const search::Record* record);
+  // Promise 3, and that no acknowledged listing is missing.
+  void listings_are_current(const search::Record& record, Span read);
+  // Promise 4.
+  void failure_is_busy(const search::Failure& failure);
+  void words_add_up(const search::SearchAnswer& answer, size_t descriptors);
+  void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
+  // Beneath all four: no epoch of any key is decided twice.
+  void peers_agree_on_epochs();
+
+ private:
+  struct Decision {
+    dht::Range range;
+    std::vector<dht::PeerInfo> serving;
+    std::vector<dht::PeerInfo> filling;
+
+    bool operator==(const Decision&) const = default;
+  };
+
+  void report(std::string_view rule, const Image& image, Span read, std::string_view what);
+  void holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
+                     std::map<index::Word, std::vector<Peer*>>& holders);
+
+  simulated::World& world_;
+  Cluster& cluster_;
+  const std::deque<Image>& images_;
+  std::vector<search::PublisherId> publishers_;
+  std::map<dht::Epoch, std::vector<Decision>> decisions_;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,204 @@
+#include "tests/simulator/cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "dht/routing/directory.h"
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr size_t kCopies = 4;
+constexpr size_t kContacts = 9;
+constexpr Duration kTimeToLeave = 60s;
+
+}  // namespace
+
+Cluster::Cluster(simulated::World& world, const ClusterOptions& options) : world_(world), options_(options) {
+  for (size_t number = 0; number < options.peers; ++number) {
+    peers_.emplace_back(world.add_host(), number);
+  }
+  for (Peer& peer : peers_) {
+    start(peer, peer.number > 0 ? 0 : (options.founders > 0 ? options.founders : options.peers));
+  }
+}
+
+std::vector<Peer*> Cluster::members() {
+  std::vector<Peer*> found;
+  for (Peer& peer : peers_) {
+    if (!peer.gone) {
+      found.push_back(&peer);
+    }
+  }
+  return found;
+}
+
+std::vector<Peer*> Cluster::running() {
+  std::vector<Peer*> found = members();
+  std::erase_if(found, [](const Peer* peer) { return !peer->up(); });
+  return found;
+}
+
+Peer* Cluster::peer_at(Address address) {
+  const auto found = std::ranges::find(peers_, address, [](const Peer& peer) { return peer.host.address(); });
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+Peer& Cluster::join() {
+  Peer& peer = peers_.emplace_back(world_.add_host(), peers_.size());
+  start(peer);
+  return peer;
+}
+
+void Cluster::start(Peer& peer, size_t founding_peers) {
+  check(!peer.up() && !peer.gone, "only a member that is down starts");
+  search::NodeOptions options{
+      .secret = {1},
+      .address = peer.host.address(),
+      .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
+      .dht = {.machine = fmt::format("m{}", options_.machines > 0 ? peer.number % options_.machines : peer.number),
+              .founding_peers = founding_peers},
+      .store = options_.store,
+      .index = options_.index};
+  // As from a fresh invite. A small network gets every address, since any few may be about to go.
+  for (const Peer* other : members()) {
+    if (other != &peer && options.dht.contacts.size() < kContacts) {
+      options.dht.contacts.push_back(other->host.address());
+    }
+  }
+  note(fmt::format("{} starts", peer.name()));
+  peer.node.emplace(peer.host.runtime(), options);
+}
+
+void Cluster::stop(Peer& peer, bool power_lost) {
+  if (!peer.up()) {
+    return;
+  }
+  note(fmt::format("{} {}", peer.name(), power_lost ? "loses power" : "crashes"));
+  const auto destroy = [&peer] {
+    peer.requests.cancel_all();
+    peer.node.reset();
+  };
+  power_lost ? peer.host.power_cut(destroy) : peer.host.crash(destroy);
+  peer.harmed_at = world_.now();
+}
+
+void Cluster::kill_for_good(Peer& peer) {
+  crash(peer);
+  note(fmt::format("{} is gone for good", peer.name()));
+  peer.gone = true;
+}
+
+void Cluster::begin_leaving(Peer& peer) {
+  note(fmt::format("{} is asked to leave", peer.name()));
+  peer.host.clock().post([this, &peer] { peer.requests.spawn(leave(&peer)); });
+}
+
+Task<> Cluster::leave(Peer* peer) {
+  if (const auto refusal = co_await peer->node->dht().leave(peer->host.clock().now() + kTimeToLeave)) {
+    note(fmt::format("{} stays: {}", peer->name(), *refusal));
+  } else {
+    peer->gone = true;
+    world_.clock().post([this, peer] { kill_for_good(*peer); });
+  }
+}
+
+std::vector<Peer*> Cluster::holders_of(dht::Key key) {
+  dht::RangeStatus newest;
+  for (Peer* peer : running()) {
+    for (dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.range.contains(key) && range.epoch > newest.epoch) {
+        newest = std::move(range);
+      }
+    }
+  }
+  std::vector<Peer*> holders;
+  for (const dht::PeerInfo& holder : newest.serving) {
+    if (Peer* peer = peer_at(holder.address)) {
+      holders.push_back(peer);
+    }
+  }
+  return holders;
+}
+
+void Cluster::note_ranges() {
+  const auto text_of = [](const std::vector<dht::PeerInfo>& peers) {
+    std::string text;
+    for (const dht::PeerInfo& peer : peers) {
+      text += " " + peer.address.text();
+    }
+    return text;
+  };
+  for (Peer* peer : running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      world_.note(peer->name(),
+                  fmt::format("is {} in {}, epoch {}; serving:{}; filling:{}", range.role, range.range.text(),
+                              range.epoch, text_of(range.serving), text_of(range.filling)));
+    }
+  }
+}
+
+std::optional<std::string> Cluster::why_unsettled() {
+  for (Peer* peer : members()) {
+    if (const std::optional<std::string> reason = why_peer_unsettled(*peer)) {
+      return fmt::format("{} {}", peer->name(), *reason);
+    }
+  }
+  return why_ranges_unsettled();
+}
+
+std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
+  if (!peer.up()) {
+    return "is down";
+  }
+  const dht::Status status = peer.node->dht().status();
+  const index::IndexStatus index = peer.node->index().status();
+  if (!status.ready) {
+    return "is not ready";
+  }
+  if (status.repairs_in_progress > 0) {
+    return "has repairs in progress";
+  }
+  if (index.in_progress > 0) {
+    return "has handovers in progress";
+  }
+  if (index.digest != running().front()->node->index().status().digest) {
+    return "has another vocabulary";
+  }
+  if (peer.node->records_to_tidy() > 0) {
+    return "has records to tidy";
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> Cluster::why_ranges_unsettled() {
+  struct Seen {
+    dht::RangeStatus status;
+    size_t serving = 0;
+  };
+  std::map<dht::Range, Seen> ranges;
+  for (Peer* peer : running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.role == "serving") {
+        Seen& seen = ranges.try_emplace(range.range, Seen{.status = range}).first->second;
+        seen.serving += range.epoch == seen.status.epoch ? 1 : 0;
+      }
+    }
+  }
+  uint64_t next_key = 0;
+  for (const auto& [range, seen] : ranges) {
+    if (range.first != dht::Key{next_key}) {
+      return fmt::format("the served ranges have a gap or an overlap before {}", range.text());
+    }
+    if (seen.serving < std::min(kCopies, members().size()) || seen.serving != seen.status.serving.size()) {
+      return fmt::format("{} is served by {} of the {} holders of epoch {}", range.text(), seen.serving,
+                         seen.status.serving.size(), seen.status.epoch);
+    }
+    next_key = static_cast<uint64_t>(range.last()) + 1;
+  }
+  return ranges.empty() || next_key != 0 ? std::optional("the served ranges do not cover the ring") : std::nullopt;
+}
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "runtime/simulated/world.h"
+#include "search/node.h"
+
+namespace mosaic::simulator {
+
+struct ClusterOptions {
+  size_t peers = 5;
+  // Those that found the network, or 0 for all. The others join it.
+  size_t founders = 0;
+  // Or 0 for one each.
+  size_t machines = 0;
+  index::StoreOptions store{.min_free_bytes = 0, .log_file_bytes = 16'384};
+  index::IndexOptions index{.split_at = 200, .merge_patience = 5s};
+};
+
+// One place in the network, which peers come and go from.
+struct Peer {
+  Peer(simulated::Host& on, size_t numbered) : host(on), number(numbered) {}
+
+  bool up() const { return node.has_value(); }
+  std::string name() const { return host.address().text(); }
+
+  simulated::Host& host;
+  size_t number;
+  // It has left or died for good.
+  bool gone = false;
+  // When it last stopped or had its disk damaged.
+  std::optional<Time> harmed_at;
+  std::optional<search::Node> node;
+  // Requests to this run, which end with it.
+  TaskScope requests;
+};
+
+// Whole peers on simulated hosts, and what an operator or an accident can do to them. Call it between events only.
+class Cluster {
+ public:
+  static constexpr size_t kPublishers = 2;
+
+  // Starts the peers, which have yet to find each other.
+  Cluster(simulated::World& world, const ClusterOptions& options);
+
+  std::deque<Peer>& peers() { return peers_; }
+  Peer& peer(size_t number) { return peers_.at(number); }
+  // Those that are not gone.
+  std::vector<Peer*> members();
+  std::vector<Peer*> running();
+  Peer* peer_at(Address address);
+
+  Peer& join();
+  void start(Peer& peer) { start(peer, 0); }
+  // These three do nothing more to a peer that is down.
+  void crash(Peer& peer) { stop(peer, false); }
+  void cut_power(Peer& peer) { stop(peer, true); }
+  void kill_for_good(Peer& peer);
+  // The peer is gone once it has handed everything over, and stays if it cannot.
+  void begin_leaving(Peer& peer);
+
+  // The serving holders of the newest epoch that a running peer knows, first holder first.
+  std::vector<Peer*> holders_of(dht::Key key);
+  // Nothing once all members agree on routes and vocabulary, every range is whole and no work is pending.
+  std::optional<std::string> why_unsettled();
+
+  void note(std::string_view line) const { world_.note("simulator", line); }
+  // What each running peer believes of its ranges.
+  void note_ranges();
+
+ private:
+  void start(Peer& peer, size_t founding_peers);
+  void stop(Peer& peer, bool power_lost);
+  Task<> leave(Peer* peer);
+  std::optional<std::string> why_peer_unsettled(Peer& peer);
+  std::optional<std::string> why_ranges_unsettled();
+
+  simulated::World& world_;
+  ClusterOptions options_;
+  std::deque<Peer> peers_;
+};
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/simulated/seeded_random.h"
+#include "search/records/draft.h"
+
+namespace mosaic::simulator {
+
+struct Picture {
+  vision::Features features;
+  search::ImageId id;
+  // By ordinal.
+  std::vector<vision::Code> codes;
+};
+
+// Small synthetic pictures whose descriptors fall into clusters. Some carry one and the same watermark, which no split
+// can divide, so that words are striped too.
+class Painter {
+ public:
+  explicit Painter(uint64_t seed);
+
+  Picture paint();
+  // It has another id, so only the postings can lead from it to the original.
+  vision::Features with_one_descriptor_changed(const Picture& picture);
+  bool is_watermark(const vision::Code& code) const { return code == watermark_code_; }
+
+ private:
+  vision::Descriptor near(const vision::Descriptor& centre, int spread);
+  vision::Descriptor next_descriptor();
+
+  simulated::SeededRandom random_;
+  std::vector<vision::Descriptor> clusters_;
+  vision::Descriptor watermark_{};
+  vision::Code watermark_code_{};
+};
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,92 @@
+#include "tests/simulator/random_run.h"
+
+#include <fmt/format.h>
+
+#include "tests/simulator/storm.h"
+#include "tests/simulator/workload.h"
+
+namespace mosaic::simulator {
+namespace {
+
+ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers) {
+  const size_t drawn_peers = random.chance(0.8) ? 3 + random.below(6) : 9 + random.below(8);
+  ClusterOptions options{.peers = peers > 0 ? peers : drawn_peers};
+  options.founders = random.chance(0.3) ? 3 : options.peers;
+  options.machines = random.chance(0.3) ? 1 + random.below(options.peers) : 0;
+  options.store.log_file_bytes = uint64_t{4096} << random.below(6);
+  options.index.split_at = 50 + random.below(250);
+  if (random.chance(0.3)) {
+    options.index.handover_postings_per_second = 100;
+  }
+  return options;
+}
+
+Storm::Kind draw_storm(simulated::SeededRandom& random, bool last) {
+  if (last && random.chance(0.15)) {
+    return Storm::Kind::ruin;
+  }
+  return random.chance(0.25) ? Storm::Kind::deaths : Storm::Kind::restarts;
+}
+
+void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& backups) {
+  simulated::SeededRandom& random = simulation.world.random();
+  {
+    const Workload workload(simulation, {.mean_gap = random.between(30ms, 200ms),
+                                         .share_of_removals = !backups.empty() && random.chance(0.4) ? 0.9 : 0.25});
+    for (Peer* peer : simulation.cluster.members()) {
+      backups[peer->number].push_back(peer->host.disk().snapshot());
+    }
+    Storm storm(simulation, kind, backups);
+    simulation.run_for(random.between({}, 3s));
+    storm.rage(random.between(5s, 30s));
+    storm.clear();
+    simulation.run_for(random.between({}, 6s));
+  }
+  if (kind != Storm::Kind::ruin) {
+    simulation.require_full_recovery();
+  }
+}
+
+RunTotals totals_of(Simulation& simulation) {
+  const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
+  return {.simulated_seconds = static_cast<uint64_t>(simulation.world.now().time_since_epoch() / 1s),
+          .datagrams = simulation.world.fabric().datagrams_sent(),
+          .writes_acknowledged = simulation.users.writes().complete,
+          .writes_busy = simulation.users.writes().busy,
+          .reads_complete = simulation.users.reads().complete,
+          .reads_partial = simulation.users.reads().partial,
+          .reads_busy = simulation.users.reads().busy,
+          .splits = index.splits,
+          .merges = index.merges,
+          .stripes = index.stripes};
+}
+
+}  // namespace
+
+void RunTotals::add(const RunTotals& other) {
+  for (const auto field : {&RunTotals::simulated_seconds, &RunTotals::datagrams, &RunTotals::writes_acknowledged,
+                           &RunTotals::writes_busy, &RunTotals::reads_complete, &RunTotals::reads_partial,
+                           &RunTotals::reads_busy, &RunTotals::splits, &RunTotals::merges, &RunTotals::stripes}) {
+    this->*field += other.*field;
+  }
+}
+
+RunResult random_run(uint64_t seed, const RunOptions& options) {
+  simulated::SeededRandom random(seed);
+  const ClusterOptions cluster = draw_cluster(random, options.peers);
+  Simulation simulation(random(), cluster, options.verbose);
+  simulation.require_settling();
+  Storm::Backups backups;
+  for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
+    const Storm::Kind kind = draw_storm(random, storm == options.storms);
+    constexpr std::array kKinds = {"restarts", "deaths", "ruin"};
+    simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
+    weather_storm(simulation, kind, backups);
+  }
+  if (simulation.failed()) {
+    simulation.cluster.note_ranges();
+  }
+  return {.violation = simulation.checker.violation(), .totals = totals_of(simulation)};
+}
+
+}  // namespace mosaic::simulator

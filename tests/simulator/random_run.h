@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace mosaic::simulator {
+
+struct RunOptions {
+  // Or 0 to draw a size from 3 to 16.
+  size_t peers = 0;
+  size_t storms = 3;
+  bool verbose = false;
+};
+
+// What a run did, to show that its checks had something to check. It has no pointers, so it can cross processes.
+struct RunTotals {
+  uint64_t simulated_seconds = 0;
+  uint64_t datagrams = 0;
+  uint64_t writes_acknowledged = 0;
+  uint64_t writes_busy = 0;
+  uint64_t reads_complete = 0;
+  uint64_t reads_partial = 0;
+  uint64_t reads_busy = 0;
+  uint64_t splits = 0;
+  uint64_t merges = 0;
+  uint64_t stripes = 0;
+
+  void add(const RunTotals& other);
+  bool operator==(const RunTotals&) const = default;
+};
+
+struct RunResult {
+  std::optional<std::string> violation;
+  RunTotals totals;
+};
+
+// Founds a network, and then alternates storms under load with full recoveries. The seed decides everything.
+RunResult random_run(uint64_t seed, const RunOptions& options);
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,93 @@
+#include "tests/simulator/simulation.h"
+
+#include <fmt/format.h>
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr Duration kEpochWatchInterval = 250ms;
+constexpr Duration kTimeToSettle = 5min;
+// Ranges and words start moving of their own accord, so one quiet moment proves little.
+constexpr Duration kQuietTime = 4s;
+constexpr Duration kSettlingPollInterval = 500ms;
+constexpr size_t kImagesReadAfterRecovery = 12;
+
+simulated::World& with_verbosity(simulated::World& world, bool verbose) {
+  world.set_verbose(verbose);
+  return world;
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed, const ClusterOptions& options, bool verbose)
+    : world(seed),
+      cluster(with_verbosity(world, verbose), options),
+      checker(world, cluster, images),
+      users(world, checker, images),
+      epoch_watch_(world.clock()) {
+  watch_epochs();
+}
+
+Simulation::~Simulation() {
+  // Requests refer to the users, so they must end first.
+  world.set_verbose(false);
+  for (Peer& peer : cluster.peers()) {
+    cluster.crash(peer);
+  }
+}
+
+void Simulation::watch_epochs() {
+  checker.peers_agree_on_epochs();
+  epoch_watch_.set(world.now() + kEpochWatchInterval, [this] { watch_epochs(); });
+}
+
+void Simulation::run_for(Duration length) {
+  (void)world.run_until([this] { return failed(); }, length);
+}
+
+bool Simulation::run_until(const std::function<bool()>& done, Duration limit) {
+  return world.run_until([&] { return failed() || done(); }, limit) && !failed();
+}
+
+Peer& Simulation::any_running_peer() {
+  const std::vector<Peer*> running = cluster.running();
+  return *running.at(world.random().below(running.size()));
+}
+
+void Simulation::require_settling() {
+  const Time limit = world.now() + kTimeToSettle;
+  for (Time last_unsettled = world.now(); !failed() && world.now() - last_unsettled < kQuietTime;) {
+    run_for(kSettlingPollInterval);
+    const auto reason = users.requests_in_flight() > 0 ? "requests are in flight" : cluster.why_unsettled();
+    if (reason) {
+      last_unsettled = world.now();
+    }
+    if (reason && world.now() > limit) {
+      checker.report("recovery", *reason);
+    }
+  }
+  cluster.note(failed() ? "the network has not settled" : "the network has settled");
+}
+
+void Simulation::require_complete(std::string_view what, Future<Answer> answer) {
+  if (world.run(std::move(answer)) != Answer::complete) {
+    checker.report("recovery", fmt::format("{} is not complete in a settled network", what));
+  }
+}
+
+void Simulation::require_full_recovery() {
+  require_settling();
+  if (failed()) {
+    return;
+  }
+  checker.holders_store_every_posting(users.next_moment());
+  require_complete("a publish", users.publish(any_running_peer(), users.new_image()));
+  for (size_t i = 0; i < kImagesReadAfterRecovery && !failed(); ++i) {
+    const Image& image = images[world.random().below(images.size())];
+    require_complete("a search", users.search(any_running_peer(), image));
+    require_complete("a search for a copy", users.search_for_copy(any_running_peer(), image));
+    require_complete("a lookup", users.look_up(any_running_peer(), image));
+  }
+}
+
+}  // namespace mosaic::simulator

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "tests/simulator/users.h"
+
+namespace mosaic::simulator {
+
+// A network with its users and checks: what random runs and named scenarios are both made of.
+class Simulation {
+ public:
+  Simulation(uint64_t seed, const ClusterOptions& options, bool verbose = false);
+  ~Simulation();
+
+  // These two end early at a violation.
+  void run_for(Duration length);
+  bool run_until(const std::function<bool()>& done, Duration limit);
+
+  // Reports a violation unless the network settles in time.
+  void require_settling();
+  // After the faults have ended: the network settles, its holders store everything, and every request succeeds.
+  void require_full_recovery();
+
+  Peer& any_running_peer();
+  bool failed() const { return checker.violation().has_value(); }
+
+  simulated::World world;
+  Cluster cluster;
+  std::deque<Image> images;
+  Checker checker;
+  Users users;
+
+ private:
+  void watch_epochs();
+  void require_complete(std::string_view what, Future<Answer> answer);
+
+  Timer epoch_watch_;
+};
+
+}  // namespace mosaic::simulator

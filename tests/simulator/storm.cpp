@@ -1,0 +1,340 @@
+#include "tests/simulator/storm.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr size_t kSmallestNetwork = 3;
+constexpr size_t kMostDepartures = 2;
+constexpr size_t kMostMoves = 2;
+constexpr double kMostDrift = 0.02;
+
+std::vector<Address> addresses_of(const std::vector<Peer*>& peers) {
+  std::vector<Address> addresses;
+  std::ranges::transform(peers, std::back_inserter(addresses), [](const Peer* peer) { return peer->host.address(); });
+  return addresses;
+}
+
+}  // namespace
+
+Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
+    : simulation_(simulation),
+      cluster_(simulation.cluster),
+      fabric_(simulation.world.fabric()),
+      random_(simulation.world.random()),
+      kind_(kind),
+      backups_(backups),
+      focus_(random_.chance(0.3) ? index::kFirstWord : dht::Key{random_()}),
+      peers_at_start_(cluster_.members().size()) {
+  std::vector<Fault> allowed = {&Storm::spoil_links, &Storm::partition, &Storm::cut_off_one, &Storm::pause,
+                                &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave};
+  if (kind != Kind::deaths) {
+    allowed.insert(allowed.end(), {&Storm::restart, &Storm::restart_several, &Storm::cut_power_everywhere,
+                                   &Storm::restart_on_old_disk, &Storm::restart_on_empty_disk, &Storm::damage_disk,
+                                   &Storm::restart_at_new_address, &Storm::fill_disk, &Storm::fail_syncs});
+  }
+  // Each storm leaves out about half of the faults, so that the others get the chance to pile up.
+  faults_ = {&Storm::heal, &Storm::back_up, kind == Kind::restarts ? &Storm::restart : &Storm::kill};
+  for (const Fault fault : allowed) {
+    if (random_.chance(0.5)) {
+      faults_.insert(faults_.end(), 1 + random_.below(2), fault);
+    }
+  }
+}
+
+void Storm::rage(Duration length) {
+  const Time end = simulation_.world.now() + length;
+  while (simulation_.world.now() < end && !simulation_.failed()) {
+    await_moment();
+    (this->*faults_[random_.below(faults_.size())])();
+  }
+}
+
+// Random times rarely fall inside the short steps that matter, so some faults wait for one.
+void Storm::await_moment() {
+  suspect_ = nullptr;
+  const auto await_peer = [this](const auto& is_busy) {
+    for (int polls = 0; polls < 100 && suspect_ == nullptr; ++polls) {
+      simulation_.run_for(20ms);
+      const std::vector<Peer*> running = cluster_.running();
+      const auto found = std::ranges::find_if(running, is_busy);
+      suspect_ = found != running.end() ? *found : nullptr;
+    }
+    simulation_.run_for(random_.between({}, random_.chance(0.5) ? 5ms : 100ms));
+  };
+  switch (random_.below(6)) {
+    case 0: {
+      const uint64_t before = simulation_.users.writes().complete;
+      simulation_.run_until([&] { return simulation_.users.writes().complete > before; }, 2s);
+      return;
+    }
+    case 1:
+      return await_peer([](Peer* peer) { return peer->node->index().status().in_progress > 0; });
+    case 2:
+      return await_peer([](Peer* peer) { return peer->node->dht().status().repairs_in_progress > 0; });
+    case 3:
+      return simulation_.run_for(random_.between({}, 20ms));
+    default:
+      return simulation_.run_for(random_.between({}, 5s));
+  }
+}
+
+Peer& Storm::victim() {
+  if (suspect_ != nullptr && !suspect_->gone && random_.chance(0.5)) {
+    return *suspect_;
+  }
+  std::vector<Peer*> choice = random_.chance(0.6) ? cluster_.holders_of(focus_) : std::vector<Peer*>();
+  std::erase_if(choice, [](const Peer* peer) { return peer->gone; });
+  choice = choice.empty() ? cluster_.members() : choice;
+  return *choice[random_.below(choice.size())];
+}
+
+std::vector<Peer*> Storm::some_members() {
+  std::vector<Peer*> chosen = cluster_.members();
+  std::erase_if(chosen, [this](const Peer*) { return random_.chance(0.5); });
+  return chosen;
+}
+
+void Storm::later(Duration longest, std::function<void()> action) {
+  const Duration wait = random_.between({}, random_.chance(0.3) ? longest / 20 : longest);
+  timers_.emplace_back(simulation_.world.clock()).set(simulation_.world.now() + wait, std::move(action));
+}
+
+void Storm::note(const Peer& peer, std::string_view what) const {
+  cluster_.note(fmt::format("{} {}", peer.name(), what));
+}
+
+void Storm::stop(Peer& peer) { random_.chance(0.5) ? cluster_.crash(peer) : cluster_.cut_power(peer); }
+
+void Storm::start_soon(Peer& peer) {
+  later(10s, [this, &peer] {
+    if (!peer.up() && !peer.gone) {
+      cluster_.start(peer);
+    }
+  });
+}
+
+bool Storm::may_forget(const Peer& peer) {
+  const size_t most = peers_at_start_ - departing_.size() > kSmallestNetwork ? 2 : 1;
+  // A peer that lost both its disk and its address would be a death.
+  if (moved_.contains(peer.number) || (!forgetful_.contains(peer.number) && forgetful_.size() >= most)) {
+    return false;
+  }
+  forgetful_.insert(peer.number);
+  return true;
+}
+
+void Storm::spoil_links() {
+  const auto sometimes = [this](double most) { return random_.chance(0.6) ? most * random_.below(101) / 100 : 0; };
+  const simulated::Link link{.delay = random_.between(50us, random_.chance(0.3) ? 100ms : 2ms),
+                             .jitter = random_.between({}, 5ms),
+                             .loss = sometimes(0.25),
+                             .duplication = sometimes(0.1),
+                             .stragglers = sometimes(0.1),
+                             .straggler_delay = random_.between(1ms, random_.chance(0.5) ? 12s : 50ms)};
+  cluster_.note(fmt::format("links: {} us, loss {:.2f}, duplication {:.2f}, {:.2f} late by up to {} ms",
+                            link.delay.count(), link.loss, link.duplication, link.stragglers,
+                            link.straggler_delay / 1ms));
+  fabric_.set_all_links(link);
+}
+
+void Storm::partition() {
+  const std::vector<Address> side = addresses_of(some_members());
+  const bool one_way = random_.chance(0.3);
+  for (const Address other : addresses_of(cluster_.members())) {
+    if (std::ranges::count(side, other) > 0) {
+      cluster_.note(fmt::format("{} is on the {} side of a partition", other.text(), one_way ? "mute" : "far"));
+      continue;
+    }
+    for (const Address one : side) {
+      one_way ? fabric_.block(one, other) : fabric_.partition({one}, {other});
+    }
+  }
+  later(20s, [this] { heal(); });
+}
+
+void Storm::cut_off_one() {
+  const Peer& peer = victim();
+  const bool mute = random_.chance(0.6);
+  const bool deaf = !mute || random_.chance(0.5);
+  const bool from_all = random_.chance(0.7);
+  note(peer, fmt::format("is {}{}to {} peers", mute ? "mute " : "", deaf ? "deaf " : "", from_all ? "all" : "some"));
+  for (const Address other : addresses_of(from_all ? cluster_.members() : some_members())) {
+    if (mute) {
+      fabric_.block(peer.host.address(), other);
+    }
+    if (deaf) {
+      fabric_.block(other, peer.host.address());
+    }
+  }
+  later(20s, [this] { heal(); });
+}
+
+void Storm::heal() {
+  cluster_.note("partitions heal");
+  fabric_.heal();
+}
+
+void Storm::pause() {
+  Peer& peer = victim();
+  if (!peer.up()) {
+    return;
+  }
+  note(peer, "is paused");
+  peer.host.clock().pause();
+  later(12s, [this, &peer] {
+    note(peer, "resumes");
+    peer.host.clock().resume();
+  });
+}
+
+void Storm::skew_clock() {
+  for (Peer* peer : cluster_.members()) {
+    peer->host.clock().set_drift(random_.chance(0.5) ? kMostDrift : -kMostDrift);
+  }
+  Peer& peer = victim();
+  note(peer, "has a wrong calendar, and all clocks drift");
+  peer.host.clock().set_calendar_error(std::chrono::seconds(random_.below(200'000)) - 100'000s);
+}
+
+void Storm::slow_disk() {
+  Peer& peer = victim();
+  note(peer, "has a slow disk");
+  peer.host.disk().set_latency(1ms, random_.between(10ms, 2s));
+}
+
+void Storm::back_up() {
+  for (Peer* peer : cluster_.members()) {
+    backups_[peer->number].push_back(peer->host.disk().snapshot());
+  }
+}
+
+void Storm::join() { cluster_.join(); }
+
+void Storm::leave() {
+  const size_t must_stay = kSmallestNetwork + (forgetful_.size() > 1 ? 1 : 0);
+  if (Peer& peer = victim(); peer.up() && departing_.size() < kMostDepartures &&
+                             peers_at_start_ - departing_.size() > must_stay && departing_.insert(peer.number).second) {
+    cluster_.begin_leaving(peer);
+  }
+}
+
+void Storm::kill() {
+  const bool tolerated = departing_.size() < kMostDepartures && peers_at_start_ - departing_.size() > kSmallestNetwork;
+  if (Peer& peer = victim(); tolerated || (kind_ == Kind::ruin && cluster_.members().size() > 2)) {
+    departing_.insert(peer.number);
+    cluster_.kill_for_good(peer);
+  }
+}
+
+void Storm::restart() {
+  Peer& peer = victim();
+  stop(peer);
+  start_soon(peer);
+}
+
+void Storm::restart_several() {
+  for (Peer* peer : some_members()) {
+    stop(*peer);
+    start_soon(*peer);
+  }
+}
+
+void Storm::cut_power_everywhere() {
+  for (Peer* peer : cluster_.members()) {
+    cluster_.cut_power(*peer);
+    start_soon(*peer);
+  }
+}
+
+void Storm::restart_on_old_disk() {
+  Peer& peer = victim();
+  const std::vector<simulated::MemoryDisk::Snapshot>& backups = backups_[peer.number];
+  if (backups.empty() || !may_forget(peer)) {
+    return;
+  }
+  stop(peer);
+  const size_t backup = random_.chance(0.5) ? backups.size() - 1 : random_.below(backups.size());
+  note(peer, fmt::format("gets backup {} of {} as its disk", backup + 1, backups.size()));
+  peer.host.disk().restore(backups[backup]);
+  start_soon(peer);
+}
+
+void Storm::restart_on_empty_disk() {
+  if (Peer& peer = victim(); may_forget(peer)) {
+    stop(peer);
+    note(peer, "is wiped");
+    peer.host.disk().wipe();
+    start_soon(peer);
+  }
+}
+
+void Storm::restart_at_new_address() {
+  Peer& peer = victim();
+  if (forgetful_.contains(peer.number) || moved_.size() >= kMostMoves) {
+    return;
+  }
+  moved_.insert(peer.number);
+  stop(peer);
+  const Address address = simulation_.world.new_address();
+  note(peer, "moves to " + address.text());
+  peer.host.move_to(address);
+  start_soon(peer);
+}
+
+void Storm::damage_disk() {
+  if (Peer& peer = victim(); may_forget(peer)) {
+    note(peer, "has damage in " + peer.host.disk().damage_any().value_or("no file"));
+    peer.harmed_at = simulation_.world.now();
+    failed_disks_.insert(peer.number);
+  }
+}
+
+void Storm::fill_disk() {
+  Peer& peer = victim();
+  note(peer, "has a full disk");
+  simulated::MemoryDisk& disk = peer.host.disk();
+  disk.set_capacity(disk.used_bytes() + random_.below(8000));
+  later(20s, [this, &peer] {
+    note(peer, "has room again");
+    peer.host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+  });
+}
+
+void Storm::fail_syncs() {
+  Peer& peer = victim();
+  note(peer, "fails its syncs");
+  peer.host.disk().set_failing(true);
+  failed_disks_.insert(peer.number);
+  later(5s, [&peer] { peer.host.disk().set_failing(false); });
+}
+
+void Storm::clear() {
+  cluster_.note("the storm ends");
+  timers_.clear();
+  fabric_.heal();
+  fabric_.set_all_links({});
+  for (Peer* peer : cluster_.members()) {
+    simulated::MemoryDisk& disk = peer->host.disk();
+    disk.set_failing(false);
+    disk.set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+    disk.set_latency(200us, 2ms);
+    peer->host.clock().resume();
+    // A store takes no more writes after a failed sync, and finds damage in its log only when it opens.
+    if (failed_disks_.contains(peer->number)) {
+      cluster_.crash(*peer);
+    }
+    if (!peer->up()) {
+      cluster_.start(*peer);
+    }
+    // Damage that stayed hidden would add to the next storm's.
+    if (forgetful_.contains(peer->number)) {
+      peer->node->store().scan({}, {}, dht::Range{}.last(), [](const dht::Entry&) { return true; });
+    }
+  }
+}
+
+}  // namespace mosaic::simulator

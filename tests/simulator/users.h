@@ -1,0 +1,59 @@
+#pragma once
+
+#include "tests/simulator/checker.h"
+
+namespace mosaic::simulator {
+
+enum class Answer { complete, partial, busy };
+
+struct Tally {
+  uint64_t complete = 0;
+  uint64_t partial = 0;
+  uint64_t busy = 0;
+};
+
+// Makes requests at peers, records them, and has every answer checked. A request to a paused peer starts the moment
+// that it resumes. The future of a request whose peer stops is `busy`.
+class Users {
+ public:
+  Users(simulated::World& world, Checker& checker, std::deque<Image>& images)
+      : world_(world), checker_(checker), images_(images), painter_(world.random()()) {}
+
+  Image& new_image() { return images_.emplace_back(painter_.paint()); }
+
+  Future<Answer> publish(Peer& peer, Image& image, std::string name = "a");
+  // Without a name, all listings of the peer's publisher.
+  Future<Answer> remove(Peer& peer, Image& image, std::optional<std::string> name = {});
+  Future<Answer> search(Peer& peer, const Image& image);
+  Future<Answer> search_for_copy(Peer& peer, const Image& image);
+  Future<Answer> get(Peer& peer, const Image& image);
+  // Looks up each of the image's postings, since a search still finds a picture that has lost half of them.
+  Future<Answer> look_up(Peer& peer, const Image& image);
+
+  Moment next_moment() { return ++moment_; }
+  size_t requests_in_flight() const { return in_flight_; }
+  const Tally& writes() const { return writes_; }
+  const Tally& reads() const { return reads_; }
+
+ private:
+  class Request;
+
+  Future<Answer> submit(Peer& peer, std::string description, Tally& tally, Duration time_limit,
+                        std::function<Task<Answer>(Time deadline)> work);
+  static Task<> run(std::shared_ptr<Request> request, std::function<Task<Answer>(Time deadline)> work);
+  Task<Answer> run_write(Peer* peer, Image* image, Write write, Time deadline);
+  Task<Answer> run_search(Peer* peer, const Image* image, bool identical);
+  Task<Answer> run_get(Peer* peer, const Image* image, Time deadline);
+  Task<Answer> run_lookups(Peer* peer, const Image* image, Time deadline);
+
+  simulated::World& world_;
+  Checker& checker_;
+  std::deque<Image>& images_;
+  Painter painter_;
+  Moment moment_ = 0;
+  size_t in_flight_ = 0;
+  Tally writes_;
+  Tally reads_;
+};
+
+}  // namespace mosaic::simulator

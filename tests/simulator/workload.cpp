@@ -1,0 +1,58 @@
+#include "tests/simulator/workload.h"
+
+namespace mosaic::simulator {
+namespace {
+
+constexpr double kShareOfWrites = 0.4;
+constexpr size_t kRecentImages = 4;
+// Of the requests, these follow the last at once.
+constexpr double kShareInBursts = 0.3;
+
+}  // namespace
+
+Workload::Workload(Simulation& simulation, WorkloadOptions options)
+    : simulation_(simulation), random_(simulation.world.random()), options_(options), next_(simulation.world.clock()) {
+  act();
+}
+
+void Workload::act() {
+  const Duration gap = random_.between({}, random_.chance(kShareInBursts) ? 2ms : 3 * options_.mean_gap);
+  next_.set(simulation_.world.now() + gap, [this] { act(); });
+  if (simulation_.cluster.running().empty()) {
+    return;
+  }
+  Peer& peer = simulation_.any_running_peer();
+  recent_.empty() || random_.chance(kShareOfWrites) ? write(peer) : read(peer);
+}
+
+Image& Workload::choose_image(double share_of_recent) {
+  if (!recent_.empty() && random_.chance(share_of_recent)) {
+    return *recent_[random_.below(recent_.size())];
+  }
+  return simulation_.images[random_.below(simulation_.images.size())];
+}
+
+void Workload::write(Peer& peer) {
+  Users& users = simulation_.users;
+  const bool removal = !simulation_.images.empty() && random_.chance(options_.share_of_removals);
+  const bool new_image = simulation_.images.empty() || (!removal && random_.chance(0.6));
+  Image& image = new_image ? users.new_image() : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
+  const std::string name = random_.chance(0.8) ? "a" : "b";
+  if (removal) {
+    (void)users.remove(peer, image, random_.chance(0.3) ? std::optional(name) : std::nullopt);
+  } else {
+    (void)users.publish(peer, image, name);
+  }
+  recent_.push_back(&image);
+  if (recent_.size() > kRecentImages) {
+    recent_.pop_front();
+  }
+}
+
+void Workload::read(Peer& peer) {
+  constexpr std::array kReads = {&Users::search, &Users::search_for_copy, &Users::get, &Users::look_up};
+  const auto request = kReads[random_.below(kReads.size())];
+  (void)(simulation_.users.*request)(peer, choose_image(0.6));
+}
+
+}  // namespace mosaic::simulator
