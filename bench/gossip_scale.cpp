@@ -195,7 +195,7 @@ void measure_tables(size_t peers) {
 }  // namespace
 }  // namespace mosaic::dht
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a benchmark may end on an exception.
   const std::string_view mode = argc == 3 ? argv[1] : "";
   const size_t peers = argc == 3 ? std::strtoul(argv[2], nullptr, 10) : 0;
   if (peers >= 2 && mode == "start") {
