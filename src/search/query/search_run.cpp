@@ -16,8 +16,9 @@ constexpr int kRoundSharePercent = 70;
 constexpr uint8_t kFirstHits = 4;
 constexpr uint8_t kEffort = index::kDefaultEffort;
 constexpr uint8_t kExhaustiveEffort = 16;
-// An exhaustive search also asks the word beyond a border this near.
-constexpr uint32_t kSecondWordMargin = 12;
+// A descriptor this near a border also asks the word beyond it: one in eight with 64 words, and half with 30,000.
+constexpr uint32_t kSecondWordMargin = 8;
+constexpr uint32_t kExhaustiveSecondWordMargin = 24;
 
 }  // namespace
 
@@ -116,7 +117,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
     };
     const index::Quantized& place = asked_[i].place;
     ask(place.word);
-    if (options_.exhaustive && place.second && place.margin < kSecondWordMargin) {
+    if (place.second && place.margin < (options_.exhaustive ? kExhaustiveSecondWordMargin : kSecondWordMargin)) {
       ask(*place.second);
     }
   }

@@ -1,0 +1,251 @@
+// What searches return, through whole peers.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "dht/routing/reads.h"
+#include "tests/simulator/simulation.h"
+#include "tests/vision/made_up_descriptors.h"
+
+namespace mosaic::simulator {
+namespace {
+
+using search::ImageId;
+using search::Match;
+using search::SearchAnswer;
+using search::SearchOptions;
+using search::SearchResult;
+using vision::Descriptors;
+using Kind = search::Failure::Kind;
+
+class Searching : public testing::Test {
+ protected:
+  explicit Searching(size_t peers = 4)
+      : simulation(
+            1,
+            {.peers = peers, .store = {.min_free_bytes = 0, .log_file_bytes = 1 << 18}, .index = {.split_at = 3000}}) {
+    simulation.require_settling();
+    for (int i = 0; i < 40; ++i) {
+      publish(fresh(100));
+    }
+  }
+  void TearDown() override { EXPECT_FALSE(simulation.failed()); }
+
+  search::Node& node(size_t number = 0) { return *simulation.cluster.peer(number).node; }
+  Time soon(size_t via = 0) { return simulation.cluster.peer(via).host.runtime().clock.now() + 10s; }
+  Descriptors fresh(size_t count) { return vision::made_up_descriptors(count, random); }
+  Descriptors copy_of(const Descriptors& image, int noise = 5) { return vision::edited(image, noise, 30, random); }
+
+  ImageId publish(vision::Features features, size_t via = 0) {
+    return *simulation.world.run(node(via).publisher().publish(std::move(features), {.name = "a"}, soon(via)));
+  }
+  ImageId publish(Descriptors descriptors, size_t via = 0) {
+    return publish(vision::Features{.descriptors = std::move(descriptors)}, via);
+  }
+  search::Outcome<SearchAnswer> ask(search::Query query, size_t via = 2) {
+    return simulation.world.run(node(via).searcher().search(std::move(query)));
+  }
+  search::Outcome<SearchAnswer> ask(Descriptors descriptors, const SearchOptions& options = {}, size_t via = 2) {
+    return ask({.image = vision::Features{.descriptors = std::move(descriptors)}, .options = options}, via);
+  }
+  std::vector<ImageId> ids_for(Descriptors descriptors, const SearchOptions& options = {}) {
+    const search::Outcome<SearchAnswer> answer = ask(std::move(descriptors), options);
+    EXPECT_FALSE(answer->partial());
+    std::vector<ImageId> ids;
+    for (const SearchResult& result : answer->results) {
+      ids.push_back(result.record.id);
+    }
+    return ids;
+  }
+
+  Simulation simulation;
+  std::mt19937 random{1};
+  Descriptors original = fresh(100);
+};
+
+TEST_F(Searching, FindsTheImageThenItsNearTwinSupersetAndSubset) {
+  Descriptors twin = original;
+  twin[0] = fresh(1)[0];
+  const std::vector<ImageId> expected = {publish(original), publish(twin),
+                                         publish(vision::joined(original, fresh(100))),
+                                         publish(Descriptors(original.begin(), original.begin() + 20))};
+  EXPECT_EQ(ids_for(original), expected);
+  EXPECT_EQ(ids_for(original, {.k = 2}), std::vector(expected.begin(), expected.begin() + 2));
+  EXPECT_EQ(ids_for(original, {.min_score = 1}), std::vector{expected[0]});
+
+  const SearchAnswer by_id = *ask({.image = expected[1]});
+  EXPECT_EQ(by_id.results.at(0).record.id, expected[1]);
+  EXPECT_EQ(by_id.results.at(0).match, Match::identical);
+  EXPECT_EQ(by_id.results.at(1).record.id, expected[0]);
+  EXPECT_EQ(ask({.image = ImageId::of(fresh(1))}).failure().kind, Kind::not_found);
+}
+
+TEST_F(Searching, AccountsForEveryWord) {
+  const Descriptors query = fresh(300);
+  const SearchAnswer pruned = *ask(query, {.max_words = 50});
+  EXPECT_EQ(pruned.words.answered, 50);
+  EXPECT_EQ(pruned.words.pruned, 250);
+  EXPECT_EQ(pruned.coverage(), 1);
+  EXPECT_EQ(ask(query, {.exhaustive = true})->words.answered, 300);
+}
+
+TEST_F(Searching, AQueryThatMatchesNothingReadsNoCandidates) {
+  simulation.require_settling();
+  const uint64_t before = node(2).dht().reads().counters().reads;
+  const Descriptors query = fresh(20);
+  EXPECT_TRUE(ids_for(query).empty());
+  const auto asks_two_words = [&](const vision::Code& code) {
+    return node(2).index().vocabulary().quantize(code).margin < 8;
+  };
+  EXPECT_EQ(node(2).dht().reads().counters().reads - before,
+            1 + query.size() + std::ranges::count_if(vision::codes_of(query), asks_two_words));
+}
+
+struct Crowd {
+  std::string name;
+  std::function<int(int copy)> noise;
+  unsigned lost_percent = 0;
+};
+
+class ManyCopies : public Searching, public testing::WithParamInterface<Crowd> {};
+
+TEST_P(ManyCopies, FillTheResultsAfterTheOriginal) {
+  for (int i = 0; i < 200; ++i) {
+    publish(vision::joined(vision::edited(original, GetParam().noise(i), GetParam().lost_percent, random), fresh(1)));
+  }
+  EXPECT_EQ(ids_for(copy_of(original), {.k = 100}).size(), 100);
+  const ImageId id = publish(original);
+  for (const size_t k : {1, 10, 100}) {
+    const SearchAnswer answer = *ask(original, {.k = k});
+    ASSERT_EQ(answer.results.size(), k);
+    EXPECT_EQ(answer.results[0].record.id, id);
+    EXPECT_EQ(std::ranges::count(answer.results, Match::copy, &SearchResult::match), k - 1);
+    EXPECT_FALSE(answer.partial());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, ManyCopies,
+                         testing::Values(Crowd{"TheSameCodes", [](int) { return 0; }, 0},
+                                         Crowd{"EqualQuality", [](int) { return 6; }, 40},
+                                         Crowd{"FallingQuality", [](int copy) { return 1 + (copy / 25); }, 0}),
+                         [](const auto& test) { return test.param.name; });
+
+TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
+  for (int i = 0; i < 30; ++i) {
+    publish(copy_of(original, 1), 0);
+  }
+  publish(original, 0);
+  const Descriptors theirs = copy_of(original, 8);
+  publish(theirs, 0);
+  publish(theirs, 1);
+
+  const SearchAnswer answer = *ask(original, {.exclude_publisher = node(0).publisher().id()});
+  ASSERT_EQ(answer.results.size(), 1);
+  EXPECT_EQ(answer.results[0].record.id, ImageId::of(theirs));
+  ASSERT_EQ(answer.results[0].record.listings.size(), 1);
+  EXPECT_EQ(answer.results[0].record.listings[0].publisher, node(1).publisher().id());
+}
+
+TEST_F(Searching, LeftoverPostingsHideNoLiveCopyAndAreErased) {
+  const ImageId live = publish(copy_of(original, 8));
+  std::vector<ImageId> removed;
+  for (int i = 0; i < 10; ++i) {
+    removed.push_back(publish(fresh(1)));
+    ASSERT_TRUE(simulation.world.run(node().publisher().remove(removed.back(), std::nullopt, soon())));
+  }
+  simulation.require_settling();
+  // Postings that the clean-up did not know of, as if a repair had brought them back.
+  std::vector<index::PostingValue> values;
+  for (const vision::Code& code : vision::codes_of(vision::joined(fresh(1), original))) {
+    values.push_back({.code = code});
+  }
+  for (const ImageId id : removed) {
+    ASSERT_TRUE(simulation.world.run(node().index().save(id.key, dht::Version{1}, values, {.deadline = soon()})));
+  }
+  simulation.require_settling();
+  const auto postings = [&] { return node().store().totals().postings; };
+  const uint64_t before = postings();
+
+  EXPECT_EQ(ids_for(original), std::vector{live});
+  simulation.run_for(5s);
+  EXPECT_LT(postings(), before - 300);
+}
+
+TEST_F(Searching, ARegionPicksOneOfTwoPicturesSideBySide) {
+  vision::Features both{.width = 800, .height = 400};
+  std::vector<ImageId> ids;
+  for (int half = 0; half < 2; ++half) {
+    vision::Features picture{.descriptors = fresh(100), .width = 400, .height = 400};
+    for (const vision::Descriptor& descriptor : picture.descriptors) {
+      const auto x = static_cast<uint16_t>(random());
+      const auto y = static_cast<uint16_t>(random());
+      picture.keypoints.push_back({.x = x, .y = y, .log_size = 160});
+      both.descriptors.push_back(descriptor);
+      both.keypoints.push_back({static_cast<uint16_t>((half * 32768) + (x / 2)), static_cast<uint16_t>(y / 2), 144, 0});
+    }
+    ids.push_back(publish(picture));
+  }
+  EXPECT_EQ(ask({.image = both})->results.size(), 2);
+
+  const search::Region right{.x = 0.5, .y = 0, .width = 0.5, .height = 1};
+  const SearchAnswer answer = *ask({.image = both, .options = {.region = right}});
+  ASSERT_EQ(answer.results.size(), 1);
+  EXPECT_EQ(answer.results[0].record.id, ids[1]);
+  EXPECT_EQ(answer.results[0].match, Match::copy);
+  EXPECT_NEAR(answer.results[0].placement.value_or(search::Placement{}).in_query.x, 0.5, 0.05);
+  EXPECT_EQ(ask(original, {.region = right}).failure().kind, Kind::bad_request);
+}
+
+TEST_F(Searching, RefusesOptionsOutOfRange) {
+  for (const SearchOptions& options :
+       std::vector<SearchOptions>{{.k = 0},
+                                  {.k = search::kMaxResults + 1},
+                                  {.time_limit = 0ms},
+                                  {.max_words = 0},
+                                  {.min_score = std::nan("")},
+                                  {.region = search::Region{.x = 0.5, .width = 1, .height = 1}}}) {
+    EXPECT_EQ(ask(original, options).failure().kind, Kind::bad_request);
+  }
+}
+
+class SearchingWithHoldersDown : public Searching {
+ protected:
+  SearchingWithHoldersDown() : Searching(16) {}
+
+  // Returns a peer that still runs.
+  size_t crash_holders_of(dht::Key key) {
+    simulation.require_settling();
+    for (Peer* holder : simulation.cluster.holders_of(key)) {
+      simulation.cluster.crash(*holder);
+    }
+    return simulation.any_running_peer().number;
+  }
+};
+
+TEST_F(SearchingWithHoldersDown, AnUnreadableRecordIsUnverifiedAndNotReturned) {
+  const size_t via = crash_holders_of(publish(original).key);
+  for (const Descriptors& query : {original, copy_of(original)}) {
+    const SearchAnswer answer = *ask(query, {}, via);
+    EXPECT_TRUE(answer.results.empty());
+    EXPECT_GE(answer.unverified, 1);
+    EXPECT_TRUE(answer.partial());
+  }
+}
+
+TEST_F(SearchingWithHoldersDown, FailedLookupsLowerCoverageAndAllOfThemMeanBusy) {
+  simulation.require_settling();
+  const auto place_of = [&](const vision::Descriptor& one) {
+    return node().index().vocabulary().quantize(vision::encode(one));
+  };
+  const Descriptors lost = {original[0]};
+  const size_t via = crash_holders_of(place_of(original[0]).word);
+
+  const SearchAnswer answer = *ask(original, {.exhaustive = true}, via);
+  EXPECT_GT(answer.words.failed, 0);
+  EXPECT_EQ(answer.words.answered + answer.words.failed, original.size());
+  EXPECT_TRUE(answer.partial());
+  EXPECT_EQ(ask(lost, {}, via).failure().kind, Kind::busy);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
