@@ -36,8 +36,12 @@ std::optional<std::string> Janitor::guard(const dht::Entry& entry) {
   if (const std::optional<Objection> objection = object_to(store_, entry)) {
     return objection->reason();
   }
-  if (entry.name.starts_with(layout::kListingKind)) {
-    check_later(layout::parse_name(entry)->id, is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
+  // A large record travels in two messages, and its summary may arrive without its listing.
+  const bool is_statement = entry.name.starts_with(layout::kListingKind);
+  if (is_statement || entry.name.starts_with(layout::kSummaryKind)) {
+    if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
+      check_later(name->id, is_statement && is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
+    }
   }
   return std::nullopt;
 }
@@ -156,7 +160,7 @@ Task<bool> Janitor::delete_image(StoredRecord record) {
   for (const char kind : {layout::kThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
     deletions.add({id.key, layout::part_name(kind, id), version, {}});
   }
-  co_return dht_.leads(id.key) && co_await dht_.write_as_first_holder(deletions);
+  co_return co_await save_everywhere(std::move(deletions));
 }
 
 Task<bool> Janitor::settle_listings(StoredRecord record) {
@@ -187,8 +191,18 @@ Task<bool> Janitor::settle_listings(StoredRecord record) {
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
-  co_return result.status == dht::WriteResult::Status::saved&& dht_.leads(id.key) &&
-      co_await dht_.write_as_first_holder(marks);
+  co_return result.status == dht::WriteResult::Status::saved && co_await save_everywhere(std::move(marks));
+}
+
+Task<bool> Janitor::save_everywhere(dht::Batch batch) {
+  const dht::Key key = (*batch.begin()).key;
+  for (const Time deadline = in_background().deadline; dht_.leads(key) && runtime_.clock.now() < deadline;) {
+    if (co_await dht_.write_as_first_holder(batch)) {
+      co_return true;
+    }
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(kTick));
+  }
+  co_return false;
 }
 
 std::vector<StoredListing> Janitor::unsettled_listings(const StoredRecord& record) {

@@ -32,6 +32,9 @@ class Janitor {
   Task<bool> tidy(ImageId id);
   Task<bool> delete_image(StoredRecord record);
   Task<bool> settle_listings(StoredRecord record);
+  // For entries that end a job. Once this peer has stored them it sees no job left, so it must not give up at the
+  // first failure. REQUIRES: they have one key.
+  Task<bool> save_everywhere(dht::Batch batch);
   std::vector<StoredListing> unsettled_listings(const StoredRecord& record);
   dht::WriteOptions in_background() const;
 

@@ -1,0 +1,120 @@
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+
+class Tidying : public testing::Test {
+ protected:
+  // The coordinator dies once every holder has the record, before it hears so.
+  void abandon_publish() {
+    {
+      TaskScope scope;
+      scope.spawn([](Task<Outcome<ImageId>> publishing) -> Task<> { co_await publishing; }(
+          network.node(kOurs).publisher().publish(image, {.name = "a"}, network.in(10s, kOurs))));
+      ASSERT_TRUE(world.run_until([&] {
+        return std::ranges::all_of(holders, [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
+      }));
+    }
+    network.crash(kOurs);
+    network.start(kOurs);
+    world.run_for(1s);
+    ASSERT_EQ(network.postings_stored(), 0);
+  }
+
+  // Bytes of the values under the record's key, at all its holders.
+  size_t bytes_stored(std::string_view kinds) {
+    size_t bytes = 0;
+    for (const size_t holder : network.holders_of(id)) {
+      network.node(holder).store().scan(id.key, "", id.key, [&](const dht::Entry& entry) {
+        bytes += kinds.find(entry.name[0]) == std::string_view::npos ? 0 : entry.value.size();
+        return true;
+      });
+    }
+    return bytes;
+  }
+
+  uint64_t disk_bytes_written() {
+    uint64_t bytes = 0;
+    for (size_t peer = 0; peer < RecordNetwork::kHolders; ++peer) {
+      bytes += network.node(peer).store().totals().bytes_written;
+    }
+    return bytes;
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const vision::Features image = with_keypoints(made_up_image(1, 100));
+  const ImageId id = id_of(image);
+  const std::vector<size_t> holders = network.holders_of(id);
+};
+
+TEST_F(Tidying, FinishesAPublishWhoseCoordinatorDied) {
+  abandon_publish();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST_F(Tidying, TheNextFirstHolderFinishesIt) {
+  abandon_publish();
+  network.crash(holders[0]);
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
+  abandon_publish();
+  ASSERT_TRUE(network.remove(0, id));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_TRUE(network.list(kOurs).empty());
+}
+
+TEST_F(Tidying, LeavesAFinishedPublishAlone) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  world.run_for(5s);
+  const uint64_t written = disk_bytes_written();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(disk_bytes_written(), written);
+  EXPECT_EQ(network.node(holders[0]).records_to_tidy(), 0);
+}
+
+TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.title = std::string(1000, 't')}));
+  ASSERT_GT(bytes_stored("l"), 4 * 1000);
+  ASSERT_GT(bytes_stored("bst"), 4 * image.descriptors.size() * sizeof(vision::Code));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(bytes_stored("bst"), 0);
+  EXPECT_LT(bytes_stored("l"), 4 * 128) << "only the signed tombstone is left";
+  ASSERT_TRUE(network.publish(kOurs, image));
+  EXPECT_EQ(network.fewest_copies(id), 4);
+}
+
+TEST_F(Tidying, TheNextFirstHolderCleansUpAfterACrashBeforeTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  network.crash(holders[0]);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
+TEST_F(Tidying, TheNextFirstHolderCleansUpAfterACrashBehindTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[1], id).fence != dht::Version::none; }));
+  network.crash(holders[0]);
+  ASSERT_GT(network.postings_stored(), 0);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
+}  // namespace
+}  // namespace mosaic::search

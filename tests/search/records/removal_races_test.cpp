@@ -1,0 +1,188 @@
+// Orders of events that would break a promise about listings and removal, were it not for one rule each.
+#include "search/records/draft.h"
+#include "search/records/guard.h"
+#include "search/records/statement.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr size_t kTheirs = RecordNetwork::kTheirs;
+// Too short for a silent holder to be dropped.
+constexpr Duration kBriefly = 500ms;
+
+class RemovalRaces : public testing::Test {
+ protected:
+  void cut(size_t from, size_t to) { world.fabric().block(world.host(from).address(), world.host(to).address()); }
+
+  void cut_off_first_holder() {
+    for (const size_t holder : std::span(holders).subspan(1)) {
+      cut(holders[0], holder);
+    }
+  }
+
+  // Whatever only the first holder stored is away during `meanwhile`, and then comes back on its disk.
+  void without_first_holder(const std::function<void()>& meanwhile) {
+    network.crash(holders[0]);
+    world.fabric().heal();
+    meanwhile();
+    network.start(holders[0]);
+    world.run_for(RecordNetwork::kTidyTime);
+  }
+
+  void expect_live_everywhere(bool live) {
+    for (const size_t holder : network.holders_of(id)) {
+      EXPECT_EQ(network.stored_at(holder, id).has_live_listing(), live) << "at peer " << holder;
+    }
+  }
+
+  dht::Version take_version() { return *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs))); }
+
+  // The second half of a publish, as it would arrive after a long delay.
+  dht::WriteResult deliver_record(const PublisherSeed& seed, dht::Version version) {
+    dht::Batch batch;
+    Draft::of(image).add_to(batch, version);
+    add_listing(batch, PublisherKey(seed), id, version, {.name = "late"});
+    return world.run(network.node(kOurs).dht().write(batch, {network.in(10s, kOurs), dht::epoch_of(version)}));
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const vision::Features image = made_up_image(1);
+  const ImageId id = id_of(image);
+  const std::vector<size_t> holders = network.holders_of(id);
+};
+
+TEST_F(RemovalRaces, ARemovalThatReachedOneHolderLosesToALaterPublish) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  cut_off_first_holder();
+  ASSERT_FALSE(network.remove(kOurs, id, {}, kBriefly));
+  ASSERT_FALSE(network.stored_at(holders[0], id).has_live_listing());
+  const dht::Version removal = network.stored_at(holders[0], id).listings.at(0).version;
+
+  without_first_holder([&] { ASSERT_TRUE(network.publish(kOurs, image)); });
+  EXPECT_GT(network.stored_at(holders[1], id).listings.at(0).version, removal);
+  expect_live_everywhere(true);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+}
+
+TEST_F(RemovalRaces, APublishThatReachedOneHolderLosesToALaterRemoval) {
+  cut_off_first_holder();
+  ASSERT_FALSE(network.publish(kOurs, image, {}, kBriefly));
+  ASSERT_TRUE(network.stored_at(holders[0], id).has_live_listing());
+
+  without_first_holder([&] { ASSERT_TRUE(network.remove(kOurs, id)); });
+  expect_live_everywhere(false);
+  EXPECT_TRUE(network.search(image).empty());
+}
+
+TEST_F(RemovalRaces, APublishWhoseEpochEndsTakesAVersionOfTheNext) {
+  cut_off_first_holder();
+  Task<Outcome<ImageId>> publishing = network.node(kOurs).publisher().publish(image, {}, network.in(20s, kOurs));
+  const dht::Epoch first_epoch = *network.node(holders[0]).dht().leads(id.key);
+  Timer crash(world.clock());
+  crash.set(world.now() + kBriefly, [&] { network.crash(holders[0]); });
+  ASSERT_TRUE(world.run(std::move(publishing)));
+  EXPECT_GT(dht::epoch_of(network.stored_at(holders[1], id).listings.at(0).version), first_epoch);
+}
+
+TEST_F(RemovalRaces, ADelayedPublishDoesNotUndoAnAcknowledgedRemoval) {
+  const dht::Version version = take_version();
+  EXPECT_EQ(network.remove(kOurs, id)->removed, 0);
+  world.run_for(RecordNetwork::kTidyTime);
+
+  ASSERT_EQ(deliver_record(RecordNetwork::kOurKey, version).status, dht::WriteResult::Status::saved);
+  expect_live_everywhere(false);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
+TEST_F(RemovalRaces, ATombstoneOutlastsCleanUpAndAnotherPublishersReturn) {
+  ASSERT_TRUE(network.publish(kTheirs, image));
+  const dht::Version version = take_version();
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(10min);
+  ASSERT_TRUE(deliver_record(RecordNetwork::kOurKey, version).refusals.empty());
+  EXPECT_EQ(network.read(id).listings.size(), 1);
+}
+
+TEST_F(RemovalRaces, RepeatingAPublishIsNotAcknowledgedPastASilentHolder) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  cut(holders[0], holders[3]);
+  EXPECT_EQ(network.publish(kOurs, image, {}, kBriefly).failure().kind, Failure::Kind::busy);
+}
+
+TEST_F(RemovalRaces, ARetryThatReadsAlreadyRemovedStillWritesToEveryHolder) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  cut_off_first_holder();
+  ASSERT_FALSE(network.remove(kOurs, id, {}, kBriefly));
+  // Asked itself, the first holder reads its own copy.
+  EXPECT_FALSE(network.remove(holders[0], id, {}, kBriefly));
+  ASSERT_TRUE(network.stored_at(holders[1], id).has_live_listing());
+
+  world.fabric().heal();
+  ASSERT_TRUE(network.remove(holders[0], id));
+  expect_live_everywhere(false);
+}
+
+TEST_F(RemovalRaces, AListingBelowTheFenceIsRefused) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  const dht::Version version = take_version();
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+
+  const dht::WriteResult result = deliver_record(RecordNetwork::kTheirKey, version);
+  ASSERT_EQ(result.refusals.size(), 1);
+  EXPECT_EQ(Objection::parse(result.refusals[0].reason).kind, Objection::Kind::below_fence);
+}
+
+// Slow links stretch the publish over the whole clean-up, so that the starts below meet each of its steps.
+TEST(RemovalRacesInTime, APublishAtAnyMomentOfAnothersCleanUpKeepsAllItsPostings) {
+  RecordNetwork network;
+  network.world.fabric().set_all_links({.delay = 100ms, .jitter = 50ms});
+  size_t met_a_fence = 0;
+  for (uint32_t round = 0; round < 50; ++round) {
+    const vision::Features image = made_up_image(round);
+    const ImageId id = *network.publish(kOurs, image);
+    ASSERT_TRUE(network.remove(kOurs, id));
+    network.world.run_for(round * 60ms);
+    ASSERT_TRUE(network.publish(kTheirs, image));
+    network.world.run_for(5s);
+    met_a_fence += network.stored_at(network.holders_of(id)[0], id).fence != dht::Version::none ? 1 : 0;
+    ASSERT_EQ(network.read(id, RecordQuery::Extra::body).listings.size(), 1) << round;
+    ASSERT_EQ(network.fewest_copies(id), 4) << round;
+  }
+  EXPECT_GT(met_a_fence, 5);
+  EXPECT_LT(met_a_fence, 50);
+}
+
+TEST_F(RemovalRaces, PostingsThatReturnAfterCleanUpStayDeleted) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  const dht::Version version = network.stored_at(holders[0], id).body_version;
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(image).body), {network.in(10s, kOurs)})));
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
+TEST_F(RemovalRaces, ASearchDeletesDeadPostingsThatHaveNoTombstone) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  const dht::Version version = network.stored_at(holders[0], id).body_version;
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+  // Ordinals past the image's own have no tombstones, just as if those had expired.
+  const vision::Features longer = made_up_image(2, 2 * image.descriptors.size());
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(longer).body), {network.in(10s, kOurs)})));
+  const uint64_t returned = network.postings_stored();
+  ASSERT_EQ(returned, 4 * image.descriptors.size());
+
+  EXPECT_TRUE(network.search(longer).empty());
+  world.run_for(5s);
+  EXPECT_LT(network.postings_stored(), returned / 2);
+}
+
+}  // namespace
+}  // namespace mosaic::search
