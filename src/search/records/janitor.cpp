@@ -191,7 +191,7 @@ Task<bool> Janitor::settle_listings(StoredRecord record) {
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
-  co_return result.status == dht::WriteResult::Status::saved && co_await save_everywhere(std::move(marks));
+  co_return result.status == dht::WriteResult::Status::saved&& co_await save_everywhere(std::move(marks));
 }
 
 Task<bool> Janitor::save_everywhere(dht::Batch batch) {

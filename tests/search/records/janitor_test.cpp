@@ -11,10 +11,12 @@ class Tidying : public testing::Test {
   void abandon_publish() {
     {
       TaskScope scope;
-      scope.spawn([](Task<Outcome<ImageId>> publishing) -> Task<> { co_await publishing; }(
-          network.node(kOurs).publisher().publish(image, {.name = "a"}, network.in(10s, kOurs))));
+      scope.spawn([](Task<Outcome<ImageId>> publishing) -> Task<> {
+        co_await publishing;
+      }(network.node(kOurs).publisher().publish(image, {.name = "a"}, network.in(10s, kOurs))));
       ASSERT_TRUE(world.run_until([&] {
-        return std::ranges::all_of(holders, [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
+        return std::ranges::all_of(holders,
+                                   [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
       }));
     }
     network.crash(kOurs);

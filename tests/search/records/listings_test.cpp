@@ -54,7 +54,9 @@ TEST_F(Listings, APublisherRemovesOnlyItsOwn) {
     ASSERT_TRUE(network.publish(kOurs, image, {.name = name}));
   }
   ASSERT_TRUE(network.publish(kTheirs, image, {.name = "a"}));
-  const auto counts = [](const Outcome<Removal>& removal) { return std::vector{removal->removed, removal->other_listings}; };
+  const auto counts = [](const Outcome<Removal>& removal) {
+    return std::vector{removal->removed, removal->other_listings};
+  };
   EXPECT_EQ(counts(network.remove(kOurs, id, "a")), (std::vector<size_t>{1, 3}));
   EXPECT_EQ(counts(network.remove(kOurs, id)), (std::vector<size_t>{2, 1}));
   EXPECT_EQ(counts(network.remove(kOurs, id)), (std::vector<size_t>{0, 1}));
@@ -86,7 +88,8 @@ TEST_F(Listings, BareDescriptorsDoNotEraseKeypoints) {
   EXPECT_EQ(after.body.keypoints, before.body.keypoints);
   EXPECT_EQ(network.read(id, Extra::thumbnail).thumbnail, "thumbnail");
   const size_t holder = network.holders_of({.key = index::kFirstWord}).front();
-  EXPECT_EQ(network.node(holder).store().find_posting(index::kFirstWord, {id.key, 3})->value->keypoint, after.body.keypoints[3]);
+  EXPECT_EQ(network.node(holder).store().find_posting(index::kFirstWord, {id.key, 3})->value->keypoint,
+            after.body.keypoints[3]);
 }
 
 TEST_F(Listings, KeypointsThatComeLaterAreKept) {
@@ -117,8 +120,10 @@ TEST_F(Listings, TheLargestImageFitsWithTheMostListings) {
 
 TEST_F(Listings, InputPastALimitChangesNothing) {
   EXPECT_EQ(network.publish(kOurs, {}).failure().kind, Failure::Kind::no_features);
-  EXPECT_EQ(network.publish(kOurs, made_up_image(1, vision::kMaxDescriptors + 1)).failure().kind, Failure::Kind::too_large);
-  EXPECT_EQ(network.publish(kOurs, image, {.title = std::string(kMaxTitleBytes + 1, 't')}).failure().kind, Failure::Kind::too_large);
+  EXPECT_EQ(network.publish(kOurs, made_up_image(1, vision::kMaxDescriptors + 1)).failure().kind,
+            Failure::Kind::too_large);
+  EXPECT_EQ(network.publish(kOurs, image, {.title = std::string(kMaxTitleBytes + 1, 't')}).failure().kind,
+            Failure::Kind::too_large);
   EXPECT_EQ(network.images_stored(), 0);
 }
 
@@ -177,7 +182,8 @@ TEST_F(Listings, ARescanReplacesEarlierImagesOfItsNameOnly) {
   ASSERT_TRUE(network.publish(kOurs, made_up_image(3), {.name = "b"}));
   ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
 
-  EXPECT_EQ(network.world.run(network.node(kOurs).publisher().remove_named("a", id, network.in(10s, kOurs)))->removed, 2);
+  EXPECT_EQ(network.world.run(network.node(kOurs).publisher().remove_named("a", id, network.in(10s, kOurs)))->removed,
+            2);
   EXPECT_FALSE(network.read(old_scan).live());
   EXPECT_EQ(network.read(also_listed).listings.at(0).label.name, "b");
   EXPECT_TRUE(network.read(id).live());

@@ -12,7 +12,8 @@ vision::Features made_up_image(uint32_t number, size_t descriptors) {
 
 vision::Features with_keypoints(vision::Features features) {
   for (const vision::Descriptor& descriptor : features.descriptors) {
-    features.keypoints.push_back({static_cast<uint16_t>(descriptor[0] * 500), static_cast<uint16_t>(descriptor[1] * 300), 150, descriptor[2]});
+    features.keypoints.push_back(
+        {static_cast<uint16_t>(descriptor[0] * 500), static_cast<uint16_t>(descriptor[1] * 300), 150, descriptor[2]});
   }
   features.width = 640;
   features.height = 480;
@@ -25,19 +26,22 @@ RecordNetwork::RecordNetwork(uint64_t seed) : world(seed), nodes_(kTheirs + 1) {
     world.add_host();
     start(peer, peer == 0 ? kHolders : 0);
   }
-  check(world.run_until([&] { return std::ranges::all_of(nodes_, [](auto& node) { return node->dht().status().ready; }); }),
+  check(world.run_until(
+            [&] { return std::ranges::all_of(nodes_, [](auto& node) { return node->dht().status().ready; }); }),
         "the network is founded");
   world.run_for(5s);
 }
 
 void RecordNetwork::start(size_t peer, size_t founding_peers) {
-  nodes_.at(peer) = std::make_unique<Node>(
-      world.host(peer).runtime(),
-      NodeOptions{.address = world.host(peer).address(),
-                  .publisher_seed = peer == kTheirs ? kTheirKey : kOurKey,
-                  .dht = {.machine = std::to_string(peer), .contacts = {world.host(0).address()},
-                          .founding_peers = founding_peers, .client_only = peer >= kHolders, .balance = false},
-                  .store = {.min_free_bytes = 0}});
+  nodes_.at(peer) = std::make_unique<Node>(world.host(peer).runtime(),
+                                           NodeOptions{.address = world.host(peer).address(),
+                                                       .publisher_seed = peer == kTheirs ? kTheirKey : kOurKey,
+                                                       .dht = {.machine = std::to_string(peer),
+                                                               .contacts = {world.host(0).address()},
+                                                               .founding_peers = founding_peers,
+                                                               .client_only = peer >= kHolders,
+                                                               .balance = false},
+                                                       .store = {.min_free_bytes = 0}});
 }
 
 void RecordNetwork::crash(size_t peer) {
@@ -78,7 +82,9 @@ std::vector<CatalogueItem> RecordNetwork::list(size_t peer, size_t page_size) {
   return items;
 }
 
-size_t RecordNetwork::fewest_copies(ImageId id) { return world.run(node(kTheirs).audit(id, in(10s, kTheirs)))->min_copies; }
+size_t RecordNetwork::fewest_copies(ImageId id) {
+  return world.run(node(kTheirs).audit(id, in(10s, kTheirs)))->min_copies;
+}
 
 std::vector<size_t> RecordNetwork::holders_of(ImageId id) {
   std::vector<size_t> holders;

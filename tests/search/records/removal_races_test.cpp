@@ -37,7 +37,9 @@ class RemovalRaces : public testing::Test {
     }
   }
 
-  dht::Version take_version() { return *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs))); }
+  dht::Version take_version() {
+    return *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs)));
+  }
 
   // The second half of a publish, as it would arrive after a long delay.
   dht::WriteResult deliver_record(const PublisherSeed& seed, dht::Version version) {
@@ -164,7 +166,8 @@ TEST_F(RemovalRaces, PostingsThatReturnAfterCleanUpStayDeleted) {
   ASSERT_TRUE(network.remove(kOurs, id));
   world.run_for(RecordNetwork::kTidyTime);
 
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(image).body), {network.in(10s, kOurs)})));
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(image).body),
+                                                         {.deadline = network.in(10s, kOurs)})));
   EXPECT_EQ(network.postings_stored(), 0);
 }
 
@@ -175,7 +178,8 @@ TEST_F(RemovalRaces, ASearchDeletesDeadPostingsThatHaveNoTombstone) {
   world.run_for(RecordNetwork::kTidyTime);
   // Ordinals past the image's own have no tombstones, just as if those had expired.
   const vision::Features longer = made_up_image(2, 2 * image.descriptors.size());
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(longer).body), {network.in(10s, kOurs)})));
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(longer).body),
+                                                         {.deadline = network.in(10s, kOurs)})));
   const uint64_t returned = network.postings_stored();
   ASSERT_EQ(returned, 4 * image.descriptors.size());
 
