@@ -44,8 +44,6 @@ class Checker {
     dht::Range range;
     std::vector<dht::PeerInfo> serving;
     std::vector<dht::PeerInfo> filling;
-
-    bool operator==(const Decision&) const = default;
   };
 
   void report(std::string_view rule, const Image& image, Span read, std::string_view what);

@@ -69,6 +69,7 @@ void Cluster::start(Peer& peer, size_t founding_peers) {
     }
   }
   note(fmt::format("{} starts", peer.name()));
+  peer.host.clock().set_cost_of_reading(1us);
   peer.node.emplace(peer.host.runtime(), options);
 }
 

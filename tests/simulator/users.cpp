@@ -73,7 +73,7 @@ class Users::Request {
   void await_answer(Clock& clock) {
     const Time limit = clock.now() + kGrace;
     overdue_.set(limit, [this, &clock, limit] {
-      if (clock.now() > limit + 1ms) {
+      if (clock.now() > limit + (kGrace / 10)) {
         await_answer(clock);
       } else {
         users_.checker_.report("promise 4", fmt::format("{} at {} is past its deadline", description_, peer_.name()));

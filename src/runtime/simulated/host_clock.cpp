@@ -16,13 +16,20 @@ std::function<void()> take_front(std::deque<std::function<void()>>& queue) {
 }  // namespace
 
 Time HostClock::now() const {
+  if (running_) {
+    busy_until_ = thread_time() + cost_of_reading_;
+  }
+  return reading();
+}
+
+Time HostClock::reading() const {
   return base_reading_ + std::chrono::floor<Duration>((thread_time() - base_time_) * rate_);
 }
 
-Time HostClock::true_time_of(Time reading) const {
+Time HostClock::true_time_of(Time local) const {
   constexpr Duration kFarAhead = 24h * 365;
   return base_time_ +
-         std::chrono::ceil<Duration>((std::clamp(reading, base_reading_, now() + kFarAhead) - base_reading_) / rate_);
+         std::chrono::ceil<Duration>((std::clamp(local, base_reading_, reading() + kFarAhead) - base_reading_) / rate_);
 }
 
 void HostClock::set_reading(Time reading) {
@@ -31,7 +38,7 @@ void HostClock::set_reading(Time reading) {
 }
 
 void HostClock::set_drift(double drift) {
-  set_reading(now());
+  set_reading(reading());
   rate_ = 1 + drift;
   plan_wake();
 }
@@ -69,7 +76,7 @@ void HostClock::finish_running() {
 
 // Overdue timers and batches of waiting datagrams take turns, as they do in a real event loop.
 void HostClock::wake() {
-  const bool timer_due = !timers_.empty() && timers_.earliest() <= now();
+  const bool timer_due = !timers_.empty() && timers_.earliest() <= reading();
   if (free() && !posted_.empty()) {
     run([] {});
   } else if (free() && timer_due && (backlog_.empty() || !timer_ran_last_)) {

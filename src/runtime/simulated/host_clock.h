@@ -29,6 +29,8 @@ class HostClock final : public Clock {
 
   // Computation takes no simulated time, unless a callback says here how long it took. Later events then wait.
   void spend(Duration work) { busy_until_ = thread_time() + work; }
+  // Makes two readings in one callback differ, as they do on a real clock.
+  void set_cost_of_reading(Duration cost) { cost_of_reading_ = cost; }
   Duration busy_for() const { return thread_time() - timeline_.now(); }
 
   // Runs an event from outside on the thread: at once if that is free, and otherwise when its turn comes, unless the
@@ -63,7 +65,8 @@ class HostClock final : public Clock {
   void set_reading(Time reading);
   Time thread_time() const { return std::max(timeline_.now(), busy_until_); }
   bool free() const { return !paused_ && busy_until_ <= timeline_.now(); }
-  Time true_time_of(Time reading) const;
+  Time reading() const;
+  Time true_time_of(Time local) const;
 
   Clock& timeline_;
   // The clock read `base_reading_` at the true time `base_time_`.
@@ -78,7 +81,8 @@ class HostClock final : public Clock {
   bool paused_ = false;
   bool running_ = false;
   bool timer_ran_last_ = false;
-  Time busy_until_;
+  mutable Time busy_until_;
+  Duration cost_of_reading_{};
   Time wake_time_;
   Timer wake_;
 };
