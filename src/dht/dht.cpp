@@ -170,9 +170,12 @@ Status Dht::status() const {
       continue;
     }
     const bool short_of_copies = config.count(Role::serving) < possible_holders || config.count(Role::filling) > 0;
-    status.repairs_in_progress += short_of_copies || !seat.place || seat.holding.damaged ? 1 : 0;
+    const bool short_of_voters =
+        seat.leads() && config.voter_count() > kMinCopies && parts_->steward.has_dead_voter(seat);
+    status.repairs_in_progress += short_of_copies || short_of_voters || !seat.place || seat.holding.damaged ? 1 : 0;
     status.ranges.push_back({config.range, config.epoch, seat.place ? role_name(seat.me()->role) : "restarted",
-                             config.peers(Role::serving), config.peers(Role::filling), parts_->loads.of(seat)});
+                             config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
+                             parts_->loads.of(seat)});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring();
   status.ready = parts_->was_ready;

@@ -79,13 +79,14 @@ struct RangeStatus {
   std::string role;
   std::vector<PeerInfo> serving;
   std::vector<PeerInfo> filling;
+  std::vector<PeerInfo> witnesses;
   Load load;
 };
 
 struct Status {
   // Routes are known for the whole ring, and this peer has caught up on the ranges that it held.
   bool ready = false;
-  // Ranges of this peer that lack holders or are being filled.
+  // Ranges of this peer that lack holders, are being filled, or are about to lose a dead voter.
   size_t repairs_in_progress = 0;
   uint64_t epochs_decided = 0;
   uint64_t repair_bytes_received = 0;

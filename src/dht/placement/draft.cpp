@@ -152,12 +152,23 @@ const Candidate* Draft::best_witness(std::span<const Candidate> candidates) cons
   });
 }
 
-void Draft::add_holder(const PeerInfo& peer) {
-  if (slot_of(peer.id) == nullptr) {
-    slots_.push_back({{.peer = peer}});
+Draft::Slot& Draft::seat(const PeerInfo& peer) {
+  if (const Slot* own = slot_of(peer.id)) {
+    Slot& slot = slots_[own - slots_.data()];
+    slot.peer = peer;
+    return slot;
   }
-  Slot& slot = slots_[slot_of(peer.id) - slots_.data()];
-  slot.peer = peer;
+  // Once the peer is a member in its own right, it no longer answers for the one formerly at its address.
+  for (Slot& slot : slots_) {
+    if (slot.presence != Presence::present && slot.peer.address == peer.address) {
+      return slot = {{.peer = peer}};
+    }
+  }
+  return slots_.emplace_back(Slot{{.peer = peer}});
+}
+
+void Draft::add_holder(const PeerInfo& peer) {
+  Slot& slot = seat(peer);
   slot.role = Role::filling;
   slot.admitted = epoch_;
 }
@@ -184,7 +195,7 @@ void Draft::recruit(std::span<const Candidate> candidates) {
     if (present_count() >= kVoters && !spreads_votes) {
       break;
     }
-    slots_.push_back({{.peer = chosen->peer}});
+    seat(chosen->peer);
   }
 }
 

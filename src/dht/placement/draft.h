@@ -67,6 +67,8 @@ class Draft {
   bool has_crowded_machine() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
   const Candidate* best_witness(std::span<const Candidate> candidates) const;
+  // The peer's slot, made as a witness's if it has none.
+  Slot& seat(const PeerInfo& peer);
   void add_holder(const PeerInfo& peer);
   std::vector<bool> choose_voters() const;
 

@@ -14,9 +14,12 @@ using Seconds = std::chrono::duration<double>;
 
 // What an empty range counts for, so that ranges spread out before there is any data.
 constexpr double kBytesOfEmptyRange = 256 * 1024;
-// Below this rate reads are not worth moving data for, and are mostly noise.
-constexpr double kReadsWorthBalancing = 200;
-constexpr Seconds kReadRateMemory = 4s;
+// Below these rates, for the network and for one peer, reads are not worth moving data for.
+constexpr double kNetworkReadsWorthBalancing = 3000;
+constexpr double kPeerReadsWorthBalancing = 5;
+// Read rates are averaged for long enough to count this many at the mean peer, or they would be mostly noise.
+constexpr double kReadsToAverage = 1000;
+constexpr Seconds kShortestReadMemory = 4s;
 constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 500ms;
@@ -45,7 +48,12 @@ Load Loads::of(const Seat& seat) const {
 Share Loads::share(const wire::Load& load) const {
   return {(load.bytes() + (load.ranges() * kBytesOfEmptyRange)) /
               (mean_.bytes() + (std::max(mean_ranges_, 1.0) * kBytesOfEmptyRange)),
-          load.reads_per_second() / std::max<double>(mean_.reads_per_second(), kReadsWorthBalancing)};
+          load.reads_per_second() / typical_reads()};
+}
+
+double Loads::typical_reads() const {
+  const auto peers = static_cast<double>(std::max<size_t>(context_.directory.peer_count(), 1));
+  return std::max({double{mean_.reads_per_second()}, kNetworkReadsWorthBalancing / peers, kPeerReadsWorthBalancing});
 }
 
 Share Loads::share(const Seat& seat) const {
@@ -71,7 +79,8 @@ void Loads::tick() {
 }
 
 void Loads::measure_own(Duration elapsed) {
-  const double weight = 1 - std::exp(-Seconds(elapsed) / kReadRateMemory);
+  const Seconds memory = std::max(kShortestReadMemory, Seconds(kReadsToAverage / typical_reads()));
+  const double weight = 1 - std::exp(-Seconds(elapsed) / memory);
   Load total;
   uint32_t ranges = 0;
   for (auto& [first, seat] : seats_.all()) {
@@ -84,8 +93,8 @@ void Loads::measure_own(Duration elapsed) {
       ++ranges;
     }
     // A new range's reads take a while to show in the rate.
-    if (seat.holds() && seat.me()->role == Role::filling && mean_.reads_per_second() > kReadsWorthBalancing) {
-      settling_until_ = context_.now() + std::chrono::duration_cast<Duration>(kReadRateMemory);
+    if (seat.holds() && seat.me()->role == Role::filling && mean_.reads_per_second() >= typical_reads()) {
+      settling_until_ = context_.now() + std::chrono::duration_cast<Duration>(memory);
     }
   }
   own_.set_bytes(static_cast<float>(total.bytes));

@@ -48,6 +48,8 @@ class Loads {
     wire::Load load;
   };
 
+  // The mean peer's read rate, or the least that is worth balancing.
+  double typical_reads() const;
   void measure_own(Duration elapsed);
   void average_samples();
   Task<> sample(PeerInfo peer);

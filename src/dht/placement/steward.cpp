@@ -15,7 +15,9 @@ constexpr Duration kRest = 150ms;
 constexpr Duration kRestWhenStuck = 700ms;
 // Witnesses are checked every ten seconds.
 constexpr Duration kWitnessDeadAfter = 15s;
-constexpr Duration kSeatForfeitAfter = 10min;
+// While a dead voter that nobody can replace keeps its seat, a restart of the others may have to wait for it.
+constexpr Duration kSeatForfeitAfter = 30s;
+constexpr Duration kDeadVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
 
 wire::Successors halves_of(Config config) {
@@ -94,7 +96,9 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
     return now;
   }
   std::optional<Time> earliest;
-  if (seat.leads() && needs_routine_care(seat)) {
+  if (seat.leads() && has_dead_voter(seat)) {
+    earliest = std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
+  } else if (seat.leads() && Draft(seat.config).lacks_members()) {
     earliest = efforts.next_routine;
   }
   if (!seat.holds() || !seat.me()->votes) {
@@ -121,13 +125,13 @@ bool Steward::has_own_business(const Seat& seat) const {
   return (me->role == Role::filling && seat.holding.filled) || (me->retiring && nobody_fills);
 }
 
-bool Steward::needs_routine_care(const Seat& seat) const {
+bool Steward::has_dead_voter(const Seat& seat) const {
   for (size_t member = 0; member < seat.config.members.size(); ++member) {
     if (silence(seat, member) > kWitnessDeadAfter || context_.directory.is_gone(seat.config.members[member].peer.id)) {
       return true;
     }
   }
-  return Draft(seat.config).lacks_members();
+  return false;
 }
 
 void Steward::wish(const Seat& seat, const Wish& wish) {

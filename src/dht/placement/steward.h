@@ -30,6 +30,8 @@ class Steward {
   // Tried once. Ignored if something else is under way for the range.
   void wish(const Seat& seat, const Wish& wish);
 
+  // Only the first holder can tell.
+  bool has_dead_voter(const Seat& seat) const;
   uint64_t epochs_decided() const { return proposer_.epochs_decided(); }
 
  private:
@@ -48,7 +50,6 @@ class Steward {
   // When this peer should next act for the seat, if nothing changes.
   std::optional<Time> due(const Seat& seat, const Efforts& efforts) const;
   bool has_own_business(const Seat& seat) const;
-  bool needs_routine_care(const Seat& seat) const;
   Duration silence(const Seat& seat, size_t member) const;
 
   Task<> attend(Config config, Wish wish);
