@@ -168,6 +168,7 @@ void add_mix_options(CLI::App& load, Arguments& arguments) {
        }) {
     option->check(CLI::Range(0.0, 1e9).description(""));
   }
+  load.add_option("--first-hot-set", mix.first_hot_set, "What is hot at the start; the preload has set 0");
   load.add_option("--duration", mix.duration_s, "Seconds")->check(CLI::PositiveNumber);
   load.add_option("--start-at", arguments.start_at, "Unix time at which to begin, so that generators run together");
   load.add_option("--run", mix.run, "Chooses the schedule and new images; 0 takes it from the start time")

@@ -22,6 +22,7 @@ struct OpenLoopOptions {
   double zipf_exponent = 0.8;
   // If not zero, other clusters become hot and other images popular this often.
   double hot_change_s = 0;
+  uint64_t first_hot_set = 0;
   // From 1 to kMaxRun. Chooses the schedule and the new images, which must not be in the network yet.
   uint32_t run = 1;
 };
