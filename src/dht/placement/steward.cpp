@@ -91,9 +91,8 @@ Duration Steward::silence(const Seat& seat, size_t member) const {
 }
 
 std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const {
-  const Time now = context_.now();
   if (seat.accepted || has_own_business(seat)) {
-    return now;
+    return Time::min();
   }
   std::optional<Time> earliest;
   if (seat.leads() && has_dead_voter(seat)) {
@@ -112,7 +111,7 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
       turns_before_mine += member < *seat.place && silence(seat, member) < 2 * kHeartbeatInterval ? 1 : 0;
     }
   }
-  const Time suspect_at = now - longest_silence + kLease + (turns_before_mine * kTurn);
+  const Time suspect_at = context_.now() - longest_silence + kLease + (turns_before_mine * kTurn);
   return std::min(earliest.value_or(suspect_at), suspect_at);
 }
 
