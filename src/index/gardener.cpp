@@ -22,6 +22,19 @@ constexpr uint64_t kLeastPostingsToSplitHot = 1000;
 constexpr Duration kAskTimeout = 5s;
 constexpr int kSurveysPerPatience = 3;
 
+bool holds_several_images(DiskStore& store, Word word) {
+  std::optional<dht::Key> first;
+  bool several = false;
+  store.scan_prefix(word, {&kPostingKind, 1}, [&](const dht::Entry& entry) {
+    if (const std::optional<Posting> posting = Posting::parse(entry); posting && posting->value) {
+      first = first.value_or(posting->id.image);
+      several = posting->id.image != first;
+    }
+    return !several;
+  });
+  return several;
+}
+
 }  // namespace
 
 Gardener::Gardener(Runtime& runtime, Tools tools, const IndexOptions& options)
@@ -78,6 +91,10 @@ Task<> Gardener::divide_long_words() {
 }
 
 Task<> Gardener::divide(ListSummary list, double limit) {
+  // Stripes go by image, so one image with many identical codes would be striped again for ever.
+  if (!holds_several_images(tools_.store, list.word)) {
+    co_return;
+  }
   std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, kTrainingSample);
   if (sample.empty()) {
     co_return;

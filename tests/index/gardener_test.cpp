@@ -72,6 +72,15 @@ TEST(Gardener, ACodeThatManyImagesShareIsStripedAwayFromTheOthers) {
   network.expect_stored_exactly();
 }
 
+TEST(Gardener, OneImageOfIdenticalCodesIsNotStripedInALoop) {
+  IndexNetwork network(6, kPeers, {.split_at = 100});
+  network.publish(std::vector(900, vision::Code{}), 300);
+  network.settle();
+  EXPECT_GE(status_of(network).stripes, 1);
+  expect_no_more_changes(network);
+  network.expect_stored_exactly();
+}
+
 TEST(Gardener, ABorderThroughANewClusterGivesWay) {
   for (const bool border_merges : {true, false}) {
     IndexNetwork network(5, kPeers, {.split_at = 1500, .border_merges = border_merges});
