@@ -4,22 +4,14 @@
 #include "vision/kernels.h"
 
 namespace mosaic::vision {
-namespace {
 
-const Kernels& fastest() {
-  static const Kernels kFastest = supported_kernels().front();
-  return kFastest;
-}
+Code encode(const Descriptor& descriptor) { return fastest_kernels().encode(descriptor); }
 
-}  // namespace
-
-Code encode(const Descriptor& descriptor) { return fastest().encode(descriptor); }
-
-uint32_t distance(const Code& a, const Code& b) { return fastest().distance(a, b); }
+uint32_t distance(const Code& a, const Code& b) { return fastest_kernels().distance(a, b); }
 
 void distances(const Code& code, std::span<const Code> others, std::span<uint16_t> out) {
   check(out.size() >= others.size(), "there is room for every distance");
-  fastest().distances(code, others.data(), others.size(), out.data());
+  fastest_kernels().distances(code, others.data(), others.size(), out.data());
 }
 
 }  // namespace mosaic::vision

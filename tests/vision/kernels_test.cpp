@@ -75,6 +75,31 @@ TEST_P(KernelsTest, DistancesMatchTheDefinitionAtEveryLengthAndStayInBounds) {
   }
 }
 
+TEST_P(KernelsTest, TilesMatchTheDefinition) {
+  std::mt19937 random(3);
+  std::array<Code, kTileColumns> codes{};
+  codes[1].fill(0xff);
+  std::array<UnpackedCode, kTileColumns> rows;
+  ColumnBlock columns;
+  for (size_t i = 0; i < codes.size(); ++i) {
+    if (i >= 2) {
+      std::ranges::generate(codes[i], std::ref(random));
+    }
+    rows[i] = UnpackedCode::of(codes[i]);
+    columns.set(i, rows[i]);
+  }
+  const uint32_t limit = plain_distance(codes[2], codes[3]);
+  for (size_t row = 0; row < rows.size(); ++row) {
+    Tile tile;
+    GetParam().fill_tile(&rows[row - (row % kTileRows)], columns, static_cast<int32_t>(limit), tile);
+    for (size_t column = 0; column < kTileColumns; ++column) {
+      const uint32_t expected = plain_distance(codes[row], codes[column]);
+      ASSERT_EQ(tile.distances[row % kTileRows][column], expected);
+      ASSERT_EQ((tile.near[row % kTileRows] >> column) & 1U, expected < limit);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Supported, KernelsTest, testing::ValuesIn(supported_kernels()),
                          [](const auto& test) { return std::string(test.param.name); });
 
