@@ -10,6 +10,7 @@
 
 #include "runtime/bytes.h"
 #include "runtime/check.h"
+#include "vision/centre_blocks.h"
 
 namespace mosaic::vision {
 namespace {
@@ -19,11 +20,9 @@ constexpr int kMaxRounds = 12;
 // Training stops when a round moves no more than one code in this many.
 constexpr size_t kSettledShare = 100;
 
-// A distance above an index, so that the least rank is the nearest centre, and the lower index in a tie.
-using Rank = uint32_t;
 constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
 
-Neighbour neighbour_of(Rank rank) { return {.index = rank & 0xffffU, .distance = rank >> 16}; }
+Neighbour neighbour_of(Rank rank) { return {.index = index_of(rank), .distance = distance_of(rank)}; }
 
 template <typename Visit>
 void for_each_rank(const Code& code, std::span<const Code> centres, Visit visit) {
@@ -62,12 +61,20 @@ std::vector<Code> first_centres(std::span<const Code> sample, size_t count, uint
 
 class Mean {
  public:
-  void add(const Code& code) {
+  void add(Code code) {
     for (size_t i = 0; i < code.size(); ++i) {
       sums_[i] += code[i] & 0x0fU;
       sums_[i + code.size()] += code[i] >> 4;
     }
     ++count_;
+  }
+
+  void remove(Code code) {
+    for (size_t i = 0; i < code.size(); ++i) {
+      sums_[i] -= code[i] & 0x0fU;
+      sums_[i + code.size()] -= code[i] >> 4;
+    }
+    --count_;
   }
 
   bool empty() const { return count_ == 0; }
@@ -133,14 +140,21 @@ Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed
   check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
   std::vector<Code> centres = first_centres(sample, count, seed);
   std::vector<uint32_t> assigned(sample.size(), kMaxCentres);
-  std::vector<Mean> means;
+  std::vector<Mean> means(centres.size());
+  std::vector<CentreBlock> blocks;
   for (int round = 1;; ++round) {
-    means.assign(centres.size(), {});
+    blocks.clear();
+    CentreBlock::append(blocks, centres);
     size_t moved = 0;
     for (size_t i = 0; i < sample.size(); ++i) {
-      const uint32_t centre = vision::nearest(sample[i], centres).index;
-      moved += std::exchange(assigned[i], centre) != centre ? 1 : 0;
-      means[centre].add(sample[i]);
+      const uint32_t centre = index_of(block_kernels().nearest(sample[i], blocks));
+      if (const uint32_t before = std::exchange(assigned[i], centre); before != centre) {
+        ++moved;
+        means[centre].add(sample[i]);
+        if (round > 1) {
+          means[before].remove(sample[i]);
+        }
+      }
     }
     if (round == kMaxRounds || moved <= sample.size() / kSettledShare) {
       break;

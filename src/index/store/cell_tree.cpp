@@ -2,143 +2,38 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 #include "index/store/counted_array.h"
 #include "index/store/sealed.h"
-#include "runtime/check.h"
-#include "vision/centres.h"
 
 namespace mosaic::index {
 namespace {
 
+using vision::CentreBlock;
 using vision::Code;
-using Sample = std::span<const Code*>;
+using vision::Rank;
 
-// When the tree is trained. The list may then grow severalfold before it is trained again.
-constexpr uint64_t kPostingsPerCell = 128;
-// Leaves room below 65,536 for nodes that get one cell although their share rounds to none.
-constexpr uint64_t kMaxCells = 60'000;
-constexpr size_t kSamplesPerCell = 16;
-constexpr size_t kSamplesPerInnerCentre = 128;
-// A level is added when nodes would have more children than this on average.
-constexpr size_t kMaxMeanChildren = 96;
-constexpr size_t kMaxChildren = 256;
-// A search follows this many nodes of each inner level, and one more for every kCellsPerFollowedNode cells it wants.
-constexpr size_t kLeastFollowedNodes = 2;
-constexpr size_t kCellsPerFollowedNode = 3;
 // Both halves hold the level nearest to the mean of all codes.
 constexpr uint8_t kMeanCodeByte = 0x33;
-
-// The least number whose `degree`th power reaches `value`.
-size_t root_of(size_t value, size_t degree) {
-  for (size_t root = 1;; ++root) {
-    size_t power = 1;
-    for (size_t i = 0; i < degree; ++i) {
-      power *= root;
-    }
-    if (power >= value) {
-      return root;
-    }
-  }
-}
-
-vision::Centres train_children(Sample sample, size_t levels_left, uint64_t seed) {
-  const size_t count = std::min(root_of(sample.size() / kSamplesPerCell, levels_left), kMaxChildren);
-  std::vector<Code> codes(std::min(sample.size(), count * kSamplesPerInnerCentre));
-  for (size_t i = 0; i < codes.size(); ++i) {
-    codes[i] = *sample[i * sample.size() / codes.size()];
-  }
-  return vision::Centres::train(codes, count, seed);
-}
-
-// Reorders the sample by nearest centre, and appends each centre's part to `parts`.
-void divide(Sample sample, const vision::Centres& centres, std::vector<Sample>& parts) {
-  std::vector<uint8_t> nearest(sample.size());
-  std::vector<size_t> starts(centres.size() + 1);
-  for (size_t i = 0; i < sample.size(); ++i) {
-    nearest[i] = static_cast<uint8_t>(centres.nearest(*sample[i]).index);
-    ++starts[nearest[i] + 1];
-  }
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  for (size_t centre = 0; centre < centres.size(); ++centre) {
-    parts.push_back(sample.subspan(starts[centre], starts[centre + 1] - starts[centre]));
-  }
-  const std::vector<const Code*> unordered(sample.begin(), sample.end());
-  for (size_t i = 0; i < unordered.size(); ++i) {
-    sample[starts[nearest[i]]++] = unordered[i];
-  }
-}
-
-// The nearest nodes of one level, as a distance above a node's number. The first is on the way home, whatever its rank.
-class Beam {
- public:
-  explicit Beam(size_t width) : width_(width) {}
-
-  void offer(uint32_t distance, uint32_t node) {
-    const uint64_t rank = (uint64_t{distance} << 32) | node;
-    if (size_ == width_ && (size_ == 1 || rank > ranks_[size_ - 1])) {
-      return;
-    }
-    size_ = std::min(size_ + 1, width_);
-    size_t place = size_ - 1;
-    for (; place > 1 && ranks_[place - 1] > rank; --place) {
-      ranks_[place] = ranks_[place - 1];
-    }
-    ranks_[place] = rank;
-  }
-
-  size_t size() const { return size_; }
-  uint32_t node(size_t place) const { return static_cast<uint32_t>(ranks_[place]); }
-
- private:
-  size_t width_;
-  size_t size_ = 0;
-  std::array<uint64_t, kMaxProbedCells> ranks_;
-};
+constexpr size_t kPrefetchedGroups = 4;
 
 }  // namespace
 
-std::shared_ptr<const CellTree> CellTree::untrained() {
-  auto tree = std::make_shared<CellTree>();
-  tree->centres_.resize(2);
-  tree->centres_.back().fill(kMeanCodeByte);
-  tree->first_child_ = {1, 2};
-  return tree;
-}
-
-size_t CellTree::sample_size(uint64_t list_length) {
-  return std::clamp<uint64_t>(list_length / kPostingsPerCell, 1, kMaxCells) * kSamplesPerCell;
-}
-
-std::string CellTree::train(std::vector<const Code*> sample, uint64_t list_length, uint64_t seed) {
-  size_t levels = 1;
-  while (root_of(sample.size() / kSamplesPerCell, levels) > kMaxMeanChildren) {
-    ++levels;
-  }
-  std::vector<Code> centres(1);
-  std::vector<uint32_t> first_child;
-  for (std::vector<Sample> level{sample}; levels > 0; --levels) {
-    std::vector<Sample> next_level;
-    for (const Sample part : level) {
-      const vision::Centres children = train_children(part, levels, seed + centres.size());
-      first_child.push_back(static_cast<uint32_t>(centres.size()));
-      centres.insert(centres.end(), children.codes().begin(), children.codes().end());
-      if (levels > 1) {
-        divide(part, children, next_level);
-      }
-    }
-    level = std::move(next_level);
-  }
-  check(centres.size() - first_child.size() <= std::numeric_limits<Cell>::max(), "cells can be numbered");
-  first_child.push_back(static_cast<uint32_t>(centres.size()));
-
+std::string TreeShape::bytes() const {
   std::string body;
-  append(body, list_length);
+  append(body, trained_length);
+  append(body, first_twig);
   append_array(body, first_child);
   append_array(body, centres);
+  append_array(body, spreads);
   seal(body, 0, 0);
   return body;
+}
+
+std::shared_ptr<const CellTree> CellTree::untrained() {
+  Code mean;
+  mean.fill(kMeanCodeByte);
+  return std::make_shared<CellTree>(TreeShape{.first_child = {1, 2}, .centres = {mean, mean}, .spreads = {0}}, nullptr);
 }
 
 std::shared_ptr<const CellTree> CellTree::load(std::shared_ptr<const StoredFile> file) {
@@ -147,47 +42,115 @@ std::shared_ptr<const CellTree> CellTree::load(std::shared_ptr<const StoredFile>
     return nullptr;
   }
   ByteReader reader(*body);
-  auto tree = std::make_shared<CellTree>();
-  tree->trained_length_ = reader.read<uint64_t>();
-  tree->first_child_ = read_array<uint32_t>(reader);
-  tree->centres_ = read_array<Code>(reader);
-  tree->file_ = std::move(file);
-  return tree;
+  const TreeShape shape{.trained_length = reader.read<uint64_t>(),
+                        .first_twig = reader.read<uint32_t>(),
+                        .first_child = read_array<uint32_t>(reader),
+                        .centres = read_array<Code>(reader),
+                        .spreads = read_array<uint16_t>(reader)};
+  return std::make_shared<CellTree>(shape, std::move(file));
+}
+
+CellTree::CellTree(const TreeShape& shape, std::shared_ptr<const StoredFile> file)
+    : first_twig_(shape.first_twig),
+      first_leaf_(static_cast<uint32_t>(shape.first_child.size() - 1)),
+      trained_length_(shape.trained_length),
+      file_(std::move(file)) {
+  const auto child_count = [&](uint32_t node) { return shape.first_child[node + 1] - shape.first_child[node]; };
+  uint32_t block_count = 0;
+  for (uint32_t node = 0; node <= first_leaf_; ++node) {
+    nodes_.push_back({shape.first_child[node], block_count});
+    block_count += node < first_leaf_ ? CentreBlock::blocks_for(child_count(node)) : 0;
+  }
+  blocks_.reserve(block_count);
+  for (uint32_t node = 0; node < first_leaf_; ++node) {
+    CentreBlock::append(blocks_, std::span(shape.centres).subspan(shape.first_child[node], child_count(node)));
+    if (node >= first_twig_) {
+      twig_of_leaf_.insert(twig_of_leaf_.end(), child_count(node), static_cast<Cell>(twigs_.size()));
+      twigs_.push_back({shape.centres[node], shape.spreads[node - first_twig_]});
+    }
+  }
 }
 
 bool CellTree::file_intact() const { return !file_ || unseal(file_->body, 0); }
 
-Cell CellTree::home_of(const Code& code) const {
-  uint32_t node = 0;
-  while (node < first_leaf()) {
-    node = first_child_[node] + vision::nearest(code, children(node)).index;
-  }
-  return static_cast<Cell>(node - first_leaf());
+std::span<const CentreBlock> CellTree::children(uint32_t node) const {
+  return std::span(blocks_).subspan(nodes_[node].first_block, nodes_[node + 1].first_block - nodes_[node].first_block);
 }
 
-size_t CellTree::cells_near(const Code& code, std::span<Cell> cells) const {
-  const size_t followed_nodes = cells.size() == 1 ? 1 : kLeastFollowedNodes + (cells.size() / kCellsPerFollowedNode);
-  std::array<Beam, 2> beams{Beam(1), Beam(1)};
-  Beam* parents = beams.data();
-  Beam* next = &beams[1];
-  parents->offer(0, 0);
-  while (parents->node(0) < first_leaf()) {
-    const size_t width = first_child_[parents->node(0)] < first_leaf() ? followed_nodes : cells.size();
-    new (next) Beam(width);
-    for (size_t place = 0; place < parents->size(); ++place) {
-      const uint32_t parent = parents->node(place);
-      std::array<vision::Neighbour, kMaxProbedCells> nearest;
-      const size_t found = vision::nearest_few(code, children(parent), std::span(nearest).first(width));
-      for (size_t i = 0; i < found; ++i) {
-        next->offer(nearest[i].distance, first_child_[parent] + nearest[i].index);
-      }
+Cell CellTree::twig_of(const Code& code) const {
+  uint32_t node = 0;
+  while (node < first_twig_) {
+    node = nodes_[node].first_child + vision::index_of(vision::block_kernels().nearest(code, children(node)));
+  }
+  return static_cast<Cell>(node - first_twig_);
+}
+
+Cell CellTree::leaf_of(const Code& code, Cell twig) const {
+  const uint32_t node = first_twig_ + twig;
+  const uint32_t child = vision::index_of(vision::block_kernels().nearest(code, children(node)));
+  return static_cast<Cell>(nodes_[node].first_child + child - first_leaf_);
+}
+
+void CellTree::prefetch_twig(Cell twig) const {
+  __builtin_prefetch(&twigs_[twig]);
+  for (const auto& group : std::span(children(first_twig_ + twig).front().groups).first(kPrefetchedGroups)) {
+    __builtin_prefetch(group.data());
+  }
+}
+
+template <typename Take>
+void CellTree::nearest_children(const Code& code, std::span<const uint32_t> parents, size_t wanted, Take take) const {
+  const vision::BlockKernels& kernels = vision::block_kernels();
+  // A rank's index is its parent's place times kMaxChildren, plus its place among its siblings.
+  alignas(CentreBlock) std::array<Rank, kMaxFollowedTwigs * kMaxChildren> ranks;
+  size_t count = 0;
+  for (size_t place = 0; place < parents.size(); ++place) {
+    const std::span<const CentreBlock> blocks = children(parents[place]);
+    kernels.rank(code, blocks, place * kMaxChildren, &ranks[count]);
+    count += blocks.size() * CentreBlock::kCentres;
+  }
+  const auto take_rank = [&](Rank rank) {
+    const uint32_t place = vision::index_of(rank) / kMaxChildren;
+    take(nodes_[parents[place]].first_child + (vision::index_of(rank) % kMaxChildren), place);
+  };
+
+  Rank home = 0;
+  kernels.pick(std::span(ranks).first(children(parents.front()).size() * CentreBlock::kCentres), {&home, 1});
+  take_rank(home);
+  std::array<Rank, kMaxChildren> least;
+  const size_t found = kernels.pick(std::span(ranks).first(count), std::span(least).first(wanted));
+  for (size_t i = 0, taken = 1; i < found && taken < wanted; ++i) {
+    if (least[i] != home) {
+      take_rank(least[i]);
+      ++taken;
     }
-    std::swap(parents, next);
   }
-  for (size_t place = 0; place < parents->size(); ++place) {
-    cells[place] = static_cast<Cell>(parents->node(place) - first_leaf());
+}
+
+std::span<Cell> CellTree::twigs_near(const Code& code, std::span<Cell> twigs) const {
+  std::array<uint32_t, kMaxFollowedTwigs> nodes;
+  nodes.front() = 0;
+  size_t count = 1;
+  while (nodes.front() < first_twig_) {
+    const std::array<uint32_t, kMaxFollowedTwigs> parents = nodes;
+    nearest_children(code, std::span(parents).first(std::exchange(count, 0)), twigs.size(),
+                     [&](uint32_t child, uint32_t /*place*/) { nodes[count++] = child; });
   }
-  return parents->size();
+  for (size_t i = 0; i < count; ++i) {
+    twigs[i] = static_cast<Cell>(nodes[i] - first_twig_);
+  }
+  return twigs.first(count);
+}
+
+std::span<CellTree::Leaf> CellTree::leaves_near(const Code& code, std::span<const Cell> twigs,
+                                                std::span<Leaf> leaves) const {
+  std::array<uint32_t, kMaxFollowedTwigs> parents;
+  std::ranges::transform(twigs, parents.begin(), [this](Cell twig) { return first_twig_ + twig; });
+  size_t count = 0;
+  nearest_children(code, std::span(parents).first(twigs.size()), leaves.size(), [&](uint32_t child, uint32_t place) {
+    leaves[count++] = {static_cast<Cell>(child - first_leaf_), static_cast<uint8_t>(place)};
+  });
+  return leaves.first(count);
 }
 
 }  // namespace mosaic::index

@@ -77,7 +77,7 @@ Task<> Compactor::work() {
 Task<bool> Compactor::train_lists() {
   std::vector<dht::Key> words;
   for (const auto& [word, list] : contents_.lists()) {
-    if (needs_new_tree(list)) {
+    if (needs_new_tree(list, eager_)) {
       words.push_back(word);
     }
   }

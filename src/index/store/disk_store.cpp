@@ -90,7 +90,8 @@ struct DiskStore::Parts {
         }
       }
     };
-    for_each_search([&](size_t i) { searches[i].choose_cells(*lists[i], lookups[i]); });
+    for_each_search([&](size_t i) { searches[i].choose_twigs(*lists[i], lookups[i]); });
+    for_each_search([&](size_t i) { searches[i].choose_cells(); });
     for_each_search([&](size_t i) { searches[i].locate_cells(); });
     for_each_search([&](size_t i) { searches[i].compare_signatures(); });
     for_each_search([&](size_t i) { searches[i].locate_candidates(); });

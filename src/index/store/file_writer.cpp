@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "index/store/cell_training.h"
+
 namespace mosaic::index {
 namespace {
 
-// Pieces of this size stay in the processor's cache between being made and being written.
+// Pieces of this size stay in the processor's cache between being made and being written. They are written at multiples
+// of it, because the kernel then caches the file in large blocks, which halves the cost of a random read.
 constexpr size_t kPieceBytes = size_t{256} * 1024;
 // About 10 ms of work.
 constexpr uint64_t kStepBytes = uint64_t{8} << 20;
@@ -22,7 +25,7 @@ class SegmentSequence {
       builder_.emplace(plan, file_);
     }
     const size_t before = out.size();
-    builder_->step(out, kPieceBytes);
+    builder_->step(out, kPieceBytes / 4);
     size_ += out.size() - before;
     if (builder_->done()) {
       builder_.reset();
@@ -127,7 +130,7 @@ Task<std::shared_ptr<const CellTree>> FileWriter::write_tree(std::vector<std::sh
   const uint64_t seed = runtime_.random();
   co_return CellTree::load(co_await write(
       files_.take_number(), FileKind::cells, 0, [segments = std::move(segments), length, seed](std::string& out) {
-        out = CellTree::train(sample_of(segments, CellTree::sample_size(length)), length, seed);
+        out = train_tree(sample_of(segments, tree_sample_size(length)), length, seed).bytes();
         return Progress::done;
       }));
 }
@@ -137,18 +140,21 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
   struct Job {
     std::shared_ptr<AppendFile> file;
     Source source;
-    std::string piece;
+    std::string unwritten;
     Progress progress = Progress::more;
 
     void step() {
       for (const uint64_t end = file->size() + kStepBytes; progress == Progress::more && file->size() < end;) {
-        piece.clear();
-        while (progress == Progress::more && piece.size() < kPieceBytes) {
-          progress = source(piece);
+        while (progress == Progress::more && unwritten.size() < kPieceBytes) {
+          progress = source(unwritten);
         }
-        if (!file->append(piece)) {
-          progress = Progress::failed;
+        std::string_view rest = unwritten;
+        while (progress != Progress::failed && rest.size() >= (progress == Progress::done ? 1 : kPieceBytes)) {
+          const std::string_view piece = rest.substr(0, kPieceBytes - (file->size() % kPieceBytes));
+          rest.remove_prefix(piece.size());
+          progress = file->append(piece) ? progress : Progress::failed;
         }
+        unwritten.erase(0, unwritten.size() - rest.size());
       }
     }
   };

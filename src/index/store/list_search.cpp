@@ -3,22 +3,25 @@
 #include <algorithm>
 #include <array>
 
+#include "index/store/cell_training.h"
+
 namespace mosaic::index {
 namespace {
 
-constexpr size_t kSignaturesPerEffort = 256;
-constexpr size_t kSignaturesPerHit = 16;
-// Cells other than the code's home are skipped once this many budgets have been spent.
-constexpr size_t kMaxBudgetsSpent = 2;
+constexpr size_t kLeavesPerTwoEfforts = 3;
+constexpr size_t kHitsPerLeaf = 4;
+constexpr size_t kLeavesPerTwig = 3;
+// Cells other than the code's home are skipped once this many signatures for each wanted leaf are to be compared.
+constexpr size_t kMaxSignaturesPerLeaf = 5 * kPostingsPerLeaf;
 // Codes read beyond the hits wanted, since signatures rank only roughly.
-constexpr size_t kSpareCandidates = 6;
+constexpr size_t kSpareCandidates = 2;
 // When the candidates are superseded or of few images, more are examined up to this many.
 constexpr size_t kMaxExamined = 1024;
-// Postings spread over the scanned cells, whose mean distance is the background.
-constexpr size_t kBystanders = 4;
+// Without a trained tree, the background is the mean distance to this many postings of the longest run.
+constexpr uint32_t kBystanders = 8;
 constexpr size_t kCacheLineBytes = 64;
 // After this many lines of a cell, the processor's own prefetcher has caught on.
-constexpr size_t kPrefetchedLines = 6;
+constexpr size_t kPrefetchedLines = 4;
 
 // Keeps the nearest `wanted` hits, one for each image.
 void add_hit(Nearest& answer, const Hit& hit, size_t wanted, uint64_t draw) {
@@ -44,40 +47,64 @@ size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDif
 
 }  // namespace
 
-void ListSearch::choose_cells(PostingList& list, const Lookup& lookup) {
+void ListSearch::choose_twigs(PostingList& list, const Lookup& lookup) {
   list_ = &list;
   lookup_ = &lookup;
-  wanted_hits_ = lookup.wanted_hits;
   draw_ = hash64(bytes_of(lookup.code));
-  budget_ = std::max(std::max<size_t>(lookup.effort, 1) * kSignaturesPerEffort, wanted_hits_ * kSignaturesPerHit);
-  stretches_.clear();
+  wanted_leaves_ = std::clamp<size_t>(
+      std::max(lookup.effort * kLeavesPerTwoEfforts / 2, lookup.wanted_hits / kHitsPerLeaf), 1, kMaxChildren);
+  const size_t wanted_twigs = std::min(1 + (wanted_leaves_ / kLeavesPerTwig), kMaxFollowedTwigs);
 
-  const std::span<Run* const> runs = list.runs();
-  uint64_t rows = 0;
-  for (const Run* run : runs) {
-    rows += run->row_count(RowKind::posting);
-  }
-  for (auto run = runs.begin(); rows > 0 && run != runs.end(); ++run) {
-    if (std::ranges::find(runs.begin(), run, (*run)->tree(), &Run::tree) == run) {
-      choose_cells_of(*(*run)->tree(), rows);
+  descents_.clear();
+  for (const Run* run : list.runs()) {
+    const CellTree* tree = run->tree().get();
+    if (run->row_count(RowKind::posting) > 0 && std::ranges::find(descents_, tree, &Descent::tree) == descents_.end()) {
+      Descent& descent = descents_.emplace_back();
+      descent.tree = tree;
+      for (const Cell twig : tree->twigs_near(lookup.code, std::span(descent.twigs).first(wanted_twigs))) {
+        tree->prefetch_twig(twig);
+        ++descent.twig_count;
+      }
     }
   }
 }
 
-void ListSearch::choose_cells_of(const CellTree& tree, uint64_t list_length) {
-  // Every tree in use has the same share of its cells scanned.
-  const size_t wanted = ((budget_ * tree.cell_count()) + (list_length / 2)) / list_length;
-  std::array<Cell, kMaxProbedCells> cells;
-  const size_t found =
-      tree.cells_near(lookup_->code, std::span(cells).first(std::clamp<size_t>(wanted, 1, cells.size())));
-  for (const Cell cell : std::span(cells).first(found)) {
-    const Signature query = signature_kernels().sign(lookup_->code, tree.centre(cell));
+void ListSearch::choose_cells() {
+  stretches_.clear();
+  for (const Descent& descent : descents_) {
+    choose_cells_of(descent);
+  }
+}
+
+void ListSearch::choose_cells_of(const Descent& descent) {
+  const CellTree& tree = *descent.tree;
+  const std::span<const Cell> twigs = std::span(descent.twigs).first(descent.twig_count);
+  std::array<Signature, kMaxFollowedTwigs> queries;
+  for (size_t place = 0; place < twigs.size(); ++place) {
+    queries[place] = signature_kernels().sign(lookup_->code, tree.centre(twigs[place]));
+  }
+  const auto add_stretches = [&](Grain grain, Cell cell, size_t twig_place, bool home) {
     for (const Run* run : list_->runs()) {
-      if (run->tree().get() == &tree) {
+      if (run->tree().get() == &tree && run->grain() == grain) {
         run->prefetch_cell(cell);
-        stretches_.push_back({.run = run, .cell = cell, .home = cell == cells.front(), .query = query});
+        stretches_.push_back({.run = run,
+                              .cell = cell,
+                              .home = home,
+                              .centre = &tree.centre(twigs[twig_place]),
+                              .query = queries[twig_place]});
       }
     }
+  };
+
+  const auto uses_leaves = [&](const Run* run) { return run->tree().get() == &tree && run->grain() == Grain::leaves; };
+  if (std::ranges::any_of(list_->runs(), uses_leaves)) {
+    std::array<CellTree::Leaf, kMaxChildren> leaves;
+    for (const CellTree::Leaf& leaf : tree.leaves_near(lookup_->code, twigs, std::span(leaves).first(wanted_leaves_))) {
+      add_stretches(Grain::leaves, leaf.cell, leaf.twig_place, &leaf == leaves.data());
+    }
+  }
+  for (size_t place = 0; place < twigs.size(); ++place) {
+    add_stretches(Grain::twigs, twigs[place], place, place == 0);
   }
 }
 
@@ -89,7 +116,7 @@ void ListSearch::locate_cells() {
     const uint32_t count = stretch.contents.count;
     if (count == 0) {
       stretch.run->check_cell(stretch.cell, 0);
-    } else if (stretch.home || compared_ + count <= kMaxBudgetsSpent * budget_) {
+    } else if (stretch.home || compared_ + count <= wanted_leaves_ * kMaxSignaturesPerLeaf) {
       const char* start = reinterpret_cast<const char*>(stretch.contents.signatures);
       const size_t bytes = std::min(count * sizeof(Signature), kPrefetchedLines * kCacheLineBytes);
       for (size_t offset = 0; offset < bytes; offset += kCacheLineBytes) {
@@ -112,14 +139,7 @@ void ListSearch::compare_signatures() {
         stretch.cell, compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]));
   }
   std::fill_n(&differences_[compared_], kDifferenceBlock, kTaken);
-  pick_candidates(wanted_hits_ == 0 ? 0 : wanted_hits_ + kSpareCandidates);
-
-  std::array<uint32_t, kBystanders> spread;
-  for (size_t i = 0; i < spread.size(); ++i) {
-    spread[i] = static_cast<uint32_t>(((2 * i) + 1) * compared_ / (2 * spread.size()));
-  }
-  bystanders_.clear();
-  append_candidates(std::span(spread).first(compared_ == 0 ? 0 : spread.size()), bystanders_);
+  pick_candidates(lookup_->wanted_hits == 0 ? 0 : lookup_->wanted_hits + kSpareCandidates);
 }
 
 void ListSearch::pick_candidates(size_t count) {
@@ -127,43 +147,35 @@ void ListSearch::pick_candidates(size_t count) {
   positions_.resize(signature_kernels().pick_least(differences_.data(), whole_blocks(compared_), count,
                                                    static_cast<uint32_t>(draw_), positions_.data()));
   worst_difference_ = 0;
+  candidates_.clear();
+  const Stretch* stretch = stretches_.data();
   for (const uint32_t position : positions_) {
     worst_difference_ = std::max(worst_difference_, std::exchange(differences_[position], kTaken));
-  }
-  candidates_.clear();
-  append_candidates(positions_, candidates_);
-}
-
-void ListSearch::append_candidates(std::span<const uint32_t> positions, std::vector<Candidate>& out) const {
-  const Stretch* stretch = stretches_.data();
-  for (const uint32_t position : positions) {
     while (position >= stretch->position + stretch->contents.count) {
       ++stretch;
     }
     const uint32_t slot = position - stretch->position;
     __builtin_prefetch(&stretch->contents.row_indexes[slot]);
-    out.push_back({.stretch = stretch, .slot = slot});
+    candidates_.push_back({.stretch = stretch, .slot = slot});
   }
 }
 
 void ListSearch::locate_candidates() {
-  for (std::vector<Candidate>* group : {&candidates_, &bystanders_}) {
-    for (Candidate& candidate : *group) {
-      const Run& run = *candidate.stretch->run;
-      candidate.row_index = candidate.stretch->contents.row_indexes[candidate.slot];
-      if (candidate.row_index < run.row_count(RowKind::posting)) {
-        const char* row = reinterpret_cast<const char*>(&run.unchecked_row({RowKind::posting, candidate.row_index}));
-        __builtin_prefetch(row);
-        __builtin_prefetch(row + kCacheLineBytes);
-        __builtin_prefetch(row + sizeof(PostingRow) - 1);
-      }
+  for (Candidate& candidate : candidates_) {
+    const Run& run = *candidate.stretch->run;
+    candidate.row_index = candidate.stretch->contents.row_indexes[candidate.slot];
+    if (candidate.row_index < run.row_count(RowKind::posting)) {
+      const char* row = reinterpret_cast<const char*>(&run.unchecked_row({RowKind::posting, candidate.row_index}));
+      __builtin_prefetch(row);
+      __builtin_prefetch(row + kCacheLineBytes);
+      __builtin_prefetch(row + sizeof(PostingRow) - 1);
     }
   }
 }
 
 size_t ListSearch::finish(Nearest& answer) {
   answer.list_length = list_->length();
-  answer.background = answer.list_length == 0 ? 0 : background();
+  answer.background = static_cast<uint16_t>(answer.list_length == 0 ? 0 : std::min(background(), vision::kMaxDistance));
   answer.hit_count = 0;
   rank_candidates(answer);
   for (size_t examined = candidates_.size(); needs_more(answer, examined); examined += candidates_.size()) {
@@ -171,7 +183,7 @@ size_t ListSearch::finish(Nearest& answer) {
     locate_candidates();
     rank_candidates(answer);
   }
-  list_->wear().excess_scanned += compared_ - std::min<size_t>(compared_, kMaxBudgetsSpent * budget_);
+  list_->wear().excess_scanned += compared_ - std::min<size_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf);
   return compared_;
 }
 
@@ -182,12 +194,12 @@ void ListSearch::rank_candidates(Nearest& answer) const {
     const Run& run = *stretch.run;
     const PostingRow* row = run.posting_row(candidate.row_index);
     // A damaged index leads to a row that is intact, but has another signature.
-    if (row == nullptr ||
-        sign(row->value.code, run.tree()->centre(stretch.cell)) != stretch.contents.signatures[candidate.slot]) {
+    if (row == nullptr || sign(row->value.code, *stretch.centre) != stretch.contents.signatures[candidate.slot]) {
       run.mark_damaged();
     } else if (!run.superseded().contains({RowKind::posting, candidate.row_index})) {
       const auto distance = static_cast<uint16_t>(vision::distance(lookup_->code, row->value.code));
-      add_hit(answer, {row->image, row->version, row->ordinal, distance, row->value.keypoint}, wanted_hits_, draw_);
+      add_hit(answer, {row->image, row->version, row->ordinal, distance, row->value.keypoint}, lookup_->wanted_hits,
+              draw_);
     }
   }
 }
@@ -196,19 +208,26 @@ bool ListSearch::needs_more(const Nearest& answer, size_t examined) const {
   if (candidates_.empty() || examined == compared_) {
     return false;
   }
-  const bool full = answer.hit_count == wanted_hits_;
+  const bool full = answer.hit_count == lookup_->wanted_hits;
   const bool same_code_may_remain = worst_difference_ == 0 && !(full && answer.hits().back().distance == 0);
   return same_code_may_remain || (!full && examined < kMaxExamined);
 }
 
-uint16_t ListSearch::background() const {
+uint32_t ListSearch::background() const {
+  for (const Descent& descent : descents_) {
+    if (descent.tree->trained_length() > 0) {
+      return descent.tree->mean_distance(lookup_->code, descent.twigs.front());
+    }
+  }
+  const Run& longest =
+      **std::ranges::max_element(list_->runs(), {}, [](const Run* run) { return run->row_count(RowKind::posting); });
   uint32_t sum = 0;
-  for (const Candidate& bystander : bystanders_) {
-    if (const PostingRow* row = bystander.stretch->run->posting_row(bystander.row_index)) {
+  for (uint64_t i = 0; i < kBystanders; ++i) {
+    if (const PostingRow* row = longest.posting_row(i * longest.row_count(RowKind::posting) / kBystanders)) {
       sum += vision::distance(lookup_->code, row->value.code);
     }
   }
-  return static_cast<uint16_t>(sum / kBystanders);
+  return sum / kBystanders;
 }
 
 }  // namespace mosaic::index

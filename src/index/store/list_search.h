@@ -1,6 +1,7 @@
 // Finds the postings nearest to a code: picks cells, compares their signatures, and ranks the best by their codes.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "index/store/lookup.h"
@@ -12,7 +13,8 @@ namespace mosaic::index {
 // the stages side by side waits for memory far less. The list must not change meanwhile. An object can be reused.
 class ListSearch {
  public:
-  void choose_cells(PostingList& list, const Lookup& lookup);
+  void choose_twigs(PostingList& list, const Lookup& lookup);
+  void choose_cells();
   void locate_cells();
   void compare_signatures();
   void locate_candidates();
@@ -20,11 +22,18 @@ class ListSearch {
   size_t finish(Nearest& answer);
 
  private:
+  // The twigs followed in one of the trees that the list's runs use.
+  struct Descent {
+    const CellTree* tree = nullptr;
+    size_t twig_count = 0;
+    std::array<Cell, kMaxFollowedTwigs> twigs{};
+  };
   // One cell of one run.
   struct Stretch {
     const Run* run = nullptr;
     Cell cell = 0;
     bool home = false;
+    const vision::Code* centre = nullptr;
     Signature query{};
     CellContents contents;
     // Of its first signature in `differences_`.
@@ -36,20 +45,18 @@ class ListSearch {
     uint32_t row_index = 0;
   };
 
-  void choose_cells_of(const CellTree& tree, uint64_t list_length);
+  void choose_cells_of(const Descent& descent);
   void pick_candidates(size_t count);
-  // REQUIRES: positions are in order.
-  void append_candidates(std::span<const uint32_t> positions, std::vector<Candidate>& out) const;
   void rank_candidates(Nearest& answer) const;
   bool needs_more(const Nearest& answer, size_t examined) const;
-  uint16_t background() const;
+  uint32_t background() const;
 
   PostingList* list_ = nullptr;
   const Lookup* lookup_ = nullptr;
-  size_t wanted_hits_ = 0;
-  size_t budget_ = 0;
+  size_t wanted_leaves_ = 0;
   // Decides ties.
   uint64_t draw_ = 0;
+  std::vector<Descent> descents_;
   std::vector<Stretch> stretches_;
   uint32_t compared_ = 0;
   std::vector<uint8_t> differences_;
@@ -57,7 +64,6 @@ class ListSearch {
   std::vector<Candidate> candidates_;
   // The greatest difference among the candidates picked last.
   uint8_t worst_difference_ = 0;
-  std::vector<Candidate> bystanders_;
 };
 
 }  // namespace mosaic::index

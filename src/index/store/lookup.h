@@ -18,7 +18,7 @@ struct Lookup {
   dht::Key word{};
   vision::Code code{};
   uint8_t wanted_hits = 4;
-  // Compares the signatures of about 256 postings for each unit, however long the list is, and more if many hits are
+  // Scans one and a half cells of about 100 postings for each unit, however long the list is, and more if many hits are
   // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
   // it too.
   uint8_t effort = kDefaultEffort;

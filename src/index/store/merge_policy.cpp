@@ -13,7 +13,8 @@ constexpr uint64_t kLazyWasteShare = 3;
 constexpr uint64_t kEagerWasteShare = 8;
 constexpr uint64_t kTombstoneShare = 16;
 
-constexpr uint64_t kGrowthBeforeTraining = 3;
+constexpr uint64_t kLazyGrowthBeforeTraining = 4;
+constexpr uint64_t kEagerGrowthBeforeTraining = 2;
 constexpr uint64_t kShrinkageBeforeTraining = 4;
 // Training a list again costs about as much as comparing this many signatures for each of its postings.
 constexpr uint64_t kSignaturesPerTrainedPosting = 1000;
@@ -88,7 +89,7 @@ uint64_t trainable_length(const PostingList& list) {
   return length;
 }
 
-bool needs_new_tree(const PostingList& list) {
+bool needs_new_tree(const PostingList& list, bool eager) {
   const uint64_t length = trainable_length(list);
   const uint64_t trained = list.tree()->trained_length();
   if (trained == 0) {
@@ -97,8 +98,8 @@ bool needs_new_tree(const PostingList& list) {
   const PostingList::Wear& wear = list.wear();
   const bool crowded =
       wear.excess_scanned > kSignaturesPerTrainedPosting * length && wear.rows_added * kNewShareBeforeTraining > length;
-  return length >= kGrowthBeforeTraining * trained || length * kShrinkageBeforeTraining <= trained || crowded ||
-         wear.tree_file_damaged;
+  return length >= (eager ? kEagerGrowthBeforeTraining : kLazyGrowthBeforeTraining) * trained ||
+         length * kShrinkageBeforeTraining <= trained || crowded || wear.tree_file_damaged;
 }
 
 }  // namespace mosaic::index

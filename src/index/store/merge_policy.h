@@ -31,6 +31,6 @@ inline constexpr uint64_t kLeastTrainedLength = 1024;
 
 // Live postings in segments, which are all that training can sample.
 uint64_t trainable_length(const PostingList& list);
-bool needs_new_tree(const PostingList& list);
+bool needs_new_tree(const PostingList& list, bool eager);
 
 }  // namespace mosaic::index

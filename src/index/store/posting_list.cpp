@@ -49,7 +49,12 @@ void catch_up(const MergePlan::Input& input, Segment& merged) {
 }  // namespace
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
-  const Found found = find_current(runs_, posting.id);
+  const dht::Key image = posting.id.image;
+  if (image != new_image_ &&
+      std::ranges::none_of(segments_, [&](const auto& segment) { return segment->may_hold(image); })) {
+    new_image_ = image;
+  }
+  const Found found = find_current(std::span(runs_).subspan(image == new_image_ ? segments_.size() : 0), posting.id);
   if (found.run != nullptr) {
     if (found.row().version >= posting.version) {
       return false;
@@ -248,6 +253,7 @@ void PostingList::remove_runs(const std::function<bool(const Run&)>& unwanted) {
 }
 
 void PostingList::list_runs() {
+  new_image_.reset();
   runs_.clear();
   for (const std::shared_ptr<Segment>& segment : segments_) {
     runs_.push_back(segment.get());

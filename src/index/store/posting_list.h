@@ -79,8 +79,10 @@ class PostingList {
   std::vector<OrderedTail> tails_;
   // The last of `tails_`, unless that is being flushed.
   Tail* growing_ = nullptr;
-  // Segments and tails together.
+  // The segments, then the tails.
   std::vector<Run*> runs_;
+  // No segment has a row of this image. An image's postings tend to arrive together.
+  std::optional<dht::Key> new_image_;
   Wear wear_;
 };
 

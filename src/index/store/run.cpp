@@ -59,7 +59,7 @@ uint32_t Run::rank_of(PostingId id, RowKind kind, const RowOrder* order) const {
 
 std::vector<Cell> Run::cells_of_rows() const {
   std::vector<Cell> cells(row_count(RowKind::posting), kNoCell);
-  for (size_t number = 0; number < tree_->cell_count(); ++number) {
+  for (size_t number = 0; number < tree_->cell_count(grain_); ++number) {
     const auto home = static_cast<Cell>(number);
     const CellContents contents = cell(home);
     check_cell(home, signature_sum(contents.signatures, contents.count));

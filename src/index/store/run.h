@@ -32,7 +32,8 @@ using RowOrder = ByRowKind<std::vector<uint32_t>>;
 // called from any thread, except those about superseded rows.
 class Run {
  public:
-  Run(dht::Key word, std::shared_ptr<const CellTree> tree) : word_(word), tree_(std::move(tree)) {}
+  Run(dht::Key word, std::shared_ptr<const CellTree> tree, Grain grain)
+      : word_(word), tree_(std::move(tree)), grain_(grain) {}
   virtual ~Run() = default;
 
   // Superseded rows are found too.
@@ -71,6 +72,7 @@ class Run {
 
   dht::Key word() const { return word_; }
   const std::shared_ptr<const CellTree>& tree() const { return tree_; }
+  Grain grain() const { return grain_; }
   bool damaged() const { return damaged_.load(std::memory_order_relaxed); }
   void mark_damaged() const { damaged_.store(true, std::memory_order_relaxed); }
 
@@ -83,6 +85,7 @@ class Run {
  private:
   dht::Key word_;
   std::shared_ptr<const CellTree> tree_;
+  Grain grain_;
   ByRowKind<const char*> rows_{};
   ByRowKind<uint32_t> row_counts_{};
   mutable std::atomic<bool> damaged_ = false;

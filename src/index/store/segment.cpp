@@ -40,7 +40,7 @@ std::shared_ptr<Segment> Segment::open(std::shared_ptr<const StoredFile> file, u
     return nullptr;
   }
   std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
-  if (!tree || tree->cell_count() != trailer->cell_count) {
+  if (!tree || tree->cell_count(static_cast<Grain>(trailer->grain)) != trailer->cell_count) {
     return nullptr;
   }
   return std::make_shared<Segment>(std::move(file), end, *trailer, std::move(tree));
@@ -54,7 +54,10 @@ uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
 
 Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
                  std::shared_ptr<const CellTree> tree)
-    : Run(trailer.word, std::move(tree)), file_(std::move(file)), end_(end), trailer_(trailer) {
+    : Run(trailer.word, std::move(tree), static_cast<Grain>(trailer.grain)),
+      file_(std::move(file)),
+      end_(end),
+      trailer_(trailer) {
   const Layout layout(trailer);
   const char* start = file_->body.data() + (end - layout.end);
   set_rows(RowKind::posting, start, trailer.posting_count);

@@ -30,6 +30,8 @@ class Segment final : public Run {
   CellContents cell(Cell cell) const override;
   void check_cell(Cell cell, uint64_t sum) const override;
 
+  // Seldom true for an image that has no row here.
+  bool may_hold(dht::Key image) const;
   // Reads everything, and marks the segment if any of it is damaged.
   void verify() const;
 
@@ -39,8 +41,6 @@ class Segment final : public Run {
   uint32_t last_tombstone_at() const { return trailer_.last_tombstone_at; }
 
  private:
-  bool may_hold(dht::Key image) const;
-
   const char* cells_ = nullptr;
   const CellTableEntry* cell_table_ = nullptr;
   std::span<const FilterBlock> filter_;

@@ -12,6 +12,8 @@ constexpr Cell kLeftOut = std::numeric_limits<Cell>::max();
 constexpr uint32_t kPostingsPerPass = 96 * 1024;
 // A pass picks its postings from this many at a time, and fetches their rows together.
 constexpr uint32_t kPickBlock = 512;
+// Beyond this, scanning a segment's few twigs costs more than fetching twice as many of its leaves.
+constexpr uint64_t kMaxPostingsPerTwig = 96;
 
 uint64_t image_count_of(const MergePlan& plan) {
   uint64_t images = 0;
@@ -21,12 +23,20 @@ uint64_t image_count_of(const MergePlan& plan) {
   return images;
 }
 
+Grain grain_of(const MergePlan& plan) {
+  uint64_t postings = 0;
+  for (const MergePlan::Input& input : plan.inputs) {
+    postings += input.run->row_count(RowKind::posting) - input.superseded.count(RowKind::posting);
+  }
+  return postings > kMaxPostingsPerTwig * plan.tree->cell_count(Grain::twigs) ? Grain::leaves : Grain::twigs;
+}
+
 const vision::Code& code_of(const Row& row) { return static_cast<const PostingRow&>(row).value.code; }
 
 }  // namespace
 
 uint64_t MergePlan::expected_bytes() const {
-  uint64_t bytes = Segment::overhead_bytes(tree->cell_count(), image_count_of(*this));
+  uint64_t bytes = Segment::overhead_bytes(tree->cell_count(grain_of(*this)), image_count_of(*this));
   for (const Input& input : inputs) {
     for (const RowKind kind : kRowKinds) {
       bytes += (input.run->row_count(kind) - input.superseded.count(kind)) * kStoredRowBytes[kind];
@@ -42,7 +52,8 @@ bool MergePlan::has_damaged_input() const {
 SegmentBuilder::SegmentBuilder(const MergePlan& plan, FileNumber file)
     : plan_(plan),
       file_(file),
-      cell_table_(plan.tree->cell_count() + 1),
+      grain_(grain_of(plan)),
+      cell_table_(plan.tree->cell_count(grain_) + 1),
       filter_((image_count_of(plan) / FilterBlock::kImages) + 1) {
   for (const MergePlan::Input& planned : plan.inputs) {
     const Run& run = *planned.run;
@@ -91,6 +102,16 @@ void SegmentBuilder::start_rows(RowKind kind) {
   cursor_.emplace(std::move(sources), std::span(&kind, 1), PostingId{});
 }
 
+Cell SegmentBuilder::new_cell(const Run& run, Cell old_cell, const vision::Code& code) const {
+  const CellTree& tree = *plan_.tree;
+  const bool known = old_cell != kLeftOut;
+  if (known && run.grain() == grain_) {
+    return old_cell;
+  }
+  const Cell twig = known ? tree.twig_of(old_cell, run.grain()) : tree.twig_of(code);
+  return grain_ == Grain::twigs ? twig : tree.leaf_of(code, twig);
+}
+
 bool SegmentBuilder::cursor_row_overrides() const {
   return inputs_[cursor_->source()].overriding.contains(cursor_->place()) &&
          std::ranges::any_of(plan_.others, [id = cursor_->row().id()](const std::shared_ptr<const Run>& other) {
@@ -118,9 +139,7 @@ void SegmentBuilder::write_postings(std::string& out, size_t step_bytes) {
     const auto& row = static_cast<const PostingRow&>(cursor_->row());
     Input& input = inputs_[cursor_->source()];
     const uint32_t index = cursor_->place().index();
-    if (input.cells[index] == kLeftOut) {
-      input.cells[index] = plan_.tree->home_of(row.value.code);
-    }
+    input.cells[index] = new_cell(*plan_.inputs[cursor_->source()].run, input.cells[index], row.value.code);
     ++cell_table_[input.cells[index] + 1].first;
     input.new_indexes[index] = trailer_.posting_count;
     note_cursor_row({RowKind::posting, trailer_.posting_count++}, cursor_row_overrides());
@@ -191,7 +210,8 @@ void SegmentBuilder::write_cells(std::string& out) {
         const Cell cell = input.cells[index];
         const uint32_t slot = filled[cell - first_cell]++;
         Signature* signatures = signatures_of(cell);
-        signatures[slot] = sign(code_of(run.unchecked_row({RowKind::posting, index})), plan_.tree->centre(cell));
+        signatures[slot] = sign(code_of(run.unchecked_row({RowKind::posting, index})),
+                                plan_.tree->centre(plan_.tree->twig_of(cell, grain_)));
         std::memcpy(reinterpret_cast<char*>(signatures + size_of(cell)) + (slot * sizeof(uint32_t)),
                     &input.new_indexes[index], sizeof(uint32_t));
       }
@@ -216,7 +236,8 @@ void SegmentBuilder::write_end(std::string& out) {
 
   trailer_.word = plan_.word;
   trailer_.tree_file = plan_.tree->file_number();
-  trailer_.cell_count = static_cast<uint32_t>(plan_.tree->cell_count());
+  trailer_.grain = static_cast<uint32_t>(grain_);
+  trailer_.cell_count = static_cast<uint32_t>(cell_table_.size() - 1);
   trailer_.filter_blocks = static_cast<uint32_t>(filter_.size());
   trailer_.overriding_count = static_cast<uint32_t>(overriding_.size());
   trailer_.overriding_checksum = static_cast<uint32_t>(hash64(overriding));

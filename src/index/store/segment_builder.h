@@ -56,11 +56,14 @@ class SegmentBuilder {
   void write_tombstones(std::string& out, size_t step_bytes);
   void write_cells(std::string& out);
   void write_end(std::string& out);
+  // `old_cell` is kLeftOut if the run has another tree.
+  Cell new_cell(const Run& run, Cell old_cell, const vision::Code& code) const;
   bool cursor_row_overrides() const;
   void note_cursor_row(Place new_place, bool overrides);
 
   const MergePlan& plan_;
   FileNumber file_;
+  Grain grain_;
   Phase phase_ = Phase::postings;
   std::vector<Input> inputs_;
   std::optional<RowCursor> cursor_;

@@ -18,6 +18,8 @@ inline constexpr size_t kSegmentAlignment = alignof(uint32_t);
 struct [[gnu::packed]] SegmentTrailer {
   dht::Key word{};
   FileNumber tree_file = 0;
+  // Zero for twigs and one for leaves.
+  uint32_t grain = 0;
   uint32_t cell_count = 0;
   uint32_t posting_count = 0;
   uint32_t tombstone_count = 0;

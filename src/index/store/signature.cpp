@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <utility>
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -20,30 +19,10 @@ using Bytes = uint8_t __attribute__((vector_size(kLanes)));
 using SignedBytes = int8_t __attribute__((vector_size(kLanes)));
 using Bits = bool __attribute__((ext_vector_type(kLanes)));
 using Halves = std::array<uint64_t, 2>;
-using Lanes = std::make_index_sequence<kLanes>;
 constexpr uint8_t kMaxDifference = 8 * sizeof(Signature);
-
-// SIFT's dimensions form a regular grid. Without these flips the transform would gather its energy in a few outputs.
-constexpr Halves kFlips{0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f};
 
 MOSAIC_GENERIC uint64_t bits_of(const SignedBytes& comparison) {
   return __builtin_bit_cast(uint64_t, __builtin_convertvector(comparison, Bits));
-}
-
-template <uint64_t Flips, size_t... Lane>
-MOSAIC_GENERIC void flip(Bytes& values, std::index_sequence<Lane...> /*lanes*/) {
-  const Bytes negated = -values;
-  values = __builtin_shufflevector(values, negated, (Lane + (((Flips >> Lane) & 1) * kLanes))...);
-}
-
-template <size_t Stride, size_t... Lane>
-MOSAIC_GENERIC void butterflies(Bytes& values, std::index_sequence<Lane...> lanes) {
-  const Bytes partners = __builtin_shufflevector(values, values, (Lane ^ Stride)...);
-  values =
-      __builtin_shufflevector(partners + values, partners - values, (Lane + ((Lane & Stride) != 0 ? kLanes : 0))...);
-  if constexpr (Stride * 2 < kLanes) {
-    butterflies<Stride * 2>(values, lanes);
-  }
 }
 
 MOSAIC_GENERIC Signature sign_generic(const vision::Code& code, const vision::Code& centre) {
@@ -51,13 +30,7 @@ MOSAIC_GENERIC Signature sign_generic(const vision::Code& code, const vision::Co
   Bytes c;
   std::memcpy(&x, code.data(), kLanes);
   std::memcpy(&c, centre.data(), kLanes);
-  Bytes low = (x & 0x0f) - (c & 0x0f);
-  Bytes high = (x >> 4) - (c >> 4);
-  flip<kFlips[0]>(low, Lanes());
-  flip<kFlips[1]>(high, Lanes());
-  butterflies<1>(low, Lanes());
-  butterflies<1>(high, Lanes());
-  return std::bit_cast<Signature>(Halves{bits_of(low + high > 127), bits_of(low - high > 127)});
+  return std::bit_cast<Signature>(Halves{bits_of((x & 0x0f) > (c & 0x0f)), bits_of((x & 0xf0) > (c & 0xf0))});
 }
 
 MOSAIC_GENERIC uint64_t compare_generic(const Signature& query, const Signature* signatures, size_t count,

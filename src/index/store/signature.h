@@ -1,4 +1,4 @@
-// A signature is 128 bits that say in which direction a code lies from its cell's centre. Near codes agree in most
+// A signature is 128 bits that say in which direction a code lies from a centre near it. Near codes agree in most
 // bits, so a scan of signatures finds the few postings whose codes are worth reading.
 #pragma once
 
@@ -22,7 +22,7 @@ inline constexpr uint8_t kTaken = 255;
 // The inner loops, once for each instruction set. All of them give the same results, bit for bit.
 struct SignatureKernels {
   std::string_view name;
-  // The signs of a Hadamard transform of `code - centre`, after a fixed flip of some dimensions, modulo 256.
+  // A bit for each dimension, set where the code is above the centre.
   Signature (*sign)(const vision::Code& code, const vision::Code& centre);
   // Writes how many bits of each signature differ from `query`, and may spoil up to kDifferenceBlock bytes after them.
   // Returns `signature_sum` of the signatures, so that a scan checks what it reads at no cost.

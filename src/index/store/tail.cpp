@@ -24,7 +24,7 @@ uint32_t add_row(std::vector<KindOfRow>& rows, KindOfRow row, dht::Key word) {
 }  // namespace
 
 Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree)
-    : Run(word, std::move(tree)), slots_(kFirstSlots), blocks_(this->tree()->cell_count()) {}
+    : Run(word, std::move(tree), Grain::twigs), slots_(kFirstSlots), blocks_(this->tree()->cell_count(Grain::twigs)) {}
 
 void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
   const Row head{.image = posting.id.image, .version = posting.version, .ordinal = posting.id.ordinal};
@@ -45,7 +45,7 @@ void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
 }
 
 void Tail::add_to_cell(const vision::Code& code, uint32_t row_index) {
-  const Cell home = tree()->home_of(code);
+  const Cell home = tree()->twig_of(code);
   Block& block = blocks_[home];
   const size_t room = room_for(block.count + 1);
   if (room != room_for(block.count)) {

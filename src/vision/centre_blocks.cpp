@@ -1,0 +1,223 @@
+#include "vision/centre_blocks.h"
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+namespace mosaic::vision {
+namespace {
+
+// The generic bodies are inlined into each target, where the compiler picks that target's vectors.
+#define MOSAIC_GENERIC [[gnu::always_inline]] inline
+
+constexpr size_t kLanes = CentreBlock::kCentres;
+constexpr size_t kGroupBytes = CentreBlock::kGroupBytes;
+constexpr uint8_t kLowHalf = 0x0f;
+constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
+
+using Lanes = uint32_t __attribute__((vector_size(kLanes * sizeof(uint32_t))));
+
+// A code with a byte for each dimension.
+struct Query {
+  MOSAIC_GENERIC explicit Query(const Code& code) {
+    uint16_t sum = 0;
+    for (size_t i = 0; i < code.size(); ++i) {
+      low[i] = code[i] & kLowHalf;
+      high[i] = code[i] >> 4;
+      sum += static_cast<uint16_t>((low[i] * low[i]) + (high[i] * high[i]));
+    }
+    length = sum;
+  }
+
+  alignas(64) Code low;
+  Code high;
+  uint32_t length;
+};
+
+// Writes the query's dot product with each centre of the block.
+using Products = void(const Query& query, const CentreBlock& block, Lanes& products);
+
+template <Products products_of>
+MOSAIC_GENERIC void rank_block(const Query& query, const CentreBlock& block, uint32_t first_index, Lanes& ranks) {
+  constexpr Lanes kLaneNumbers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  Lanes products;
+  products_of(query, block, products);
+  Lanes lengths;
+  std::memcpy(&lengths, block.lengths.data(), sizeof lengths);
+  ranks = ((lengths + query.length - (2 * products)) << 16) + kLaneNumbers + first_index;
+}
+
+template <Products products_of>
+MOSAIC_GENERIC void rank_generic(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index,
+                                 Rank* ranks) {
+  const Query query(code);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    Lanes lanes;
+    rank_block<products_of>(query, blocks[i], first_index + (i * kLanes), lanes);
+    std::memcpy(ranks + (i * kLanes), &lanes, sizeof lanes);
+  }
+}
+
+template <Products products_of>
+MOSAIC_GENERIC Rank nearest_generic(const Code& code, std::span<const CentreBlock> blocks) {
+  const Query query(code);
+  Lanes least = ~Lanes{};
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    Lanes lanes;
+    rank_block<products_of>(query, blocks[i], i * kLanes, lanes);
+    least = __builtin_elementwise_min(least, lanes);
+  }
+  return __builtin_reduce_min(least);
+}
+
+MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> least) {
+  Rank floor = 0;
+  for (size_t found = 0; found < least.size(); ++found) {
+    // Ranks below the floor wrap round, and so come after all others.
+    Lanes gaps = ~Lanes{};
+    for (size_t start = 0; start < ranks.size(); start += kLanes) {
+      Lanes lanes;
+      std::memcpy(&lanes, &ranks[start], sizeof lanes);
+      gaps = __builtin_elementwise_min(gaps, lanes - floor);
+    }
+    const Rank gap = __builtin_reduce_min(gaps);
+    if (gap > kNoRank - floor || distance_of(floor + gap) > kMaxDistance) {
+      return found;
+    }
+    least[found] = floor + gap;
+    floor += gap + 1;
+  }
+  return least.size();
+}
+
+void products_portable(const Query& query, const CentreBlock& block, Lanes& products) {
+  std::array<uint16_t, kLanes * kGroupBytes> sums{};
+  for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
+    for (size_t i = 0; i < sums.size(); ++i) {
+      const uint8_t pair = block.groups[group][i];
+      const size_t at = (group * kGroupBytes) + (i % kGroupBytes);
+      sums[i] += static_cast<uint16_t>(((pair & kLowHalf) * query.low[at]) + ((pair >> 4) * query.high[at]));
+    }
+  }
+  products = Lanes{};
+  for (size_t i = 0; i < sums.size(); ++i) {
+    products[i / kGroupBytes] += sums[i];
+  }
+}
+
+void rank_portable(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index, Rank* ranks) {
+  rank_generic<products_portable>(code, blocks, first_index, ranks);
+}
+
+Rank nearest_portable(const Code& code, std::span<const CentreBlock> blocks) {
+  return nearest_generic<products_portable>(code, blocks);
+}
+
+size_t pick_portable(std::span<const Rank> ranks, std::span<Rank> least) { return pick_generic(ranks, least); }
+
+#ifdef __x86_64__
+
+#define MOSAIC_AVX2 [[gnu::target("avx2")]]
+#define MOSAIC_AVX512 [[gnu::target("avx512f,avx512bw,avx512vl,avx512vnni")]]
+
+MOSAIC_GENERIC int group_of(const Code& dimensions, size_t group) {
+  int bytes = 0;
+  std::memcpy(&bytes, &dimensions[group * kGroupBytes], kGroupBytes);
+  return bytes;
+}
+
+MOSAIC_AVX2 inline void products_avx2(const Query& query, const CentreBlock& block, Lanes& products) {
+  const __m256i low_half = _mm256_set1_epi8(kLowHalf);
+  for (size_t offset = 0; offset < sizeof products; offset += sizeof(__m256i)) {
+    __m256i sums = _mm256_setzero_si256();
+    for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
+      const __m256i pairs = _mm256_load_si256(reinterpret_cast<const __m256i*>(&block.groups[group][offset]));
+      const __m256i low = _mm256_maddubs_epi16(pairs & low_half, _mm256_set1_epi32(group_of(query.low, group)));
+      const __m256i high =
+          _mm256_maddubs_epi16(_mm256_srli_epi16(pairs, 4) & low_half, _mm256_set1_epi32(group_of(query.high, group)));
+      sums = _mm256_add_epi16(sums, _mm256_add_epi16(low, high));
+    }
+    const __m256i half = _mm256_madd_epi16(sums, _mm256_set1_epi16(1));
+    std::memcpy(reinterpret_cast<char*>(&products) + offset, &half, sizeof half);
+  }
+}
+
+MOSAIC_AVX2 void rank_avx2(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index, Rank* ranks) {
+  rank_generic<products_avx2>(code, blocks, first_index, ranks);
+}
+
+MOSAIC_AVX2 Rank nearest_avx2(const Code& code, std::span<const CentreBlock> blocks) {
+  return nearest_generic<products_avx2>(code, blocks);
+}
+
+MOSAIC_AVX2 size_t pick_avx2(std::span<const Rank> ranks, std::span<Rank> least) { return pick_generic(ranks, least); }
+
+MOSAIC_AVX512 inline void products_avx512(const Query& query, const CentreBlock& block, Lanes& products) {
+  const __m512i low_half = _mm512_set1_epi8(kLowHalf);
+  __m512i low = _mm512_setzero_si512();
+  // The high halves are left where they are, so this sum is 16 times too great.
+  __m512i high = _mm512_setzero_si512();
+#pragma unroll
+  for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
+    const __m512i pairs = _mm512_load_si512(block.groups[group].data());
+    low = _mm512_dpbusd_epi32(low, pairs & low_half, _mm512_set1_epi32(group_of(query.low, group)));
+    high = _mm512_dpbusd_epi32(high, pairs & ~low_half, _mm512_set1_epi32(group_of(query.high, group)));
+  }
+  products = reinterpret_cast<Lanes>(_mm512_add_epi32(low, _mm512_srli_epi32(high, 4)));
+}
+
+MOSAIC_AVX512 void rank_avx512(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index,
+                               Rank* ranks) {
+  rank_generic<products_avx512>(code, blocks, first_index, ranks);
+}
+
+MOSAIC_AVX512 Rank nearest_avx512(const Code& code, std::span<const CentreBlock> blocks) {
+  return nearest_generic<products_avx512>(code, blocks);
+}
+
+MOSAIC_AVX512 size_t pick_avx512(std::span<const Rank> ranks, std::span<Rank> least) {
+  return pick_generic(ranks, least);
+}
+
+#endif
+
+}  // namespace
+
+void CentreBlock::append(std::vector<CentreBlock>& blocks, std::span<const Code> centres) {
+  for (size_t i = 0; i < centres.size(); ++i) {
+    if (i % kCentres == 0) {
+      blocks.emplace_back().lengths.fill(kMaxDistance + 1);
+    }
+    CentreBlock& block = blocks.back();
+    block.lengths[i % kCentres] = distance(centres[i], Code{});
+    for (size_t group = 0; group < kGroups; ++group) {
+      std::memcpy(&block.groups[group][i % kCentres * kGroupBytes], &centres[i][group * kGroupBytes], kGroupBytes);
+    }
+  }
+}
+
+std::vector<BlockKernels> supported_block_kernels() {
+  std::vector<BlockKernels> kernels;
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+      __builtin_cpu_supports("avx512vnni")) {
+    kernels.push_back({"avx512_vnni", rank_avx512, nearest_avx512, pick_avx512});
+  }
+  if (__builtin_cpu_supports("avx2")) {
+    kernels.push_back({"avx2", rank_avx2, nearest_avx2, pick_avx2});
+  }
+#endif
+  kernels.push_back({"portable", rank_portable, nearest_portable, pick_portable});
+  return kernels;
+}
+
+const BlockKernels& block_kernels() {
+  static const BlockKernels kFastest = supported_block_kernels().front();
+  return kFastest;
+}
+
+}  // namespace mosaic::vision
