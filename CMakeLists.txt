@@ -20,6 +20,7 @@ include(cmake/layers.cmake)
 
 mosaic_layer(runtime)
 mosaic_layer(transport runtime)
+target_link_libraries(mosaic_transport PUBLIC ${GCRYPT_ARCHIVE} ${GPG_ERROR_ARCHIVE})
 mosaic_layer(dht transport)
 mosaic_layer(vision runtime)
 mosaic_layer(index dht vision)

@@ -2,7 +2,8 @@
 PYTHON := /usr/bin/python3
 JOBS ?= $(shell nproc)
 
-BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libxxhash-dev \
+BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libgcrypt20-dev \
+                  libxxhash-dev \
   libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
   libvips-dev libopencv-features2d-dev
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04

@@ -1,5 +1,6 @@
 #include "transport/cipher.h"
 
+#include <gcrypt.h>
 #include <sodium.h>
 
 #include "runtime/bytes.h"
@@ -8,43 +9,64 @@
 namespace mosaic::transport {
 namespace {
 
-static_assert(sizeof(Envelope) == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
-static_assert(Cipher::kTagBytes == crypto_aead_xchacha20poly1305_ietf_ABYTES);
+void require(gcry_error_t error) { check(error == 0, "libgcrypt takes a well-formed call"); }
 
-const uint8_t* unsigned_bytes(std::string_view bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
+gcry_cipher_hd_t open_handle() {
+  static const bool kStarted = sodium_init() >= 0 && gcry_check_version(nullptr) != nullptr;
+  check(kStarted, "libsodium and libgcrypt start");
+  gcry_cipher_hd_t handle = nullptr;
+  require(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0));
+  return handle;
+}
 
 }  // namespace
 
-Cipher::Cipher(const NetworkSecret& secret) {
-  check(sodium_init() >= 0, "libsodium starts");
-  // The version is part of the key, which authenticates the version byte.
-  crypto_kdf_derive_from_key(key_.data(), key_.size(), kFormatVersion, "datagram", secret.data());
+Cipher::Engine::Engine() : handle_(open_handle(), gcry_cipher_close) {}
+
+gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, const std::array<uint8_t, 32>& network_key) {
+  if (const std::array pair = {envelope.sender, envelope.receiver}; pair != pair_) {
+    static_assert(sizeof pair == crypto_core_hchacha20_INPUTBYTES);
+    std::array<uint8_t, crypto_core_hchacha20_OUTPUTBYTES> key{};
+    crypto_core_hchacha20(key.data(), reinterpret_cast<const uint8_t*>(pair.data()), network_key.data(), nullptr);
+    require(gcry_cipher_setkey(handle_.get(), key.data(), key.size()));
+    pair_ = pair;
+  }
+  require(gcry_cipher_setiv(handle_.get(), &envelope.sequence, sizeof envelope.sequence));
+  require(gcry_cipher_final(handle_.get()));
+  return handle_.get();
 }
 
-void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) const {
+Cipher::Cipher(const NetworkSecret& secret) {
+  // The version is part of the key, which authenticates the version byte.
+  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), kFormatVersion, "datagram", secret.data());
+}
+
+void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) {
   append(out, kFormatVersion);
   append(out, envelope);
   const size_t start = out.size();
-  out.append(head).append(tail).append(kTagBytes, '\0');
-  auto* text = reinterpret_cast<uint8_t*>(out.data() + start);
-  crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, head.size() + tail.size(), nullptr, 0, nullptr,
-                                             unsigned_bytes(bytes_of(envelope)), key_.data());
+  out.append(head).append(tail);
+  gcry_cipher_hd_t handle = sealing_.ready_for(envelope, network_key_);
+  require(gcry_cipher_encrypt(handle, &out[start], out.size() - start, nullptr, 0));
+  std::array<char, kTagBytes> tag{};
+  require(gcry_cipher_gettag(handle, tag.data(), tag.size()));
+  append(out, tag);
 }
 
 std::optional<Cipher::Opened> Cipher::open(std::string_view datagram) {
-  if (datagram.size() < kOverheadBytes || datagram.size() > kMaxDatagramBytes) {
-    return std::nullopt;
-  }
   ByteReader reader(datagram);
-  const auto version = reader.read<uint8_t>();
-  const auto envelope = reader.read<Envelope>();
-  if (version != kFormatVersion ||
-      crypto_aead_xchacha20poly1305_ietf_decrypt(reinterpret_cast<uint8_t*>(text_.data()), nullptr, nullptr,
-                                                 unsigned_bytes(reader.rest()), reader.rest().size(), nullptr, 0,
-                                                 unsigned_bytes(bytes_of(envelope)), key_.data()) != 0) {
+  if (datagram.size() < kOverheadBytes || datagram.size() > kMaxDatagramBytes ||
+      reader.read<uint8_t>() != kFormatVersion) {
     return std::nullopt;
   }
-  return Opened{.envelope = envelope, .text = {text_.data(), datagram.size() - kOverheadBytes}};
+  const auto envelope = reader.read<Envelope>();
+  const std::string_view sealed = reader.take(datagram.size() - kOverheadBytes);
+  gcry_cipher_hd_t handle = opening_.ready_for(envelope, network_key_);
+  require(gcry_cipher_decrypt(handle, text_.data(), sealed.size(), sealed.data(), sealed.size()));
+  if (gcry_cipher_checktag(handle, reader.rest().data(), kTagBytes) != 0) {
+    return std::nullopt;
+  }
+  return Opened{.envelope = envelope, .text = {text_.data(), sealed.size()}};
 }
 
 }  // namespace mosaic::transport

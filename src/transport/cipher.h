@@ -1,22 +1,25 @@
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "transport/messages.h"
 
+struct gcry_cipher_handle;
+
 namespace mosaic::transport {
 
-// The part of a datagram that is in the clear. It is the nonce, so no two datagrams may share one.
+// The part of a datagram that is in the clear. It decides the key and the nonce, so no two datagrams may share one.
 struct Envelope {
   Incarnation sender;
   Incarnation receiver;
   uint64_t sequence;
 };
 
-// XChaCha20-Poly1305 under a key derived from the network's secret. It keeps nothing for each peer.
+// AES-256-OCB, under a key for each sender and receiver that is derived from the network's secret whenever it is
+// needed.
 class Cipher {
  public:
   static constexpr uint8_t kFormatVersion = 1;
@@ -32,12 +35,25 @@ class Cipher {
   explicit Cipher(const NetworkSecret& secret);
 
   // Appends to `out` a datagram whose text is `head` and then `tail`.
-  void seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) const;
+  void seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out);
   // Nothing unless a holder of the secret sealed exactly these bytes.
   std::optional<Opened> open(std::string_view datagram);
 
  private:
-  std::array<uint8_t, 32> key_{};
+  // The library's state, keyed for the latest pair, since the datagrams of a burst come together.
+  class Engine {
+   public:
+    Engine();
+    gcry_cipher_handle* ready_for(const Envelope& envelope, const std::array<uint8_t, 32>& network_key);
+
+   private:
+    std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> handle_;
+    std::optional<std::array<Incarnation, 2>> pair_;
+  };
+
+  std::array<uint8_t, 32> network_key_{};
+  Engine sealing_;
+  Engine opening_;
   std::array<char, kMaxDatagramBytes> text_{};
 };
 

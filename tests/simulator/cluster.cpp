@@ -128,15 +128,16 @@ void Cluster::note_ranges() {
   const auto text_of = [](const std::vector<dht::PeerInfo>& peers) {
     std::string text;
     for (const dht::PeerInfo& peer : peers) {
-      text += " " + peer.address.text();
+      // The start of the id tells a wiped peer from the one before it.
+      text += fmt::format(" {}/{:02x}", peer.address.text(), static_cast<uint64_t>(peer.id) >> 56);
     }
     return text;
   };
   for (Peer* peer : running()) {
     for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
-      world_.note(peer->name(),
-                  fmt::format("is {} in {}, epoch {}; serving:{}; filling:{}", range.role, range.range.text(),
-                              range.epoch, text_of(range.serving), text_of(range.filling)));
+      world_.note(peer->name(), fmt::format("is {} in {}, epoch {}; serving:{}; filling:{}; witnesses:{}", range.role,
+                                            range.range.text(), range.epoch, text_of(range.serving),
+                                            text_of(range.filling), text_of(range.witnesses)));
     }
   }
 }
@@ -196,6 +197,12 @@ std::optional<std::string> Cluster::why_ranges_unsettled() {
     if (seen.serving < std::min(kCopies, members().size()) || seen.serving != seen.status.serving.size()) {
       return fmt::format("{} is served by {} of the {} holders of epoch {}", range.text(), seen.serving,
                          seen.status.serving.size(), seen.status.epoch);
+    }
+    for (const dht::PeerInfo& witness : seen.status.witnesses) {
+      if (Peer* peer = peer_at(witness.address);
+          peer == nullptr || !peer->up() || peer->node->dht().self() != witness) {
+        return fmt::format("{} has a seat for an ended run at {}", range.text(), witness.address.text());
+      }
     }
     next_key = static_cast<uint64_t>(range.last()) + 1;
   }

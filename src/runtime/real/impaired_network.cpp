@@ -5,6 +5,10 @@
 namespace mosaic::real {
 
 void ImpairedNetwork::send(Address to, std::string_view datagrams) {
+  if (to.host == impairment_.spared_host) {
+    inner_.send(to, datagrams);
+    return;
+  }
   std::string surviving;
   for (size_t offset = 0; offset < datagrams.size(); offset += kMaxDatagramBytes) {
     if (!std::bernoulli_distribution(impairment_.loss)(random_)) {

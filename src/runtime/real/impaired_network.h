@@ -9,6 +9,8 @@ struct Impairment {
   // From 0 to 1.
   double loss = 0;
   Duration delay{};
+  // Datagrams to this host go unharmed, so that each loopback host can stand for a region.
+  uint32_t spared_host = 0;
 
   bool operator==(const Impairment&) const = default;
 };
