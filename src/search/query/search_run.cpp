@@ -9,7 +9,6 @@
 namespace mosaic::search {
 namespace {
 
-constexpr int kMaxRounds = 16;
 // A round may take this share of the time left, so that a silent holder leaves time to read records.
 constexpr int kRoundSharePercent = 70;
 
@@ -29,7 +28,8 @@ SearchRun::SearchRun(Clock& clock, dht::Reads& reads, index::Index& index, Query
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   std::vector<Candidate> candidates;
   Round round = first_round();
-  for (int number = 0; number < kMaxRounds && !round.empty() && (number == 0 || clock_.now() < deadline); ++number) {
+  // Each round reads new records or widens lookups, and there are only so many hits, so this ends.
+  do {
     const bool brings_hits = !round.lookups.empty();
     const Time now = clock_.now();
     co_await run(std::move(round), brings_hits ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
@@ -37,7 +37,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
       candidates = count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
     }
     round = next_round(candidates);
-  }
+  } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
   for (const size_t lookup : round.lookups) {
     asked_[lookup].failed = true;

@@ -60,13 +60,16 @@ std::vector<dht::Key> Shortlist::obvious_after(const Findings& found) {
 
 Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const {
   bool has_likely = false;
-  size_t weak_copies = 0;
+  size_t earned_places = 0;
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= kLikelyVotes) {
       has_likely = has_likely || (!is_withheld(known) && known != Standing::unlike);
     } else if (known == Standing::convincing) {
-      ++weak_copies;
+      earned_places += kPlacesPerWeakCopy;
+    } else if (is_withheld(known)) {
+      // So a long run of them takes few rounds.
+      ++earned_places;
     }
   }
   const size_t crowded = std::ranges::count_if(findings, &Findings::crowded);
@@ -74,8 +77,7 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
       count(Standing::convincing) >= kManyImages ||
       (crowded >= kFewestCrowded && (!has_likely || crowded * 100 >= findings.size() * kCrowdedPercentBesideLikely));
 
-  Reach reach{.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes,
-              .places = weak_copies * kPlacesPerWeakCopy};
+  Reach reach{.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes, .places = earned_places};
   if (exhaustive_) {
     reach.places += kExhaustiveWeakPlaces;
   } else if (copies_may_abound || !has_likely) {
