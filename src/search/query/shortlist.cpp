@@ -12,8 +12,8 @@ constexpr size_t kMaxObvious = 4;
 
 // A likely candidate is worth reading. If there is none, the best few possible ones are. journal/scores.md has the
 // share of copies and of noise above each.
-constexpr float kLikelyVotes = 0.7F;
-constexpr float kPossibleVotes = 0.42F;
+constexpr float kLikelyVotes = 0.33F;
+constexpr float kPossibleVotes = 0.16F;
 constexpr size_t kWeakPlaces = 2;
 constexpr size_t kExhaustiveWeakPlaces = 8;
 // Each weak candidate that proves to be a copy earns this many more a reading.

@@ -18,7 +18,7 @@ enum class Standing : uint8_t { unread, reading, unreadable, unlike, convincing,
 class Shortlist {
  public:
   // No candidate with fewer votes is ever read.
-  static constexpr float kFaintVotes = 0.1F;
+  static constexpr float kFaintVotes = 0.01F;
 
   Shortlist(size_t wanted_results, bool exhaustive) : wanted_results_(wanted_results), exhaustive_(exhaustive) {}
 

@@ -19,7 +19,7 @@ constexpr double kSimilarWeight = 1.2;
 constexpr double kCopyWeight = 5;
 // In a dense collection unrelated images can reach kCopyWeight. So a copy must also stand out in the index, or else
 // match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
-constexpr float kCopyDistinctVotes = 0.8F;
+constexpr float kCopyDistinctVotes = 0.4F;
 constexpr double kCopyShare = 0.05;
 // Images too small to reach those weights are alike if they match this share.
 constexpr double kTinyImageShare = 0.45;

@@ -18,13 +18,13 @@ constexpr float kAlwaysClose = 120;
 constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
 constexpr uint32_t kChanceAgreement = 3;
-constexpr float kAgreeingVote = 1;
+constexpr float kAgreeingVote = 0.5F;
 
 struct Vote {
   dht::Key image{};
   uint16_t ordinal = 0;
   uint16_t descriptor = 0;
-  float distinction = 0;
+  float distinct_weight = 0;
   float weight = 0;
   vision::Keypoint keypoint;
 };
@@ -41,11 +41,12 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
   for (const Findings& found : findings) {
     for (const index::Hit& hit : found.hits) {
       const float distinction = found.distinction(hit);
+      const float strength = std::max(distinction, kSharedVote * found.closeness(hit));
       votes.push_back({.image = hit.image,
                        .ordinal = hit.ordinal,
                        .descriptor = found.descriptor,
-                       .distinction = distinction,
-                       .weight = std::max(distinction, kSharedVote * found.closeness(hit)),
+                       .distinct_weight = distinction * distinction,
+                       .weight = strength * strength,
                        .keypoint = hit.keypoint});
     }
   }
@@ -105,7 +106,7 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
     Candidate candidate{.image = first->image};
     auto end = first;
     for (; end != votes.end() && end->image == candidate.image; ++end) {
-      candidate.distinct_votes += end->distinction;
+      candidate.distinct_votes += end->distinct_weight;
       candidate.votes += end->weight;
     }
     candidate.votes += votes_for_agreement({first, end}, keypoints);

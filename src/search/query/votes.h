@@ -33,7 +33,7 @@ struct Findings {
 
 struct Candidate {
   dht::Key image{};
-  // The sum of its hits' distinction. Noise seldom reaches 0.5 in a collection of any size.
+  // The sum of its hits' squared distinction. Noise seldom reaches 0.3.
   float distinct_votes = 0;
   // Also counts, at a discount, close hits that other images share, and hits whose keypoints agree.
   float votes = 0;

@@ -18,10 +18,10 @@ Findings findings(uint16_t descriptor, const std::vector<index::Hit>& hits) {
 TEST(Votes, AHitCountsByHowFarItStandsOutFromTheLast) {
   const std::vector all = {findings(0, {hit(1, 0, 100), hit(2, 0, 390), hit(3, 0, 400)}),
                            findings(1, {hit(4, 0, 380), hit(2, 1, 390), hit(5, 0, 400)})};
-  const std::vector<Candidate> candidates = count_votes(all, {}, 0.4F);
+  const std::vector<Candidate> candidates = count_votes(all, {}, 0.2F);
   ASSERT_EQ(candidates.size(), 1);
   EXPECT_EQ(candidates[0].image, dht::Key{1});
-  EXPECT_FLOAT_EQ(candidates[0].votes, 0.75F);
+  EXPECT_FLOAT_EQ(candidates[0].votes, 0.75F * 0.75F);
 }
 
 TEST(Votes, AStoredDescriptorVotesOnce) {
@@ -32,7 +32,7 @@ TEST(Votes, AStoredDescriptorVotesOnce) {
 TEST(Votes, CopiesThatFillEveryAnswerStillGetVotesAtADiscount) {
   const std::vector all = {findings(0, {hit(1, 0, 0), hit(2, 0, 0), hit(3, 0, 0)}),
                            findings(1, {hit(4, 0, 0), hit(5, 0, 400), hit(6, 0, 400)})};
-  const std::vector<Candidate> candidates = count_votes(all, {}, 0.4F);
+  const std::vector<Candidate> candidates = count_votes(all, {}, 0.2F);
   ASSERT_EQ(candidates.size(), 4);
   EXPECT_EQ(candidates[0].image, dht::Key{4});
   EXPECT_LT(candidates[1].votes, candidates[0].votes);
