@@ -40,9 +40,9 @@ def wait_for(condition: Callable[[], object], what: str, timeout_s: float = 120)
         time.sleep(0.1)
 
 
-def first_port() -> int:
-    """Where to start looking for free ports: MOSAIC_FIRST_PORT, or somewhere below those of outgoing connections."""
-    return int(os.environ.get("MOSAIC_FIRST_PORT", random.randrange(10_000, 30_000, 2)))
+def first_port(usual: int | None = None) -> int:
+    """Where to start looking for free ports: MOSAIC_FIRST_PORT, `usual`, or anywhere below the ephemeral ports."""
+    return int(os.environ.get("MOSAIC_FIRST_PORT", usual or random.randrange(10_000, 30_000, 2)))
 
 
 @dataclass(frozen=True)

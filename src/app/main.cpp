@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "app/client/commands.h"
 #include "app/cluster/commands.h"
 #include "app/load/commands.h"
 #include "app/peer/commands.h"
@@ -15,11 +16,12 @@ int run(int argc, char** argv) {
   CLI::App program("Search by image on a network of peers.", "mosaic");
   program.set_version_flag("--version", MOSAIC_VERSION);
   program.require_subcommand(1);
-  mosaic::app::add_cluster_commands(program);
-  mosaic::app::load::add_load_commands(program);
+  mosaic::app::client::add_client_commands(program);
   mosaic::app::add_init_command(program);
   mosaic::app::add_peer_command(program);
   mosaic::app::add_key_commands(program);
+  mosaic::app::add_cluster_commands(program);
+  mosaic::app::load::add_load_commands(program);
 
   try {
     program.parse(argc, argv);

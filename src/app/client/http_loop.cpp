@@ -11,10 +11,11 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <cctype>
-#include <charconv>
 #include <stdexcept>
 #include <unordered_map>
 #include <vector>
+
+#include "app/peer/addresses.h"
 
 namespace mosaic::app {
 namespace {
@@ -89,22 +90,9 @@ Task<ClientResponse> exchange(Connection& connection, std::string_view head, std
 }  // namespace
 
 Address resolve(std::string_view host_and_port, uint16_t default_port) {
-  const size_t colon = host_and_port.find(':');
-  uint16_t port = default_port;
-  if (colon != std::string_view::npos) {
-    const auto [end, error] = std::from_chars(host_and_port.begin() + colon + 1, host_and_port.end(), port);
-    if (error != std::errc{} || end != host_and_port.end()) {
-      throw std::runtime_error(fmt::format("\"{}\" is not HOST:PORT", host_and_port));
-    }
-  }
-  asio::io_context context;
-  beast::error_code error;
-  const std::string_view host = host_and_port.substr(0, colon);
-  const auto found = tcp::resolver(context).resolve(tcp::v4(), host, "0", tcp::resolver::numeric_service, error);
-  if (error) {
-    throw std::runtime_error(fmt::format("cannot find the host \"{}\": {}", host, error.message()));
-  }
-  return {found.begin()->endpoint().address().to_v4().to_uint(), port};
+  const bool has_port = host_and_port.find(':') != std::string_view::npos;
+  return resolve_address("the address",
+                         has_port ? std::string(host_and_port) : fmt::format("{}:{}", host_and_port, default_port));
 }
 
 Address resolve_url(std::string_view url) {

@@ -17,6 +17,7 @@
 #include "app/client/readiness.h"
 #include "app/cluster/hosts.h"
 #include "app/cluster/processes.h"
+#include "app/peer/addresses.h"
 #include "app/peer/invite.h"
 #include "app/peer/secret_files.h"
 #include "search/hex.h"
@@ -64,7 +65,7 @@ std::string end_of_log(const ClusterPeer& peer) {
 
 // A peer that others reach on a machine's outer address listens on all of them.
 std::string listening_on(Address address) {
-  return Address{address.host >> 24 == kLoopback >> 24 ? address.host : 0, address.port}.text();
+  return Address{is_loopback(address) ? address.host : kAnyHost, address.port}.text();
 }
 
 }  // namespace
@@ -211,7 +212,7 @@ size_t Cluster::place_among_hosts(const ClusterOptions& options) {
 }
 
 void Cluster::make_peers(size_t count, uint16_t first_port, bool skip_taken_ports) {
-  const uint32_t host = file_.host.empty() ? kLoopback : Address::parse(file_.host).value().host;
+  const uint32_t host = file_.host.empty() ? kLoopbackHost : Address::parse(file_.host).value().host;
   for (uint32_t port = first_port; count > 0; port += 2) {
     if (port >= UINT16_MAX) {
       throw std::runtime_error("the ports have run out; choose a lower --base-port");
@@ -229,7 +230,7 @@ void Cluster::make_peers(size_t count, uint16_t first_port, bool skip_taken_port
         .name = fmt::format("peer{}", number),
         .machine = file_.host.empty() ? fmt::format("m{}", machine) : file_.host,
         .region = file_.regions > 0 ? fmt::format("r{}", machine % file_.regions) : file_.host_region,
-        .http = "http://" + Address{file_.public_http ? host : kLoopback, static_cast<uint16_t>(port + 1)}.text(),
+        .http = "http://" + Address{file_.public_http ? host : kLoopbackHost, static_cast<uint16_t>(port + 1)}.text(),
         .address = Address{host, static_cast<uint16_t>(port)}.text()};
     peer.data = folder_ / peer.name;
     file_.peers.push_back(peer);

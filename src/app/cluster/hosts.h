@@ -10,8 +10,6 @@
 
 namespace mosaic::app {
 
-inline constexpr uint32_t kLoopback = 0x7f000001;
-
 struct Host {
   // Of its first peer.
   Address address;

@@ -1,0 +1,52 @@
+// One command over many files: in parallel, past bad files, and reported in order.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "app/client/input_files.h"
+#include "app/client/peer_client.h"
+
+namespace mosaic::app::client {
+
+// What each thread has for itself.
+struct BatchWorker {
+  PeerClient peer;
+  Extractor extractor;
+};
+
+// Each file's result is an object with its "file" and a "status". A file that was rejected has the status "failed", or
+// "ignored" if it was optional and is no image, with an "error" and a "message".
+class Batch {
+ public:
+  // Returns the file's result, without "file". It runs on any thread.
+  using Work = std::function<Json(BatchWorker&, size_t position)>;
+  using Describe = std::function<std::string(const Json& result)>;
+
+  // Unless JSON is wanted, prints what `describe` makes of each good result as it comes.
+  Batch(const PeerOptions& options, Describe describe) : options_(options), describe_(std::move(describe)) {}
+
+  static unsigned default_jobs();
+
+  // If `work` throws anything but Rejected, no more files are begun, and `finish` throws it.
+  void run(std::span<const InputFile> files, unsigned jobs, const Work& work);
+  void add(Json result);
+  void add_rejection(const InputFile& file, const Rejected& rejected);
+
+  const std::vector<Json>& results() const { return results_; }
+  size_t count(const std::string& status) const;
+  // Prints the results as JSON, or how many had each status. Returns whether none failed.
+  bool finish() const;
+
+ private:
+  const PeerOptions& options_;
+  Describe describe_;
+  std::vector<Json> results_;
+  std::map<std::string, size_t> counts_;
+  std::exception_ptr stopped_by_;
+};
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,171 @@
+#include "app/client/commands.h"
+
+#include <memory>
+
+#include "app/client/image_commands.h"
+#include "app/client/network_commands.h"
+#include "app/client/output.h"
+
+namespace mosaic::app::client {
+namespace {
+
+constexpr unsigned kMostJobs = 256;
+
+struct Arguments {
+  PeerOptions peer;
+  PublishOptions publish;
+  SearchOptions search;
+  RemoveOptions remove;
+  WordsOptions words;
+  std::filesystem::path id_or_path;
+  std::filesystem::path thumbnail_file;
+  std::string name;
+  std::string publisher;
+  bool with_ranges = false;
+};
+
+void exit_unless(bool succeeded) {
+  if (!succeeded) {
+    throw CLI::RuntimeError(1);
+  }
+}
+
+class Commands {
+ public:
+  explicit Commands(CLI::App& program) : program_(program) {}
+
+  void add_publish() {
+    PublishOptions& options = arguments_->publish;
+    CLI::App& command = add("publish", "Publish pictures or descriptors, from files and folders",
+                            [](const Arguments& given) { exit_unless(publish_files(given.peer, given.publish)); });
+    command.add_option("PATH", options.paths, "A picture, a .npy, .bvecs or .fvecs file, or a folder of them")
+        ->required();
+    command.add_option("--name", options.label.name, "For one file (default: its name, or its path below the folder)");
+    command.add_option("--name-prefix", options.name_prefix, "Put before every name, as in prints/");
+    command.add_option("--title", options.label.title, "For every file without one in the manifest");
+    command.add_option("--url", options.label.url, "Likewise: where the picture can be seen");
+    command.add_option("--rights", options.label.rights, "Likewise: its licence");
+    auto* manifest =
+        command.add_option("--manifest", options.manifest, "CSV with the columns file, title, url, rights, name")
+            ->check(CLI::ExistingFile);
+    command.add_option("--encoding", options.manifest_encoding, "Of the manifest")
+        ->capture_default_str()
+        ->needs(manifest);
+    command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
+    command.add_flag("--force", options.force, "Publish unchanged files too");
+    command.add_flag("--dry-run", options.dry_run, "Only show what each file would be listed as");
+    command.add_flag("--no-thumbnails", options.no_thumbnails, "Send no small copy of the picture");
+    add_jobs(command, options.jobs);
+  }
+
+  void add_search() {
+    SearchOptions& options = arguments_->search;
+    CLI::App& command = add("search", "Find copies of a picture, or of each in a folder",
+                            [](const Arguments& given) { exit_unless(search_files(given.peer, given.search)); });
+    command.add_option("PATH", options.paths, "A file, a folder, or the id of a published image")->required();
+    command.add_option("-k,--results", options.k, "The most results (default: 10)")->type_name("N");
+    command.add_option("--min-score", options.min_score, "From 0 to 1")->type_name("SCORE");
+    command.add_option("--region", options.region, "Only this part, in fractions of the picture")->type_name("X,Y,W,H");
+    command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
+    command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
+    command.add_flag("--others-only", options.others_only, "Leave out your own listings");
+    add_jobs(command, options.jobs);
+  }
+
+  void add_remove() {
+    RemoveOptions& options = arguments_->remove;
+    CLI::App& command = add("remove", "Remove your listings of images",
+                            [](const Arguments& given) { exit_unless(remove_images(given.peer, given.remove)); });
+    command.add_option("ID_OR_PATH", options.targets, "An id, a file, a folder, or the name of a file that is gone");
+    command.add_option("--name", options.names, "A listing's name, as `mosaic list` shows it");
+    add_jobs(command, options.jobs);
+  }
+
+  void add_image_queries() {
+    Arguments& arguments = *arguments_;
+    CLI::App& get = add("get", "Show an image's listings",
+                        [](const Arguments& given) { show_image(given.peer, given.id_or_path, given.thumbnail_file); });
+    get.add_option("ID_OR_PATH", arguments.id_or_path, "The image")->required();
+    get.add_option("--thumbnail", arguments.thumbnail_file, "Save its thumbnail, a JPEG")->type_name("FILE");
+
+    add("audit", "Count the copies that peers really hold of an image",
+        [](const Arguments& given) { show_audit(given.peer, given.id_or_path); })
+        .add_option("ID_OR_PATH", arguments.id_or_path, "The image")
+        ->required();
+
+    CLI::App& list = add("list", "Show what you have published",
+                         [](const Arguments& given) { show_listings(given.peer, given.name, given.publisher); });
+    list.add_option("--name", arguments.name, "Only the listings of this name");
+    list.add_option("--publisher", arguments.publisher, "Another publisher's, by its 64 hexadecimal digits");
+  }
+
+  void add_network_commands() {
+    add("status", "Show how a peer is doing", [](const Arguments& given) {
+      show_status(given.peer, given.with_ranges);
+    }).add_flag("--ranges", arguments_->with_ranges, "With each range that it holds or votes on");
+
+    WordsOptions& options = arguments_->words;
+    CLI::App& words = add("words", "Show the largest and busiest words, or copy the vocabulary",
+                          [](const Arguments& given) { show_words(given.peer, given.words); });
+    words.add_option("--limit", options.limit, "Words of each kind (default: 10)")->type_name("N");
+    auto* exporting = words.add_option("--export", options.export_to, "Save the vocabulary")->type_name("FILE");
+    words.add_option("--import", options.import_from, "Seed this network with a saved vocabulary")
+        ->check(CLI::ExistingFile)
+        ->excludes(exporting);
+
+    add("invite", "Print an invite for a new peer", [](const Arguments& given) { show_invite(given.peer); });
+    add("leave", "Make a peer hand over its data and stop", [](const Arguments& given) { request_leave(given.peer); });
+    add("recover", "Rebuild a peer's ranges that have lost their quorum for good",
+        [](const Arguments& given) { request_recovery(given.peer); })
+        .add_flag("--accept-data-loss")
+        ->description("The missing peers will never return, and writes that only they held are lost")
+        ->required();
+  }
+
+ private:
+  CLI::App& add(const char* name, const char* description, void (*run)(const Arguments&)) {
+    CLI::App& command = *program_.add_subcommand(name, description);
+    PeerOptions& peer = arguments_->peer;
+    command.add_option("--peer", peer.url, "The peer to ask")
+        ->type_name("URL")
+        ->envname("MOSAIC_PEER")
+        ->capture_default_str();
+    command.add_flag("--json", peer.json, "Print JSON");
+    command.add_option("--patience", peer.patience_s, "Seconds for which to try again while the network is busy")
+        ->check(CLI::Range(0.0, 1e6).description(""))
+        ->capture_default_str();
+    command.callback([arguments = arguments_, run] {
+      try {
+        run(*arguments);
+      } catch (const Rejected& rejected) {
+        if (arguments->peer.json) {
+          print_json({{"error", rejected.code}, {"message", rejected.what()}});
+        }
+        throw;
+      }
+    });
+    return command;
+  }
+
+  static void add_jobs(CLI::App& command, unsigned& jobs) {
+    command.add_option("-j,--jobs", jobs, "Files at a time")
+        ->check(CLI::Range(1U, kMostJobs).description(""))
+        ->capture_default_str();
+  }
+
+  CLI::App& program_;
+  std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
+};
+
+}  // namespace
+
+void add_client_commands(CLI::App& program) {
+  Commands commands(program);
+  commands.add_publish();
+  commands.add_search();
+  commands.add_remove();
+  commands.add_image_queries();
+  commands.add_network_commands();
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,89 @@
+#include "app/client/csv.h"
+
+#include <algorithm>
+
+namespace mosaic::app::client {
+namespace {
+
+std::string without_surrounding_space(std::string_view text) {
+  for (size_t size = 0; size != text.size();) {
+    size = text.size();
+    for (const std::string_view space : {" ", "\t", "\n", "\u00a0"}) {
+      text.remove_prefix(text.starts_with(space) ? space.size() : 0);
+      text.remove_suffix(text.ends_with(space) ? space.size() : 0);
+    }
+  }
+  return std::string(text);
+}
+
+class CsvParser {
+ public:
+  CsvParser(std::string_view text, char separator) : rest_(text), separator_(separator) {}
+
+  bool done() const { return rest_.empty(); }
+
+  CsvRow read_row() {
+    CsvRow row{.line = line_};
+    do {
+      std::string cell;
+      skip_spaces();
+      if (rest_.starts_with('"')) {
+        row.badly_quoted |= !read_quoted(cell);
+      }
+      while (!at_end_of_cell()) {
+        cell += take();
+      }
+      row.cells.push_back(without_surrounding_space(cell));
+    } while (!done() && take() == separator_);
+    return row;
+  }
+
+ private:
+  // Every line ending comes back as '\n'.
+  char take() {
+    const char taken = rest_.front();
+    rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : 1);
+    if (taken != '\r' && taken != '\n') {
+      return taken;
+    }
+    ++line_;
+    return '\n';
+  }
+
+  void skip_spaces() { rest_.remove_prefix(std::min(rest_.find_first_not_of(' '), rest_.size())); }
+  bool at_end_of_cell() const { return done() || rest_[0] == separator_ || rest_[0] == '\r' || rest_[0] == '\n'; }
+
+  bool read_quoted(std::string& cell) {
+    take();
+    while (!done()) {
+      const char taken = take();
+      if (taken != '"') {
+        cell += taken;
+      } else if (rest_.starts_with('"')) {
+        cell += take();
+      } else {
+        skip_spaces();
+        return at_end_of_cell();
+      }
+    }
+    return false;
+  }
+
+  std::string_view rest_;
+  char separator_;
+  size_t line_ = 1;
+};
+
+}  // namespace
+
+std::vector<CsvRow> parse_csv(std::string_view text, char separator) {
+  std::vector<CsvRow> rows;
+  for (CsvParser parser(text, separator); !parser.done();) {
+    if (CsvRow row = parser.read_row(); !std::ranges::all_of(row.cells, &std::string::empty)) {
+      rows.push_back(std::move(row));
+    }
+  }
+  return rows;
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace mosaic::app::client {
+
+struct CsvRow {
+  // Where it begins, from 1.
+  size_t line = 0;
+  // Without surrounding space.
+  std::vector<std::string> cells;
+  // A quote was opened and not closed at the end of its cell, so the cells may be cut in the wrong places.
+  bool badly_quoted = false;
+};
+
+// Reads RFC 4180 with any line ending, and leaves out rows whose cells are all empty.
+std::vector<CsvRow> parse_csv(std::string_view text, char separator);
+
+}  // namespace mosaic::app::client

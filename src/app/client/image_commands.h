@@ -1,0 +1,55 @@
+// The commands about images. Those that return a bool say whether every input succeeded.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "app/client/batch.h"
+#include "app/client/peer_client.h"
+#include "search/records/record.h"
+
+namespace mosaic::app::client {
+
+struct PublishOptions {
+  std::vector<std::filesystem::path> paths;
+  // For every file, where the manifest says nothing.
+  search::Label label;
+  std::string name_prefix;
+  std::filesystem::path manifest;
+  std::string manifest_encoding = "UTF-8";
+  bool replace = false;
+  bool force = false;
+  bool dry_run = false;
+  bool no_thumbnails = false;
+  unsigned jobs = Batch::default_jobs();
+};
+
+struct SearchOptions {
+  std::vector<std::filesystem::path> paths;
+  // Passed on to the peer, which checks them.
+  std::string k;
+  std::string min_score;
+  std::string region;
+  std::string deadline_ms;
+  bool exhaustive = false;
+  bool others_only = false;
+  unsigned jobs = Batch::default_jobs();
+};
+
+struct RemoveOptions {
+  // Ids, paths, or the names of files that are gone.
+  std::vector<std::filesystem::path> targets;
+  std::vector<std::string> names;
+  unsigned jobs = Batch::default_jobs();
+};
+
+bool publish_files(const PeerOptions& peer, const PublishOptions& options);
+bool search_files(const PeerOptions& peer, const SearchOptions& options);
+bool remove_images(const PeerOptions& peer, const RemoveOptions& options);
+void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
+                const std::filesystem::path& thumbnail_file);
+void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path);
+void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher);
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,135 @@
+#include "app/client/input_files.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "app/client/peer_client.h"
+#include "app/http/descriptor_formats.h"
+#include "app/http/image_reader.h"
+#include "app/http/message.h"
+#include "app/http/text.h"
+#include "vision/features_format.h"
+
+namespace mosaic::app::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Over the size of the most descriptors as floats.
+constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
+constexpr auto kImageEndings =
+    std::to_array<std::string_view>({".avif", ".bmp", ".bvecs", ".fvecs", ".gif", ".heic", ".heif", ".jp2", ".jpeg",
+                                     ".jpg", ".jxl", ".npy", ".png", ".tif", ".tiff", ".webp"});
+
+std::string ending_of(const fs::path& path) { return lower_case(path.extension().string()); }
+
+void add_folder(const fs::path& folder, const fs::path& name, std::vector<InputFile>& files) {
+  std::error_code error;
+  std::vector<fs::directory_entry> entries(fs::directory_iterator(folder, error), fs::directory_iterator());
+  if (error) {
+    files.push_back({.path = folder, .name = name, .problem = error.message()});
+  }
+  std::ranges::sort(entries);
+  for (const fs::directory_entry& entry : entries) {
+    const fs::path own_name = entry.path().filename();
+    if (own_name.string().starts_with('.')) {
+      continue;
+    }
+    if (entry.is_directory(error) && !entry.is_symlink(error)) {
+      add_folder(entry, name / own_name, files);
+    } else {
+      files.push_back({.path = entry,
+                       .name = name / own_name,
+                       .optional = std::ranges::count(kImageEndings, ending_of(entry)) == 0});
+    }
+  }
+}
+
+std::string read_start(const fs::path& path, size_t most_bytes) {
+  std::ifstream input(path, std::ios::binary);
+  if (!input) {
+    throw Rejected("bad_request", std::strerror(errno));
+  }
+  std::string bytes(std::min<uintmax_t>(fs::file_size(path), most_bytes), '\0');
+  bytes.resize(input.read(bytes.data(), bytes.size()).gcount());
+  return bytes;
+}
+
+std::string read_descriptor_file(const fs::path& path) {
+  if (fs::file_size(path) > kMaxDescriptorFileBytes) {
+    throw Rejected("too_large",
+                   fmt::format("a file holds one image, of at most {} descriptors", vision::kMaxDescriptors));
+  }
+  return read_start(path, kMaxDescriptorFileBytes);
+}
+
+[[noreturn]] void reject(const search::Failure& failure) {
+  throw Rejected(Json::parse(HttpResponse::of(failure).body)["error"], failure.message);
+}
+
+}  // namespace
+
+std::vector<InputFile> find_input_files(std::span<const fs::path> paths) {
+  std::vector<InputFile> files;
+  for (const fs::path& path : paths) {
+    if (std::error_code ignored; fs::is_directory(path, ignored)) {
+      add_folder(path, "", files);
+    } else {
+      files.push_back({.path = path, .name = path.filename()});
+    }
+  }
+  return files;
+}
+
+vision::Features read_image(const InputFile& file, Extractor& extractor) {
+  std::error_code error;
+  const fs::file_status status = fs::status(file.path, error);
+  if (error || !file.problem.empty()) {
+    throw Rejected("not_found", error ? error.message() : file.problem);
+  }
+  if (!fs::is_regular_file(status)) {
+    throw Rejected("unsupported_type",
+                   fs::is_directory(status) ? "a link to a folder is not followed" : "not an ordinary file");
+  }
+
+  const std::string ending = ending_of(file.path);
+  for (const auto& [known, parse] :
+       {std::pair{".npy", &parse_npy}, {".bvecs", &parse_bvecs}, {".fvecs", &parse_fvecs}}) {
+    if (ending == known) {
+      ParsedDescriptors descriptors = parse(read_descriptor_file(file.path));
+      if (!descriptors) {
+        reject(descriptors.failure());
+      }
+      return {.descriptors = std::move(*descriptors)};
+    }
+  }
+  if (vision::looks_like_features(read_start(file.path, vision::kFeaturesHeaderBytes))) {
+    auto parsed = vision::parse_features(read_descriptor_file(file.path));
+    if (const auto* malformed = std::get_if<vision::MalformedFeatures>(&parsed)) {
+      throw Rejected("bad_request", malformed->reason);
+    }
+    return std::get<vision::Features>(std::move(parsed));
+  }
+  vision::Extraction extraction = extractor.extract_file(file.path);
+  if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
+    constexpr std::array kCodes{"bad_request", "too_large", "unsupported_type", "no_features", "busy"};
+    throw Rejected(kCodes.at(static_cast<size_t>(refusal->kind) - 1), refusal->message);
+  }
+  return std::get<vision::Features>(std::move(extraction));
+}
+
+std::optional<search::ImageId> id_in_place_of(const InputFile& file) {
+  std::error_code ignored;
+  return fs::exists(file.path, ignored) ? std::nullopt : search::ImageId::parse(file.path.string());
+}
+
+search::ImageId id_of(const InputFile& file, Extractor& extractor) {
+  const std::optional<search::ImageId> given = id_in_place_of(file);
+  return given ? *given : search::ImageId::of(read_image(file, extractor).descriptors);
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,37 @@
+// The files that a command was pointed at, and the images in them.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "app/extraction/extractor.h"
+#include "search/image_id.h"
+#include "vision/features.h"
+
+namespace mosaic::app::client {
+
+struct InputFile {
+  std::filesystem::path path;
+  // Its path below the folder that was given, or its own name if it was given itself. Never a full local path.
+  std::string name;
+  // Found in a folder, and its ending promises no image: if it holds none, that is no failure.
+  bool optional = false;
+  // Why it cannot be read, if that is known already.
+  std::string problem;
+};
+
+// Goes through folders in order of name. It leaves out hidden entries, and does not follow links to other folders.
+std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths);
+
+// Pictures and features are known by their content, and .npy, .bvecs and .fvecs by their ending. Throws Rejected.
+vision::Features read_image(const InputFile& file, Extractor& extractor);
+
+// Where a command takes either: the id that was given, unless a file has that name.
+std::optional<search::ImageId> id_in_place_of(const InputFile& file);
+// That id, or else the id of the file's image. Throws Rejected.
+search::ImageId id_of(const InputFile& file, Extractor& extractor);
+
+}  // namespace mosaic::app::client

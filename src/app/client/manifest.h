@@ -1,0 +1,43 @@
+// A spreadsheet's table of what to say about each file. docs/commands.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "app/client/input_files.h"
+#include "search/records/record.h"
+
+namespace mosaic::app::client {
+
+struct ManifestRow {
+  size_t line = 0;
+  std::string file;
+  search::Label label;
+};
+
+struct Manifest {
+  std::vector<ManifestRow> rows;
+  // Headings that mean nothing to us.
+  std::vector<std::string> unused_columns;
+};
+
+// Both throw std::runtime_error, with the line and what to do. `encoding` is a name that iconv knows.
+Manifest parse_manifest(std::string_view utf8);
+Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding);
+
+struct ManifestMatch {
+  // For each file its row, or null.
+  std::vector<const ManifestRow*> row_of_file;
+  // Each names the line of a row that fits no file or several, or contradicts another row.
+  std::vector<std::string> problems;
+};
+
+// A row names a file by its name in the folder being published, by its path from `manifest_folder`, or by the last part
+// of its path alone. A row for a file that exists but is not among `files` is no problem.
+ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
+                             std::span<const InputFile> files);
+
+}  // namespace mosaic::app::client

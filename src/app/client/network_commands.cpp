@@ -1,0 +1,125 @@
+#include "app/client/network_commands.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "app/client/output.h"
+#include "runtime/clock.h"
+
+namespace mosaic::app::client {
+namespace {
+
+// A little over what a peer allows itself.
+constexpr auto kOperationTimeout = 11min;
+
+ClientRequest operation(const char* target) {
+  return {.method = "POST", .target = target, .timeout = kOperationTimeout};
+}
+
+std::string megabytes(const Json& bytes) { return fmt::format("{:.1f} MB", bytes.get<double>() / 1e6); }
+
+std::string joined(const Json& values) {
+  std::string text;
+  for (const Json& value : values) {
+    text += (text.empty() ? "" : " ") + shown(value);
+  }
+  return text;
+}
+
+std::string describe_status(Json status) {
+  std::string text;
+  const auto line = [&](const char* heading, const std::string& value) {
+    text += fmt::format("{:<13}{}\n", heading, value);
+  };
+  Json& words = status["vocabulary"];
+  Json& stored = status["stored"];
+  line("state", shown(status["state"]));
+  line("peer", fmt::format("{} at {}, on machine {}{}", shown(status["id"]), shown(status["address"]),
+                           shown(status["machine"]), status["client_only"] == true ? ", client only" : ""));
+  line("reachability", shown(status["reachability"]["explanation"]));
+  line("network", fmt::format("{}; {} in progress here", counted(status["peers"], "peer"),
+                              counted(status["repairs_in_progress"], "repair")));
+  line("vocabulary", fmt::format("{} after {} and {}; {} in progress here; digest {}", counted(words["words"], "word"),
+                                 counted(words["splits"], "split"), counted(words["merges"], "merge"),
+                                 shown(words["in_progress"]), shown(words["digest"])));
+  line("stored here", fmt::format("{}, {}, {}; room for {} more", counted(stored["images"], "image"),
+                                  counted(stored["postings"], "posting"), megabytes(stored["bytes"]),
+                                  megabytes(stored["room_bytes"])));
+  line("served here", fmt::format("{}, {} scanned", counted(status["served"]["lookups"], "lookup"),
+                                  counted(status["served"]["postings_scanned"], "posting")));
+  line("publisher", shown(status["publisher"]));
+  for (const Json& range : status["ranges"]) {
+    line("range", fmt::format("{} epoch {}, {}; serving: {}{}", shown(range["range"]), shown(range["epoch"]),
+                              shown(range["role"]), joined(range["serving"]),
+                              range["filling"].empty() ? "" : "; filling: " + joined(range["filling"])));
+  }
+  return text;
+}
+
+std::string describe_words(const Json& report) {
+  std::string text = fmt::format("{} with {}, according to {} of {}\n", counted(report.at("words"), "word"),
+                                 counted(report.at("postings"), "posting"), shown(report.at("peers_answered")),
+                                 counted(report.at("peers_asked"), "peer"));
+  for (const char* group : {"largest", "busiest", "handovers"}) {
+    if (!report.at(group).empty()) {
+      text += fmt::format("\n{:<18}{:>10}{:>11}  holders\n", group, "postings", "lookups/s");
+    }
+    for (const Json& word : report.at(group)) {
+      text += fmt::format("{:<18}{:>10}{:>11.1f}  {}", shown(word["word"]), shown(word["postings"]),
+                          word["lookups_per_second"].get<double>(), joined(word["holders"]));
+      if (const Json handover = word.value("handover", Json()); !handover.is_null()) {
+        text += fmt::format("  {} for {}, {:.0f}% done", shown(handover["rule"]), shown(handover["cause"]),
+                            100 * handover["progress"].get<double>());
+      }
+      text += "\n";
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+void show_status(const PeerOptions& peer, bool with_ranges) {
+  const Json status = PeerClient(peer).get(with_ranges ? "/v1/status?detail=true" : "/v1/status");
+  print_answer(peer, status, describe_status(status));
+}
+
+void show_words(const PeerOptions& peer, const WordsOptions& options) {
+  PeerClient client(peer);
+  if (!options.export_to.empty()) {
+    const std::string vocabulary = client.fetch({.target = "/v1/vocabulary"});
+    write_file(options.export_to, vocabulary);
+    print_answer(peer, {{"bytes", vocabulary.size()}}, fmt::format("Wrote {}.\n", counted(vocabulary.size(), "byte")));
+  } else if (!options.import_from.empty()) {
+    std::ostringstream vocabulary;
+    vocabulary << std::ifstream(options.import_from, std::ios::binary).rdbuf();
+    ClientRequest request = operation("/v1/vocabulary");
+    request.content_type = "application/octet-stream";
+    request.body = std::move(vocabulary).str();
+    const Json answer = client.call(request);
+    print_answer(peer, answer, fmt::format("Proposed {}.\n", counted(answer.at("retirements"), "retirement")));
+  } else {
+    const Json report = client.get(with_parameters("/v1/words", {{"limit", options.limit}}));
+    print_answer(peer, report, describe_words(report));
+  }
+}
+
+void show_invite(const PeerOptions& peer) {
+  const Json answer = PeerClient(peer).call(operation("/v1/invite"));
+  print_answer(peer, answer, shown(answer.at("invite")) + "\n");
+}
+
+void request_leave(const PeerOptions& peer) {
+  print_answer(peer, PeerClient(peer).call(operation("/v1/leave")),
+               "The peer has handed over all that it held, and is stopping.\n");
+}
+
+void request_recovery(const PeerOptions& peer) {
+  const Json answer = PeerClient(peer).call(operation("/v1/recover"));
+  print_answer(peer, answer,
+               fmt::format("Rebuilt {}. {}\n", counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,60 @@
+#include "app/client/output.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+namespace mosaic::app::client {
+
+std::string printable(std::string_view text) {
+  std::string safe;
+  for (size_t i = 0; i < text.size(); ++i) {
+    const auto byte = static_cast<unsigned char>(text[i]);
+    const auto next = static_cast<unsigned char>(i + 1 < text.size() ? text[i + 1] : 0);
+    if (byte == 0xc2 && next >= 0x80 && next < 0xa0) {
+      // U+0080 to U+009F are controls too.
+      safe += fmt::format("\\x{:02x}", next);
+      ++i;
+    } else if (byte < 0x20 || byte == 0x7f) {
+      safe += byte == '\n' ? "\\n" : fmt::format("\\x{:02x}", byte);
+    } else {
+      safe += text[i];
+    }
+  }
+  return safe;
+}
+
+std::string shown(const Json& value) { return printable(value.is_string() ? value.get<std::string>() : value.dump()); }
+
+std::string describe_listing(const Json& listing) {
+  std::string line;
+  for (const auto& [field, pattern] :
+       {std::pair{"name", "{}"}, {"title", "\"{}\""}, {"url", "<{}>"}, {"rights", "({})"}}) {
+    if (const std::string value = listing.value(field, ""); !value.empty()) {
+      line += (line.empty() ? "" : "  ") + fmt::format(fmt::runtime(pattern), printable(value));
+    }
+  }
+  return line.empty() ? "(no name)" : line;
+}
+
+std::string counted(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+void print_json(const Json& value) { fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace)); }
+
+void print_answer(const PeerOptions& options, const Json& answer, const std::string& text) {
+  if (options.json) {
+    print_json(answer);
+  } else {
+    fmt::print("{}", text);
+  }
+}
+
+void write_file(const std::filesystem::path& path, std::string_view bytes) {
+  if (!(std::ofstream(path, std::ios::binary) << bytes << std::flush)) {
+    throw std::runtime_error("cannot write " + path.string());
+  }
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,26 @@
+// What commands print.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "app/client/peer_client.h"
+
+namespace mosaic::app::client {
+
+// Strangers write titles, so control characters are spelled out and never reach the terminal.
+std::string printable(std::string_view text);
+// A string without its quotes, or any other value as JSON, made printable.
+std::string shown(const Json& value);
+// The name, title, link and rights that are not empty, on one line.
+std::string describe_listing(const Json& listing);
+// "1 file", "2 files".
+std::string counted(size_t count, std::string_view noun);
+void print_json(const Json& value);
+// The answer if JSON is wanted, or else the text.
+void print_answer(const PeerOptions& options, const Json& answer, const std::string& text);
+// Throws std::runtime_error.
+void write_file(const std::filesystem::path& path, std::string_view bytes);
+
+}  // namespace mosaic::app::client

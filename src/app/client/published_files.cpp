@@ -1,0 +1,70 @@
+#include "app/client/published_files.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "runtime/hash.h"
+
+namespace mosaic::app::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+// About five million files. A larger cache is begun again.
+constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
+
+fs::path cache_folder() {
+  if (const char* cache = std::getenv("XDG_CACHE_HOME")) {
+    return fs::path(cache) / "mosaic";
+  }
+  const char* home = std::getenv("HOME");
+  return home == nullptr ? fs::path() : fs::path(home) / ".cache/mosaic";
+}
+
+}  // namespace
+
+PublishedFiles::PublishedFiles() {
+  const fs::path folder = cache_folder();
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) {
+    return;
+  }
+  const fs::path file = folder / "published-files-1";
+  if (fs::file_size(file, error) > kMaxCacheBytes) {
+    fs::remove(file, error);
+  }
+  std::ifstream input(file);
+  for (std::string line; std::getline(input, line);) {
+    uint64_t fingerprint = 0;
+    std::string id;
+    std::istringstream(line) >> fingerprint >> id;
+    if (const auto parsed = search::ImageId::parse(id)) {
+      earlier_[fingerprint] = *parsed;
+    }
+  }
+  log_.open(file, std::ios::app);
+}
+
+uint64_t PublishedFiles::fingerprint(const fs::path& file) {
+  struct stat status{};
+  stat(file.c_str(), &status);
+  return hash64(fmt::format("{} {} {} {}.{} {}.{}", fs::absolute(file).lexically_normal().string(), status.st_ino,
+                            status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec,
+                            status.st_ctim.tv_nsec));
+}
+
+std::optional<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
+  const auto found = earlier_.find(fingerprint);
+  return found == earlier_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void PublishedFiles::remember(uint64_t fingerprint, search::ImageId id) {
+  const std::lock_guard lock(mutex_);
+  log_ << fingerprint << ' ' << id.text() << '\n' << std::flush;
+}
+
+}  // namespace mosaic::app::client

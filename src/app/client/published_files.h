@@ -1,0 +1,35 @@
+// Remembers the id of each file whose publish was acknowledged, so that an unchanged file need not be read again. It is
+// only a cache: whether the image is still listed is for the network to say.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "search/image_id.h"
+
+namespace mosaic::app::client {
+
+// Thread-safe. If its file cannot be read or written, it remembers nothing.
+class PublishedFiles {
+ public:
+  // In $XDG_CACHE_HOME/mosaic or ~/.cache/mosaic.
+  PublishedFiles();
+
+  // Changes whenever the file is written or replaced.
+  static uint64_t fingerprint(const std::filesystem::path& file);
+
+  // Among those remembered by earlier runs.
+  std::optional<search::ImageId> find(uint64_t fingerprint) const;
+  void remember(uint64_t fingerprint, search::ImageId id);
+
+ private:
+  std::unordered_map<uint64_t, search::ImageId> earlier_;
+  std::mutex mutex_;
+  std::ofstream log_;
+};
+
+}  // namespace mosaic::app::client

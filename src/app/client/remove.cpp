@@ -1,0 +1,80 @@
+#include <fmt/core.h>
+
+#include <mutex>
+#include <set>
+
+#include "app/client/image_commands.h"
+#include "app/client/output.h"
+
+namespace mosaic::app::client {
+namespace {
+
+std::string describe(const Json& result) {
+  if (result["status"] == "duplicate") {
+    return shown(result["file"]) + ": the same image as another that was given\n";
+  }
+  const size_t removed = result["removed"];
+  const size_t left = result["other_listings"];
+  std::string line = fmt::format("{}: {}", shown(result["file"]),
+                                 removed > 0 ? "removed " + counted(removed, "listing") : "is no longer listed");
+  if (left > 0) {
+    line += fmt::format("; searches still find it through {}, of other publishers or under other names",
+                        counted(left, "listing"));
+  }
+  return line + "\n";
+}
+
+// `if_none` is the failure to report when nothing was listed.
+Json remove_at(PeerClient& peer, const std::string& target, const std::string& if_none) {
+  Json result{{"status", "removed"}};
+  result.update(peer.call({.method = "DELETE", .target = target}));
+  if (result["removed"] == 0 && !peer.was_repeated()) {
+    const size_t others = result["other_listings"];
+    throw Rejected("not_found", "nothing was removed: " + if_none +
+                                    (others > 0 ? fmt::format(". It has {} that only other publishers can remove",
+                                                              counted(others, "listing"))
+                                                : ""));
+  }
+  return result;
+}
+
+Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
+  return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}),
+                   if_none + "; `mosaic list` shows your names");
+}
+
+}  // namespace
+
+bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
+  std::vector<InputFile> files = find_input_files(options.targets);
+  const size_t first_name = files.size();
+  for (const std::string& name : options.names) {
+    files.push_back({.path = name});
+  }
+  if (options.targets.empty() && options.names.empty()) {
+    throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
+  }
+
+  // Two files may hold one image. A second removal would find nothing, and seem to fail.
+  std::mutex mutex;
+  std::set<search::ImageId> begun;
+  Batch batch(peer, describe);
+  batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
+    const InputFile& file = files[position];
+    if (position >= first_name) {
+      return remove_named(worker.peer, file.path, "you have no listing of that name");
+    }
+    if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
+      return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
+    }
+    const search::ImageId id = id_of(file, worker.extractor);
+    if (const std::lock_guard lock(mutex); !begun.insert(id).second) {
+      return Json{{"status", "duplicate"}};
+    }
+    const std::string hint = id_in_place_of(file) ? "" : ". If the file has changed since, remove it by --name";
+    return remove_at(worker.peer, "/v1/images/" + id.text(), "you have no listing of this image" + hint);
+  });
+  return batch.finish();
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,88 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "app/client/image_commands.h"
+#include "app/client/output.h"
+#include "vision/features_format.h"
+
+namespace mosaic::app::client {
+namespace {
+
+std::string describe_answer(const Json& answer, std::string_view indent) {
+  std::string text;
+  for (const Json& result : answer["results"]) {
+    std::string lead = fmt::format("{}{:<9}  {:.3f}  {}", indent, shown(result["match"]), result["score"].get<double>(),
+                                   shown(result["id"]));
+    for (const Json& listing : result["listings"]) {
+      text += fmt::format("{}  {}{}\n", lead, describe_listing(listing),
+                          result.value("mirrored", false) ? "  [mirrored]" : "");
+      lead.assign(lead.size(), ' ');
+    }
+  }
+  if (answer["results"].empty()) {
+    text += fmt::format("{}Nothing found.\n", indent);
+  }
+  if (answer["partial"] == true) {
+    text += fmt::format(
+        "{}This answer is partial: {:.0f}% of the words answered, and {} could not be checked. Try again.\n", indent,
+        100 * answer["coverage"].get<double>(), counted(answer["unverified"], "candidate"));
+  }
+  return text;
+}
+
+std::string status_of(const Json& answer) {
+  const Json& results = answer["results"];
+  if (std::any_of(results.begin(), results.end(), [](const Json& result) { return result["match"] != "similar"; })) {
+    return "matched";
+  }
+  return answer["partial"] == true ? "partial" : "unmatched";
+}
+
+Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& options, const std::string& excluded) {
+  const auto id = id_in_place_of(file);
+  ClientRequest request{.method = "POST",
+                        .target = with_parameters("/v1/search", {{"id", id ? id->text() : ""},
+                                                                 {"k", options.k},
+                                                                 {"min_score", options.min_score},
+                                                                 {"region", options.region},
+                                                                 {"deadline_ms", options.deadline_ms},
+                                                                 {"exhaustive", options.exhaustive ? "true" : ""},
+                                                                 {"exclude_publisher", excluded}})};
+  if (!id) {
+    vision::Features features = read_image(file, worker.extractor);
+    features.thumbnail.clear();
+    request.content_type = vision::kFeaturesMediaType;
+    request.body = vision::serialize_features(features);
+  }
+  return worker.peer.call(request);
+}
+
+}  // namespace
+
+bool search_files(const PeerOptions& peer, const SearchOptions& options) {
+  const std::vector<InputFile> files = find_input_files(options.paths);
+  const std::string excluded = options.others_only ? PeerClient(peer).get("/v1/status").at("publisher") : "";
+
+  if (options.paths.size() == 1 && files.size() == 1 && files.front().path == options.paths.front()) {
+    BatchWorker worker{.peer = PeerClient(peer), .extractor = Extractor()};
+    try {
+      const Json answer = ask(worker, files.front(), options, excluded);
+      print_answer(peer, answer, describe_answer(answer, ""));
+    } catch (const Rejected& rejected) {
+      throw Rejected(rejected.code, fmt::format("{}: {}", printable(files.front().path.string()), rejected.what()));
+    }
+    return true;
+  }
+
+  Batch batch(peer, [](const Json& result) { return shown(result["file"]) + "\n" + describe_answer(result, "  "); });
+  batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
+    const Json answer = ask(worker, files[position], options, excluded);
+    Json result{{"status", status_of(answer)}};
+    result.update(answer);
+    return result;
+  });
+  return batch.finish();
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,58 @@
+#include <fmt/core.h>
+
+#include "app/client/image_commands.h"
+#include "app/client/output.h"
+
+namespace mosaic::app::client {
+namespace {
+
+std::string target_of(const std::filesystem::path& id_or_path) {
+  Extractor extractor;
+  try {
+    return "/v1/images/" + id_of({.path = id_or_path}, extractor).text();
+  } catch (const Rejected& rejected) {
+    throw Rejected(rejected.code, fmt::format("{} is neither an id nor a usable file: {}",
+                                              printable(id_or_path.string()), rejected.what()));
+  }
+}
+
+}  // namespace
+
+void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
+                const std::filesystem::path& thumbnail_file) {
+  const std::string target = target_of(id_or_path);
+  PeerClient client(peer);
+  const Json image = client.get(target);
+  if (!thumbnail_file.empty()) {
+    write_file(thumbnail_file, client.fetch({.target = target + "/thumbnail"}));
+  }
+  std::string text = fmt::format("{}  {} descriptors", shown(image["id"]), shown(image["descriptors"]));
+  if (image["width"] > 0) {
+    text += fmt::format(", {} x {} pixels", shown(image["width"]), shown(image["height"]));
+  }
+  for (const Json& listing : image["listings"]) {
+    text += fmt::format("\n  {}  by {:.16}", describe_listing(listing), shown(listing["publisher"]));
+  }
+  print_answer(peer, image, text + "\n");
+}
+
+void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path) {
+  const Json audit = PeerClient(peer).get(target_of(id_or_path) + "/audit");
+  print_answer(peer, audit,
+               fmt::format("{}, each on at least {} and {}\n", counted(audit.at("postings"), "posting"),
+                           counted(audit.at("min_copies"), "peer"), counted(audit.at("min_machines"), "machine")));
+}
+
+void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher) {
+  const Json listings = PeerClient(peer).listings(name, publisher);
+  std::string text;
+  for (const Json& listing : listings) {
+    text += fmt::format("{}  {}\n", shown(listing["id"]), describe_listing(listing));
+  }
+  print_answer(peer, {{"listings", listings}}, text);
+  if (listings.empty() && !peer.json) {
+    fmt::print(stderr, "No listings.\n");
+  }
+}
+
+}  // namespace mosaic::app::client

@@ -1,0 +1,69 @@
+#include "app/client/manifest.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace mosaic::app::client {
+namespace {
+
+std::string error_of(std::string_view text) {
+  try {
+    parse_manifest(text);
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+  return "no error";
+}
+
+TEST(Manifest, ReadsTablesAsSpreadsheetsSaveThem) {
+  for (const char* text : {
+           "file,title\na.jpg,\"Oak, \"\"old\"\"; 3\"\n",
+           "\ufefffile,title\r\na.jpg,\"Oak, \"\"old\"\"; 3\"",
+           "file,title\ra.jpg,\"Oak, \"\"old\"\"; 3\"\r",
+           "sep=;\nFile Name;TITLE;;\n;;;\na.jpg;\"Oak, \"\"old\"\"; 3\";;\n",
+           "Accessions, by file\n\ntitle\tpath\nOak, \"old\"; 3\ta.jpg\ntitle\tpath\n",
+           ",file , title\n7, a.jpg\u00a0, \"Oak, \"\"old\"\"; 3\" \n",
+       }) {
+    const Manifest manifest = parse_manifest(text);
+    ASSERT_EQ(manifest.rows.size(), 1U) << text;
+    EXPECT_EQ(manifest.rows[0].file, "a.jpg") << text;
+    EXPECT_EQ(manifest.rows[0].label, search::Label{.title = "Oak, \"old\"; 3"}) << text;
+  }
+}
+
+TEST(Manifest, CountsLinesInsideCellsAndNamesUnusedColumns) {
+  const Manifest manifest = parse_manifest("file,title,Artist,link\r\na.jpg,\"Two\r\nlines\",X,http://a\r\nb.jpg\r\n");
+  ASSERT_EQ(manifest.rows.size(), 2U);
+  EXPECT_EQ(manifest.rows[0].label, (search::Label{.title = "Two\nlines", .url = "http://a"}));
+  EXPECT_EQ(manifest.rows[1].line, 4U);
+  EXPECT_EQ(manifest.unused_columns, std::vector<std::string>{"Artist"});
+}
+
+TEST(Manifest, RefusesWhatItCouldMisread) {
+  EXPECT_TRUE(error_of("").starts_with("no row has the heading"));
+  EXPECT_TRUE(error_of("a.jpg,Oak\n").starts_with("no row has the heading"));
+  EXPECT_TRUE(error_of("file,url,link\n").starts_with("line 1: the columns \"url\" and \"link\""));
+  EXPECT_TRUE(error_of("file,title\na.jpg,Oak, old\n").starts_with("line 2: \"old\" is under no heading"));
+  EXPECT_TRUE(error_of("file,title\na.jpg,\"Oak\nb.jpg,Elm\n").starts_with("line 2: a cell opens with a quote"));
+  EXPECT_TRUE(error_of("file,title\na.jpg,\"Oak\nb.jpg,\"Elm\"\n").starts_with("line 2: a cell opens with a quote"));
+}
+
+TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
+  const std::vector<InputFile> files{{.path = "/absent/x/a.jpg", .name = "x/a.jpg"},
+                                     {.path = "/absent/y/a.jpg", .name = "y/a.jpg"},
+                                     {.path = "/absent/y/b.jpg", .name = "y/b.jpg"}};
+  const Manifest manifest =
+      parse_manifest("file,title\n.\\x\\a.jpg,1\nb.jpg,2\na.jpg,3\nc.jpg,4\ny/b.jpg,5\ny/b.jpg,2\n,6\n");
+  const ManifestMatch match = match_manifest(manifest, "/absent", files);
+  EXPECT_EQ(match.row_of_file, (std::vector<const ManifestRow*>{&manifest.rows[0], nullptr, &manifest.rows[1]}));
+  EXPECT_EQ(match.problems, (std::vector<std::string>{
+                                "line 4: \"a.jpg\" could be /absent/x/a.jpg or /absent/y/a.jpg; add its folder",
+                                "line 5: there is no file \"c.jpg\"",
+                                "line 6: line 3 says something else about \"y/b.jpg\", and was used",
+                                "line 8: the row names no file",
+                            }));
+}
+
+}  // namespace
+}  // namespace mosaic::app::client

@@ -1,0 +1,161 @@
+"""The client commands, as a museum would use them."""
+
+import json
+import shutil
+import socket
+
+import numpy as np
+import pytest
+
+from demo import make_edited_copy, wallpapers
+from local_network import mosaic
+
+
+@pytest.fixture
+def peer(network):
+    """A peer of a network in which nothing is listed."""
+    yield network.peers[0]
+    if listings := network.peers[0].ask("list")["listings"]:
+        network.peers[0].run("remove", *{listing["id"] for listing in listings})
+
+
+@pytest.fixture
+def folder(tmp_path, new_descriptors):
+    root = tmp_path / "collection"
+    (root / "prints").mkdir(parents=True)
+    for name in ("a.npy", "prints/b.npy"):
+        np.save(root / name, new_descriptors())
+    return root
+
+
+def names(peer):
+    return [listing["name"] for listing in peer.ask("list")["listings"]]
+
+
+def test_publishes_a_folder_under_relative_names_and_skips_unchanged_files(network, peer, folder):
+    assert peer.ask("publish", folder)["counts"] == {"published": 2}
+    assert names(network.peers[3]) == ["a.npy", "prints/b.npy"]
+    assert peer.ask("publish", folder)["counts"] == {"unchanged": 2}
+    assert peer.ask("publish", folder, "--title", "New")["counts"] == {"published": 2}
+    peer.run("remove", folder / "a.npy")
+    assert peer.ask("publish", folder, "--title", "New")["counts"] == {"published": 1, "unchanged": 1}
+
+
+def test_goes_past_bad_files_and_names_each(peer, folder):
+    (folder / "cut.jpg").write_bytes(wallpapers()[0].read_bytes()[:3000])
+    (folder / "empty.png").touch()
+    (folder / "gone.jpg").symlink_to("nowhere")
+    (folder / "loop").symlink_to(folder)
+    (folder / "notes.txt").write_text("Not a picture.")
+    (folder / ".hidden.jpg").touch()
+    np.save(folder / "nan.npy", np.full((5, 128), np.nan, np.float32))
+    np.save(folder / "shape.npy", np.zeros((5, 64), np.uint8))
+    np.save(folder / "many.npy", np.ones((5000, 128), np.uint8))
+
+    done = peer.run("publish", folder, "--json", check=False)
+    assert done.returncode == 1
+    assert json.loads(done.stdout)["counts"] == {"published": 2, "failed": 6, "ignored": 2}
+    for name in ("cut.jpg", "empty.png", "gone.jpg", "nan.npy", "shape.npy", "many.npy"):
+        assert f"failed: {folder / name}: " in done.stderr
+    assert names(peer) == ["a.npy", "prints/b.npy"]
+
+
+def test_every_descriptor_format_gives_the_same_id(peer, tmp_path, new_descriptors):
+    descriptors = new_descriptors()
+    np.save(tmp_path / "x.npy", descriptors.astype(np.float32))
+    for ending, rows in (("bvecs", descriptors), ("fvecs", descriptors.astype("<f4"))):
+        (tmp_path / f"x.{ending}").write_bytes(b"".join(b"\x80\0\0\0" + row.tobytes() for row in rows))
+    published = peer.ask("publish", *tmp_path.glob("x.*"))["files"]
+    (result,) = peer.request("POST", "/v1/search", descriptors.tobytes(), "application/x-descriptors").json()["results"]
+    assert [file["id"] for file in published] == [result["id"]] * 3
+    assert len(result["listings"]) == 3
+
+
+def test_manifest_and_odd_names_survive(peer, folder, new_descriptors):
+    odd = 'l\'été "北斎" & 100%+.npy'
+    np.save(folder / odd, new_descriptors())
+    (folder / "list.csv").write_text(
+        "\ufeffSpring accessions;;;\r\nFile name;Title;Link;Licence\r\n"
+        'prints\\b.npy;"Wave; great";https://example.org/?a=1&b=2;CC0\r\n;;;\r\n'
+        '"l\'été ""北斎"" & 100%+.npy";\x1b[2JÉté;;\r\n'
+    )
+    done = peer.run("publish", folder, "--manifest", folder / "list.csv", "--rights", "Ask us")
+    assert "no row for a.npy" in done.stderr
+    assert [list(listing.values())[1:] for listing in peer.ask("list")["listings"]] == [
+        ["a.npy", "", "", "Ask us"],
+        [odd, "\x1b[2JÉté", "", "Ask us"],
+        ["prints/b.npy", "Wave; great", "https://example.org/?a=1&b=2", "CC0"],
+    ]
+    for shown in (peer.run("list"), peer.run("search", folder / odd), peer.run("get", folder / odd)):
+        assert "\\x1b[2JÉté" in shown.stdout
+
+
+def test_a_manifest_in_another_encoding_is_refused_until_it_is_named(peer, folder):
+    (folder / "list.csv").write_bytes("file,title\na.npy,Café\nmissing.npy,X\n".encode("cp1252"))
+    refused = peer.run("publish", folder, "--manifest", folder / "list.csv", check=False)
+    assert refused.returncode == 1 and "line 2 is not UTF-8" in refused.stderr
+    assert names(peer) == []
+    done = peer.run("publish", folder, "--manifest", folder / "list.csv", "--encoding", "windows-1252", check=False)
+    assert done.returncode == 1 and 'line 3: there is no file "missing.npy"' in done.stderr
+    assert peer.ask("list")["listings"][0]["title"] == "Café"
+
+
+def test_a_rescan_replaces_only_when_asked(peer, folder, new_descriptors):
+    old = peer.ask("publish", folder)["files"][0]["id"]
+    np.save(folder / "a.npy", new_descriptors())
+    assert "see --replace" in peer.run("publish", folder).stdout
+    assert names(peer).count("a.npy") == 2
+    assert peer.ask("publish", folder, "--replace")["files"][0]["replaced"] == 1
+    assert names(peer).count("a.npy") == 1
+    assert json.loads(peer.run("get", old, "--json", check=False).stdout)["error"] == "not_found"
+
+
+def test_removes_by_name_when_the_file_is_gone_and_fails_when_nothing_matches(peer, folder):
+    peer.run("publish", folder)
+    shutil.rmtree(folder / "prints")
+    assert "removed 1 listing" in peer.run("remove", "prints/b.npy").stdout
+    assert "removed 1 listing" in peer.run("remove", "--name", "a.npy").stdout
+    for target in ("prints/b.npy", folder / "a.npy", "0" * 32):
+        again = peer.run("remove", target, check=False)
+        assert again.returncode == 1 and "nothing was removed" in again.stderr
+
+
+def test_a_removal_says_when_listings_are_left(peer, folder):
+    peer.run("publish", folder / "a.npy")
+    peer.run("publish", folder / "a.npy", "--name", "second")
+    assert "still find it through 1 listing" in peer.run("remove", "--name", "second").stdout
+
+
+def test_searches_a_folder_of_pictures(network, peer, tmp_path):
+    published, other = wallpapers()[:2]
+    peer.run("publish", published)
+    (tmp_path / "found").mkdir()
+    make_edited_copy(published, tmp_path / "found/1.jpg")
+    make_edited_copy(other, tmp_path / "found/2.jpg")
+    copy, stranger = network.peers[2].ask("search", tmp_path / "found")["files"]
+    assert (copy["status"], stranger["status"]) == ("matched", "unmatched")
+    assert copy["results"][0]["listings"][0]["name"] == published.name
+    peer.run("get", copy["results"][0]["id"], "--thumbnail", tmp_path / "small.jpg")
+    assert (tmp_path / "small.jpg").read_bytes().startswith(b"\xff\xd8")
+
+
+def test_reports_on_the_network(peer, folder):
+    peer.run("publish", folder)
+    assert "60 postings, each on at least 4 peers" in peer.run("audit", folder / "a.npy").stdout
+    assert "5 peers" in peer.run("status").stdout
+    assert "serving: 127.0.0.1:" in peer.run("status", "--ranges").stdout
+    assert "according to 5 of 5 peers" in peer.run("words").stdout
+    assert len(peer.run("invite").stdout.split()) == 1
+    peer.run("words", "--export", folder / "words")
+    assert "Proposed" in peer.run("words", "--import", folder / "words").stdout
+    assert peer.ask("recover", "--accept-data-loss") == {"ranges": []}
+
+
+def test_a_wrong_token_or_address_stops_the_command_with_advice(peer, folder):
+    refused = mosaic("publish", folder, "--peer", peer.url, token="wrong", check=False)
+    assert refused.returncode == 1 and refused.stderr.count("set MOSAIC_TOKEN") == 1
+    assert names(peer) == []
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        unreachable = mosaic("status", "--peer", f"http://127.0.0.1:{deaf.getsockname()[1]}", check=False)
+    assert unreachable.returncode == 1 and "Is a peer running there?" in unreachable.stderr
