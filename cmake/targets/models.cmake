@@ -1,0 +1,18 @@
+# Each model holds, and fails without any one of its rules. Larger sizes: docs/guarantees.md.
+function(add_model_test name)
+  add_test(NAME model_${name} COMMAND ${CMAKE_SOURCE_DIR}/tests/models/check ${ARGN})
+endfunction()
+
+add_model_test(voting_3 holds voting)
+add_model_test(voting_4 holds voting -DVOTERS=4 -DFORGETFUL=2)
+add_model_test(leases holds leases)
+add_model_test(filling holds filling -DEPOCHS=3)
+
+add_model_test(without_RECOVERY_QUORUM breaks voting -DBROKEN=RECOVERY_QUORUM)
+foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_A_PROMISE STARTING_IS_A_PROMISE
+             COUNT_FROM_ASKING)
+  add_model_test(without_${rule} breaks leases -DBROKEN=${rule})
+endforeach()
+foreach(rule READ_SEVERAL_DISKS LIST_EVERY_SET LISTED_KEEP_DATA DISTRUST_RESTARTS ONE_EPOCH SOURCE_KNOWS_EPOCH)
+  add_model_test(without_${rule} breaks filling -DBROKEN=${rule})
+endforeach()
