@@ -6,7 +6,7 @@ from typing import Any
 from local_network import running_network
 
 PEERS = 16
-IMAGES = 3000
+IMAGES = 2000
 
 
 def main() -> None:
@@ -19,9 +19,9 @@ def main() -> None:
         preload = network.load("preload", "--images", IMAGES)
         network.settle()
         # The peers' counters cannot tell searching from publishing, so each gets a run of its own.
-        searching = run(1, seconds=5, searches=200, publishes=0, removals=0)
-        mixed = run(2, seconds=15, searches=150, publishes=30, removals=3)
-        publishing = run(3, seconds=5, searches=0, publishes=60, removals=0)
+        searching = run(1, seconds=6, searches=120, publishes=0, removals=0)
+        mixed = run(2, seconds=20, searches=100, publishes=20, removals=2)
+        publishing = run(3, seconds=5, searches=0, publishes=40, removals=0)
         words = network.peers[0].status()["vocabulary"]["words"]
 
     search, recall = mixed["search"], mixed["recall"]
