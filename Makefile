@@ -6,7 +6,7 @@ BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev lib
   libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
   libxxhash-dev libvips-dev libopencv-features2d-dev
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
-TEST_PACKAGES := $(DEMO_PACKAGES) spin python3-pytest python3-numpy
+TEST_PACKAGES := $(DEMO_PACKAGES) python3-jsonschema spin python3-pytest python3-numpy
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')

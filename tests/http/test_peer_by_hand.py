@@ -1,0 +1,156 @@
+"""`mosaic init`, `peer` and `key`, without `mosaic cluster`."""
+
+import json
+import shutil
+import socket
+import subprocess
+
+import pytest
+from local_network import PROGRAM, Peer, first_port, mosaic, wait_for
+
+
+def free_port_pairs():
+    for port in range(first_port() + 200, 32_000, 2):
+        with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
+            try:
+                udp.bind(("127.0.0.1", port))
+                tcp.bind(("127.0.0.1", port + 1))
+            except OSError:
+                continue
+        yield port
+
+
+class Operator:
+    def __init__(self, folder):
+        self.folder = folder
+        self.free_ports = free_port_pairs()
+        self.ports = {}
+        self.processes = {}
+
+    def place(self, name):
+        if name not in self.ports:
+            self.ports[name] = next(self.free_ports)
+        return ["--data", str(self.folder / name), "--listen", f"127.0.0.1:{self.ports[name]}"]
+
+    def init(self, name):
+        return mosaic("init", *self.place(name)).stdout.strip()
+
+    def start(self, name, *options):
+        process = self.processes[name] = subprocess.Popen([PROGRAM, "peer", *self.place(name), *map(str, options)])
+
+        def listening():
+            assert process.poll() is None
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.ports[name] + 1)) == 0
+
+        wait_for(listening, f"{name} to listen")
+        token = (self.folder / "mosaic/token").read_text().strip()
+        return Peer(name, process.pid, f"http://127.0.0.1:{self.ports[name] + 1}", self.folder / name, [], token)
+
+    def stop(self, name):
+        process = self.processes.pop(name)
+        process.terminate()
+        return process.wait()
+
+    def found(self):
+        invite = self.init("a")
+        peers = [self.start("a"), self.start("b", "--join", invite), self.start("c", "--join", invite)]
+        wait_until_ready(*peers)
+        return invite, peers
+
+
+def wait_until_ready(*peers):
+    wait_for(lambda: all(peer.status()["ready"] for peer in peers), "the peers to be ready")
+
+
+def refusal(*arguments):
+    done = mosaic(*arguments, check=False)
+    assert done.returncode != 0
+    return done.stderr
+
+
+@pytest.fixture
+def operator(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    started = Operator(tmp_path)
+    yield started
+    for process in started.processes.values():
+        process.kill()
+        process.wait()
+
+
+def test_a_network_is_founded_once_and_resumes_without_its_invite(operator, descriptors, tmp_path):
+    invite, peers = operator.found()
+    image_id = peers[1].request("POST", "/v1/images", descriptors.tobytes(), "application/x-descriptors").json()["id"]
+    for secret in ["mosaic/token", "mosaic/publisher.key", "b/membership.json"]:
+        assert (tmp_path / secret).stat().st_mode & 0o077 == 0
+
+    assert [operator.stop(name) for name in "abc"] == [0, 0, 0]
+    assert "already belongs" in refusal("init", *operator.place("a"))
+    assert "another network" in refusal("peer", *operator.place("a"), "--join", operator.init("other"))
+    assert "mistyped" in refusal("peer", *operator.place("d"), "--join", invite[:-4])
+    assert "--join" in refusal("peer", *operator.place("d"))
+    peers = [operator.start(name) for name in "abc"]
+    wait_until_ready(*peers)
+    assert peers[2].request("GET", f"/v1/images/{image_id}").status == 200
+
+
+def test_the_right_to_found_is_used_up_expires_and_can_be_renewed(operator, tmp_path):
+    invite = operator.init("a")
+    shutil.copytree(tmp_path / "a", tmp_path / "old")
+    assert operator.start("a").status()["state"].startswith("founding")
+    operator.stop("a")
+    peer = operator.start("a")
+    assert peer.status()["state"].startswith("looking")
+    assert peer.request("GET", "/v1/listings").json()["error"] == "busy"
+    operator.stop("a")
+
+    membership = json.loads((tmp_path / "old/membership.json").read_text())
+    membership["right_to_found"]["granted"] -= 11 * 60
+    (tmp_path / "old/membership.json").write_text(json.dumps(membership, separators=(",", ":")))
+    assert operator.start("old").status()["state"].startswith("looking")
+    operator.stop("old")
+
+    assert operator.found()[0] == invite
+
+
+def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator, descriptors, tmp_path):
+    invite, peers = operator.found()
+    key = tmp_path / "own.key"
+    config = tmp_path / "peer.conf"
+    config.write_text(f'join = {invite}\nclient-only = true\nregion = home\nmachine = x\npublisher-key = "{key}"\n')
+    client = operator.start("d", "--config", config, "--machine", "laptop")
+    wait_until_ready(client)
+    image_id = client.request("POST", "/v1/images", descriptors.tobytes(), "application/x-descriptors").json()["id"]
+
+    status = client.status()
+    assert (status["peers"], status["stored"]["postings"]) == (3, 0)
+    assert (status["region"], status["machine"]) == ("home", "laptop")
+    assert peers[0].request("DELETE", f"/v1/images/{image_id}").json() == {"removed": 0, "other_listings": 1}
+
+    mosaic("key", "export", tmp_path / "copy.key", "--publisher-key", key)
+    assert "--force" in refusal("key", "import", tmp_path / "copy.key")
+    mosaic("key", "import", tmp_path / "copy.key", "--force")
+    assert mosaic("key", "show").stdout.strip() == status["publisher"]
+
+    config.write_text("max-dsik = 1GB\n")
+    assert "max-dsik" in refusal("peer", "--config", config)
+
+
+def test_status_explains_an_address_that_others_cannot_reach(operator):
+    invite, peers = operator.found()
+    with socket.socket(type=socket.SOCK_DGRAM) as silent:
+        silent.bind(("127.0.0.1", next(operator.free_ports)))
+        hidden = operator.start("d", "--join", invite, "--advertise", f"127.0.0.1:{silent.getsockname()[1]}")
+        wait_for(lambda: hidden.status()["reachability"]["reachable"] is False, "the check to fail")
+    assert f"127.0.0.1:{operator.ports['d']}" in hidden.status()["reachability"]["explanation"]
+    wait_for(lambda: peers[0].status()["reachability"]["reachable"], "a sound address to pass")
+
+
+def test_a_peer_exits_after_leaving_but_three_must_stay(operator):
+    invite, peers = operator.found()
+    assert peers[0].request("POST", "/v1/leave").json()["error"] == "forbidden"
+    wait_until_ready(operator.start("d", "--join", invite))
+    wait_for(lambda: peers[0].status()["peers"] == 4, "the fourth peer to be known")
+    assert peers[0].request("POST", "/v1/leave").json() == {"left": True}
+    assert operator.processes["a"].wait(60) == 0

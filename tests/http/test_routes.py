@@ -1,0 +1,156 @@
+"""The HTTP interface of real peers, as docs/openapi.json describes it."""
+
+import io
+import re
+import subprocess
+from urllib.parse import urlencode
+
+import numpy as np
+import pytest
+from local_network import mosaic
+
+
+def npy(array):
+    file = io.BytesIO()
+    np.save(file, array)
+    return file.getvalue()
+
+
+def form(parts):
+    body = b"".join(b"--edge\r\nContent-Disposition: form-data; %s\r\n\r\n%s\r\n" % part for part in parts)
+    return body + b"--edge--\r\n", "multipart/form-data; boundary=edge"
+
+
+def png(pixels, folder):
+    (folder / "p.pgm").write_bytes(b"P5 %d %d 255\n" % pixels.shape[::-1] + pixels.tobytes())
+    subprocess.run(["vips", "copy", folder / "p.pgm", folder / "p.png"], check=True)
+    return (folder / "p.png").read_bytes()
+
+
+def test_an_image_is_published_found_and_removed_at_different_peers(apis, descriptors):
+    label = {"name": 'Nøkken "1904"+.tif', "title": "<b>水の精</b> & co", "url": "https://e.org/?a=1", "rights": "CC0"}
+    image_id = apis[0].publish(descriptors, urlencode(label))
+    listing = label | {"publisher": apis[0].call("GET", "/v1/status")["publisher"]}
+
+    answer = apis[1].search(descriptors[::-1])
+    top = answer["results"][0]
+    assert (top["id"], top["score"], top["match"], top["listings"]) == (image_id, 1, "identical", [listing])
+    assert not answer["partial"]
+    assert answer["words"]["total"] == 100
+    assert apis[2].call("GET", "/v1/images/{id}", image_id=image_id)["listings"] == [listing]
+    audit = apis[2].call("GET", "/v1/images/{id}/audit", image_id=image_id)
+    assert audit == {"postings": 100, "min_copies": 4, "min_machines": 4}
+    assert label | {"id": image_id} in apis[3].call("GET", "/v1/listings")["listings"]
+
+    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {"removed": 1, "other_listings": 0}
+    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {"removed": 0, "other_listings": 0}
+    assert image_id not in [result["id"] for result in apis[1].search(descriptors)["results"]]
+    apis[0].call("GET", "/v1/images/{id}", image_id=image_id, status=404)
+
+
+def test_every_form_of_the_same_descriptors_has_one_id(api, descriptors):
+    bodies = [
+        (npy(descriptors), "application/x-npy"),
+        (npy(descriptors.astype(np.float32)), "Application/X-NPY; charset=binary"),
+        (npy(np.asfortranarray(descriptors.astype(">f4"))), "application/x-npy"),
+        (npy(descriptors), "application/x-www-form-urlencoded"),
+        (npy(descriptors), ""),
+        form([(b'name="image"; filename="a;b.npy"', npy(descriptors))]),
+    ]
+    ids = {api.call("POST", "/v1/images", "", body, content_type)["id"] for body, content_type in bodies}
+    assert ids == {api.publish(descriptors)}
+
+
+def test_a_picture_gets_a_thumbnail_and_a_crop_of_it_is_placed(api, tmp_path):
+    blocks = np.random.default_rng(1).integers(0, 256, (30, 40), dtype=np.uint8)
+    pixels = np.kron(blocks, np.ones((16, 16), np.uint8))
+    body, content_type = form([(b'name="title"', b"Tiles"), (b'name="f"; filename="p"', png(pixels, tmp_path))])
+    image_id = api.call("POST", "/v1/images", "", body, content_type)["id"]
+    assert api.call("GET", "/v1/images/{id}/thumbnail", image_id=image_id).startswith(b"\xff\xd8")
+
+    top = api.call("POST", "/v1/search", "", png(pixels[:, 200:], tmp_path), "image/jpeg")["results"][0]
+    assert (top["id"], top["match"], top["listings"][0]["title"]) == (image_id, "copy", "Tiles")
+    assert top["result_area"]["x"] > 0.25
+    assert api.call("POST", "/v1/search", f"id={image_id}&region=0,0,0.7,1")["results"][0]["id"] == image_id
+    publisher = top["listings"][0]["publisher"]
+    assert api.call("POST", "/v1/search", f"id={image_id}&exclude_publisher={publisher}")["results"] == []
+
+
+def test_a_rescan_replaces_and_a_name_removes(api, descriptors):
+    old = api.publish(descriptors[:50], "name=scan")
+    body = descriptors[50:].tobytes()
+    new = api.call("POST", "/v1/images", "name=scan&replace=true", body, "application/x-descriptors")
+    assert new["replaced"] == 1
+    api.call("GET", "/v1/images/{id}", image_id=old, status=404)
+    assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan")["listings"]] == [new["id"]]
+    assert api.call("DELETE", "/v1/listings", "name=scan")["removed"] == 1
+    api.call("GET", "/v1/images/{id}", image_id=new["id"], status=404)
+
+
+GOOD = np.full((3, 128), 7, np.uint8)
+
+
+@pytest.mark.parametrize(
+    ("query", "body", "content_type", "status", "says"),
+    [
+        ("", b"x" * 200, "application/x-descriptors", 400, "128"),
+        ("", b"", "application/x-descriptors", 422, "no descriptors"),
+        ("", b"x" * 128 * 1025, "application/x-descriptors", 413, "1024"),
+        ("", b"x" * 128 * 20_000, "application/x-descriptors", 413, "1024"),
+        ("", npy(GOOD)[:-1], "application/x-npy", 400, "384 bytes"),
+        ("", npy(GOOD[:, :64]), "application/x-npy", 400, "(3, 64)"),
+        ("", npy(GOOD.astype(np.float64)), "application/x-npy", 400, "float32"),
+        ("", npy(GOOD.astype(np.float32) * np.nan), "application/x-npy", 400, "nan"),
+        ("", b"nonsense", "application/x-mosaic-features", 400, ""),
+        ("", b"not a picture", "image/png", 415, "JPEG"),
+        ("", b"", "image/png", 400, "empty"),
+        ("", b"{}", "application/json", 415, "application/json"),
+        ("", *form([(b'name="title"', b"no file")]), 400, "one file"),
+        ("titel=x", GOOD.tobytes(), "application/x-descriptors", 400, "titel"),
+        ("name=%ff", GOOD.tobytes(), "application/x-descriptors", 400, "UTF-8"),
+        ("name=" + "n" * 1025, GOOD.tobytes(), "application/x-descriptors", 413, "1024"),
+        ("replace=true", GOOD.tobytes(), "application/x-descriptors", 400, "name"),
+    ],
+    ids=lambda value: value[:20] if isinstance(value, str) else "",
+)
+def test_a_bad_publish_names_its_cause_and_changes_nothing(api, query, body, content_type, status, says):
+    before = api.call("GET", "/v1/listings")
+    assert says in api.call("POST", "/v1/images", query, body, content_type, status=status)["message"]
+    assert api.call("GET", "/v1/listings") == before
+
+
+@pytest.mark.parametrize(
+    "query", ["k=0", "k=201", "k=1.5", "k=1&k=2", "deadline_ms=-1", "min_score=nan", "region=0,0,1", "exhaustive=yes"]
+)
+def test_a_bad_search_parameter_is_named(api, query):
+    answer = api.call("POST", "/v1/search", query, GOOD.tobytes(), "application/x-descriptors", status=400)
+    assert answer["message"].startswith(query.split("=")[0])
+
+
+def test_the_operators_routes(api, openapi):
+    assert api.call("GET", "/openapi.json") == openapi
+    assert api.call("GET", "/v1/status", "detail=true")["ranges"]
+    first = api.call("GET", "/v1/peers", "limit=3")
+    rest = api.call("GET", "/v1/peers", f"from={first['next']}")
+    assert sorted(peer["machine"] for peer in first["peers"] + rest["peers"]) == ["m0", "m1", "m2", "m3"]
+    assert api.call("GET", "/v1/words")["peers_answered"] == 4
+    api.call("POST", "/v1/vocabulary", "", api.call("GET", "/v1/vocabulary"))
+    api.call("POST", "/v1/vocabulary", "", b"nonsense", status=400)
+    assert api.call("POST", "/v1/invite")["invite"].startswith("mosaic1-")
+    assert api.call("POST", "/v1/recover") == {"ranges": []}
+    for line in api.call("GET", "/metrics").decode().splitlines():
+        assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{class="\w+"\})? [\d.e+-]+', line)
+
+
+def test_each_route_takes_exactly_the_documented_parameters(api, openapi):
+    for route, operations in openapi["paths"].items():
+        for method, operation in operations.items():
+            shared = openapi["components"]["parameters"]
+            parameters = [shared[p["$ref"].split("/")[-1]] if "$ref" in p else p for p in operation.get("parameters", [])]
+            documented = {parameter["name"] for parameter in parameters if parameter["in"] == "query"}
+            message = api.call(method.upper(), route, "unknown=1", image_id="0" * 32, status=400)["message"]
+            assert set(message.split("takes: ")[1].split()) == (documented or {"none"}), route
+
+
+def test_the_version_is_the_programs(api):
+    assert api.call("GET", "/v1/status")["version"] == mosaic("--version").stdout.strip()
