@@ -32,13 +32,10 @@ struct Route {
 };
 
 Reply get_openapi(Call /*call*/) {
-#pragma clang diagnostic push
-#pragma clang diagnostic ignored "-Wc23-extensions"
-  static constexpr unsigned char kDocument[] = {
-#embed "../../../docs/openapi.json"
+  co_return HttpResponse{.body =
+// Written by cmake/targets/openapi.cmake.
+#include "openapi.inc"
   };
-#pragma clang diagnostic pop
-  co_return HttpResponse{.body = std::string(std::begin(kDocument), std::end(kDocument))};
 }
 
 constexpr std::array kRoutes = {

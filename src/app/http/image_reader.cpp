@@ -103,6 +103,8 @@ Failure::Kind kind_of(vision::Refusal::Kind kind) {
 
 }  // namespace
 
+Failure failure_of(vision::Refusal refusal) { return {kind_of(refusal.kind), std::move(refusal.message)}; }
+
 Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
   static const std::string kDescriptorAdvice =
       fmt::format("; an image may have at most {} descriptors", vision::kMaxDescriptors);
@@ -154,7 +156,7 @@ Task<Outcome<vision::Features>> ImageReader::extract(std::string picture) {
   });
   vision::Extraction extraction = co_await promise.future();
   if (auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
-    co_return Failure{kind_of(refusal->kind), std::move(refusal->message)};
+    co_return failure_of(std::move(*refusal));
   }
   co_return std::get<vision::Features>(std::move(extraction));
 }

@@ -10,6 +10,8 @@
 
 namespace mosaic::app {
 
+Failure failure_of(vision::Refusal refusal);
+
 class ImageReader {
  public:
   explicit ImageReader(real::Process& process) : process_(process) {}

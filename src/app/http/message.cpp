@@ -36,6 +36,8 @@ ErrorCode code_of(Failure::Kind kind) {
 
 }  // namespace
 
+std::string_view error_code(Failure::Kind kind) { return code_of(kind).name; }
+
 HttpResponse HttpResponse::of(const Failure& failure) {
   const ErrorCode code = code_of(failure.kind);
   HttpResponse response = json_response({{"error", code.name}, {"message", failure.message}});

@@ -46,6 +46,9 @@ struct BodyLimit {
   std::string_view advice;
 };
 
+// As in an error's JSON.
+std::string_view error_code(Failure::Kind kind);
+
 inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }
 
 }  // namespace mosaic::app

@@ -67,6 +67,7 @@ Json describe(const dht::RangeStatus& range) {
           {"role", range.role},
           {"serving", addresses_of(range.serving)},
           {"filling", addresses_of(range.filling)},
+          {"witnesses", addresses_of(range.witnesses)},
           {"bytes", static_cast<uint64_t>(range.load.bytes)},
           {"reads_per_second", range.load.reads_per_second}};
 }

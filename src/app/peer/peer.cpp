@@ -124,20 +124,22 @@ size_t use_right_to_found(Membership& membership, Runtime& runtime) {
 }
 
 // Notes on disk that the network exists, after which `mosaic init` refuses this folder.
-Task<> watch_joining(Runtime* runtime, search::Node* node, Membership membership, std::filesystem::path data) {
-  constexpr Duration kInterval = 200ms;
-  while (!node->dht().directory().has_routes()) {
-    co_await Sleep(runtime->clock, kInterval);
-  }
-  if (!std::exchange(membership.joined, true)) {
+void note_if_joined(search::Node& node, Membership& membership, const std::filesystem::path& data, Log& log) {
+  if (node.dht().directory().has_routes() && !std::exchange(membership.joined, true)) {
     try {
       membership.save(data);
     } catch (const std::runtime_error& error) {
-      runtime->log.warn(error.what());
+      log.warn(error.what());
     }
   }
-  while (!node->dht().status().ready) {
+}
+
+Task<> watch_joining(Runtime* runtime, search::Node* node, Membership* membership, std::filesystem::path data) {
+  constexpr Duration kInterval = 100ms;
+  for (bool ready = false; !ready;) {
     co_await Sleep(runtime->clock, kInterval);
+    ready = node->dht().status().ready;
+    note_if_joined(*node, *membership, data, runtime->log);
   }
   runtime->log.info(fmt::format("ready, in a network of {} peers", node->dht().directory().peer_count()));
 }
@@ -148,6 +150,9 @@ void run_peer(PeerSettings settings) {
   Membership membership = find_membership(settings);
   const Address listen = choose_listen_address(settings, membership);
   const Address http_address = choose_http_address(settings, listen);
+  if (settings.impair_other_hosts_only) {
+    settings.impairment.spared_host = listen.host;
+  }
   allow_many_files();
   real::Process process({.data = settings.data, .listen = listen, .impairment = settings.impairment});
   Runtime& runtime = process.runtime();
@@ -181,13 +186,14 @@ void run_peer(PeerSettings settings) {
           std::move(access));
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
-  tasks.spawn(watch_joining(&runtime, &node, membership, settings.data));
+  tasks.spawn(watch_joining(&runtime, &node, &membership, settings.data));
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}", options.address.text(),
                                server.address().text(), settings.token_file.string()));
   if (!is_loopback(http_address)) {
     runtime.log.warn("HTTP is open to other machines, unencrypted; anyone who reaches it can search");
   }
   process.run();
+  note_if_joined(node, membership, settings.data, runtime.log);
   runtime.log.info("stopping");
 }
 

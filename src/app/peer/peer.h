@@ -25,6 +25,7 @@ struct PeerSettings {
   std::optional<uint64_t> max_upload;
   bool no_thumbnails = false;
   real::Impairment impairment;
+  bool impair_other_hosts_only = false;
   // Its secret, address, key, contacts and founding are filled in from the above and the data folder.
   search::NodeOptions node;
 };

@@ -125,6 +125,10 @@ void add_tuning_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("MS")
       ->check(CLI::Range(0.0, 10'000.0))
       ->group(group);
+  command
+      .add_flag("--impair-other-hosts-only", settings.impair_other_hosts_only,
+                "Spare the datagrams sent to --listen's host")
+      ->group(group);
 }
 
 }  // namespace

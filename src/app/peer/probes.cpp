@@ -93,6 +93,10 @@ Task<std::optional<Reachability>> Probes::check() {
     helpers.push_back(peer.address);
   }
   std::erase(helpers, self.address);
+  // A peer that cannot be reached may never hear of any other.
+  if (helpers.empty() && !options_.contacts.empty()) {
+    helpers.push_back(options_.contacts[runtime_.random.below(options_.contacts.size())]);
+  }
   if (helpers.empty()) {
     co_return std::nullopt;
   }
