@@ -141,9 +141,11 @@ def test_status_explains_an_address_that_others_cannot_reach(operator):
     invite, peers = operator.found()
     with socket.socket(type=socket.SOCK_DGRAM) as silent:
         silent.bind(("127.0.0.1", next(operator.free_ports)))
-        hidden = operator.start("d", "--join", invite, "--advertise", f"127.0.0.1:{silent.getsockname()[1]}")
+        wrong = f"127.0.0.1:{silent.getsockname()[1]}"
+        hidden = operator.start("d", "--join", invite, "--advertise", wrong)
         wait_for(lambda: hidden.status()["reachability"]["reachable"] is False, "the check to fail")
-    assert f"127.0.0.1:{operator.ports['d']}" in hidden.status()["reachability"]["explanation"]
+    assert wrong in hidden.status()["reachability"]["explanation"]
+    assert peers[0].status()["peers"] == 3
     wait_for(lambda: peers[0].status()["reachability"]["reachable"], "a sound address to pass")
 
 

@@ -146,7 +146,9 @@ def test_each_route_takes_exactly_the_documented_parameters(api, openapi):
     for route, operations in openapi["paths"].items():
         for method, operation in operations.items():
             shared = openapi["components"]["parameters"]
-            parameters = [shared[p["$ref"].split("/")[-1]] if "$ref" in p else p for p in operation.get("parameters", [])]
+            parameters = [
+                shared[p["$ref"].split("/")[-1]] if "$ref" in p else p for p in operation.get("parameters", [])
+            ]
             documented = {parameter["name"] for parameter in parameters if parameter["in"] == "query"}
             message = api.call(method.upper(), route, "unknown=1", image_id="0" * 32, status=400)["message"]
             assert set(message.split("takes: ")[1].split()) == (documented or {"none"}), route

@@ -167,6 +167,10 @@ void run_peer(PeerSettings settings) {
   options.publisher_seed = read_or_make_publisher_key(settings.publisher_key_file);
   options.secret = membership.invite.secret;
   options.address = membership.advertise.value_or(process.address());
+  if (options.dht.client_only && !membership.advertise && !is_loopback(options.address)) {
+    // A router may change it, so have replies sent to wherever the requests come from.
+    options.address.host = kAnyHost;
+  }
   options.dht.contacts = membership.invite.contacts;
   std::erase(options.dht.contacts, options.address);
   if (options.dht.machine.empty()) {

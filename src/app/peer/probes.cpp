@@ -8,15 +8,14 @@ namespace mosaic::app {
 
 namespace {
 
-constexpr transport::Method kCallBack{77, transport::Priority::write};
 constexpr transport::Method kPing{78, transport::Priority::control};
 constexpr transport::Method kReport{79, transport::Priority::write};
 
 constexpr Duration kPingTime = 2s;
 constexpr Duration kReportTime = 1s;
-constexpr Duration kUnansweredInterval = 2s;
-constexpr Duration kUnreachableInterval = 30s;
-constexpr Duration kReachableInterval = 10min;
+constexpr Duration kUnreachableInterval = 2s;
+constexpr Duration kReachableInterval = 1min;
+constexpr size_t kPeersAsked = 4;
 
 }  // namespace
 
@@ -25,18 +24,8 @@ Probes::Probes(Runtime& runtime, search::Node& node, dht::Options options)
   transport::Rpc& rpc = node.rpc();
   rpc.serve(kPing, [](const transport::Request& request) { request.reply({}); });
   rpc.serve(kReport, [this](const transport::Request& request) { request.reply(own_report().SerializeAsString()); });
-  rpc.answer<wire::CallBackQuestion>(kCallBack, tasks_,
-                                     [this](transport::Contact from, wire::CallBackQuestion question) {
-                                       return call_back(from, std::move(question));
-                                     });
-  if (options_.client_only) {
-    reachability_.explanation = "This peer is only a client, so no other peer needs to reach it.";
-  } else {
-    reachability_.explanation =
-        "No other peer has answered yet. If some are running, check that the invite is this network's, and that UDP "
-        "gets through to them.";
-    tasks_.spawn(keep_checking());
-  }
+  reachability_.explanation = "No other peer has been asked yet.";
+  tasks_.spawn(keep_checking());
 }
 
 wire::PeerReport Probes::own_report() const {
@@ -61,60 +50,43 @@ Task<std::optional<wire::PeerReport>> Probes::report_of(dht::PeerInfo peer) {
   return node_.rpc().ask<wire::PeerReport>(peer.contact(), kReport, wire::Empty(), kReportTime);
 }
 
-Task<wire::CallBackAnswer> Probes::call_back(transport::Contact from, wire::CallBackQuestion question) {
-  const std::optional<transport::Reply> reply =
-      co_await node_.rpc().call({Address::unpack(question.address())}, kPing, {}, {.timeout = kPingTime});
-  wire::CallBackAnswer answer;
-  answer.set_incarnation_reached(reply ? static_cast<uint64_t>(reply->from) : 0);
-  answer.set_source_address(from.address.packed());
-  co_return answer;
+std::vector<Address> Probes::peers_to_ask() {
+  std::vector<Address> addresses;
+  for (const dht::PeerInfo& peer : node_.dht().directory().random_peers(kPeersAsked)) {
+    addresses.push_back(peer.address);
+  }
+  std::erase(addresses, node_.rpc().self().address);
+  // A peer that cannot be reached never hears of any other.
+  return addresses.empty() ? options_.contacts : addresses;
 }
 
 Task<> Probes::keep_checking() {
-  for (Duration wait = 200ms;;) {
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(wait));
-    std::optional<Reachability> found = co_await check();
-    if (!found) {
-      wait = kUnansweredInterval;
-      continue;
+  const std::string self = node_.rpc().self().address.text();
+  for (;;) {
+    std::string silent;
+    std::optional<Address> answered;
+    for (const Address peer : peers_to_ask()) {
+      if (co_await node_.rpc().call({peer}, kPing, {}, {.timeout = kPingTime})) {
+        answered = peer;
+        break;
+      }
+      silent += (silent.empty() ? "" : ", ") + peer.text();
     }
-    if (found->reachable == false && reachability_.reachable != false) {
-      runtime_.log.warn(found->explanation);
+    if (answered) {
+      reachability_ = {true, fmt::format("The peer at {} reached this one at {}.", answered->text(), self)};
+    } else if (!silent.empty() && reachability_.reachable != false) {
+      reachability_ = {
+          false, fmt::format("No reply from {}. Check that they are running and that the invite is theirs.", silent)};
+      if (!options_.client_only) {
+        reachability_.explanation += fmt::format(
+            " Replies go to {}: behind a router, forward that UDP port and give the public address with --advertise, "
+            "or run with --client-only.",
+            self);
+      }
+      runtime_.log.warn(reachability_.explanation);
     }
-    reachability_ = std::move(*found);
-    wait = reachability_.reachable == true ? kReachableInterval : kUnreachableInterval;
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(answered ? kReachableInterval : kUnreachableInterval));
   }
-}
-
-Task<std::optional<Reachability>> Probes::check() {
-  const transport::Contact self = node_.rpc().self();
-  std::vector<Address> helpers;
-  for (const dht::PeerInfo& peer : node_.dht().directory().random_peers(2)) {
-    helpers.push_back(peer.address);
-  }
-  std::erase(helpers, self.address);
-  // A peer that cannot be reached may never hear of any other.
-  if (helpers.empty() && !options_.contacts.empty()) {
-    helpers.push_back(options_.contacts[runtime_.random.below(options_.contacts.size())]);
-  }
-  if (helpers.empty()) {
-    co_return std::nullopt;
-  }
-  const Address helper = helpers.front();
-  wire::CallBackQuestion question;
-  question.set_address(self.address.packed());
-  const auto answer = co_await node_.rpc().ask<wire::CallBackAnswer>({helper}, kCallBack, question, 2 * kPingTime);
-  if (!answer) {
-    co_return std::nullopt;
-  }
-  if (answer->incarnation_reached() == static_cast<uint64_t>(self.incarnation)) {
-    co_return Reachability{true,
-                           fmt::format("The peer at {} reached this one at {}.", helper.text(), self.address.text())};
-  }
-  co_return Reachability{
-      false, fmt::format("The peer at {} could not reach this one at {}, and sees its datagrams come from {}. Forward "
-                         "that UDP port and correct --advertise, or run with --client-only.",
-                         helper.text(), self.address.text(), Address::unpack(answer->source_address()).text())};
 }
 
 }  // namespace mosaic::app

@@ -10,12 +10,13 @@
 namespace mosaic::app {
 
 struct Reachability {
-  // Nothing until another peer has tried, and always for a client.
+  // Nothing before the first check has ended, and while no other peer is known.
   std::optional<bool> reachable;
   std::string explanation;
 };
 
-// Answers other peers' probes, and keeps checking this peer's advertised address.
+// Answers other peers' probes, and keeps checking this peer's advertised address. Replies go to that address rather
+// than to where a request came from, so any reply proves it.
 class Probes {
  public:
   Probes(Runtime& runtime, search::Node& node, dht::Options options);
@@ -26,9 +27,8 @@ class Probes {
   Task<std::optional<wire::PeerReport>> report_of(dht::PeerInfo peer);
 
  private:
-  Task<wire::CallBackAnswer> call_back(transport::Contact from, wire::CallBackQuestion question);
   Task<> keep_checking();
-  Task<std::optional<Reachability>> check();
+  std::vector<Address> peers_to_ask();
 
   Runtime& runtime_;
   search::Node& node_;

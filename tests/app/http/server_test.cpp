@@ -1,0 +1,85 @@
+// The server's bounds, over real sockets. tests/http has the rest of its behaviour.
+#include "app/http/server.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
+#include "app/peer/addresses.h"
+#include "runtime/real/process.h"
+
+namespace mosaic::app {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr size_t kMiB = size_t{1} << 20;
+
+class Server : public testing::Test, private HttpService {
+ protected:
+  Server() {
+    serving_.spawn(server_.serve(this));
+    thread_ = std::thread([this] { process_.run(); });
+  }
+  ~Server() override {
+    process_.stop();
+    thread_.join();
+    std::filesystem::remove_all(folder_);
+  }
+
+  // Announces a body on a connection that stays open, and returns the status that the server first sends.
+  std::string announce(size_t bytes) {
+    asio::ip::tcp::socket& socket = clients.emplace_back(client_io_);
+    socket.connect({asio::ip::address_v4::loopback(), server_.address().port});
+    asio::write(socket, asio::buffer("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " +
+                                     std::to_string(bytes) + "\r\n\r\n"));
+    return next_status(socket);
+  }
+
+  static std::string next_status(asio::ip::tcp::socket& socket) {
+    std::string text;
+    asio::read_until(socket, asio::dynamic_buffer(text), "\r\n\r\n");
+    return text.substr(9, 3);
+  }
+
+ private:
+  Outcome<BodyLimit> screen(const HttpRequest& /*request*/) override { return BodyLimit{.bytes = 8 * kMiB}; }
+  Task<HttpResponse> answer(HttpRequest /*request*/) override { co_return HttpResponse{}; }
+
+  std::filesystem::path folder_ = testing::TempDir() + "mosaic-server-" + std::to_string(getpid());
+  real::Process process_{{.data = folder_, .listen = {kLoopbackHost, 0}}};
+  HttpServer server_{process_.io(),
+                     process_.runtime().clock,
+                     {kLoopbackHost, 0},
+                     {.connections = 4, .body_bytes = 8 * kMiB, .stall_time = 10min}};
+  TaskScope serving_;
+  std::thread thread_;
+  asio::io_context client_io_;
+
+ protected:
+  std::vector<asio::ip::tcp::socket> clients;
+};
+
+TEST_F(Server, ConnectionsPastTheLimitAreBusy) {
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_EQ(announce(0), "200");
+  }
+  EXPECT_EQ(announce(0), "503");
+}
+
+TEST_F(Server, LargeUploadsLeaveRoomForSmallOnesAndGiveTheirsBack) {
+  EXPECT_EQ(announce(6 * kMiB), "100");
+  EXPECT_EQ(announce(2 * kMiB), "503");
+  EXPECT_EQ(announce(kMiB), "100");
+  clients[0].shutdown(asio::socket_base::shutdown_send);
+  EXPECT_EQ(next_status(clients[0]), "400");
+  EXPECT_EQ(announce(2 * kMiB), "100");
+}
+
+}  // namespace
+}  // namespace mosaic::app

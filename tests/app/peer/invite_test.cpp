@@ -1,0 +1,30 @@
+#include "app/peer/invite.h"
+
+#include <gtest/gtest.h>
+
+namespace mosaic::app {
+namespace {
+
+const Invite kInvite{{1, 2, 3}, {{0x7f000001, 7100}, {0x0a000002, 65535}}};
+
+TEST(Invites, SurviveAsTextEvenWhenAMailerWrapsThem) {
+  std::string text = kInvite.text();
+  text.insert(30, "\r\n");
+  const std::optional<Invite> parsed = Invite::parse(text);
+  ASSERT_TRUE(parsed);
+  EXPECT_EQ(parsed->secret, kInvite.secret);
+  EXPECT_EQ(parsed->contacts, kInvite.contacts);
+}
+
+TEST(Invites, AnyTypoOrCutIsNoticed) {
+  const std::string text = kInvite.text();
+  for (size_t i = 0; i < text.size(); ++i) {
+    std::string mistyped = text;
+    mistyped[i] = text[i] == 'A' ? 'B' : 'A';
+    EXPECT_FALSE(Invite::parse(mistyped)) << i;
+    EXPECT_FALSE(Invite::parse(text.substr(0, i))) << i;
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::app
