@@ -17,6 +17,8 @@ constexpr uint16_t kMaxSampled = 2048;
 constexpr size_t kMaxPeersAsked = 1024;
 // Their answers must fit a socket's buffer.
 constexpr size_t kPeersAskedAtOnce = 64;
+constexpr size_t kPeersPolled = 24;
+constexpr Duration kPollTimeout = 250ms;
 constexpr Duration kListTimeout = 1s;
 
 // The `count` items with the highest scores above zero, highest first.
@@ -76,6 +78,10 @@ wire::WordLoad Census::describe(Word word) {
 
 wire::WordList Census::list_words(size_t count) {
   wire::WordList list;
+  list.set_stored_postings(store_.totals().postings);
+  if (count == 0) {
+    return list;
+  }
   std::vector<WordReport> held;
   for (const auto& [word, length] : store_.lists_in({})) {
     held.push_back({.word = word, .postings = length, .lookups_per_second = traffic_.per_second(word)});
@@ -117,6 +123,20 @@ Task<std::vector<vision::Code>> Census::sample_of(Word word, uint16_t count, Tim
   std::vector<vision::Code> codes(answer.size() / sizeof(vision::Code));
   std::ranges::generate(codes, [reader = ByteReader(answer)]() mutable { return reader.read<vision::Code>(); });
   co_return codes;
+}
+
+Task<double> Census::mean_postings() {
+  std::vector<Task<std::optional<wire::WordList>>> asking;
+  for (const dht::PeerInfo& peer : dht_.directory().random_peers(kPeersPolled)) {
+    asking.push_back(rpc_.ask<wire::WordList>(peer.contact(), kListWordsMethod, wire::ListWords(), kPollTimeout));
+  }
+  double postings = 0;
+  double answers = 0;
+  for (const std::optional<wire::WordList>& list : co_await when_all(clock_, std::move(asking))) {
+    postings += list ? static_cast<double>(list->stored_postings()) : 0;
+    answers += list ? 1 : 0;
+  }
+  co_return postings / std::max(answers, 1.0);
 }
 
 Task<WordsReport> Census::report(size_t count, Time deadline) {

@@ -25,6 +25,8 @@ class Census {
   Task<std::optional<WordLoad>> load_of(Word word, Time deadline);
   // About `count` codes of the word's postings, or none if no holder answered.
   Task<std::vector<vision::Code>> sample_of(Word word, uint16_t count, Time deadline);
+  // What a few random peers store at this moment, on average. Zero if none answered.
+  Task<double> mean_postings();
   // See Index::report_words.
   Task<WordsReport> report(size_t count, Time deadline);
 

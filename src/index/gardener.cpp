@@ -19,6 +19,7 @@ constexpr Duration kHotPatience = 10s;
 constexpr Duration kMaxHotPatience = 10min;
 // A shorter list is cheap to serve and to give more holders, and splitting it would only cost recall.
 constexpr uint64_t kLeastPostingsToSplitHot = 1000;
+constexpr Duration kPollLife = 30s;
 constexpr Duration kAskTimeout = 5s;
 constexpr int kSurveysPerPatience = 3;
 
@@ -50,7 +51,8 @@ Limits Gardener::limits() const {
   const auto postings = static_cast<double>(tools_.store.totals().postings);
   const auto bytes = static_cast<double>(tools_.store.bytes_in({}));
   // The DHT counts bytes, of records too. This peer's own mix converts them.
-  const double mean_postings = bytes > 0 ? mean.bytes * postings / bytes : 0;
+  const double mean_postings = std::max(bytes > 0 ? mean.bytes * postings / bytes : 0,
+ runtime_.clock.now() - polled_at_ < kPollLife ? polled_mean_postings_ : 0);
   return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()},
                       tools_.dht.directory().peer_count(), options_);
 }
@@ -78,19 +80,29 @@ Task<std::optional<Plan>> Gardener::plan_on_worker(std::function<std::optional<P
   co_return std::move(*plan);
 }
 
-Task<> Gardener::divide_long_words() {
-  const double limit = limits().most.postings;
+std::vector<ListSummary> Gardener::long_lists() const {
   std::vector<ListSummary> lists = tools_.store.lists_in({});
-  std::erase_if(lists, [limit](const ListSummary& list) { return static_cast<double>(list.length) < limit; });
+  std::erase_if(lists, [this, limit = limits().most.postings](const ListSummary& list) {
+    return static_cast<double>(list.length) < limit || !tools_.dht.leads(list.word) || !is_live(list.word);
+  });
   std::ranges::sort(lists, std::greater(), [](const ListSummary& list) { return std::pair(list.length, list.word); });
-  for (const ListSummary list : lists) {
-    if (tools_.handovers.running() < kMaxHandoversBegun && tools_.dht.leads(list.word) && is_live(list.word)) {
-      co_await divide(list, limit);
+  return lists;
+}
+
+Task<> Gardener::divide_long_words() {
+  if (!options_.split_at && !long_lists().empty()) {
+    // The DHT's mean is up to half a minute old, which in a young network would split words that need not split.
+    polled_mean_postings_ = co_await tools_.census.mean_postings();
+    polled_at_ = runtime_.clock.now();
+  }
+  for (const ListSummary list : long_lists()) {
+    if (tools_.handovers.running() < kMaxHandoversBegun && is_live(list.word)) {
+      co_await divide(list);
     }
   }
 }
 
-Task<> Gardener::divide(ListSummary list, double limit) {
+Task<> Gardener::divide(ListSummary list) {
   // Stripes go by image, so one image with many identical codes would be striped again for ever.
   if (!holds_several_images(tools_.store, list.word)) {
     co_return;
@@ -105,7 +117,7 @@ Task<> Gardener::divide(ListSummary list, double limit) {
   const std::optional<WordLoad> beyond =
       neighbour ? co_await tools_.census.load_of(*neighbour, deadline) : std::nullopt;
   // A neighbour that is due to split itself might choose another partner at the same moment.
-  const bool joining = beyond && beyond->postings < limit;
+  const bool joining = beyond && beyond->postings < limits().most.postings;
   ListSummary whole = list;
   if (joining) {
     whole = {union_of(list.word, *neighbour), list.length + static_cast<uint64_t>(beyond->postings)};

@@ -38,9 +38,11 @@ class Gardener {
   };
 
   Task<> tend_lists();
+  // Those whose first holder this peer is, longest first.
+  std::vector<ListSummary> long_lists() const;
   Task<> divide_long_words();
   // Splits or stripes the word, together with a neighbour if their border is crowded.
-  Task<> divide(ListSummary list, double limit);
+  Task<> divide(ListSummary list);
   Task<> divide_hot_words();
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
@@ -51,6 +53,8 @@ class Gardener {
   Runtime& runtime_;
   Tools tools_;
   IndexOptions options_;
+  double polled_mean_postings_ = 0;
+  Time polled_at_{};
   std::map<Word, Heat> hot_;
   // By the divided word.
   std::map<Word, Time> shrunk_since_;
