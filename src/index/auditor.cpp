@@ -11,6 +11,10 @@
 namespace mosaic::index {
 namespace {
 
+constexpr int kPromisedCopies = 3;
+constexpr Duration kPatience = 5s;
+constexpr Duration kPause = 50ms;
+
 using Ordinals = std::vector<uint32_t>;
 
 // The best found for one posting. During a handover it may be in the word, in the successor or in both.
@@ -27,13 +31,28 @@ struct WordAudit {
   std::optional<Fate> fate;
 };
 
-Task<WordAudit> audit_word(dht::Reads* reads, Word word, dht::Key image, Ordinals ordinals, Time deadline) {
+// Holders do not answer for a moment while their range changes its epoch, and that is not a lack of copies.
+Task<std::vector<dht::HolderAnswer>> ask_holders(Clock* clock, dht::Reads* reads, Word word, std::string question,
+                                                 Time deadline) {
+  const Time patience = std::min(deadline, clock->now() + kPatience);
+  while (true) {
+    std::vector<dht::HolderAnswer> answers = co_await reads->read_all(kAuditService, word, question, deadline);
+    const auto answered = std::ranges::count_if(answers, [](const auto& one) { return one.answer.has_value(); });
+    if (answered >= kPromisedCopies || clock->now() + kPause >= patience) {
+      co_return answers;
+    }
+    co_await Sleep(*clock, kPause);
+  }
+}
+
+Task<WordAudit> audit_word(Clock* clock, dht::Reads* reads, Word word, dht::Key image, Ordinals ordinals,
+                           Time deadline) {
   wire::AuditQuestion question;
   question.set_image(static_cast<uint64_t>(image));
   question.mutable_ordinals()->Add(ordinals.begin(), ordinals.end());
   WordAudit audit;
   const std::vector<dht::HolderAnswer> answers =
-      co_await reads->read_all(kAuditService, word, question.SerializeAsString(), deadline);
+      co_await ask_holders(clock, reads, word, question.SerializeAsString(), deadline);
   for (const auto& [holder, bytes] : answers) {
     wire::AuditAnswer answer;
     if (!bytes || !answer.ParseFromString(*bytes)) {
@@ -71,7 +90,7 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
     std::vector<Task<WordAudit>> asking;
     asking.reserve(asked.size());
     for (const auto& [word, ordinals] : asked) {
-      asking.push_back(audit_word(&reads_, word, image, ordinals, deadline));
+      asking.push_back(audit_word(&clock_, &reads_, word, image, ordinals, deadline));
     }
     std::vector<WordAudit> audits = co_await when_all(clock_, std::move(asking));
     auto audit = audits.begin();

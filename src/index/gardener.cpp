@@ -52,7 +52,7 @@ Limits Gardener::limits() const {
   const auto bytes = static_cast<double>(tools_.store.bytes_in({}));
   // The DHT counts bytes, of records too. This peer's own mix converts them.
   const double mean_postings = std::max(bytes > 0 ? mean.bytes * postings / bytes : 0,
- runtime_.clock.now() - polled_at_ < kPollLife ? polled_mean_postings_ : 0);
+                                        runtime_.clock.now() - polled_at_ < kPollLife ? polled_mean_postings_ : 0);
   return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()},
                       tools_.dht.directory().peer_count(), options_);
 }
