@@ -1,49 +1,87 @@
 #include "dht/routing/admission.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace mosaic::dht {
 namespace {
 
-constexpr Duration kWindow = 100ms;
-constexpr Duration kLongWait = 10ms;
-constexpr int kWindowsToConfirm = 2;
-constexpr size_t kLeastRunning = 4;
+constexpr size_t kMaxSearches = 1024;
+constexpr size_t kMaxWaitingWrites = 128;
+constexpr Duration kLongestWriteWait = 3s;
+constexpr Duration kWriteRetry = 100ms;
+constexpr size_t kSearchesForEachProbe = 8;
+
+// One stalled holder must not count for more than several busy ones.
+constexpr Duration kLongestSample = 200ms;
+constexpr Duration kHalfLife = 100ms;
+// A queue must stand this long before anything is refused, and a break of this length ends it.
+constexpr Duration kStanding = 250ms;
+constexpr Duration kBreak = 150ms;
+constexpr Duration kOverloadMemory = 500ms;
 
 }  // namespace
 
-bool Admission::enter() {
-  close_window();
-  if (running_ >= limit_) {
-    return false;
-  }
-  peak_running_ = std::max(peak_running_, ++running_);
-  return true;
+Admission::Ticket Admission::count(size_t& counter) {
+  ++counter;
+  return std::shared_ptr<size_t>(&counter, [](size_t* counted) { --*counted; });
+}
+
+Duration Admission::delay() const {
+  const double half_lives = std::chrono::duration<double>(clock_.now() - observed_at_) / kHalfLife;
+  return std::chrono::duration_cast<Duration>(smoothed_delay_ * std::exp2(-half_lives));
 }
 
 void Admission::observe(Duration queue_delay) {
-  ++samples_;
-  long_waits_ += queue_delay > kLongWait ? 1 : 0;
+  const Time now = clock_.now();
+  const Duration before = delay();
+  smoothed_delay_ = before + ((std::min(queue_delay, kLongestSample) - before) / 8);
+  observed_at_ = now;
+  searches_unobserved_ = 0;
+  if (std::min(queue_delay, smoothed_delay_) > writes_.crowded) {
+    queue_since_ = now > queue_seen_at_ + kBreak ? now : queue_since_;
+    queue_seen_at_ = now;
+  }
 }
 
-void Admission::close_window() {
-  const Time now = clock_.now();
-  if (now < window_end_) {
-    return;
+bool Admission::take_turn_to_probe() {
+  if (searches_unobserved_ < kSearchesForEachProbe) {
+    return false;
   }
-  congested_windows_ = 2 * long_waits_ > samples_ ? congested_windows_ + 1 : 0;
-  if (now > window_end_ + (10 * kWindow)) {
-    limit_ = kMostRunning;
-    congested_windows_ = 0;
-  } else if (congested_windows_ >= kWindowsToConfirm) {
-    limit_ = std::max(kLeastRunning, std::min(limit_, peak_running_) * 2 / 3);
-  } else if (congested_windows_ == 0) {
-    limit_ = std::min(kMostRunning, limit_ + (limit_ / 4));
+  searches_unobserved_ = 0;
+  return true;
+}
+
+// The share refused rises from none at the lane's threshold to all at three times that.
+bool Admission::refuses(const Lane& lane) {
+  if (queue_seen_at_ < queue_since_ + kStanding) {
+    return false;
   }
-  window_end_ = now + kWindow;
-  peak_running_ = running_;
-  samples_ = 0;
-  long_waits_ = 0;
+  const Duration threshold = std::max(lane.crowded, lane.alone / static_cast<int64_t>(lane.running + 1));
+  const Duration excess = delay() - threshold;
+  return excess > 0us && Duration(random_.below(2 * threshold.count())) < excess;
+}
+
+Admission::Ticket Admission::admit_search() {
+  ++searches_unobserved_;
+  if (searches_.running >= kMaxSearches || refuses(searches_)) {
+    search_refused_at_ = clock_.now();
+    return nullptr;
+  }
+  return count(searches_.running);
+}
+
+Task<Admission::Ticket> Admission::admit_write(Time deadline) {
+  const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
+  const Ticket waiting = count(waiting_writes_);
+  while (refuses(writes_)) {
+    const Time now = clock_.now();
+    if (now >= give_up || now < search_refused_at_ + kOverloadMemory || waiting_writes_ > kMaxWaitingWrites) {
+      co_return nullptr;
+    }
+    co_await Sleep(clock_, random_.jitter(kWriteRetry));
+  }
+  co_return count(writes_.running);
 }
 
 }  // namespace mosaic::dht

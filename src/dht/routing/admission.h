@@ -1,37 +1,56 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 
-#include "runtime/clock.h"
+#include "runtime/runtime.h"
 
 namespace mosaic::dht {
 
-// Limits how many searches this peer runs at once. The limit is far away until queues stand, here or at the holders;
-// a burst that drains by itself never lowers it.
+// The door. It turns away a share of new work that grows with the time that reads spend in queues, here and at the
+// holders. Writes yield first. A burst or a stall that drains by itself never closes it.
 class Admission {
  public:
-  explicit Admission(const Clock& clock) : clock_(clock) {}
+  // Counts as running for as long as it is held. Null means refused.
+  using Ticket = std::shared_ptr<void>;
 
-  // If true, call `leave` when the search ends.
-  bool enter();
-  void leave() { --running_; }
-  // How long one message of a search waited in some peer's queue.
+  Admission(Clock& clock, Random& random) : clock_(clock), random_(random) {}
+
+  Ticket admit_search();
+  // Waits a while for queues to shorten, unless searches are being refused too.
+  Task<Ticket> admit_write(Time deadline);
+
+  // How long one read lately waited in some peer's queue.
   void observe(Duration queue_delay);
+  // True now and then while searches run and nothing is observed, as when this peer holds every range itself.
+  bool take_turn_to_probe();
 
  private:
-  static constexpr size_t kMostRunning = 1024;
+  struct Lane {
+    // Refusals begin at this delay while nothing else runs here, when the cause probably lies elsewhere...
+    Duration alone;
+    // ...and ever earlier the more is running, down to this.
+    Duration crowded;
+    size_t running = 0;
+  };
 
-  void close_window();
+  static Ticket count(size_t& counter);
+  Duration delay() const;
+  bool refuses(const Lane& lane);
 
-  const Clock& clock_;
-  size_t running_ = 0;
-  size_t limit_ = kMostRunning;
+  Clock& clock_;
+  Random& random_;
+  Lane searches_{60ms, 8ms};
+  Lane writes_{20ms, 3ms};
+  size_t waiting_writes_ = 0;
+  size_t searches_unobserved_ = 0;
 
-  Time window_end_;
-  size_t peak_running_ = 0;
-  size_t samples_ = 0;
-  size_t long_waits_ = 0;
-  int congested_windows_ = 0;
+  Duration smoothed_delay_{};
+  Time observed_at_;
+  // Since when there has been a queue worth the name.
+  Time queue_since_;
+  Time queue_seen_at_ = Time::min();
+  Time search_refused_at_ = Time::min();
 };
 
 }  // namespace mosaic::dht

@@ -26,10 +26,10 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
     : clock(runtime.clock),
       rpc(rpc),
       directory(directory),
-      server(rpc, directory, replicas, counters),
+      admission(runtime.clock, runtime.random),
+      server(rpc, directory, replicas, admission, counters),
       latency(runtime.clock, directory.self().region),
       choice(directory, latency, runtime.random),
-      admission(runtime.clock),
       hedge_budget(kMaxHedgeBudget) {}
 
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)

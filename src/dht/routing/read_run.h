@@ -25,10 +25,10 @@ struct ReadContext {
   transport::Rpc& rpc;
   Directory& directory;
   ReadCounters counters;
+  Admission admission;
   ReadServer server;
   LatencyModel latency;
   HolderChoice choice;
-  Admission admission;
   // How many reads may still be hedged. First tries refill it.
   double hedge_budget;
   // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "dht/routing/admission.h"
 #include "dht/routing/reads.h"
 #include "runtime/bytes.h"
 
@@ -46,7 +47,7 @@ class ReplyReader {
 
 class ReadServer {
  public:
-  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, ReadCounters& counters);
+  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission, ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   // The reply to these questions.

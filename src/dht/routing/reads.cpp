@@ -12,6 +12,7 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kHolderTimeout = 1500ms;
+constexpr size_t kMaxProbes = 64;
 
 Task<HolderAnswer> ask_holder(ReadContext* context, PeerInfo holder, std::string request, Time deadline) {
   const Duration timeout = std::min(kHolderTimeout, deadline - context->clock.now());
@@ -32,6 +33,23 @@ Task<HolderAnswer> ask_holder(ReadContext* context, PeerInfo holder, std::string
 
 struct Reads::Parts : ReadContext {
   using ReadContext::ReadContext;
+
+  // The reply to an empty read waits in this peer's socket as long as new searches wait in theirs.
+  void probe_own_queue() {
+    std::vector<PeerInfo> others = directory.random_peers(2);
+    std::erase(others, directory.self());
+    if (!others.empty() && probes.size() < kMaxProbes) {
+      probes.spawn(probe(others.front()));
+    }
+  }
+
+  Task<> probe(PeerInfo peer) {
+    if (co_await rpc.call(peer.contact(), kReadMethod, {}, {.resend = false})) {
+      admission.observe(rpc.queue_delay());
+    }
+  }
+
+  TaskScope probes;
 };
 
 Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
@@ -42,12 +60,18 @@ void Reads::serve(ServiceId id, ReadService service) { parts_->server.serve(id, 
 const ReadCounters& Reads::counters() const { return parts_->counters; }
 
 Reads::Ticket Reads::admit() {
-  if (!parts_->admission.enter()) {
-    ++parts_->counters.searches_refused;
-    return nullptr;
+  Ticket ticket = parts_->admission.admit_search();
+  ++(ticket ? parts_->counters.searches_admitted : parts_->counters.searches_refused);
+  if (parts_->admission.take_turn_to_probe()) {
+    parts_->probe_own_queue();
   }
-  ++parts_->counters.searches_admitted;
-  return std::shared_ptr<Admission>(&parts_->admission, [](Admission* admission) { admission->leave(); });
+  return ticket;
+}
+
+Task<Reads::Ticket> Reads::admit_write(Time deadline) {
+  Ticket ticket = co_await parts_->admission.admit_write(deadline);
+  parts_->counters.writes_refused += ticket ? 0 : 1;
+  co_return ticket;
 }
 
 Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline) {

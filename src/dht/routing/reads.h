@@ -59,11 +59,12 @@ struct ReadCounters {
   // At the door.
   uint64_t searches_admitted = 0;
   uint64_t searches_refused = 0;
+  uint64_t writes_refused = 0;
 };
 
 class Reads {
  public:
-  // Held for as long as an admitted search runs. It must not outlive the Reads.
+  // Held for as long as an admitted search or write runs. It must not outlive the Reads.
   using Ticket = std::shared_ptr<void>;
 
   Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
@@ -74,6 +75,8 @@ class Reads {
   // The door: call it before any work on a search. Null means that this peer or its holders are overloaded, and the
   // whole search must be answered `busy`.
   Ticket admit();
+  // The same for a publish, which yields to searches: it may wait up to a few seconds, and is refused sooner.
+  Task<Ticket> admit_write(Time deadline);
 
   // Nothing if no holder answered by the deadline.
   Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
