@@ -40,7 +40,7 @@ class Admission {
 
   Clock& clock_;
   Random& random_;
-  Lane searches_{60ms, 8ms};
+  Lane searches_{80ms, 12ms};
   Lane writes_{20ms, 3ms};
   size_t waiting_writes_ = 0;
   size_t searches_unobserved_ = 0;

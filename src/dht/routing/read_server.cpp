@@ -41,9 +41,13 @@ ReplyReader::Item ReplyReader::next() {
   return item;
 }
 
-ReadServer::ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission, ReadCounters& counters)
+ReadServer::ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission,
+                       ReadCounters& counters)
     : directory_(directory), replicas_(replicas), counters_(counters) {
-  rpc.serve(kReadMethod, [this, &admission](const transport::Request& request) { admission.observe(request.waited); on_request(request); });
+  rpc.serve(kReadMethod, [this, &admission](const transport::Request& request) {
+    admission.observe(request.waited);
+    on_request(request);
+  });
 }
 
 void ReadServer::serve(ServiceId id, ReadService service) {

@@ -47,7 +47,8 @@ class ReplyReader {
 
 class ReadServer {
  public:
-  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission, ReadCounters& counters);
+  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission,
+             ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   // The reply to these questions.
