@@ -4,6 +4,7 @@ from pathlib import Path
 import jsonschema
 import numpy as np
 import pytest
+
 from local_network import running_network
 
 OPENAPI = json.loads((Path(__file__).parents[2] / "docs/openapi.json").read_text())

@@ -6,6 +6,7 @@ import socket
 import subprocess
 
 import pytest
+
 from local_network import PROGRAM, Peer, first_port, mosaic, wait_for
 
 
