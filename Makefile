@@ -4,16 +4,17 @@ JOBS ?= $(shell nproc)
 
 BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libgcrypt20-dev \
   libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
-  libxxhash-dev libvips-dev libopencv-features2d-dev
+  libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
-TEST_PACKAGES := $(DEMO_PACKAGES) python3-jsonschema spin python3-pytest python3-numpy
+DEB_PACKAGES := dpkg-dev file
+TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin python3-pytest python3-numpy
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -path '*/tests/*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test lint format demo bench clean
+.PHONY: programs configure test lint format demo bench deb clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -53,6 +54,10 @@ demo: programs
 bench: programs
 	@scripts/install-packages python3
 	@PYTHONPATH=scripts $(PYTHON) bench/standard.py
+
+deb: programs
+	@scripts/install-packages $(DEB_PACKAGES)
+	cd build && cpack
 
 clean:
 	rm -rf build build-*

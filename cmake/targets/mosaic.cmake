@@ -1,3 +1,6 @@
+find_library(UTF8PROC_ARCHIVE libutf8proc.a REQUIRED)
+target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE})
+
 # Needs only the C library at run time, so it can be copied to a bare Debian 12.
 add_executable(mosaic src/app/main.cpp)
 target_link_libraries(mosaic PRIVATE mosaic_app)

@@ -65,5 +65,13 @@ TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
                             }));
 }
 
+TEST(Manifest, MatchesAccentsHoweverTheyAreSpelled) {
+  const std::vector<InputFile> files{{.path = "e\u0301.jpg", .name = "e\u0301.jpg"},
+                                     {.path = "\u00fc.jpg", .name = "\u00fc.jpg"}};
+  const Manifest manifest = parse_manifest("file,title\n\u00e9.jpg,1\nu\u0308.jpg,2\n");
+  EXPECT_EQ(match_manifest(manifest, "/absent", files).row_of_file,
+            (std::vector<const ManifestRow*>{&manifest.rows[0], &manifest.rows[1]}));
+}
+
 }  // namespace
 }  // namespace mosaic::app::client

@@ -68,7 +68,7 @@ std::string read_descriptor_file(const fs::path& path) {
 }
 
 [[noreturn]] void reject(const search::Failure& failure) {
-  throw Rejected(Json::parse(HttpResponse::of(failure).body)["error"], failure.message);
+  throw Rejected(std::string(error_code(failure.kind)), failure.message);
 }
 
 }  // namespace
@@ -116,8 +116,7 @@ vision::Features read_image(const InputFile& file, Extractor& extractor) {
   }
   vision::Extraction extraction = extractor.extract_file(file.path);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
-    constexpr std::array kCodes{"bad_request", "too_large", "unsupported_type", "no_features", "busy"};
-    throw Rejected(kCodes.at(static_cast<size_t>(refusal->kind) - 1), refusal->message);
+    reject(failure_of(*refusal));
   }
   return std::get<vision::Features>(std::move(extraction));
 }

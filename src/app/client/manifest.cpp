@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <iconv.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
@@ -76,7 +77,14 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
   return text;
 }
 
-std::string plain_path(const fs::path& path) { return fs::absolute(path).lexically_normal(); }
+// Spells each accented letter one way. Names from a Mac have a letter and an accent where typed text has one character.
+std::string composed(const std::string& name) {
+  const std::unique_ptr<uint8_t, decltype(&std::free)> result(
+      utf8proc_NFC(reinterpret_cast<const uint8_t*>(name.c_str())), std::free);
+  return result ? reinterpret_cast<const char*>(result.get()) : name;
+}
+
+std::string plain_path(const fs::path& path) { return composed(fs::absolute(path).lexically_normal()); }
 
 }  // namespace
 
@@ -147,9 +155,9 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   Index by_path;
   Index by_last_part;
   for (size_t position = 0; position < files.size(); ++position) {
-    by_name[files[position].name].push_back(position);
+    by_name[composed(files[position].name)].push_back(position);
     by_path[plain_path(files[position].path)].push_back(position);
-    by_last_part[files[position].path.filename()].push_back(position);
+    by_last_part[composed(files[position].path.filename())].push_back(position);
   }
 
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
@@ -163,7 +171,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     }
     std::string name = row.file;
     std::ranges::replace(name, '\\', '/');
-    name = fs::path(name).lexically_normal();
+    name = composed(fs::path(name).lexically_normal());
     const fs::path path = manifest_folder / name;
     std::error_code ignored;
     const bool exists = fs::is_regular_file(path, ignored);
