@@ -1,0 +1,16 @@
+# `cmake --install` and the Debian package. mosaic finds its extractor in its own folder.
+install(TARGETS mosaic mosaic-extract DESTINATION bin)
+install(FILES packaging/mosaic.service DESTINATION lib/systemd/system)
+install(FILES README.md packaging/peer.conf DESTINATION share/doc/mosaic)
+install(DIRECTORY docs DESTINATION share/doc/mosaic)
+install(DIRECTORY python/mosaic_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Mosaic developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "search by image on a network of peers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION graphics)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3-numpy)
+include(CPack)

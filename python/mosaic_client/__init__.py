@@ -1,0 +1,184 @@
+"""Publish and search images through one Mosaic peer. See docs/python.md."""
+
+from __future__ import annotations
+
+import http.client
+import io
+import json
+import os
+import time
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, TypeAlias
+from urllib.parse import quote, urlencode, urlsplit
+
+import numpy as np
+from numpy.typing import NDArray
+
+__all__ = ["Answer", "Busy", "Client", "Image", "Listing", "MosaicError", "Removal", "Result"]
+
+Image: TypeAlias = str | os.PathLike[str] | bytes | NDArray[Any]
+"""The path or the bytes of a picture or a .npy file, or SIFT descriptors in an array of shape (n, 128)."""
+
+_Parameters: TypeAlias = Mapping[str, object]
+
+
+class MosaicError(Exception):
+    """The peer refused. `code` is the interface's error code, such as "no_features"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class Busy(MosaicError):
+    """The network stayed busy for as long as the client was patient. A write may still take effect."""
+
+
+@dataclass(frozen=True)
+class Listing:
+    id: str
+    name: str
+    title: str
+    url: str
+    rights: str
+    publisher: str
+
+
+@dataclass(frozen=True)
+class Result:
+    id: str
+    score: float
+    match: Literal["identical", "copy", "similar"]
+    listings: list[Listing]
+
+
+@dataclass(frozen=True)
+class Answer:
+    results: list[Result]
+    partial: bool
+    """If true, some of the network did not answer, and a result may be missing."""
+    coverage: float
+
+
+@dataclass(frozen=True)
+class Removal:
+    removed: int
+    other_listings: int
+
+
+def _listing(fields: Mapping[str, str]) -> Listing:
+    return Listing(**{name: fields[name] for name in Listing.__annotations__})
+
+
+def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
+    return [_listing({"id": image["id"], **listing}) for listing in image["listings"]]
+
+
+def _bytes_of(image: Image) -> bytes:
+    if isinstance(image, bytes):
+        return image
+    if isinstance(image, np.ndarray):
+        file = io.BytesIO()
+        np.save(file, image if image.dtype == np.uint8 else image.astype(np.float32))
+        return file.getvalue()
+    return Path(image).read_bytes()
+
+
+def _default_token() -> str:
+    file = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "mosaic/token"
+    return os.environ.get("MOSAIC_TOKEN") or (file.read_text().strip() if file.exists() else "")
+
+
+class Client:
+    """Safe to share between threads. Raises OSError if the peer cannot be reached."""
+
+    def __init__(self, url: str | None = None, token: str | None = None, patience_s: float = 60) -> None:
+        """The defaults are those of the `mosaic` commands. `busy` is tried again for `patience_s`."""
+        url = url or os.environ.get("MOSAIC_PEER") or "http://127.0.0.1:7101"
+        if urlsplit(url).scheme != "http":
+            raise ValueError(f"{url!r} is not a peer's URL, such as http://127.0.0.1:7101")
+        self._host = urlsplit(url).netloc
+        self._token = _default_token() if token is None else token
+        self._patience_s = patience_s
+
+    def publish(
+        self,
+        image: Image,
+        *,
+        name: str | None = None,
+        title: str | None = None,
+        url: str | None = None,
+        rights: str | None = None,
+        replace: bool = False,
+    ) -> str:
+        """Returns the id once the image is saved. A file's name defaults to the last part of its path."""
+        if name is None and isinstance(image, str | os.PathLike):
+            name = Path(image).name
+        parameters = {"name": name, "title": title, "url": url, "rights": rights, "replace": replace}
+        return str(self._call("POST", "/v1/images", parameters, _bytes_of(image))["id"])
+
+    def search(
+        self,
+        image: Image,
+        *,
+        k: int = 10,
+        min_score: float | None = None,
+        deadline_ms: int | None = None,
+        exhaustive: bool = False,
+    ) -> Answer:
+        parameters = {"k": k, "min_score": min_score, "deadline_ms": deadline_ms, "exhaustive": exhaustive}
+        answer = self._call("POST", "/v1/search", parameters, _bytes_of(image))
+        results = [
+            Result(found["id"], found["score"], found["match"], _listings_of(found)) for found in answer["results"]
+        ]
+        return Answer(results, answer["partial"], answer["coverage"])
+
+    def get(self, image_id: str) -> list[Listing]:
+        """Every publisher's listings of the image. Raises MosaicError with "not_found" if it has none."""
+        return _listings_of(self._call("GET", f"/v1/images/{quote(image_id, safe='')}", {}))
+
+    def remove(self, image_id: str) -> Removal:
+        answer = self._call("DELETE", f"/v1/images/{quote(image_id, safe='')}", {})
+        return Removal(answer["removed"], answer["other_listings"])
+
+    def remove_named(self, name: str) -> Removal:
+        answer = self._call("DELETE", "/v1/listings", {"name": name})
+        return Removal(answer["removed"], answer["other_listings"])
+
+    def listings(self) -> Iterator[Listing]:
+        """All that the peer's publisher has listed, in no particular order."""
+        after = None
+        while after != "":
+            page = self._call("GET", "/v1/listings", {"after": after})
+            yield from (_listing({"publisher": page["publisher"], **listing}) for listing in page["listings"])
+            after = page["next"]
+
+    def status(self) -> dict[str, Any]:
+        return self._call("GET", "/v1/status", {})
+
+    def _call(self, method: str, path: str, parameters: _Parameters, body: bytes = b"") -> dict[str, Any]:
+        given = {name: value for name, value in parameters.items() if value is not None and value is not False}
+        query = urlencode({name: "true" if value is True else value for name, value in given.items()}, quote_via=quote)
+        deadline = time.monotonic() + self._patience_s
+        while True:
+            answer, retry_after_s = self._send(method, f"{path}?{query}" if query else path, body)
+            if "error" not in answer:
+                return answer
+            if answer["error"] != "busy":
+                raise MosaicError(answer["error"], answer["message"])
+            if time.monotonic() + retry_after_s > deadline:
+                raise Busy(answer["error"], answer["message"])
+            time.sleep(retry_after_s)
+
+    def _send(self, method: str, target: str, body: bytes) -> tuple[dict[str, Any], float]:
+        # The peer tells pictures from arrays by their content.
+        headers = {"Content-Type": "application/octet-stream", "Authorization": f"Bearer {self._token}"}
+        connection = http.client.HTTPConnection(self._host, timeout=120)
+        try:
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            return json.load(response), float(response.getheader("Retry-After", "1"))
+        finally:
+            connection.close()

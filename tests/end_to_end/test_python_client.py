@@ -1,0 +1,53 @@
+import numpy as np
+import pytest
+
+from demo import make_edited_copy, wallpapers
+from local_network import running_network
+from mosaic_client import Busy, Client, MosaicError, Removal
+
+
+@pytest.fixture
+def client(network):
+    return Client(network.peers[0].url, network.peers[0].token)
+
+
+def test_arrays_of_any_type_and_order_are_one_image(client, new_descriptors):
+    descriptors = new_descriptors()
+    image_id = client.publish(descriptors, name="été & 1+1", title="Oak", rights="CC0")
+    answer = client.search(np.asfortranarray(descriptors[::-1], np.float64), k=1, exhaustive=True)
+    (result,) = answer.results
+    assert (result.id, result.match, result.score, answer.partial) == (image_id, "identical", 1, False)
+    assert result.listings == client.get(image_id) == [item for item in client.listings() if item.id == image_id]
+    assert (result.listings[0].name, result.listings[0].rights) == ("été & 1+1", "CC0")
+    assert client.remove(image_id) == Removal(1, 0)
+    assert client.search(descriptors).results == []
+
+
+def test_finds_a_picture_from_its_copy(client, tmp_path):
+    original = wallpapers()[0]
+    make_edited_copy(original, tmp_path / "copy.jpg")
+    client.publish(str(original))
+    best = client.search((tmp_path / "copy.jpg").read_bytes()).results[0]
+    assert (best.match, best.listings[0].name) == ("copy", original.name)
+    assert client.remove_named(original.name).removed == 1
+
+
+def test_refusals_carry_their_code(network, client, new_descriptors):
+    for call, code in [
+        (lambda: client.publish(np.zeros((480, 640, 3), np.uint8)), "bad_request"),
+        (lambda: client.publish(np.full((5, 128), np.nan)), "bad_request"),
+        (lambda: client.search(b"no picture"), "unsupported_type"),
+        (lambda: client.get("0" * 32), "not_found"),
+        (lambda: Client(network.peers[0].url).publish(new_descriptors()), "unauthorized"),
+    ]:
+        with pytest.raises(MosaicError) as refused:
+            call()
+        assert refused.value.code == code
+
+
+def test_a_peer_without_a_quorum_is_busy(new_descriptors):
+    with running_network(3) as network:
+        for peer in network.peers[1:]:
+            peer.kill()
+        with pytest.raises(Busy):
+            Client(network.peers[0].url, network.peers[0].token, patience_s=0).publish(new_descriptors())
