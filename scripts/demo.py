@@ -12,11 +12,14 @@ from local_network import PROGRAM, REPOSITORY, Network, Peer, first_port, mosaic
 
 PEERS = 8
 PACKAGES = ["lomiri-wallpapers-16.04", "lomiri-wallpapers-20.04"]
+# Flat stripes and a smooth gradient: not photographs, and with too little detail for a copy to be recognised.
+DRAWINGS = ("Painting-Colors", "umang")
 
 
 def wallpapers() -> list[Path]:
     listing = subprocess.run(["dpkg-query", "--listfiles", *PACKAGES], capture_output=True, text=True, check=True)
-    return sorted(Path(line) for line in listing.stdout.splitlines() if line.endswith(".jpg"))
+    files = map(Path, listing.stdout.splitlines())
+    return sorted(file for file in files if file.suffix == ".jpg" and not file.name.startswith(DRAWINGS))
 
 
 def make_edited_copy(original: Path, copy: Path) -> None:
