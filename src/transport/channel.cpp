@@ -38,7 +38,7 @@ Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Re
         add_to_batch(to, sessions_.next_to(to), waiting.frame, waiting.payload);
         flush(waiting.to.address);
       }) {
-  runtime.network.set_receiver([this](Address, std::string_view datagram) { receive(datagram); });
+  runtime.network.set_receiver([this](Address source, std::string_view datagram) { receive(source, datagram); });
 }
 
 void Channel::send(Contact to, Frame frame, std::string_view payload) {
@@ -66,13 +66,17 @@ void Channel::flush(Address to) {
   }
 }
 
-void Channel::receive(std::string_view datagram) {
+void Channel::receive(Address source, std::string_view datagram) {
   const std::optional<Cipher::Opened> opened = cipher_.open(datagram);
   ByteReader reader(opened ? opened->text : std::string_view());
-  const auto frame = reader.read<Frame>();
+  auto frame = reader.read<Frame>();
   if (!reader.ok() || !well_formed(frame, reader.rest())) {
     ++counters_.datagrams_rejected;
     return;
+  }
+  if (frame.host == 0) {
+    frame.host = source.host;
+    frame.port = source.port;
   }
   if (!accept(opened->envelope, frame, reader.rest())) {
     return;

@@ -30,7 +30,7 @@ class Channel {
  private:
   void add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload);
   void flush(Address to);
-  void receive(std::string_view datagram);
+  void receive(Address source, std::string_view datagram);
   bool accept(const Envelope& envelope, const Frame& frame, std::string_view payload);
   void send_hello(Incarnation to, const Frame& refused);
 

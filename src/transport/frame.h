@@ -22,7 +22,8 @@ enum class FrameKind : uint8_t {
 struct Frame {
   // Chosen by the caller, and unique within its incarnation.
   uint32_t call = 0;
-  // The sender's own address. Unlike the packet's source, it cannot be forged.
+  // The sender's own address. Unlike the packet's source, it cannot be forged. A client behind a router does not
+  // know its address, and gives host 0 to be answered at the packet's source.
   uint32_t host = 0;
   uint16_t port = 0;
   FrameKind kind = FrameKind::request;

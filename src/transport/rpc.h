@@ -35,6 +35,7 @@ class Rpc {
   using ReplyHandler = transport::ReplyHandler;
 
   // `self` is the address that others know this peer by. Calls to it skip the network and the cipher.
+  // With host 0, the peer can call from behind a router, and is answered wherever its packets come from.
   Rpc(Runtime& runtime, const NetworkSecret& secret, Address self);
   ~Rpc();
 

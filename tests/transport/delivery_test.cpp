@@ -29,6 +29,11 @@ TEST_F(Delivery, CallToSelfSkipsTheNetwork) {
   EXPECT_EQ(world.fabric().datagrams_sent(), 0);
 }
 
+TEST_F(Delivery, ClientThatDoesNotKnowItsAddressIsAnswered) {
+  Rpc hidden(world.add_host().runtime(), kSecret, {.host = 0, .port = 1});
+  EXPECT_TRUE(world.run(hidden.call({.address = server_host.address()}, kEcho, noise(5000), {})));
+}
+
 TEST_F(Delivery, TimesOutOnTime) {
   world.fabric().isolate(server_host.address());
   EXPECT_FALSE(call(kEcho, "x", {.timeout = 3s}));
