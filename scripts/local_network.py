@@ -59,6 +59,7 @@ class Peer:
     name: str
     pid: int
     url: str
+    address: str
     data: Path
     command: list[str]
     token: str
@@ -85,8 +86,11 @@ class Peer:
 
     def kill(self) -> None:
         os.kill(self.pid, signal.SIGKILL)
+        wait_for(lambda: not self.is_running(), f"{self.name} to die")
+
+    def is_running(self) -> bool:
         # The descriptors, and so the ports, are the last thing that a dying process gives up.
-        wait_for(lambda: not any(Path(f"/proc/{self.pid}").glob("task/*/fd/*")), f"{self.name} to die")
+        return any(Path(f"/proc/{self.pid}").glob("task/*/fd/*"))
 
 
 class Network:
@@ -97,8 +101,8 @@ class Network:
     def peers(self) -> list[Peer]:
         file = json.loads((self.folder / "cluster.json").read_text())
         return [
-            Peer(peer["name"], peer["pid"], peer["http"], Path(peer["data"]), peer["command"], file["token"])
-            for peer in file["peers"]
+            Peer(p["name"], p["pid"], p["http"], p["address"], Path(p["data"]), p["command"], file["token"])
+            for p in file["peers"]
         ]
 
     def cluster(self, command: str, *arguments: object) -> str:

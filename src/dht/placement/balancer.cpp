@@ -16,10 +16,12 @@ constexpr size_t kMaxExtraHolders = 28;
 constexpr double kHeavyRange = 0.3;
 constexpr double kHotRange = 0.7;
 constexpr double kCooledRange = 0.2;
-constexpr double kBusyPeer = 1.12;
-constexpr double kIdlePeer = 0.6;
+constexpr double kBusyPeer = 1.2;
+constexpr double kIdlePeer = 0.72;
 // A move must be clearly worth its copying, or ranges would follow noise.
-constexpr double kLeastGain = 0.15;
+constexpr double kLeastGain = 0.4;
+// Splitting words even out most bursts by themselves, and sooner than ranges can be copied.
+constexpr Duration kPatience = 6s;
 // A busy peer that finds no move worth making probably has a range that is too heavy to move whole.
 constexpr int kTriesBeforeSplit = 3;
 constexpr int kLongestRestSeconds = 10;
@@ -56,6 +58,7 @@ uint8_t natural_depth(size_t peers) {
 void Balancer::tick() {
   if (!wants_to_shed()) {
     fruitless_tries_ = 0;
+    rest_until_ = context_.now() + kPatience;
   }
   std::vector<const Seat*> movable;
   bool moving = shedding_;
@@ -69,7 +72,7 @@ void Balancer::tick() {
       steward_.wish(seat, *wish);
     }
   }
-  if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_ && wants_to_shed()) {
+  if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_) {
     tasks_.spawn(shed(movable[context_.runtime.random.below(movable.size())]->config));
   }
 }
