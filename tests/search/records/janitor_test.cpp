@@ -57,6 +57,10 @@ TEST_F(Tidying, FinishesAPublishWhoseCoordinatorDied) {
   world.run_for(RecordNetwork::kTidyTime);
   EXPECT_EQ(network.fewest_copies(id), 4);
   EXPECT_EQ(network.list(kOurs).size(), 1);
+  const size_t word_holder = network.holders_of({.key = index::kFirstWord}).front();
+  EXPECT_EQ(network.node(word_holder).store().find_posting(index::kFirstWord, {id.key, 0})->version,
+            network.stored_at(holders[0], id).body_version)
+      << "finishing takes no version of its own";
 }
 
 TEST_F(Tidying, TheNextFirstHolderFinishesIt) {

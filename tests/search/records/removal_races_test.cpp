@@ -140,6 +140,18 @@ TEST_F(RemovalRaces, AListingBelowTheFenceIsRefused) {
   EXPECT_EQ(Objection::parse(result.refusals[0].reason).kind, Objection::Kind::below_fence);
 }
 
+TEST_F(RemovalRaces, NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  const uint64_t postings = network.postings_stored();
+  world.host(holders[3]).disk().set_latency(2 * kBriefly, 2 * kBriefly);
+  ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[0], id).fence != dht::Version::none; }));
+  world.run_for(kBriefly);
+  EXPECT_EQ(network.postings_stored(), postings);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
 // Slow links stretch the publish over the whole clean-up, so that the starts below meet each of its steps.
 TEST(RemovalRacesInTime, APublishAtAnyMomentOfAnothersCleanUpKeepsAllItsPostings) {
   RecordNetwork network;
