@@ -98,13 +98,8 @@ Task<> Janitor::sweep(dht::Range range) {
         return !from;
       });
       for (const ImageId id : ids) {
-        // The second pass is only for records that have lost, or never had, their summary.
-        if (kind == layout::kListingKind && store_.version_of(id.key, layout::part_name(layout::kSummaryKind, id))) {
-          continue;
-        }
-        const StoredRecord record = StoredRecord::read(store_, id);
-        if (needs_deleting(record) || !unsettled_listings(record).empty()) {
-          check_later(id, record.has_live_listing() ? kPublishGrace : kRemovalGrace);
+        if (!is_settled(store_, id)) {
+          check_later(id, StoredRecord::read(store_, id).has_live_listing() ? kPublishGrace : kRemovalGrace);
         }
       }
       co_await Sleep(runtime_.clock, 1ms);
@@ -128,7 +123,7 @@ Task<> Janitor::work() {
 
 Task<bool> Janitor::tidy(ImageId id) {
   // Whoever leads the key next, this peer included, begins with a sweep.
-  if (!dht_.leads(id.key)) {
+  if (!dht_.leads(id.key) || is_settled(store_, id)) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read(store_, id);

@@ -101,6 +101,10 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   if (in_flight.over_limit()) {
     co_return overloaded();
   }
+  const dht::Reads::Ticket ticket = co_await dht_.reads().admit_write(deadline);
+  if (!ticket) {
+    co_return Failure{Failure::Kind::busy, "the network is overloaded, and searches go first; try again shortly"};
+  }
   Draft draft = Draft::of(std::move(features));
   // The record goes first: postings without one could never be found again, to be finished or deleted.
   const Outcome<dht::Version> version = co_await save_record(&draft, label, deadline);

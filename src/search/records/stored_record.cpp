@@ -62,4 +62,24 @@ std::optional<Body> StoredRecord::read_body(index::DiskStore& store) const {
   return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
 }
 
+bool is_settled(index::DiskStore& store, ImageId id) {
+  const auto version_of = [&](const std::string& name) {
+    return store.version_of(id.key, name).value_or(dht::Version::none);
+  };
+  const dht::Version summary = version_of(layout::part_name(layout::kSummaryKind, id));
+  // It is missing, or was deleted, or below turns out to come from a publish that is done.
+  bool summary_explained =
+      summary == dht::Version::none || summary == version_of(layout::part_name(layout::kFenceKind, id));
+  bool all_done = true;
+  store.scan_names(layout::kListingKind, id.key, id.key, [&](const dht::Entry& entry) {
+    if (const auto name = layout::parse_name(entry); name && name->id == id && name->name) {
+      const dht::Version done = version_of(layout::slot_name(layout::kDoneKind, id, {*name->publisher, *name->name}));
+      all_done = done >= std::max(entry.version, version_of(layout::tombstone_name(id, *name->publisher)));
+      summary_explained = summary_explained || done == summary;
+    }
+    return all_done;
+  });
+  return all_done && summary_explained;
+}
+
 }  // namespace mosaic::search

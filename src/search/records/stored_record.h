@@ -38,4 +38,9 @@ struct StoredRecord {
   std::optional<Body> read_body(index::DiskStore& store) const;
 };
 
+// True only if nothing is left to finish or clean up, and nearly always then. It looks at names and versions alone,
+// so it never touches the disk.
+// It relies on listings being marked done only after the clean-up that their end called for.
+bool is_settled(index::DiskStore& store, ImageId id);
+
 }  // namespace mosaic::search

@@ -101,6 +101,17 @@ TEST_F(RemovalRaces, ADelayedPublishDoesNotUndoAnAcknowledgedRemoval) {
   EXPECT_EQ(network.postings_stored(), 0);
 }
 
+TEST_F(RemovalRaces, ADelayedPublishIsCleanedUpEvenIfItsRemovalWasSettledFirst) {
+  const dht::Version version = take_version();
+  ASSERT_TRUE(network.remove(kOurs, id, "late"));
+  world.run_for(RecordNetwork::kTidyTime);
+
+  ASSERT_TRUE(deliver_record(RecordNetwork::kOurKey, version).refusals.empty());
+  ASSERT_EQ(network.images_stored(), 4);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
 TEST_F(RemovalRaces, ATombstoneOutlastsCleanUpAndAnotherPublishersReturn) {
   ASSERT_TRUE(network.publish(kTheirs, image));
   const dht::Version version = take_version();
