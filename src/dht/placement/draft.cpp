@@ -83,6 +83,12 @@ const Draft::Slot* Draft::slot_of(PeerId id) const {
   return found == slots_.end() ? nullptr : &*found;
 }
 
+bool Draft::stands_in(const PeerInfo& peer) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.presence == Presence::present && slot.peer.address == peer.address && slot.peer.id != peer.id;
+  });
+}
+
 size_t Draft::present_on(uint32_t machine, PeerId besides) const {
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
     return slot.presence == Presence::present && !slot.retiring && slot.peer.machine == machine &&
@@ -131,7 +137,8 @@ const Candidate* Draft::best_holder(std::span<const Candidate> candidates) const
   return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
-    if (!candidate.can_hold || (slot != nullptr && (slot->holds() || slot->presence != Presence::present))) {
+    if (!candidate.can_hold || stands_in(peer) ||
+        (slot != nullptr && (slot->holds() || slot->presence != Presence::present))) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count_if(
@@ -144,7 +151,7 @@ const Candidate* Draft::best_witness(std::span<const Candidate> candidates) cons
   using Rank = std::tuple<size_t, size_t>;
   return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
-    if (slot_of(peer.id) != nullptr) {
+    if (slot_of(peer.id) != nullptr || stands_in(peer)) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });

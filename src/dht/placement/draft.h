@@ -59,6 +59,8 @@ class Draft {
   };
 
   const Slot* slot_of(PeerId id) const;
+  // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
+  bool stands_in(const PeerInfo& peer) const;
   size_t present_on(uint32_t machine, PeerId besides) const;
   size_t holders_on(uint32_t machine) const;
   size_t present_count() const;

@@ -65,6 +65,17 @@ TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
   EXPECT_FALSE(promoting.finish()->lists(peer(6)));
 }
 
+TEST(Draft, NeverSeatsTwoPeersAtOneAddress) {
+  for (const bool known_dead : {false, true}) {
+    Draft draft(founded(4));
+    if (known_dead) {
+      draft.dismiss(0, false);
+    }
+    draft.recruit(std::vector<Candidate>{{wiped(1)}, {peer(5)}});
+    EXPECT_EQ(draft.finish()->voter_count(), 5);
+  }
+}
+
 TEST(Config, SurvivesTheWire) { EXPECT_EQ(from_wire(to_wire(founded(7))), founded(7)); }
 
 }  // namespace

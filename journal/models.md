@@ -1,0 +1,36 @@
+# Three small models instead of one
+
+## The problem
+
+Epochs, leases, restarts and fills interact, and the starting rules had been checked only in part. One model of them
+all does not fit: voting alone has 3.8 million states at 4 voters.
+
+## The choice
+
+Each model assumes what the one before it shows. `voting` shows one decision an epoch. `leases` takes decisions as
+given and shows that a dropped holder has no lease. `filling` takes both as given and shows that whoever may answer has
+every acknowledged write. It is scaled down to 2 copies and one old disk. Every rule can be switched off, and the tests
+require a counterexample when it is.
+
+| model | size | states | result |
+| --- | --- | --- | --- |
+| voting | 3 voters, 1 forgets | 87,649 | holds |
+| voting | 4 voters, 2 forget | 3,751,049 | holds |
+| leases | 3 voters, 2 epochs | 989,005 | holds |
+| filling | 3 peers, 3 epoch changes | 4,486,124 | holds |
+
+| rule left out | states searched before the counterexample |
+| --- | --- |
+| the larger recovery quorum | 1,774 |
+| starting counts as a promise; learning does | 631; 60,353 |
+| wait for the promise; stop renewing after accepting | 7,478; 2,506 |
+| count a lease from the asking | 2,403 |
+| restarted voters grant nothing | 230,730 |
+| distrust restarts | 1,031 |
+| read several disks; list every set; listed peers keep data | 460,511; 2,492,211; 971,795 |
+| acknowledge in one epoch; the source knows the filler's epoch | 623,668; 760,106 |
+| a fill counts for one admission | 46,544,940 (6 minutes, so not in the test suite) |
+
+## What they do not cover
+
+Seven voters, range splits, clock drift, stand-ins at old addresses and the code itself. The simulator has those.
