@@ -131,8 +131,13 @@ Task<> load(Clock& clock, DiskStore& store, const Settings& settings, const visi
     stalls.push_back(thread_time() - prepared);
   }
   const size_t unsettled_segments = store.totals().segments;
-  for (int tenth = 0; tenth < 10 * settings.settle_seconds; ++tenth) {
+  uint64_t written = 0;
+  for (Time changed = clock.now(); clock.now() < changed + std::chrono::seconds(settings.settle_seconds);) {
     co_await Sleep(clock, 100ms);
+    if (store.totals().bytes_written != written) {
+      written = store.totals().bytes_written;
+      changed = clock.now();
+    }
     most_memory = std::max(most_memory, private_mebibytes());
   }
 
@@ -238,7 +243,8 @@ int main(int argc, char** argv) try {
   app.add_option("--images-per-sync", settings.images_per_sync)->check(CLI::PositiveNumber);
   app.add_option("--lookups-per-search", settings.lookups_per_search);
   app.add_option("--lookups-per-call", settings.lookups_per_call)->check(CLI::PositiveNumber);
-  app.add_option("--settle-seconds", settings.settle_seconds, "Idle time after loading, for the last merges");
+  app.add_option("--settle-seconds", settings.settle_seconds,
+                 "Searching starts when the store has written nothing for this long");
   app.add_option("--efforts", settings.efforts);
   app.add_option("--log-bytes", settings.store.log_file_bytes);
   CLI11_PARSE(app, argc, argv);

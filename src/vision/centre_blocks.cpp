@@ -158,16 +158,17 @@ MOSAIC_AVX2 size_t pick_avx2(std::span<const Rank> ranks, std::span<Rank> least)
 
 MOSAIC_AVX512 inline void products_avx512(const Query& query, const CentreBlock& block, Lanes& products) {
   const __m512i low_half = _mm512_set1_epi8(kLowHalf);
-  __m512i low = _mm512_setzero_si512();
-  // The high halves are left where they are, so this sum is 16 times too great.
-  __m512i high = _mm512_setzero_si512();
+  // Two sums for each half, since a sum takes four cycles to add to. The high halves are left where they are, so their
+  // sums are 16 times too great.
+  std::array<Lanes, 2> low{};
+  std::array<Lanes, 2> high{};
 #pragma unroll
   for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
     const __m512i pairs = _mm512_load_si512(block.groups[group].data());
-    low = _mm512_dpbusd_epi32(low, pairs & low_half, _mm512_set1_epi32(group_of(query.low, group)));
-    high = _mm512_dpbusd_epi32(high, pairs & ~low_half, _mm512_set1_epi32(group_of(query.high, group)));
+    low[group % 2] = _mm512_dpbusd_epi32(low[group % 2], pairs & low_half, _mm512_set1_epi32(group_of(query.low, group)));
+    high[group % 2] = _mm512_dpbusd_epi32(high[group % 2], pairs & ~low_half, _mm512_set1_epi32(group_of(query.high, group)));
   }
-  products = reinterpret_cast<Lanes>(_mm512_add_epi32(low, _mm512_srli_epi32(high, 4)));
+  products = low[0] + low[1] + ((high[0] + high[1]) >> 4);
 }
 
 MOSAIC_AVX512 void rank_avx512(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index,

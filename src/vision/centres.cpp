@@ -16,7 +16,7 @@ namespace mosaic::vision {
 namespace {
 
 constexpr size_t kBlock = 256;
-constexpr int kMaxRounds = 12;
+
 // Training stops when a round moves no more than one code in this many.
 constexpr size_t kSettledShare = 100;
 
@@ -136,8 +136,8 @@ Centres::Centres(std::vector<Code> codes) : codes_(std::move(codes)) {
   check(codes_.size() <= kMaxCentres, "there are at most kMaxCentres centres");
 }
 
-Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed) {
-  check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
+Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed, int max_rounds) {
+ check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
   std::vector<Code> centres = first_centres(sample, count, seed);
   std::vector<uint32_t> assigned(sample.size(), kMaxCentres);
   std::vector<Mean> means(centres.size());
@@ -156,7 +156,7 @@ Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed
         }
       }
     }
-    if (round == kMaxRounds || moved <= sample.size() / kSettledShare) {
+    if (round >= max_rounds || moved <= sample.size() / kSettledShare) {
       break;
     }
     for (size_t centre = 0; centre < centres.size(); ++centre) {

@@ -45,9 +45,9 @@ class Centres {
 
   // Seeded k-means. The result depends only on the arguments, and each of its centres is the nearest of some code of
   // the sample. So it has fewer than `count` if the sample has too few distinct codes: one, if they are all the same.
-  // Takes about 10 ns for each pair of code and centre; 50 to 200 codes a centre are enough.
+  // Takes about 5 ns for each pair of code and centre; 50 to 200 codes a centre are enough.
   // REQUIRES: a sample that is not empty, and a count from 1 to kMaxCentres.
-  static Centres train(std::span<const Code> sample, size_t count, uint64_t seed);
+  static Centres train(std::span<const Code> sample, size_t count, uint64_t seed, int max_rounds = 12);
 
   // Nothing unless `bytes` holds 1 to kMaxCentres whole codes.
   static std::optional<Centres> parse(std::string_view bytes);

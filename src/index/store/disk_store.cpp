@@ -24,6 +24,14 @@ bool takes_room(const dht::Entry& entry) {
   return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes);
 }
 
+dht::Batch entries_before(const dht::Batch& batch, const dht::Entry& end) {
+  dht::Batch before;
+  for (auto entry = batch.begin(); (*entry).name.data() != end.name.data(); ++entry) {
+    before.add(*entry);
+  }
+  return before;
+}
+
 }  // namespace
 
 struct DiskStore::Parts {
@@ -127,16 +135,23 @@ bool DiskStore::apply(const dht::Batch& batch) {
   const bool full = parts_->bytes_below(kGrowthEndsAt) == 0;
   const uint32_t now = parts_->contents.calendar_seconds();
   bool complete = true;
-  dht::Batch winners;
+  // Only winners are logged. Usually all are, and then no copy is made.
+  std::optional<dht::Batch> winners;
   for (const dht::Entry& entry : batch) {
+    bool won = false;
     if (full && takes_room(entry)) {
       complete = complete && version_of(entry.key, entry.name) >= entry.version;
-    } else if (parts_->contents.merge(entry, now)) {
-      winners.add(entry);
+    } else {
+      won = parts_->contents.merge(entry, now);
+    }
+    if (won && winners) {
+      winners->add(entry);
+    } else if (!won && !winners) {
+      winners = entries_before(batch, entry);
     }
   }
-  if (!winners.empty()) {
-    parts_->record({FrameKind::entries, winners.bytes()});
+  if (const dht::Batch& logged = winners ? *winners : batch; !logged.empty()) {
+    parts_->record({FrameKind::entries, logged.bytes()});
   }
   return complete;
 }

@@ -49,12 +49,12 @@ void catch_up(const MergePlan::Input& input, Segment& merged) {
 }  // namespace
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
-  const dht::Key image = posting.id.image;
-  if (image != new_image_ &&
-      std::ranges::none_of(segments_, [&](const auto& segment) { return segment->may_hold(image); })) {
-    new_image_ = image;
-  }
-  const Found found = find_current(std::span(runs_).subspan(image == new_image_ ? segments_.size() : 0), posting.id);
+  const PostingId id = posting.id;
+  const bool is_new = last_new_ && last_new_->image == id.image
+                          ? id.ordinal > last_new_->ordinal
+                          : std::ranges::none_of(runs_, [&](const Run* run) { return run->may_hold(id.image); });
+  last_new_ = is_new ? std::optional(id) : std::nullopt;
+  const Found found = is_new ? Found{} : find_current(runs_, id);
   if (found.run != nullptr) {
     if (found.row().version >= posting.version) {
       return false;
@@ -62,7 +62,8 @@ bool PostingList::merge(const Posting& posting, uint32_t now) {
     found.run->supersede(found.place);
   }
   if (growing_ == nullptr) {
-    growing_ = tails_.emplace_back(OrderedTail{.tail = std::make_shared<Tail>(word_, tree_)}).tail.get();
+    growing_ = tails_.emplace_back(OrderedTail{.tail = std::make_shared<Tail>(word_, tree_, expected_tail_postings_)})
+                   .tail.get();
     list_runs();
   }
   growing_->add(posting, found.any_row, now);
@@ -164,6 +165,7 @@ void PostingList::settle_overrides() {
 }
 
 std::optional<MergePlan> PostingList::plan_flush() {
+  expected_tail_postings_ = growing_ != nullptr ? growing_->row_count(RowKind::posting) * 5 / 4 : 0;
   growing_ = nullptr;
   std::vector<MergePlan::Input> inputs;
   inputs.reserve(tails_.size());
@@ -253,7 +255,6 @@ void PostingList::remove_runs(const std::function<bool(const Run&)>& unwanted) {
 }
 
 void PostingList::list_runs() {
-  new_image_.reset();
   runs_.clear();
   for (const std::shared_ptr<Segment>& segment : segments_) {
     runs_.push_back(segment.get());

@@ -81,8 +81,10 @@ class PostingList {
   Tail* growing_ = nullptr;
   // The segments, then the tails.
   std::vector<Run*> runs_;
-  // No segment has a row of this image. An image's postings tend to arrive together.
-  std::optional<dht::Key> new_image_;
+  // The list has no row of this image with a higher ordinal. A new image's postings arrive together and in order, so
+  // most of them need no search.
+  std::optional<PostingId> last_new_;
+  size_t expected_tail_postings_ = 0;
   Wear wear_;
 };
 

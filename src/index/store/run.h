@@ -36,6 +36,8 @@ class Run {
       : word_(word), tree_(std::move(tree)), grain_(grain) {}
   virtual ~Run() = default;
 
+  // Seldom true for an image that has no row here.
+  virtual bool may_hold(dht::Key image) const = 0;
   // Superseded rows are found too.
   virtual std::optional<Place> find(PostingId id) const = 0;
   // Extends `known`, an earlier result or null, to all rows. Null if the rows themselves are in order.

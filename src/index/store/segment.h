@@ -22,6 +22,7 @@ class Segment final : public Run {
   Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
           std::shared_ptr<const CellTree> tree);
 
+  bool may_hold(dht::Key image) const override;
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> /*known*/) const override { return nullptr; }
   std::span<const Place> overriding_rows() const override;
@@ -30,8 +31,6 @@ class Segment final : public Run {
   CellContents cell(Cell cell) const override;
   void check_cell(Cell cell, uint64_t sum) const override;
 
-  // Seldom true for an image that has no row here.
-  bool may_hold(dht::Key image) const;
   // Reads everything, and marks the segment if any of it is damaged.
   void verify() const;
 

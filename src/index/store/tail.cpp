@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kFirstSlots = 16;
 constexpr size_t kWordsPerSignature = sizeof(Signature) / sizeof(uint32_t);
 
-uint32_t tag_of(PostingId id) { return static_cast<uint32_t>(hash64(bytes_of(id.image), id.ordinal)) | (1U << 31); }
-
 size_t room_for(uint32_t count) { return count == 0 ? 0 : std::bit_ceil(count); }
 
 template <typename KindOfRow>
@@ -23,8 +21,10 @@ uint32_t add_row(std::vector<KindOfRow>& rows, KindOfRow row, dht::Key word) {
 
 }  // namespace
 
-Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree)
-    : Run(word, std::move(tree), Grain::twigs), slots_(kFirstSlots), blocks_(this->tree()->cell_count(Grain::twigs)) {}
+Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree, size_t expected_postings)
+    : Run(word, std::move(tree), Grain::twigs), slots_(kFirstSlots), blocks_(this->tree()->cell_count(Grain::twigs)) {
+  postings_.reserve(expected_postings);
+}
 
 void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
   const Row head{.image = posting.id.image, .version = posting.version, .ordinal = posting.id.ordinal};
@@ -37,11 +37,10 @@ void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
     place = {RowKind::tombstone, add_row(tombstones_, {head, now}, word())};
     set_rows(RowKind::tombstone, tombstones_.data(), tombstones_.size());
   }
-  remember(posting.id, place);
+  add_to_chain(posting.id.image, place);
   if (overrides) {
     overriding_.push_back(place);
   }
-  image_count_ += std::exchange(last_image_, posting.id.image) != posting.id.image ? 1 : 0;
 }
 
 void Tail::add_to_cell(const vision::Code& code, uint32_t row_index) {
@@ -68,36 +67,36 @@ CellContents Tail::cell(Cell cell) const {
   return {reinterpret_cast<const Signature*>(start), start + (room_for(block.count) * kWordsPerSignature), block.count};
 }
 
-size_t Tail::slot_of(PostingId id) const {
-  const uint32_t tag = tag_of(id);
+size_t Tail::slot_of(dht::Key image) const {
   const size_t mask = slots_.size() - 1;
-  size_t at = tag & mask;
-  while (slots_[at].tag != 0 && (slots_[at].tag != tag || unchecked_row(slots_[at].place).id() != id)) {
+  size_t at = hash64(bytes_of(image)) & mask;
+  while (slots_[at].newest && slots_[at].image != image) {
     at = (at + 1) & mask;
   }
   return at;
 }
 
-void Tail::remember(PostingId id, Place place) {
-  if (2 * (postings_.size() + tombstones_.size()) > slots_.size()) {
-    const std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(2 * slots_.size()));
-    const size_t mask = slots_.size() - 1;
-    for (const Slot slot : old) {
-      size_t at = slot.tag & mask;
-      while (slot.tag != 0 && slots_[at].tag != 0) {
-        at = (at + 1) & mask;
-      }
-      if (slot.tag != 0) {
-        slots_[at] = slot;
+void Tail::add_to_chain(dht::Key image, Place place) {
+  if (2 * image_count_ >= slots_.size()) {
+    for (const ImageSlot& slot : std::exchange(slots_, std::vector<ImageSlot>(2 * slots_.size()))) {
+      if (slot.newest) {
+        slots_[slot_of(slot.image)] = slot;
       }
     }
   }
-  slots_[slot_of(id)] = {tag_of(id), place};
+  ImageSlot& slot = slots_[slot_of(image)];
+  image_count_ += slot.newest ? 0 : 1;
+  earlier_[place.kind()].push_back(slot.newest.value_or(place));
+  slot = {image, place};
 }
 
 std::optional<Place> Tail::find(PostingId id) const {
-  const Slot slot = slots_[slot_of(id)];
-  return slot.tag != 0 ? std::optional(slot.place) : std::nullopt;
+  std::optional<Place> place = slots_[slot_of(id.image)].newest;
+  while (place && unchecked_row(*place).ordinal != id.ordinal) {
+    const Place earlier = earlier_[place->kind()][place->index()];
+    place = earlier != *place ? std::optional(earlier) : std::nullopt;
+  }
+  return place;
 }
 
 std::shared_ptr<const RowOrder> Tail::order(std::shared_ptr<const RowOrder> known) const {

@@ -7,11 +7,12 @@ namespace mosaic::index {
 
 class Tail final : public Run {
  public:
-  Tail(dht::Key word, std::shared_ptr<const CellTree> tree);
+  Tail(dht::Key word, std::shared_ptr<const CellTree> tree, size_t expected_postings);
 
   // `now` is in calendar seconds. REQUIRES: every earlier row with the posting's id has been superseded.
   void add(const Posting& posting, bool overrides, uint32_t now);
 
+  bool may_hold(dht::Key image) const override { return slots_[slot_of(image)].newest.has_value(); }
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> known) const override;
   std::span<const Place> overriding_rows() const override { return overriding_; }
@@ -26,24 +27,26 @@ class Tail final : public Run {
     uint32_t start = 0;
     uint32_t count = 0;
   };
-  struct Slot {
-    // Of the id's hash. Zero in an empty slot.
-    uint32_t tag = 0;
-    Place place;
+
+  struct ImageSlot {
+    dht::Key image{};
+    std::optional<Place> newest;
   };
 
   void add_to_cell(const vision::Code& code, uint32_t row_index);
-  void remember(PostingId id, Place place);
-  size_t slot_of(PostingId id) const;
+  void add_to_chain(dht::Key image, Place place);
+  size_t slot_of(dht::Key image) const;
 
   std::vector<PostingRow> postings_;
   std::vector<TombstoneRow> tombstones_;
   std::vector<Place> overriding_;
-  // An open hash table of the newest row for each id.
-  std::vector<Slot> slots_;
+  // An open hash table.
+  std::vector<ImageSlot> slots_;
+  // For each row, the one of the same image that arrived before it, or else the row itself.
+  ByRowKind<std::vector<Place>> earlier_;
   std::vector<Block> blocks_;
   std::vector<uint32_t> arena_;
-  std::optional<dht::Key> last_image_;
+
   uint32_t image_count_ = 0;
 };
 
