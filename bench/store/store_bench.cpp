@@ -93,7 +93,7 @@ vision::Centres train_words(const Settings& settings) {
   return vision::Centres::train(sample, settings.words, 1);
 }
 
-// What a publish stores: postings by word, a record, a listing and a catalogue entry.
+// What a publish stores: postings by word, the parts of a record and a catalogue entry.
 dht::Batch entries_of(size_t image, const std::vector<vision::Code>& codes, const vision::Centres& words) {
   std::vector<std::pair<uint32_t, uint16_t>> by_word;
   for (size_t ordinal = 0; ordinal < codes.size(); ++ordinal) {
@@ -105,9 +105,14 @@ dht::Batch entries_of(size_t image, const std::vector<vision::Code>& codes, cons
     Posting{{image_key(image), ordinal}, dht::Version{1}, PostingValue{.code = codes[ordinal]}}.add_to(batch,
                                                                                                        word_key(word));
   }
-  batch.add({image_key(image), "r", dht::Version{1}, std::string(codes.size() * sizeof(PostingValue), 'r')});
-  batch.add({image_key(image), std::string(41, 'l'), dht::Version{1}, std::string(160, 'l')});
-  batch.add({key_of(image, 'c'), std::string(41, 'c'), dht::Version{1}, std::string(80, 'c')});
+  const auto add = [&](dht::Key key, char kind, size_t name_bytes, size_t value_bytes) {
+    batch.add({key, std::string(name_bytes, kind), dht::Version{1}, std::string(value_bytes, kind)});
+  };
+  add(image_key(image), 'b', 25, codes.size() * sizeof(PostingValue));
+  add(image_key(image), 's', 25, 12);
+  add(image_key(image), 'l', 41, 160);
+  add(image_key(image), 'd', 41, 0);
+  add(key_of(image, 'c'), 'c', 41, 80);
   return batch;
 }
 

@@ -38,6 +38,12 @@ struct Query {
   uint32_t length;
 };
 
+MOSAIC_GENERIC uint32_t group_of(const Code& dimensions, size_t group) {
+  uint32_t bytes = 0;
+  std::memcpy(&bytes, &dimensions[group * kGroupBytes], kGroupBytes);
+  return bytes;
+}
+
 // Writes the query's dot product with each centre of the block.
 using Products = void(const Query& query, const CentreBlock& block, Lanes& products);
 
@@ -95,18 +101,19 @@ MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> 
 }
 
 void products_portable(const Query& query, const CentreBlock& block, Lanes& products) {
-  std::array<uint16_t, kLanes * kGroupBytes> sums{};
+  // Each 16 bits hold two bytes of one centre. A product's sum fits them too.
+  using Pairs = uint16_t __attribute__((vector_size(sizeof(Lanes))));
+  Pairs sums{};
   for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
-    for (size_t i = 0; i < sums.size(); ++i) {
-      const uint8_t pair = block.groups[group][i];
-      const size_t at = (group * kGroupBytes) + (i % kGroupBytes);
-      sums[i] += static_cast<uint16_t>(((pair & kLowHalf) * query.low[at]) + ((pair >> 4) * query.high[at]));
-    }
+    Pairs centres;
+    std::memcpy(&centres, block.groups[group].data(), sizeof centres);
+    const auto low = reinterpret_cast<Pairs>(Lanes{} + group_of(query.low, group));
+    const auto high = reinterpret_cast<Pairs>(Lanes{} + group_of(query.high, group));
+    sums += ((centres & kLowHalf) * (low & kLowHalf)) + (((centres >> 4) & kLowHalf) * (high & kLowHalf)) +
+            (((centres >> 8) & kLowHalf) * (low >> 8)) + ((centres >> 12) * (high >> 8));
   }
-  products = Lanes{};
-  for (size_t i = 0; i < sums.size(); ++i) {
-    products[i / kGroupBytes] += sums[i];
-  }
+  const auto halves = reinterpret_cast<Lanes>(sums);
+  products = (halves & 0xffff) + (halves >> 16);
 }
 
 void rank_portable(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index, Rank* ranks) {
@@ -123,12 +130,6 @@ size_t pick_portable(std::span<const Rank> ranks, std::span<Rank> least) { retur
 
 #define MOSAIC_AVX2 [[gnu::target("avx2")]]
 #define MOSAIC_AVX512 [[gnu::target("avx512f,avx512bw,avx512vl,avx512vnni")]]
-
-MOSAIC_GENERIC int group_of(const Code& dimensions, size_t group) {
-  int bytes = 0;
-  std::memcpy(&bytes, &dimensions[group * kGroupBytes], kGroupBytes);
-  return bytes;
-}
 
 MOSAIC_AVX2 inline void products_avx2(const Query& query, const CentreBlock& block, Lanes& products) {
   const __m256i low_half = _mm256_set1_epi8(kLowHalf);
@@ -165,8 +166,10 @@ MOSAIC_AVX512 inline void products_avx512(const Query& query, const CentreBlock&
 #pragma unroll
   for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
     const __m512i pairs = _mm512_load_si512(block.groups[group].data());
-    low[group % 2] = _mm512_dpbusd_epi32(low[group % 2], pairs & low_half, _mm512_set1_epi32(group_of(query.low, group)));
-    high[group % 2] = _mm512_dpbusd_epi32(high[group % 2], pairs & ~low_half, _mm512_set1_epi32(group_of(query.high, group)));
+    low[group % 2] =
+        _mm512_dpbusd_epi32(low[group % 2], pairs & low_half, _mm512_set1_epi32(group_of(query.low, group)));
+    high[group % 2] =
+        _mm512_dpbusd_epi32(high[group % 2], pairs & ~low_half, _mm512_set1_epi32(group_of(query.high, group)));
   }
   products = low[0] + low[1] + ((high[0] + high[1]) >> 4);
 }

@@ -137,7 +137,7 @@ Centres::Centres(std::vector<Code> codes) : codes_(std::move(codes)) {
 }
 
 Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed, int max_rounds) {
- check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
+  check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
   std::vector<Code> centres = first_centres(sample, count, seed);
   std::vector<uint32_t> assigned(sample.size(), kMaxCentres);
   std::vector<Mean> means(centres.size());

@@ -19,7 +19,9 @@ using Sample = std::span<const Code*>;
 constexpr uint64_t kMaxLeaves = 44'000;
 // With fewer, the leaves come out so uneven that a lookup scans a third more for the same recall.
 constexpr size_t kSamplesPerLeaf = 32;
-constexpr size_t kSamplesPerInnerCentre = 128;
+constexpr size_t kSamplesPerInnerCentre = 64;
+// Twice as many keep 1.5 more of every 100 true neighbours in reach, and double the cost of training.
+constexpr int kRounds = 6;
 constexpr size_t kMaxLeavesOfOneLevel = 48;
 constexpr size_t kMaxLeavesOfTwoLevels = 20'000;
 // The root is read by every lookup and so stays in the cache, which makes its centres cheaper than the others.
@@ -39,7 +41,7 @@ vision::Centres train_children(Sample sample, size_t count, uint64_t seed) {
   for (size_t i = 0; i < codes.size(); ++i) {
     codes[i] = *sample[i * sample.size() / codes.size()];
   }
-  return vision::Centres::train(codes, count, seed);
+  return vision::Centres::train(codes, count, seed, kRounds);
 }
 
 // Reorders the sample by nearest centre, and appends each centre's part to `parts`.

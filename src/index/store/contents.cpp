@@ -88,28 +88,16 @@ void Contents::put_note(std::string_view name, std::string_view value) {
 }
 
 void Contents::scan(dht::Key key, std::string_view name, dht::Key last, const dht::Store::Visitor& visit) {
-  for (dht::Key from = key;;) {
-    std::optional<dht::Key> next = values_.first_key_from(from);
-    if (const auto listed = lists_.lower_bound(from); listed != lists_.end()) {
-      next = std::min(next.value_or(listed->first), listed->first);
-    }
-    if (!next || *next > last || !scan_key(*next, *next == key ? name : std::string_view(), visit) || *next == last) {
+  ValueTable::Walk values(values_, key, name);
+  for (auto listed = lists_.lower_bound(key); listed != lists_.end() && listed->first <= last; ++listed) {
+    const dht::Key word = listed->first;
+    if (!values.visit_before({word, {&kPostingKind, 1}}, visit) ||
+        !scan_postings(word, word == key ? name : std::string_view(), visit)) {
       return;
     }
-    from = dht::Key{static_cast<uint64_t>(*next) + 1};
   }
-}
-
-bool Contents::scan_key(dht::Key key, std::string_view name, const dht::Store::Visitor& visit) {
-  const auto scan_values = [&](auto first_kind, auto end_kind) {
-    return std::all_of(first_kind, end_kind, [&](ValueTable::Kind kind) {
-      return values_.scan({.kind = kind, .key = key, .name = name, .last = key}, visit);
-    });
-  };
-  const std::vector<ValueTable::Kind>& kinds = values_.kinds();
-  const auto after_postings = std::ranges::upper_bound(kinds, ValueTable::Kind{kPostingKind});
-  return scan_values(kinds.begin(), after_postings) && scan_postings(key, name, visit) &&
-         scan_values(after_postings, kinds.end());
+  const std::string after_every_name(dht::kMaxNameBytes + 1, '\xff');
+  values.visit_before({last, after_every_name}, visit);
 }
 
 bool Contents::scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit) {

@@ -51,7 +51,7 @@ class Contents {
 
  private:
   bool has_ended(dht::Key word) const { return values_.version_of(word, kFateName) == dht::Version::final; }
-  bool scan_key(dht::Key key, std::string_view name, const dht::Store::Visitor& visit);
+
   bool scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit);
 
   Clock& clock_;

@@ -165,10 +165,7 @@ void ListSearch::locate_candidates() {
     const Run& run = *candidate.stretch->run;
     candidate.row_index = candidate.stretch->contents.row_indexes[candidate.slot];
     if (candidate.row_index < run.row_count(RowKind::posting)) {
-      const char* row = reinterpret_cast<const char*>(&run.unchecked_row({RowKind::posting, candidate.row_index}));
-      __builtin_prefetch(row);
-      __builtin_prefetch(row + kCacheLineBytes);
-      __builtin_prefetch(row + sizeof(PostingRow) - 1);
+      run.prefetch_row({RowKind::posting, candidate.row_index});
     }
   }
 }

@@ -23,6 +23,8 @@ struct PostingId {
   dht::Key image{};
   uint16_t ordinal = 0;
 
+  // Compares as the id does, without a branch.
+  __uint128_t packed() const { return (__uint128_t{static_cast<uint64_t>(image)} << 64) | ordinal; }
   auto operator<=>(const PostingId&) const = default;
 };
 

@@ -29,6 +29,13 @@ Found find_current(std::span<Run* const> runs, PostingId id) {
   return found;
 }
 
+bool may_hold(std::span<Run* const> runs, dht::Key image) {
+  for (const Run* run : runs) {
+    run->prefetch_image(image);
+  }
+  return std::ranges::any_of(runs, [&](const Run* run) { return run->may_hold(image); });
+}
+
 bool has_input(std::span<const MergePlan::Input> inputs, const Run& run) {
   return std::ranges::any_of(inputs, [&](const MergePlan::Input& input) { return input.run.get() == &run; });
 }
@@ -50,9 +57,8 @@ void catch_up(const MergePlan::Input& input, Segment& merged) {
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
   const PostingId id = posting.id;
-  const bool is_new = last_new_ && last_new_->image == id.image
-                          ? id.ordinal > last_new_->ordinal
-                          : std::ranges::none_of(runs_, [&](const Run* run) { return run->may_hold(id.image); });
+  const bool is_new =
+      last_new_ && last_new_->image == id.image ? id.ordinal > last_new_->ordinal : !may_hold(runs_, id.image);
   last_new_ = is_new ? std::optional(id) : std::nullopt;
   const Found found = is_new ? Found{} : find_current(runs_, id);
   if (found.run != nullptr) {

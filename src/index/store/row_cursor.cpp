@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace mosaic::index {
+namespace {
+
+// The processor's own prefetcher cannot follow so many streams at once.
+constexpr uint32_t kRowsAhead = 12;
+
+}  // namespace
 
 RowCursor::RowCursor(std::vector<Source> sources, std::span<const RowKind> kinds, PostingId from)
     : sources_(std::move(sources)) {
@@ -29,9 +35,14 @@ void RowCursor::advance() {
 bool RowCursor::step(Stream& stream) {
   const Source& source = sources_[stream.source];
   const RowKind kind = stream.place.kind();
-  while (stream.next_rank < source.run->row_count(kind)) {
+  const uint32_t count = source.run->row_count(kind);
+  const auto place_at = [&](uint32_t rank) {
+    return Place(kind, source.order != nullptr ? (*source.order)[kind][rank] : rank);
+  };
+  while (stream.next_rank < count) {
     const uint32_t rank = stream.next_rank++;
-    stream.place = {kind, source.order != nullptr ? (*source.order)[kind][rank] : rank};
+    stream.place = place_at(rank);
+    source.run->prefetch_row(place_at(std::min(rank + kRowsAhead, count - 1)));
     if (source.superseded->contains(stream.place)) {
       continue;
     }
@@ -48,10 +59,10 @@ bool RowCursor::step(Stream& stream) {
 
 void RowCursor::sink_first() {
   for (size_t at = 0, child = 1; child < heap_.size(); at = child, child = (2 * at) + 1) {
-    if (child + 1 < heap_.size() && heap_[child + 1].id < heap_[child].id) {
+    if (child + 1 < heap_.size() && heap_[child + 1].id.packed() < heap_[child].id.packed()) {
       ++child;
     }
-    if (heap_[at].id <= heap_[child].id) {
+    if (heap_[at].id.packed() <= heap_[child].id.packed()) {
       return;
     }
     std::swap(heap_[at], heap_[child]);

@@ -38,6 +38,7 @@ class Run {
 
   // Seldom true for an image that has no row here.
   virtual bool may_hold(dht::Key image) const = 0;
+  virtual void prefetch_image(dht::Key image) const = 0;
   // Superseded rows are found too.
   virtual std::optional<Place> find(PostingId id) const = 0;
   // Extends `known`, an earlier result or null, to all rows. Null if the rows themselves are in order.
@@ -62,6 +63,13 @@ class Run {
   // REQUIRES: the row exists.
   const Row& unchecked_row(Place place) const {
     return *reinterpret_cast<const Row*>(rows_[place.kind()] + (size_t{place.index()} * row_bytes(place.kind())));
+  }
+  // REQUIRES: the row exists.
+  void prefetch_row(Place place) const {
+    const auto* start = reinterpret_cast<const char*>(&unchecked_row(place));
+    __builtin_prefetch(start);
+    __builtin_prefetch(start + (row_bytes(place.kind()) / 2));
+    __builtin_prefetch(start + row_bytes(place.kind()) - 1);
   }
   // How many rows of the kind have a lower id. `order` is what `order` gave.
   uint32_t rank_of(PostingId id, RowKind kind, const RowOrder* order) const;

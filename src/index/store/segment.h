@@ -23,6 +23,9 @@ class Segment final : public Run {
           std::shared_ptr<const CellTree> tree);
 
   bool may_hold(dht::Key image) const override;
+  void prefetch_image(dht::Key image) const override {
+    __builtin_prefetch(&filter_[FilterBlock::block_of(FilterBlock::hash_of(image), filter_.size())]);
+  }
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> /*known*/) const override { return nullptr; }
   std::span<const Place> overriding_rows() const override;

@@ -202,9 +202,7 @@ void SegmentBuilder::write_cells(std::string& out) {
         count += input.cells[index] - first_cell < filled.size() ? 1 : 0;
       }
       for (const uint32_t index : std::span(picked).first(count)) {
-        const vision::Code& code = code_of(run.unchecked_row({RowKind::posting, index}));
-        __builtin_prefetch(&code.front());
-        __builtin_prefetch(&code.back());
+        run.prefetch_row({RowKind::posting, index});
       }
       for (const uint32_t index : std::span(picked).first(count)) {
         const Cell cell = input.cells[index];

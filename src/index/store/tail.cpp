@@ -69,7 +69,7 @@ CellContents Tail::cell(Cell cell) const {
 
 size_t Tail::slot_of(dht::Key image) const {
   const size_t mask = slots_.size() - 1;
-  size_t at = hash64(bytes_of(image)) & mask;
+  size_t at = first_slot_of(image);
   while (slots_[at].newest && slots_[at].image != image) {
     at = (at + 1) & mask;
   }
@@ -108,11 +108,21 @@ std::shared_ptr<const RowOrder> Tail::order(std::shared_ptr<const RowOrder> know
   for (const RowKind kind : kRowKinds) {
     const std::span<const uint32_t> old = known ? (*known)[kind] : std::span<const uint32_t>();
     const auto id_of = [&](uint32_t index) { return unchecked_row({kind, index}).id(); };
-    std::vector<uint32_t> added(row_count(kind) - old.size());
-    std::ranges::generate(added, [next = old.size()]() mutable { return static_cast<uint32_t>(next++); });
-    std::ranges::sort(added, {}, id_of);
-    (*order)[kind].resize(row_count(kind));
-    std::ranges::merge(old, added, (*order)[kind].begin(), {}, id_of, id_of);
+    std::vector<std::pair<PostingId, uint32_t>> added;
+    added.reserve(row_count(kind) - old.size());
+    for (auto index = static_cast<uint32_t>(old.size()); index < row_count(kind); ++index) {
+      added.emplace_back(id_of(index), index);
+    }
+    std::ranges::sort(added, [](const auto& a, const auto& b) { return a.first.packed() < b.first.packed(); });
+    std::vector<uint32_t>& merged = (*order)[kind];
+    merged.reserve(row_count(kind));
+    auto copied = old.begin();
+    for (const auto& [id, index] : added) {
+      const auto after = std::ranges::upper_bound(copied, old.end(), id, {}, id_of);
+      merged.insert(merged.end(), std::exchange(copied, after), after);
+      merged.push_back(index);
+    }
+    merged.insert(merged.end(), copied, old.end());
   }
   return order;
 }

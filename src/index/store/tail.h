@@ -13,6 +13,7 @@ class Tail final : public Run {
   void add(const Posting& posting, bool overrides, uint32_t now);
 
   bool may_hold(dht::Key image) const override { return slots_[slot_of(image)].newest.has_value(); }
+  void prefetch_image(dht::Key image) const override { __builtin_prefetch(&slots_[first_slot_of(image)]); }
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> known) const override;
   std::span<const Place> overriding_rows() const override { return overriding_; }
@@ -35,6 +36,7 @@ class Tail final : public Run {
 
   void add_to_cell(const vision::Code& code, uint32_t row_index);
   void add_to_chain(dht::Key image, Place place);
+  size_t first_slot_of(dht::Key image) const { return hash64(bytes_of(image)) & (slots_.size() - 1); }
   size_t slot_of(dht::Key image) const;
 
   std::vector<PostingRow> postings_;

@@ -71,7 +71,7 @@ ValueExtent ValueFile::add(const dht::Entry& entry) {
   }
   values.append(entry.value);
   seal(values, extent.offset, seed_of(entry.key, entry.version));
-  draft_->directory.add({entry.key, entry.name, entry.version, bytes_of(extent.size)});
+  draft_->directory.add({entry.key, entry.name, entry.version, bytes_of(uint32_t{extent.size})});
   return extent;
 }
 

@@ -12,7 +12,7 @@
 
 namespace mosaic::index {
 
-struct ValueExtent {
+struct [[gnu::packed]] ValueExtent {
   uint32_t offset = 0;
   uint32_t size = 0;
 };

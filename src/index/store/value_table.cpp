@@ -11,9 +11,9 @@ constexpr uint64_t kWasteShare = 5;
 // Files below this share of the usual size are small, and so is waste.
 constexpr uint64_t kSmallShare = 16;
 constexpr size_t kMaxSmallFiles = 8;
-// One call of `move_out_some` takes a fraction of a millisecond: passing an entry counts as copying 64 bytes.
+// One call of `move_out_some` takes a fraction of a millisecond: passing an entry counts as copying 32 bytes.
 constexpr uint64_t kMoveStepBytes = uint64_t{256} * 1024;
-constexpr uint64_t kPassedEntryBytes = 64;
+constexpr uint64_t kPassedEntryBytes = 32;
 
 }  // namespace
 
@@ -33,8 +33,9 @@ size_t ValueTable::load(const Manifest& manifest) {
       };
       if (std::ranges::none_of(dropped_, covers)) {
         // In a tie the later copy wins, since it may be the repair of a damaged one.
-        if (auto& named = slot_for(entry.key, entry.name); named.second.version <= entry.version) {
-          assign(named, {entry.version, &file, extent});
+        if (const NameIndex::Position position = find_or_add(entry.key, entry.name);
+            position.slot().version <= entry.version) {
+          assign(position, {entry.version, number, extent});
         }
       }
     });
@@ -53,23 +54,30 @@ void ValueTable::describe(Manifest& manifest) const {
 }
 
 bool ValueTable::merge(const dht::Entry& entry) {
-  auto& named = slot_for(entry.key, entry.name);
+  const NameIndex::Position position = find_or_add(entry.key, entry.name);
+  const ValueSlot stored = position.slot();
   // A repeat is acknowledged on the strength of the stored copy, so that has to be readable.
-  if (named.second.file != nullptr &&
-      (named.second.version > entry.version || (named.second.version == entry.version && read(named)))) {
+  if (stored.file != 0 && (stored.version > entry.version || (stored.version == entry.version && read(position)))) {
     return false;
   }
-  store(named, entry);
+  store(position, entry);
   return true;
 }
 
-void ValueTable::drop(dht::Range range) {
-  for (auto& [kind, slots] : slots_) {
-    auto named = slots.lower_bound(NameView{range.first, {}});
-    while (named != slots.end() && range.contains(named->first.first)) {
-      assign(*named, {});
-      named = slots.erase(named);
+template <typename Visit>
+void ValueTable::for_each_in(dht::Range range, Visit visit) const {
+  for (const auto& [kind, index] : indexes_) {
+    for (auto position = index.lower_bound({range.first, {}});
+         !position.at_end() && range.contains(position.name().first); position.advance()) {
+      visit(position);
     }
+  }
+}
+
+void ValueTable::drop(dht::Range range) {
+  for_each_in(range, [this](NameIndex::Position position) { assign(position, {}); });
+  for (auto& [kind, index] : indexes_) {
+    index.erase(range);
   }
   growing_ = nullptr;
   std::erase_if(dropped_, [&](const DroppedRange& old) {
@@ -80,39 +88,30 @@ void ValueTable::drop(dht::Range range) {
 }
 
 std::optional<dht::Version> ValueTable::version_of(dht::Key key, std::string_view name) const {
-  const auto slots = slots_.find(kind_of(name));
-  if (slots == slots_.end()) {
-    return std::nullopt;
-  }
-  const auto named = slots->second.find(NameView{key, name});
-  const bool stored = named != slots->second.end() && named->second.file != nullptr;
-  return stored ? std::optional(named->second.version) : std::nullopt;
+  const std::optional<NameIndex::Position> position = find(key, name);
+  return position ? std::optional(dht::Version{position->slot().version}) : std::nullopt;
 }
 
 std::optional<dht::Entry> ValueTable::get(dht::Key key, std::string_view name) {
-  const auto slots = slots_.find(kind_of(name));
-  if (slots == slots_.end()) {
-    return std::nullopt;
-  }
-  const auto named = slots->second.find(NameView{key, name});
-  return named != slots->second.end() ? read(*named) : std::nullopt;
+  const std::optional<NameIndex::Position> position = find(key, name);
+  return position ? read(*position) : std::nullopt;
 }
 
 bool ValueTable::scan(const Scan& scan, const dht::Store::Visitor& visit) {
-  const auto slots = slots_.find(scan.kind);
-  if (slots == slots_.end()) {
+  const NameIndex* index = index_of(scan.kind);
+  if (index == nullptr) {
     return true;
   }
-  for (auto named = slots->second.lower_bound(NameView{scan.key, scan.name}); named != slots->second.end(); ++named) {
-    const auto& [key, name] = named->first;
+  for (auto position = index->lower_bound({scan.key, scan.name}); !position.at_end(); position.advance()) {
+    const auto [key, name] = position.name();
     if (key > scan.last || !name.starts_with(scan.prefix)) {
       break;
     }
-    if (named->second.file == nullptr) {
+    if (position.slot().file == 0) {
       continue;
     }
     const std::optional<dht::Entry> entry =
-        scan.with_values ? read(*named) : dht::Entry{key, name, named->second.version, {}};
+        scan.with_values ? read(position) : dht::Entry{key, name, position.slot().version, {}};
     if (entry && !visit(*entry)) {
       return false;
     }
@@ -120,14 +119,29 @@ bool ValueTable::scan(const Scan& scan, const dht::Store::Visitor& visit) {
   return true;
 }
 
-std::optional<dht::Key> ValueTable::first_key_from(dht::Key key) const {
-  std::optional<dht::Key> first;
-  for (const auto& [kind, slots] : slots_) {
-    if (const auto named = slots.lower_bound(NameView{key, {}}); named != slots.end()) {
-      first = std::min(first.value_or(named->first.first), named->first.first);
+ValueTable::Walk::Walk(ValueTable& table, dht::Key key, std::string_view name) : table_(table) {
+  for (const auto& [kind, index] : table.indexes_) {
+    if (const NameIndex::Position position = index.lower_bound({key, name}); !position.at_end()) {
+      positions_.push_back(position);
     }
   }
-  return first;
+}
+
+bool ValueTable::Walk::visit_before(NameIndex::Name end, const dht::Store::Visitor& visit) {
+  while (!positions_.empty()) {
+    const auto next = std::ranges::min_element(positions_, {}, &NameIndex::Position::name);
+    if (next->name() >= end) {
+      break;
+    }
+    if (const std::optional<dht::Entry> entry = table_.read(*next); entry && !visit(*entry)) {
+      return false;
+    }
+    next->advance();
+    if (next->at_end()) {
+      positions_.erase(next);
+    }
+  }
+  return true;
 }
 
 uint64_t ValueTable::bytes_in(dht::Range range) const {
@@ -136,14 +150,11 @@ uint64_t ValueTable::bytes_in(dht::Range range) const {
     return known->second;
   }
   uint64_t bytes = 0;
-  for (const auto& [kind, slots] : slots_) {
-    for (auto named = slots.lower_bound(NameView{range.first, {}});
-         named != slots.end() && range.contains(named->first.first); ++named) {
-      if (named->second.file != nullptr) {
-        bytes += ValueFile::entry_bytes(named->first.second.size(), named->second.extent.size);
-      }
+  for_each_in(range, [&](NameIndex::Position position) {
+    if (const ValueSlot slot = position.slot(); slot.file != 0) {
+      bytes += ValueFile::entry_bytes(position.name().second.size(), slot.extent.size);
     }
-  }
+  });
   if (measured_.size() == kMaxMeasuredRanges) {
     measured_.erase(measured_.begin());
   }
@@ -204,19 +215,27 @@ bool ValueTable::choose_files_to_empty() {
 }
 
 std::optional<ValueTable::Cursor> ValueTable::move_out_some(const Cursor& from) {
+  std::vector<FileNumber> chosen;
+  for (const auto& [number, file] : files_) {
+    if (file.being_emptied && file.live_bytes > 0) {
+      chosen.push_back(number);
+    }
+  }
   uint64_t work = 0;
-  for (auto slots = slots_.lower_bound(from.kind); slots != slots_.end(); ++slots) {
-    auto named = slots->second.lower_bound(slots->first == from.kind ? NameView{from.key, from.name} : NameView{});
-    for (; named != slots->second.end(); ++named) {
+  for (auto indexed = indexes_.lower_bound(from.kind); !chosen.empty() && indexed != indexes_.end(); ++indexed) {
+    const auto& [kind, index] = *indexed;
+    auto position = index.lower_bound(kind == from.kind ? NameIndex::Name{from.key, from.name} : NameIndex::Name{});
+    for (; !position.at_end(); position.advance()) {
       if (work >= kMoveStepBytes) {
-        return Cursor{slots->first, named->first.first, named->first.second};
+        return Cursor{kind, position.name().first, std::string(position.name().second)};
       }
       work += kPassedEntryBytes;
-      if (named->second.file != nullptr && named->second.file->being_emptied) {
-        if (const std::optional<dht::Entry> entry = read(*named)) {
-          store(*named, *entry);
-          work += entry->value.size();
-        }
+      if (!std::ranges::binary_search(chosen, FileNumber{position.slot().file})) {
+        continue;
+      }
+      if (const std::optional<dht::Entry> entry = read(position)) {
+        store(position, *entry);
+        work += entry->value.size();
       }
     }
   }
@@ -239,51 +258,63 @@ void ValueTable::suspect(FileNumber number) {
   }
 }
 
-ValueTable::Slots::value_type& ValueTable::slot_for(dht::Key key, std::string_view name) {
-  const auto [slots, new_kind] = slots_.try_emplace(kind_of(name));
-  if (new_kind) {
-    kinds_.insert(std::ranges::lower_bound(kinds_, slots->first), slots->first);
-  }
-  return *slots->second.try_emplace(Name{key, name}).first;
+const NameIndex* ValueTable::index_of(Kind kind) const {
+  const auto indexed = indexes_.find(kind);
+  return indexed != indexes_.end() ? &indexed->second : nullptr;
 }
 
-void ValueTable::assign(Slots::value_type& named, Slot slot) {
-  const auto& [key, name] = named.first;
-  const auto tally = [&](const Slot& counted, int sign) {
-    if (counted.file == nullptr) {
+std::optional<NameIndex::Position> ValueTable::find(dht::Key key, std::string_view name) const {
+  const NameIndex* index = index_of(kind_of(name));
+  if (index == nullptr) {
+    return std::nullopt;
+  }
+  const NameIndex::Position position = index->lower_bound({key, name});
+  const bool stored = !position.at_end() && position.name() == NameIndex::Name{key, name} && position.slot().file != 0;
+  return stored ? std::optional(position) : std::nullopt;
+}
+
+NameIndex::Position ValueTable::find_or_add(dht::Key key, std::string_view name) {
+  return indexes_[kind_of(name)].insert({key, name});
+}
+
+void ValueTable::assign(NameIndex::Position position, ValueSlot slot) {
+  const auto [key, name] = position.name();
+  const auto tally = [&](ValueSlot counted, int sign) {
+    if (counted.file == 0) {
       return;
     }
     const uint64_t bytes = sign * ValueFile::entry_bytes(name.size(), counted.extent.size);
-    counted.file->live_bytes += bytes;
+    files_.at(FileNumber{counted.file}).live_bytes += bytes;
     counts_[kind_of(name)] += counted.extent.size > 0 ? sign : 0;
     for (auto& [range, total] : measured_) {
       total += range.contains(key) ? bytes : 0;
     }
   };
-  tally(named.second, -1);
+  tally(position.slot(), -1);
   tally(slot, 1);
-  named.second = slot;
+  indexes_.at(kind_of(name)).set(position, slot);
 }
 
-void ValueTable::store(Slots::value_type& named, const dht::Entry& entry) {
+void ValueTable::store(NameIndex::Position position, const dht::Entry& entry) {
   if (growing_ == nullptr) {
     const FileNumber number = store_files_.take_number();
     growing_ = &files_.emplace(number, File{ValueFile(number, 2 * file_bytes_)}).first->second;
   }
-  assign(named, {entry.version, growing_, growing_->file.add(entry)});
+  assign(position, {entry.version, growing_->file.number(), growing_->file.add(entry)});
 }
 
-std::optional<dht::Entry> ValueTable::read(Slots::value_type& named) {
-  const auto& [key, name] = named.first;
-  const Slot slot = named.second;
-  if (slot.file == nullptr) {
+std::optional<dht::Entry> ValueTable::read(NameIndex::Position position) {
+  const auto [key, name] = position.name();
+  const ValueSlot slot = position.slot();
+  if (slot.file == 0) {
     return std::nullopt;
   }
-  if (const std::optional<std::string_view> value = slot.file->file.read(key, slot.version, slot.extent)) {
+  File& file = files_.at(FileNumber{slot.file});
+  if (const std::optional<std::string_view> value = file.file.read(key, slot.version, slot.extent)) {
     return dht::Entry{key, name, slot.version, *value};
   }
-  slot.file->suspect = true;
-  assign(named, {});
+  file.suspect = true;
+  assign(position, {});
   on_loss_(key);
   return std::nullopt;
 }

@@ -10,6 +10,7 @@
 
 #include "dht/store.h"
 #include "index/store/manifest.h"
+#include "index/store/name_index.h"
 #include "index/store/value_file.h"
 
 namespace mosaic::index {
@@ -42,6 +43,19 @@ class ValueTable {
     std::string name;
   };
 
+  // Goes through the entries of all kinds in order. No entry may be added or dropped meanwhile.
+  class Walk {
+   public:
+    Walk(ValueTable& table, dht::Key key, std::string_view name);
+    // False if the visitor stopped it.
+    bool visit_before(NameIndex::Name end, const dht::Store::Visitor& visit);
+
+   private:
+    ValueTable& table_;
+    // One for each kind that has more entries.
+    std::vector<NameIndex::Position> positions_;
+  };
+
   // `on_loss` hears of each entry that turns out to be damaged, which from then on is not stored.
   ValueTable(StoreFiles& files, uint64_t file_bytes, std::function<void(dht::Key)> on_loss)
       : store_files_(files), file_bytes_(file_bytes), on_loss_(std::move(on_loss)) {}
@@ -61,9 +75,6 @@ class ValueTable {
   std::optional<dht::Entry> get(dht::Key key, std::string_view name);
   // False if the visitor stopped it.
   bool scan(const Scan& scan, const dht::Store::Visitor& visit);
-  // The kinds that have had entries, in order.
-  const std::vector<Kind>& kinds() const { return kinds_; }
-  std::optional<dht::Key> first_key_from(dht::Key key) const;
   uint64_t count_of_kind(Kind kind) const { return counts_[kind]; }
   uint64_t bytes_in(dht::Range range) const;
 
@@ -88,32 +99,24 @@ class ValueTable {
     bool suspect = false;
     bool being_emptied = false;
   };
-  struct Slot {
-    dht::Version version{};
-    // Null once the value is lost.
-    File* file = nullptr;
-    ValueExtent extent;
-  };
-  using Name = std::pair<dht::Key, std::string>;
-  using NameView = std::pair<dht::Key, std::string_view>;
-  struct NameOrder {
-    using is_transparent = void;
-    bool operator()(NameView a, NameView b) const { return a < b; }
-  };
-  using Slots = std::map<Name, Slot, NameOrder>;
 
-  Slots::value_type& slot_for(dht::Key key, std::string_view name);
-  void assign(Slots::value_type& named, Slot slot);
-  void store(Slots::value_type& named, const dht::Entry& entry);
-  std::optional<dht::Entry> read(Slots::value_type& named);
+  // Null if the kind has never had an entry.
+  const NameIndex* index_of(Kind kind) const;
+  std::optional<NameIndex::Position> find(dht::Key key, std::string_view name) const;
+  NameIndex::Position find_or_add(dht::Key key, std::string_view name);
+  void assign(NameIndex::Position position, ValueSlot slot);
+  void store(NameIndex::Position position, const dht::Entry& entry);
+  std::optional<dht::Entry> read(NameIndex::Position position);
+  template <typename Visit>
+  void for_each_in(dht::Range range, Visit visit) const;
   bool is_wasteful(const File& file, bool many_small) const;
   bool has_many_small_files() const;
 
   StoreFiles& store_files_;
   uint64_t file_bytes_;
   std::function<void(dht::Key)> on_loss_;
-  std::map<Kind, Slots> slots_;
-  std::vector<Kind> kinds_;
+  std::map<Kind, NameIndex> indexes_;
+
   std::array<uint32_t, 256> counts_{};
   std::map<FileNumber, File> files_;
   File* growing_ = nullptr;

@@ -10,6 +10,7 @@
 
 #include "index/store/disk_store.h"
 #include "runtime/simulated/world.h"
+#include "tests/index/clusters.h"
 
 namespace mosaic::index::testing {
 
@@ -93,13 +94,7 @@ class StoreRig {
 
   uint64_t draw(uint64_t bound) { return world.random().below(bound); }
 
-  vision::Code random_code() {
-    vision::Code code;
-    for (uint8_t& byte : code) {
-      byte = static_cast<uint8_t>(world.random()() & 0x77);
-    }
-    return code;
-  }
+  vision::Code random_code() { return index::random_code(world.random()); }
 
   // Saves `images` new images of `postings_each` random codes, a few at a time.
   std::vector<Posting> save_images(dht::Key word, size_t images, uint16_t postings_each) {

@@ -1,0 +1,47 @@
+#include "vision/centre_blocks.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace mosaic::vision {
+namespace {
+
+std::vector<Code> random_codes(size_t count, std::mt19937& random) {
+  std::vector<Code> codes(count);
+  for (Code& code : codes) {
+    const unsigned kind = random() % 6;
+    std::ranges::generate(code, [&] { return static_cast<uint8_t>(kind == 0 ? 0 : (kind == 1 ? 0xff : random())); });
+  }
+  return codes;
+}
+
+TEST(CentreBlocks, EveryKernelAgreesWithPlainDistances) {
+  std::mt19937 random(1);
+  for (const size_t count : {1, 15, 16, 17, 100, 256}) {
+    const std::vector<Code> centres = random_codes(count, random);
+    std::vector<CentreBlock> blocks;
+    CentreBlock::append(blocks, centres);
+    for (const Code& code : random_codes(30, random)) {
+      std::vector<Rank> expected;
+      for (uint32_t i = 0; i < count; ++i) {
+        expected.push_back((distance(code, centres[i]) << 16) | i);
+      }
+      std::ranges::sort(expected);
+
+      for (const BlockKernels& kernels : supported_block_kernels()) {
+        SCOPED_TRACE(kernels.name);
+        EXPECT_EQ(kernels.nearest(code, blocks), expected.front());
+        std::vector<Rank> ranks(blocks.size() * CentreBlock::kCentres);
+        kernels.rank(code, blocks, 0, ranks.data());
+        std::vector<Rank> least(count + 3);
+        least.resize(kernels.pick(ranks, least));
+        EXPECT_EQ(least, expected);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::vision
