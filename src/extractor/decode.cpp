@@ -10,7 +10,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <memory>
+#include <optional>
 
 #include "runtime/check.h"
 
@@ -28,8 +30,24 @@ constexpr std::array kLoaders = {"VipsForeignLoadJpeg", "VipsForeignLoadPng",   
 constexpr double kWorkingPixels = 160'000;
 constexpr double kMaxWorkingSide = 1600;
 
-constexpr int kThumbnailSide = 128;
-constexpr int kThumbnailQuality = 60;
+constexpr int kThumbnailSide = 160;
+constexpr int kThumbnailQuality = 50;
+
+std::optional<vision::Refusal> check_format(const vips::VSource& source) {
+  const char* loader = vips_foreign_find_load_source(source.get_source());
+  vips_error_clear();
+  const auto is_loader = [&](const char* known) { return std::string_view(loader).starts_with(known); };
+  if (loader != nullptr && std::ranges::any_of(kLoaders, is_loader)) {
+    return std::nullopt;
+  }
+  // libvips knows a TIFF by its directory, which usually comes last.
+  const unsigned char* start = vips_source_sniff(source.get_source(), 4);
+  if (start != nullptr && (std::memcmp(start, "II*\0", 4) == 0 || std::memcmp(start, "MM\0*", 4) == 0)) {
+    return vision::Refusal{Kind::unreadable, "the picture is damaged or cut off (its TIFF directory is missing)"};
+  }
+  return vision::Refusal{Kind::unsupported,
+                         "this is not a JPEG, PNG, TIFF, WebP, GIF, JPEG 2000, HEIC or AVIF picture"};
+}
 
 int working_long_side(int width, int height) {
   const double elongation = static_cast<double>(std::max(width, height)) / std::min(width, height);
@@ -57,7 +75,7 @@ vision::Refusal explain(const vips::VError& error) {
   }
   std::string cause = text.substr(0, text.find('\n'));
   std::erase_if(cause, [](char letter) { return letter < ' ' || letter > '~'; });
-  return {Kind::unreadable, fmt::format("the picture is damaged or cut off ({:.200})", cause)};
+  return {Kind::unreadable, fmt::format("the picture is damaged, cut off or of a rare kind ({:.200})", cause)};
 }
 
 }  // namespace
@@ -77,15 +95,9 @@ void start_decoders() {
 std::variant<Picture, vision::Refusal> decode(int file) {
   try {
     const vips::VSource source = vips::VSource::new_from_descriptor(file);
-    const char* loader = vips_foreign_find_load_source(source.get_source());
-    if (loader == nullptr || std::ranges::none_of(kLoaders, [&](const char* known) {
-          return std::string_view(loader).starts_with(known);
-        })) {
-      vips_error_clear();
-      return vision::Refusal{Kind::unsupported,
-                             "this is not a JPEG, PNG, TIFF, WebP, GIF, JPEG 2000, HEIC or AVIF picture"};
+    if (std::optional<vision::Refusal> refusal = check_format(source)) {
+      return *std::move(refusal);
     }
-
     const VImage header = VImage::new_from_source(source, "");
     const int width = header.width();
     const int height = header.height();

@@ -15,43 +15,31 @@ namespace {
 
 // A quarter of OpenCV's default, so that skies and skin have candidates too.
 constexpr double kContrastThreshold = 0.01;
-constexpr size_t kMaxCandidates = 5000;
-constexpr float kSizePower = 0.5;
-constexpr float kRespPower = 1;
-constexpr float kCrowd = 0.3;
-constexpr float kRadius = 0.08;
-constexpr float kSame = 0.7;
-constexpr float kCrowd2 = 0;
-constexpr float kCanon = 1;
-constexpr float kBorder = 0;
-constexpr float kCap = 1;
-constexpr float kSizeCap = 1000;
-constexpr float kEdge = 10;
+constexpr int kMaxCandidates = 5000;
+
+// Features crowd each other within this fraction of the square root of the picture's area.
+constexpr float kCrowdingRadius = 0.08F;
+// SIFT gives some points two directions, and the second says less than a new point would.
+constexpr float kSecondDirectionMerit = 0.7F;
 
 struct Candidate {
-  cv::KeyPoint point;
-  float merit = 0;
-  // How many chosen features lie near it.
-  float crowding = 0;
+  // Large features survive reduction, blur and JPEG; strong ones survive noise.
+  explicit Candidate(const cv::KeyPoint& found) : point(found), merit(std::sqrt(found.response * found.size)) {}
 
-  float priority() const { return merit / (1 + (kCrowd * crowding) + kCrowd2 * crowding * crowding); }
+  // Falls so fast with crowding that no text or ornament, however strong, gets much more than its area's share.
+  float priority() const { return merit / (20 + (crowding * (2 + crowding))); }
+
+  cv::KeyPoint point;
+  float merit;
+  // The chosen features around it, each counted by its nearness.
+  float crowding = 0;
 };
 
-std::vector<cv::KeyPoint> choose(const std::vector<cv::KeyPoint>& points, cv::Size picture) {
-  std::vector<Candidate> candidates;
-  for (const cv::KeyPoint& point : points) {
-    Candidate c{point};
-    c.merit =
-        std::pow(std::min(kCap, c.point.response), kRespPower) * std::pow(std::min(kSizeCap, c.point.size), kSizePower);
-    const float room =
-        std::min({c.point.pt.x, c.point.pt.y, picture.width - c.point.pt.x, picture.height - c.point.pt.y});
-    if (kBorder > 0) c.merit *= std::min(1.F, room / (kBorder * c.point.size));
-    candidates.push_back(c);
-  }
-  std::ranges::sort(candidates, {}, [](const Candidate& c) {
-    return std::tie(c.point.pt.y, c.point.pt.x, c.point.size, c.point.angle);
-  });
-  const float radius_squared = kRadius * kRadius * static_cast<float>(picture.area());
+std::vector<cv::KeyPoint> choose(std::vector<cv::KeyPoint> found, cv::Size picture) {
+  // A full order, so that ties always fall the same way.
+  std::ranges::sort(found, {}, [](const cv::KeyPoint& p) { return std::tie(p.pt.y, p.pt.x, p.size, p.angle); });
+  std::vector<Candidate> candidates(found.begin(), found.end());
+  const float radius_squared = kCrowdingRadius * kCrowdingRadius * static_cast<float>(picture.area());
   std::vector<cv::KeyPoint> chosen;
   while (!candidates.empty() && chosen.size() < kWantedFeatures) {
     const auto best = std::ranges::max_element(candidates, {}, &Candidate::priority);
@@ -59,8 +47,10 @@ std::vector<cv::KeyPoint> choose(const std::vector<cv::KeyPoint>& points, cv::Si
     candidates.erase(best);
     for (Candidate& other : candidates) {
       const cv::Point2f apart = other.point.pt - chosen.back().pt;
-      other.crowding += std::max(0.F, 1 - (apart.dot(apart) / radius_squared));
-      if (other.point.pt == chosen.back().pt) other.merit *= kSame;
+      other.crowding += std::max(0.0F, 1 - (apart.dot(apart) / radius_squared));
+      if (other.point.pt == chosen.back().pt) {
+        other.merit *= kSecondDirectionMerit;
+      }
     }
   }
   return chosen;
@@ -68,9 +58,8 @@ std::vector<cv::KeyPoint> choose(const std::vector<cv::KeyPoint>& points, cv::Si
 
 vision::Keypoint to_keypoint(const cv::KeyPoint& point, cv::Size picture) {
   const double unit = 65536.0 / std::max(picture.width, picture.height);
-  const auto coordinate = [&](float pixels) {
-    return static_cast<uint16_t>(std::min((pixels + 0.25) * unit, 65535.0));
-  };
+  // OpenCV's coordinates start in the middle of the first pixel of the doubled picture.
+  const auto coordinate = [&](float at) { return static_cast<uint16_t>(std::min((at + 0.25) * unit, 65535.0)); };
   return {.x = coordinate(point.pt.x),
           .y = coordinate(point.pt.y),
           .log_size = static_cast<uint8_t>(std::clamp(std::lround(16 * std::log2(point.size * unit)), 1L, 255L)),
@@ -82,26 +71,28 @@ vision::Keypoint to_keypoint(const cv::KeyPoint& point, cv::Size picture) {
 void start_sift() {
   cv::setUseOptimized(false);
   cv::setNumThreads(1);
-  // SIFT builds its pyramids twice for each picture. Keeping the memory saves a sixth of the time in page faults.
+  // Keeping SIFT's pyramids from one picture to the next saves a sixth of the time, in page faults.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
 vision::Features describe(const cv::Mat& grey) {
-  const auto sift = cv::SIFT::create(kMaxCandidates, 3, kContrastThreshold, kEdge, 1.6, CV_8U);
+  const auto sift = cv::SIFT::create(kMaxCandidates, /*nOctaveLayers=*/3, kContrastThreshold, /*edgeThreshold=*/10,
+                                     /*sigma=*/1.6, CV_8U);
   std::vector<cv::KeyPoint> points;
   sift->detect(grey, points);
-  points = choose(points, grey.size());
+  points = choose(std::move(points), grey.size());
   if (points.empty()) {
     return {};
   }
   cv::Mat descriptors;
   sift->compute(grey, points, descriptors);
+
   vision::Features features;
   for (int i = 0; i < descriptors.rows; ++i) {
     vision::Descriptor descriptor;
     std::copy_n(descriptors.ptr(i), vision::kDimensions, descriptor.begin());
-    features.descriptors.push_back(kCanon ? vision::mirror_canonical(descriptor) : descriptor);
+    features.descriptors.push_back(vision::mirror_canonical(descriptor));
     features.keypoints.push_back(to_keypoint(points[i], grey.size()));
   }
   return features;
