@@ -1,12 +1,14 @@
 #include "vision/geometry.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <iterator>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "runtime/check.h"
+#include "vision/near_pairs.h"
 #include "vision/placement.h"
 #include "vision/spread.h"
 
@@ -14,22 +16,24 @@ namespace mosaic::vision {
 namespace {
 
 constexpr uint32_t kCopyInliers = 8;
-constexpr double kCopySpread = 0.48;
+constexpr double kCopySpread = 0.33;
 
 // Squared distances between codes: to suggest a placement, and to confirm one.
-constexpr uint16_t kMaxSuggestingDistance = 600;
+constexpr uint16_t kMaxSuggestingDistance = 450;
 constexpr uint16_t kMaxConfirmingDistance = 700;
-constexpr size_t kMaxSuggestions = 128;
-constexpr size_t kMaxSeeds = 32;
+constexpr size_t kPartnersPerCode = 3;
+constexpr size_t kMaxSuggestions = 64;
+constexpr size_t kMaxSeeds = 16;
 constexpr size_t kMinConsensus = 3;
 // The commonest placement may be an overlay's.
-constexpr int kMaxPlacements = 3;
-constexpr int kMaxRefinements = 5;
-constexpr size_t kMinPairsForPerspective = 10;
+constexpr int kMaxPlacements = 2;
+// The slack is multiplied by each in turn, as the placement is refined.
+constexpr std::array kLoosenesses = {3.0F, 2.0F, 1.0F, 1.0F};
 
 // How far a placed keypoint may lie from its partner: in the larger picture's longer side, plus in diameters.
 constexpr float kSlack = 0.008;
 constexpr float kSlackPerDiameter = 0.25;
+constexpr float kMaxSlack = 0.1;
 // One pair gives only a rough placement, whose error grows with the distance from it.
 constexpr float kSlackPerDistance = 0.25;
 constexpr float kMaxSizeRatio = 1.45;
@@ -111,29 +115,23 @@ class Comparison {
 
  private:
   struct Likeness {
-    uint16_t distance;
-    uint16_t query;
-    uint16_t stored;
+    uint16_t distance = 0;
+    uint16_t query = 0;
+    uint16_t stored = 0;
 
     auto operator<=>(const Likeness&) const = default;
   };
 
   // Keeps each query code's few nearest: in a repeated texture the true partner need not be the first.
   void find_likenesses(std::span<const Code> query, std::span<const Code> stored) {
-    const size_t kPerCode = 4;
-    std::vector<uint16_t> row(stored.size());
-    for (size_t q = 0; q < query.size(); ++q) {
-      distances(query[q], stored, row);
-      const size_t first = likenesses_.size();
-      for (size_t s = 0; s < stored.size(); ++s) {
-        if (row[s] <= kMaxConfirmingDistance) {
-          likenesses_.push_back({row[s], static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
-        }
-      }
-      if (likenesses_.size() > first + kPerCode) {
-        std::nth_element(likenesses_.begin() + first, likenesses_.begin() + first + kPerCode, likenesses_.end());
-        likenesses_.resize(first + kPerCode);
-      }
+    constexpr Likeness kNone{.distance = kMaxDistance};
+    std::vector<std::array<Likeness, kPartnersPerCode>> nearest(query.size(), {kNone, kNone, kNone});
+    for_each_near_pair(query, stored, kMaxConfirmingDistance, [&](size_t q, size_t s, uint16_t distance) {
+      Likeness& farthest = *std::ranges::max_element(nearest[q]);
+      farthest = std::min(farthest, Likeness{distance, static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
+    });
+    for (const auto& partners : nearest) {
+      std::ranges::remove_copy(partners, std::back_inserter(likenesses_), kNone);
     }
     std::ranges::sort(likenesses_);
   }
@@ -166,7 +164,7 @@ class Comparison {
       const Spot& query = query_[likeness.query];
       const Spot& stored = stored_[likeness.stored];
       const float miss = (placement.apply(query.centre) - stored.centre).squared_length();
-      if (miss > 0.01F) {
+      if (miss > kMaxSlack * kMaxSlack) {
         return false;
       }
       const float diameter = std::sqrt(stored.arrow.squared_length());
@@ -179,17 +177,12 @@ class Comparison {
   // Fits a placement to the pairs, looks for all that it explains, and repeats.
   Evidence follow_up(std::vector<SpotPair> inliers) const {
     std::optional<Placement> placement;
-    for (int round = 0; round < kMaxRefinements; ++round) {
-      placement = round > 0 && inliers.size() >= kMinPairsForPerspective
-                      ? Placement::fit(inliers, Placement::Model::perspective)
-                      : std::nullopt;
-      if (!placement) {
-        placement = Placement::fit(inliers, Placement::Model::affine);
-      }
+    for (const float looseness : kLoosenesses) {
+      placement = Placement::fit(inliers);
       if (!placement) {
         return {};
       }
-      inliers = confirm(*placement, round == 0 ? 3 : round < kMaxRefinements - 2 ? 2 : 1);
+      inliers = confirm(*placement, looseness);
       if (inliers.size() < kMinConsensus) {
         return {};
       }

@@ -12,18 +12,18 @@ constexpr float kMaxStretch = 2.5F;
 constexpr float kMaxForeshortening = 2.0F;
 // An arrow is far less exact than a centre.
 constexpr double kArrowWeight = 0.5;
+// Of the wish for no perspective, which decides where the pairs are too few or too close together to tell.
+constexpr double kFlatnessWeight = 0.003;
 
-// Linear least squares for up to 8 unknowns, by the normal equations.
+// Linear least squares, by the normal equations.
 class LeastSquares {
  public:
-  static constexpr size_t kMaxUnknowns = 8;
+  static constexpr size_t kUnknowns = 8;
   // The coefficients of one equation, then its right side.
-  using Row = std::array<double, kMaxUnknowns + 1>;
-
-  explicit LeastSquares(size_t unknowns) : unknowns_(unknowns) {}
+  using Row = std::array<double, kUnknowns + 1>;
 
   void add(const Row& equation, double weight = 1) {
-    for (size_t i = 0; i < unknowns_; ++i) {
+    for (size_t i = 0; i < kUnknowns; ++i) {
       if (equation[i] != 0) {
         add_multiple(rows_[i], equation, weight * equation[i]);
       }
@@ -31,19 +31,19 @@ class LeastSquares {
   }
 
   // The matrix is symmetric and positive, so elimination needs no pivoting.
-  std::optional<std::array<double, kMaxUnknowns>> solve() {
-    for (size_t pivot = 0; pivot < unknowns_; ++pivot) {
+  std::optional<std::array<double, kUnknowns>> solve() {
+    for (size_t pivot = 0; pivot < kUnknowns; ++pivot) {
       if (rows_[pivot][pivot] < 1e-12) {
         return std::nullopt;
       }
-      for (size_t i = 0; i < unknowns_; ++i) {
+      for (size_t i = 0; i < kUnknowns; ++i) {
         if (i != pivot) {
           add_multiple(rows_[i], rows_[pivot], -rows_[i][pivot] / rows_[pivot][pivot]);
         }
       }
     }
-    std::array<double, kMaxUnknowns> solution{};
-    for (size_t i = 0; i < unknowns_; ++i) {
+    std::array<double, kUnknowns> solution{};
+    for (size_t i = 0; i < kUnknowns; ++i) {
       solution[i] = rows_[i].back() / rows_[i][i];
     }
     return solution;
@@ -56,8 +56,7 @@ class LeastSquares {
     }
   }
 
-  size_t unknowns_;
-  std::array<Row, kMaxUnknowns> rows_{};
+  std::array<Row, kUnknowns> rows_{};
 };
 
 }  // namespace
@@ -83,8 +82,10 @@ Placement Placement::from_pair(const SpotPair& pair, bool mirrored) {
   return placement;
 }
 
-std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs, Model model) {
-  LeastSquares equations(model == Model::perspective ? 8 : 6);
+std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs) {
+  LeastSquares equations;
+  equations.add({0, 0, 0, 0, 0, 0, 1, 0, 0}, kFlatnessWeight);
+  equations.add({0, 0, 0, 0, 0, 0, 0, 1, 0}, kFlatnessWeight);
   for (const auto& [query, stored] : pairs) {
     const double x = query.centre.x;
     const double y = query.centre.y;
@@ -92,10 +93,11 @@ std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs, Model m
     const double v = stored.centre.y;
     equations.add({x, y, 1, 0, 0, 0, -u * x, -u * y, u});
     equations.add({0, 0, 0, x, y, 1, -v * x, -v * y, v});
-    if (model == Model::affine) {
-      equations.add({query.arrow.x, query.arrow.y, 0, 0, 0, 0, 0, 0, stored.arrow.x}, kArrowWeight);
-      equations.add({0, 0, 0, query.arrow.x, query.arrow.y, 0, 0, 0, stored.arrow.y}, kArrowWeight);
-    }
+    // The same two, differentiated along the arrow.
+    const auto [dx, dy] = query.arrow;
+    const auto [du, dv] = stored.arrow;
+    equations.add({dx, dy, 0, 0, 0, 0, -(u * dx) - (du * x), -(u * dy) - (du * y), du}, kArrowWeight);
+    equations.add({0, 0, 0, dx, dy, 0, -(v * dx) - (dv * x), -(v * dy) - (dv * y), dv}, kArrowWeight);
   }
   const auto solution = equations.solve();
   if (!solution) {

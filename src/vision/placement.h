@@ -39,13 +39,11 @@ struct SpotPair {
 // A homography.
 class Placement {
  public:
-  enum class Model : uint8_t { affine, perspective };
-
   // The shift, turn and scaling that lays one spot on the other.
   static Placement from_pair(const SpotPair& pair, bool mirrored);
   // By least squares on the centres. The arrows count a little, so that pairs on one line still fix a placement.
   // Nothing if the result is one that no photograph or edit would give, such as a fold or a squashed strip.
-  static std::optional<Placement> fit(std::span<const SpotPair> pairs, Model model);
+  static std::optional<Placement> fit(std::span<const SpotPair> pairs);
 
   Point apply(Point point) const;
   Spot apply(const Spot& spot) const;

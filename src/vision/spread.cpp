@@ -7,17 +7,18 @@
 namespace mosaic::vision {
 namespace {
 
-// The grid is as fine as leaves this many inliers for each cell, if they are spread evenly.
-constexpr float kInliersPerCell = 4;
-constexpr float kMix = 0.7;
-constexpr float kRate = 0.3;
+// The grid is as fine as leaves this many possible inliers for each cell.
+constexpr float kSpotsPerCell = 2.5;
 constexpr int kMinGridSide = 3;
-constexpr int kMaxGridSide = 8;
-// Of the bell that weighs the cells, in sides of the grid.
-constexpr float kMiddleDeviation = 0.23;
+constexpr int kMaxGridSide = 9;
+// A cell agrees fully when this share of its possible inliers are found. Hard edits keep about twice as many.
+constexpr float kAgreeingShare = 0.2;
+// A cell has its full say from this share of the mean cell's keypoints: lettering gets no more say for being dense.
+constexpr float kFullSayShare = 0.5;
+// Of the bell that defines the middle, in sides of the grid.
+constexpr float kMiddleDeviation = 0.15;
 // An overlap that is a smaller share than this of both pictures counts in proportion.
-constexpr float kFullOverlap = 0.5;
-constexpr float kCellCap = 0.5;
+constexpr float kFullOverlap = 0.7;
 
 // One picture's keypoints that fall within the other picture.
 struct Shared {
@@ -62,28 +63,45 @@ std::vector<float> count_by_cell(std::span<const Point> points, const Box& box, 
   return counts;
 }
 
-// The weighted share of cells that have an inlier. Cells without keypoints, such as a clear sky, say nothing.
-float share_of_cells(const Shared& own, const Shared& other, std::span<const Point> inliers) {
+class WeightedMean {
+ public:
+  void add(float value, float weight) {
+    sum_ += value * weight;
+    weight_ += weight;
+  }
+  float value() const { return sum_ / weight_; }
+
+ private:
+  float sum_ = 0;
+  float weight_ = 0;
+};
+
+// The share of a grid's cells whose keypoints agree: over the whole grid, which a watermark or caption fails, or in its
+// middle, which a frame fails, whichever is less. Cells without keypoints, such as a clear sky, say nothing.
+float agreement(const Shared& own, const Shared& other, std::span<const Point> inliers) {
   const float possible = std::min(own.here.size(), other.there.size());
-  const int side = std::clamp(static_cast<int>(std::sqrt(possible / kInliersPerCell)), kMinGridSide, kMaxGridSide);
-  const std::vector<float> matched = count_by_cell(inliers, own.box, side);
+  const int side = std::clamp(static_cast<int>(std::sqrt(possible / kSpotsPerCell)), kMinGridSide, kMaxGridSide);
+  const std::vector<float> found = count_by_cell(inliers, own.box, side);
   const std::vector<float> own_spots = count_by_cell(own.here, own.box, side);
   const std::vector<float> other_spots = count_by_cell(other.there, own.box, side);
-  const float mean_spots = possible / (side * side);
-  float agreeing = 0;
-  float all = 0;
+  const auto from_middle = [&](int step) { return ((step + 0.5F) / side) - 0.5F; };
+  WeightedMean whole;
+  WeightedMean middle;
   for (int cell = 0; cell < side * side; ++cell) {
-    const int row = cell / side;
-    const Point from_middle{((cell % side) + 0.5F) / side - 0.5F, (row + 0.5F) / side - 0.5F};
-    const float both = std::min(own_spots[cell], other_spots[cell]);
-    const float either = possible * (own_spots[cell] / own.here.size() + other_spots[cell] / other.there.size()) / 2;
-    const float expected = kMix * either + (1 - kMix) * both;
-    const float weight = std::exp(-from_middle.squared_length() / (2 * kMiddleDeviation * kMiddleDeviation)) *
-                         std::min(kCellCap, expected / mean_spots);
-    all += weight;
-    agreeing += expected > 0 ? weight * std::min(1.F, matched[cell] / (kRate * expected)) : 0;
+    // Detail in only one of the pictures speaks against a copy too, though less than unmatched detail in both.
+    const float in_both = std::min(own_spots[cell], other_spots[cell]);
+    const float in_either =
+        possible * ((own_spots[cell] / own.here.size()) + (other_spots[cell] / other.there.size())) / 2;
+    const float expected = (in_both + (2 * in_either)) / 3;
+    if (expected > 0) {
+      const float agrees = std::min(1.0F, found[cell] / (kAgreeingShare * expected));
+      const float say = std::min(kFullSayShare, expected * side * side / possible);
+      const Point offset{from_middle(cell % side), from_middle(cell / side)};
+      whole.add(agrees, say);
+      middle.add(agrees, say * std::exp(-offset.squared_length() / (2 * kMiddleDeviation * kMiddleDeviation)));
+    }
   }
-  return agreeing / all;
+  return std::min(whole.value(), middle.value());
 }
 
 }  // namespace
@@ -113,8 +131,7 @@ Overlap measure_overlap(std::span<const Spot> query, std::span<const Spot> store
   for (const SpotPair& pair : inliers) {
     points.push_back(on_query ? pair.query.centre : pair.stored.centre);
   }
-  const float cells =
-      on_query ? share_of_cells(of_query, of_stored, points) : share_of_cells(of_stored, of_query, points);
+  const float cells = on_query ? agreement(of_query, of_stored, points) : agreement(of_stored, of_query, points);
   return {.spread = cells * std::min(1.0F, std::max(of_query.share, of_stored.share) / kFullOverlap),
           .query = of_query.box,
           .stored = of_stored.box};

@@ -1,0 +1,77 @@
+#include "vision/features_format.h"
+
+#include <gtest/gtest.h>
+
+#include "vision/extraction.h"
+
+namespace mosaic::vision {
+namespace {
+
+Features two_features() {
+  return {.descriptors = {Descriptor{1, 2, 3}, Descriptor{255}},
+          .keypoints = {{1, 2, 3, 4}, {65535, 6, 7, 8}},
+          .width = 20000,
+          .height = 18000,
+          .thumbnail = "\xFF\xD8\xFF rest"};
+}
+
+std::string fault_in(std::string_view bytes) {
+  const auto parsed = parse_features(bytes);
+  const auto* malformed = std::get_if<MalformedFeatures>(&parsed);
+  return malformed != nullptr ? malformed->reason : "";
+}
+
+TEST(FeaturesFormat, KeepsEverything) {
+  const Features sent = two_features();
+  const auto got = std::get<Features>(parse_features(serialize_features(sent)));
+  EXPECT_EQ(got.descriptors, sent.descriptors);
+  EXPECT_EQ(got.keypoints, sent.keypoints);
+  EXPECT_EQ(got.width, sent.width);
+  EXPECT_EQ(got.height, sent.height);
+  EXPECT_EQ(got.thumbnail, sent.thumbnail);
+}
+
+TEST(FeaturesFormat, HeaderIsAsDocumented) {
+  using namespace std::string_view_literals;
+  EXPECT_EQ(serialize_features(two_features()).substr(0, kFeaturesHeaderBytes),
+            "MOSF\1\0\0\0\x20\x4E\0\0\x50\x46\0\0\2\0\2\0\x08\0\0\0"sv);
+}
+
+TEST(FeaturesFormat, KeypointsAndThumbnailAreOptional) {
+  EXPECT_EQ(fault_in(serialize_features({.descriptors = {Descriptor{}}})), "");
+}
+
+TEST(FeaturesFormat, RefusesEveryOtherLength) {
+  const std::string whole = serialize_features(two_features());
+  for (size_t length = 0; length < whole.size(); ++length) {
+    EXPECT_NE(fault_in(whole.substr(0, length)), "") << length;
+  }
+  EXPECT_NE(fault_in(whole + "x"), "");
+}
+
+TEST(FeaturesFormat, NamesTheFault) {
+  const auto fault_after = [](auto change) {
+    Features features = two_features();
+    change(features);
+    return fault_in(serialize_features(features));
+  };
+  EXPECT_EQ(fault_after([](Features& f) { f = {}; }), "the features hold 0 descriptors; send from 1 to 1024");
+  EXPECT_EQ(fault_after([](Features& f) { f.descriptors.resize(1025); }),
+            "the features hold 1025 descriptors; send from 1 to 1024");
+  EXPECT_TRUE(fault_after([](Features& f) { f.keypoints.pop_back(); }).starts_with("the features hold 1 keypoints"));
+  EXPECT_TRUE(fault_after([](Features& f) { f.thumbnail.resize(16385); }).ends_with("the limit is 16384"));
+  EXPECT_EQ(fault_after([](Features& f) { f.thumbnail = "<svg/>"; }), "the thumbnail is not a JPEG");
+
+  std::string newer = serialize_features(two_features());
+  newer[4] = 2;
+  EXPECT_EQ(fault_in(newer), "the features have format version 2, and this program reads version 1");
+}
+
+TEST(ExtractorAnswer, NonsenseIsARefusal) {
+  for (const std::string& nonsense : {std::string(), std::string("\x7F"), std::string("\0MOSF", 5)}) {
+    EXPECT_EQ(std::get<Refusal>(parse_extraction(nonsense)).kind, Refusal::Kind::unreadable);
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::vision
