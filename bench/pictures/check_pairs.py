@@ -14,7 +14,7 @@ PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/compare_pairs"
 FINDABLE = 5
 
 
-def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tuple[str, str]]]:
+def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tuple[str, ...]]]:
     by_kind = defaultdict(list)
     for search in searches:
         by_kind[search.kind].append(search)

@@ -110,8 +110,21 @@ def colour_chart(picture: Picture, _: Generator) -> Picture:
     return np.hstack([picture, cv2.resize(chart, (170 * height // 600, height), interpolation=cv2.INTER_AREA)])
 
 
-def frame(picture: Picture, _: Generator) -> Picture:
-    """Always the same carved gilt frame, an eighth of the picture wide on each side."""
+def badge(picture: Picture, _: Generator) -> Picture:
+    """An opaque seal in the middle, two fifths as high as the picture."""
+    seal = np.full((300, 300, 3), 240, np.uint8)
+    cv2.circle(seal, (150, 150), 138, (40, 40, 160), 14)
+    for text, base in (("CITY", 0.33), ("ARCHIVE", 0.57), ("No. 4718", 0.77)):
+        write(seal, text, 0.5 - 0.043 * len(text), base, 0.086 * len(text), 20, 3)
+    side = min(picture.shape[:2]) * 2 // 5
+    top, left = ((length - side) // 2 for length in picture.shape[:2])
+    picture = picture.copy()
+    picture[top : top + side, left : left + side] = cv2.resize(seal, (side, side), interpolation=cv2.INTER_AREA)
+    return picture
+
+
+def frame(picture: Picture, _: Generator, border: float = 0.125) -> Picture:
+    """Always the same carved gilt frame, `border` of the picture wide on each side."""
     carving = np.full((800, 800, 3), (40, 130, 175), np.uint8)
     rng = np.random.default_rng(2)
     for _leaf in range(2500):
@@ -119,7 +132,7 @@ def frame(picture: Picture, _: Generator) -> Picture:
         axes = rng.integers(3, 17, 2).tolist()
         cv2.ellipse(carving, rng.integers(0, 800, 2).tolist(), axes, rng.uniform(0, 180), 0, 360, shade, cv2.FILLED)
     height, width = picture.shape[:2]
-    top, left = height // 8, width // 8
+    top, left = int(height * border), int(width * border)
     framed = cv2.resize(carving, (width + 2 * left, height + 2 * top), interpolation=cv2.INTER_AREA)
     framed[top : top + height, left : left + width] = picture
     return np.asarray(framed)
@@ -137,9 +150,18 @@ def on_wall(pictures: Sequence[Picture], rng: Generator) -> Picture:
         top, left = 370 - height // 2, bay * number + (bay - width) // 2
         wall[top : top + height, left : left + width] = framed
         write(wall, "Oil on canvas, 1887", left / wall.shape[1], (top + height + 35) / 800, 150 / wall.shape[1], 40)
-    light = np.linspace(*rng.uniform(0.6, 1.1, 2), wall.shape[1])[None, :, None]
+    light = np.linspace(rng.uniform(0.6, 1.1), rng.uniform(0.6, 1.1), wall.shape[1])[None, :, None]
     photograph = cv2.GaussianBlur(tilt(wall, 0.1, rng), (0, 0), 0.9) * light + rng.normal(0, 3, wall.shape)
     return jpeg(np.clip(photograph, 0, 255).astype(np.uint8), 70)
+
+
+def from_the_side(picture: Picture, degrees: float) -> Picture:
+    """As a camera sees it that stands so far to one side, at one and a half times the picture's width."""
+    height, width = picture.shape[:2]
+    cosine, sine, distance = np.cos(np.radians(degrees)), np.sin(np.radians(degrees)), 1.5 * width
+    centring = np.array([[1, 0, -width / 2], [0, 1, -height / 2], [0, 0, 1]])
+    matrix = np.linalg.inv(centring) @ [[cosine, 0, 0], [0, 1, 0], [sine / distance, 0, 1]] @ centring
+    return np.asarray(cv2.warpPerspective(picture, matrix, (width, height), borderMode=cv2.BORDER_REPLICATE))
 
 
 # What many unrelated pictures may have in common.
@@ -151,6 +173,8 @@ OVERLAYS: dict[str, Edit] = {
     "tiled_watermark": tiled_watermark,
     "colour_chart": colour_chart,
     "wall": lambda picture, rng: on_wall([picture], rng),
+    "wide_frame": lambda picture, rng: frame(picture, rng, border=0.4),
+    "badge": badge,
 }
 
 EDITS: dict[str, Edit] = {
@@ -163,4 +187,5 @@ EDITS: dict[str, Edit] = {
     "recoloured": recolour,
     "combined": lambda picture, rng: jpeg(recolour(crop(tilt(picture, 0.12, rng), 0.4, rng), rng), 25),
     **OVERLAYS,
+    "wall_from_35_degrees": lambda picture, rng: from_the_side(on_wall([picture], rng), 35),
 }
