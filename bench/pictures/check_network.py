@@ -93,9 +93,11 @@ def main() -> None:
     parser.add_argument("--synthetic", type=int, default=0, help="publish this many synthetic images too")
     parser.add_argument("--parameters", default="", help="for each search, such as exhaustive=true")
     parser.add_argument("--network", type=Path, help="keep the network here, and reuse it if it exists")
+    parser.add_argument("--only", nargs="+", metavar="KIND", help="run only these kinds of search")
     parser.add_argument("--jobs", type=int, default=8)
     args = parser.parse_args()
 
+    searches = [search for search in read_searches(args.set) if args.only is None or search.kind in args.only]
     published = args.network is not None and args.network.exists()
     with running_network(args.peers, folder=args.network) as network, ThreadPoolExecutor(args.jobs) as pool:
         if not published:
@@ -104,7 +106,7 @@ def main() -> None:
                 network.load("preload", "--images", args.synthetic)
         network.settle(600)
         ask = partial(run_search, args.set, args.parameters)
-        outcomes = list(pool.map(ask, cycle(network.peers), read_searches(args.set)))
+        outcomes = list(pool.map(ask, cycle(network.peers), searches))
     report(outcomes)
     write_mistakes(args.set / "mistakes.jsonl", outcomes)
 

@@ -3,7 +3,7 @@
 import argparse
 import subprocess
 from collections import defaultdict
-from itertools import islice, permutations
+from itertools import islice, permutations, product
 from pathlib import Path
 
 import numpy as np
@@ -18,10 +18,15 @@ def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tupl
     by_kind = defaultdict(list)
     for search in searches:
         by_kind[search.kind].append(search)
-    pairs = {}
+    queries = {kind: [search.query for search in group] for kind, group in by_kind.items()}
+    pairs: dict[str, list[tuple[str, ...]]] = {}
     for kind, group in by_kind.items():
-        if kind.startswith("same_") or kind == "unpublished":
-            pairs[kind] = list(islice(permutations([search.query for search in group], 2), unrelated))
+        if kind == "unpublished":
+            pairs[kind] = list(islice(permutations(queries[kind], 2), unrelated))
+        elif kind.startswith("same_"):
+            overlay = kind.removeprefix("same_")
+            strangers = [query for other in queries if overlay in other and 'same_' not in other for query in queries[other]]
+            pairs[kind] = [*permutations(queries[kind], 2), *product(strangers, queries[kind])]
         else:
             pairs[kind] = [(search.query, original) for search in group for original in search.originals]
     return pairs

@@ -1,0 +1,45 @@
+// Chooses the view, and hands dropped and pasted files to it.
+
+import { chooseToPublish, showMine } from "./mine.js";
+import { watchNetwork } from "./network.js";
+import { byId } from "./parts.js";
+import { search } from "./search.js";
+
+const VIEWS = ["search", "mine", "network"];
+
+const currentView = () => VIEWS.find((view) => location.hash === `#${view}`) ?? "search";
+
+function showView() {
+  const current = currentView();
+  for (const view of VIEWS) {
+    byId(`${view}-view`).hidden = view !== current;
+    document.querySelector(`nav a[href="#${view}"]`).ariaCurrent = view === current ? "page" : null;
+  }
+  watchNetwork(current === "network" && !document.hidden);
+  if (current === "mine") showMine();
+}
+
+function takeFiles(event, files) {
+  if (files.length === 0) return;
+  event.preventDefault();
+  if (currentView() === "mine") {
+    chooseToPublish(files);
+  } else {
+    location.hash = "#search";
+    search(files[0]);
+  }
+}
+
+addEventListener("hashchange", showView);
+addEventListener("visibilitychange", () => watchNetwork(currentView() === "network" && !document.hidden));
+addEventListener("paste", (event) => takeFiles(event, event.clipboardData.files));
+addEventListener("dragover", (event) => {
+  event.preventDefault();
+  document.body.classList.add("dragging");
+});
+addEventListener("dragleave", () => document.body.classList.remove("dragging"));
+addEventListener("drop", (event) => {
+  document.body.classList.remove("dragging");
+  takeFiles(event, event.dataTransfer.files);
+});
+showView();

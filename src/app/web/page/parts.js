@@ -1,0 +1,63 @@
+// Pieces that the views share. Strings only ever become text nodes, so what strangers write stays text.
+
+export const byId = (id) => document.getElementById(id);
+
+// Children that are false, null or undefined are left out.
+export function element(tag, properties = {}, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children.flat().filter(Boolean));
+  return node;
+}
+
+export const number = (value) => Math.round(value).toLocaleString("en");
+export const count = (value, one, many = `${one}s`) => `${number(value)} ${value === 1 ? one : many}`;
+export const percent = (fraction) => `${fraction * 100}%`;
+
+// Isolated, so that right-to-left marks in it cannot reorder the words around it.
+export const foreignText = (text) => element("bdi", {}, text);
+
+export const notice = (tone, ...content) => element("p", { className: `notice ${tone}` }, ...content);
+
+export const button = (label, onclick) => element("button", { type: "button", className: "plain", onclick }, label);
+
+export function describeError(error) {
+  if (error.code === "busy") return `The network is busy, so there is no answer yet (${error.message}).`;
+  return error.message.charAt(0).toUpperCase() + error.message.slice(1);
+}
+
+// `area` is in fractions of the picture, and is outlined.
+export function picture(source, description, area) {
+  const image = element("img", { src: source, alt: description, loading: "lazy" });
+  const holder = element("span", { className: "picture" }, image);
+  image.onload = () => holder.style.setProperty("--aspect", image.naturalWidth / image.naturalHeight);
+  image.onerror = () => holder.replaceChildren(element("span", { className: "missing" }, "No preview"));
+  if (area) {
+    const outline = holder.appendChild(element("span", { className: "area" }));
+    Object.assign(outline.style, {
+      left: percent(area.x),
+      top: percent(area.y),
+      width: percent(area.width),
+      height: percent(area.height),
+    });
+  }
+  return holder;
+}
+
+// Only web addresses become links.
+function link(address) {
+  const url = URL.canParse(address) && new URL(address);
+  if (!url || !["http:", "https:"].includes(url.protocol)) return foreignText(address);
+  const label = foreignText(url.host + (url.pathname === "/" ? "" : url.pathname));
+  return element("a", { href: url.href, target: "_blank", rel: "noopener noreferrer nofollow" }, label);
+}
+
+export function listing({ name, title, url, rights }, footnote) {
+  const details = [title && name, rights, footnote].filter(Boolean);
+  return element(
+    "div",
+    { className: "listing" },
+    element("p", {}, element("strong", {}, foreignText(title || name || "Untitled"))),
+    url && element("p", {}, link(url)),
+    details.map((detail) => element("p", { className: "quiet" }, foreignText(detail))),
+  );
+}

@@ -1,0 +1,223 @@
+"""The web page in headless Chromium, against real peers. Screenshots go to build/screenshots."""
+
+import base64
+from urllib.parse import urlencode
+
+import pytest
+from paintings import mirrored, on_wall, paint, village
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.wait import WebDriverWait
+
+from local_network import REPOSITORY, running_network
+
+DESKTOP, PHONE = (1100, 900), (360, 740)
+
+
+class Page:
+    def __init__(self, browser, peer):
+        self.browser = browser
+        self.resize(DESKTOP)
+        browser.get(peer.url)
+        browser.execute_script("sessionStorage.clear()")
+
+    def all(self, selector):
+        return self.browser.find_elements(By.CSS_SELECTOR, selector)
+
+    def one(self, selector):
+        return self.browser.find_element(By.CSS_SELECTOR, selector)
+
+    def until(self, condition):
+        WebDriverWait(self.browser, 60, 0.05).until(lambda _: condition())
+
+    def until_it_says(self, words):
+        try:
+            self.until(lambda: words in self.one("main").text)
+        finally:
+            assert words in self.one("main").text
+
+    def press(self, *keys):
+        self.browser.switch_to.active_element.send_keys(*keys)
+
+    def search(self, path):
+        self.one("#search-file").send_keys(str(path))
+
+    def hand_over(self, how, path):
+        """Drops or pastes the file."""
+        script = """
+            const [how, content] = arguments, data = new DataTransfer();
+            data.items.add(new File([Uint8Array.from(atob(content), (c) => c.charCodeAt(0))], `${how}.jpg`));
+            dispatchEvent(how === "drop" ? new DragEvent(how, {dataTransfer: data})
+                                         : new ClipboardEvent(how, {clipboardData: data}));"""
+        self.browser.execute_script(script, how, base64.b64encode(path.read_bytes()).decode())
+
+    def resize(self, size):
+        metrics = {"width": size[0], "height": size[1], "deviceScaleFactor": 1, "mobile": size == PHONE}
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+    def photograph(self, name):
+        """At both sizes, at neither of which the page may scroll sideways."""
+        folder = REPOSITORY / "build/screenshots"
+        folder.mkdir(parents=True, exist_ok=True)
+        for size in (PHONE, DESKTOP):
+            self.resize(size)
+            assert self.browser.execute_script("return document.documentElement.scrollWidth") <= size[0]
+            self.browser.save_screenshot(str(folder / f"{name}-{size[0]}.png"))
+
+
+@pytest.fixture(scope="module")
+def browser():
+    options = webdriver.ChromeOptions()
+    # Chromium's sandbox does not start as root, and this browser opens only our own page.
+    for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--hide-scrollbars"):
+        options.add_argument(flag)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as chromium:
+        yield chromium
+
+
+@pytest.fixture(scope="module")
+def network():
+    with running_network(5) as running:
+        yield running
+
+
+@pytest.fixture
+def page(browser, network):
+    yield Page(browser, network.peers[1])
+    # An error status is logged as "network". Anything else is a fault in a script, or a breach of the policy.
+    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+def publish(network, path, **label):
+    target = "/v1/images?" + urlencode({"name": path.name, **label})
+    assert network.peers[0].request("POST", target, path.read_bytes(), "image/jpeg").status == 200
+
+
+def test_copies_are_shown_side_by_side_with_their_areas(page, network, tmp_path):
+    art = village(1)
+    publish(
+        network, paint(tmp_path / "village.jpg", art), title="Village on five hills", url="https://museum.example/1"
+    )
+    publish(network, paint(tmp_path / "room-4.jpg", on_wall(art)), title="Room 4, east wall", rights="CC BY 4.0")
+    publish(network, paint(tmp_path / "poster.jpg", mirrored(art)), title="Poster", url="https://shop.example/poster")
+    publish(network, paint(tmp_path / "other.jpg", village(2)), title="Another village")
+
+    page.search(paint(tmp_path / "detail.jpg", art, "300 220 480 360"))
+    page.until_it_says("detail.jpg: Found 3 copies")
+    page.until(lambda: all(image.get_property("naturalWidth") for image in page.all("#results img")))
+    cards = {card.find_element(By.TAG_NAME, "strong").text: card for card in page.all(".result")}
+    assert "mirrored" in cards["Poster"].text
+    original = cards["Village on five hills"]
+    assert "Copy" in original.text and "mirrored" not in original.text
+    assert original.find_element(By.TAG_NAME, "a").get_attribute("href") == "https://museum.example/1"
+    found, area = (original.find_elements(By.CLASS_NAME, name)[1].rect for name in ("picture", "area"))
+    assert (area["x"] - found["x"]) / found["width"] == pytest.approx(300 / 800, abs=0.06)
+    assert area["height"] / found["height"] == pytest.approx(360 / 600, abs=0.1)
+    page.photograph("search")
+
+
+@pytest.mark.parametrize("how", ["drop", "paste"])
+def test_a_picture_can_be_dropped_or_pasted(page, network, tmp_path, how):
+    path = paint(tmp_path / "picture.jpg", village(3))
+    publish(network, path)
+    page.hand_over(how, path)
+    page.until_it_says(f"{how}.jpg: Found 1 copy")
+    assert page.one(".verdict").text == "Identical"
+
+
+def test_it_says_when_nothing_is_found_and_what_is_wrong_with_a_file(page, tmp_path):
+    page.search(paint(tmp_path / "unknown.png", '<text y="300" font-size="110">Not published</text>'))
+    page.until_it_says("Nothing was found.")
+    page.search(tmp_path / "unknown.svg")
+    page.until_it_says("not a JPEG, PNG")
+
+
+def test_what_strangers_write_stays_text(page, network, tmp_path):
+    path = paint(tmp_path / "picture.jpg", village(4))
+    markup = "<img src=x onerror=alert(1)><script>alert(2)</script>"
+    publish(network, path, name="<b>" + "x" * 300, title=markup, rights="\u202eeno</p>")
+    page.search(path)
+    page.until_it_says(markup)
+    assert page.all(".listing :is(img, script, b)") == []
+    page.photograph("strangers")
+
+
+def rewrite_answers(page, statements):
+    """Has the page see answers that real peers give only at moments which a test cannot choose."""
+    page.browser.execute_script(f"""
+        const realFetch = fetch;
+        window.fetch = async (...request) => {{
+          const answer = await (await realFetch(...request)).json();
+          {statements}
+          return Response.json(answer);
+        }};""")
+
+
+def test_a_partial_answer_is_called_so_and_only_web_addresses_are_links(page, network, tmp_path):
+    path = paint(tmp_path / "picture.jpg", village(5))
+    publish(network, path)
+    rewrite_answers(
+        page,
+        """Object.assign(answer, {partial: true, coverage: 0.75, unverified: 2, words: {failed: 32}});
+           answer.results[0].listings[0].url = "javascript:alert(1)";""",
+    )
+    page.search(path)
+    page.until_it_says("partial: only 75% of the lookups were answered, and 2 candidates could not be checked")
+    assert "javascript:alert(1)" in page.one(".listing").text
+    assert page.all(".listing a") == []
+
+
+def test_publishing_listing_and_removing_by_keyboard(page, network, tmp_path):
+    page.press(Keys.TAB, Keys.TAB, Keys.ENTER)
+    page.until_it_says("need this peer's token")
+    page.press(Keys.TAB, Keys.TAB, network.peers[1].token, Keys.ENTER)
+    mine = paint(tmp_path / "Åsa & Bo's 村 +1.jpg", village(6))
+    page.press(f"{mine}\n{mine.with_suffix('.svg')}")
+    page.one("#publish-title").send_keys("Summer", Keys.ENTER)
+    page.until_it_says("Published 1 of 2 pictures.")
+    page.until_it_says("+1.svg: This is not a JPEG")
+    page.until_it_says(mine.name)
+    page.photograph("mine")
+    [result] = network.peers[2].request("POST", "/v1/search?k=1", mine.read_bytes(), "image/jpeg").json()["results"]
+    assert [(listing["name"], listing["title"]) for listing in result["listings"]] == [(mine.name, "Summer")]
+
+    page.one(f'button[aria-label="Remove {mine.name}"]').send_keys(Keys.ENTER)
+    page.browser.switch_to.alert.accept()
+    page.until_it_says(f"Removed {mine.name}.")
+    assert "Summer" not in page.one("#listings").text
+    assert network.peers[2].request("GET", f"/v1/images/{result['id']}").status == 404
+
+
+def test_a_wrong_token_is_asked_for_again(page, tmp_path):
+    page.one('nav a[href="#mine"]').click()
+    page.until_it_says("need this peer's token")
+    page.one("#token").send_keys("wrong", Keys.ENTER)
+    page.one("#publish-files").send_keys(str(paint(tmp_path / "picture.jpg", village(7))))
+    page.one("#publish").click()
+    page.until_it_says("not this peer's token")
+    assert page.one("#token").is_displayed()
+
+
+def test_the_network_view_shows_peers_and_splits(page, network):
+    page.one('nav a[href="#network"]').click()
+    page.until_it_says("(this one)")
+    assert len(page.all("#peers tbody tr")) == 5
+    network.load("preload", "--images", 200)
+    page.until_it_says(" split.")
+    page.photograph("network")
+
+
+def test_it_says_when_the_network_is_busy(browser, tmp_path):
+    with running_network(3) as broken:
+        page = Page(browser, broken.peers[0])
+        for peer in broken.peers[1:]:
+            peer.kill()
+        path = paint(tmp_path / "picture.jpg", village(8))
+        page.until(lambda: broken.peers[0].request("POST", "/v1/search", path.read_bytes(), "image/jpeg").status == 503)
+        page.search(path)
+        page.until_it_says("The network is busy")
+        assert "Nothing was found" not in page.one("main").text
+        assert page.one("#search-status button").text == "Try again"
