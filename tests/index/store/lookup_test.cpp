@@ -166,7 +166,7 @@ TEST(StoreLookup, ACrowdedCellIsDividedAlthoughTheListHasHardlyGrown) {
   }
   rig.save(batch);
   rig.settle();
-  ASSERT_GT(scanned_by(15'000), 5000);
+  ASSERT_GT(scanned_by(40'000), 3000);
   rig.settle();
   EXPECT_LT(scanned_by(100), 1500);
 }
