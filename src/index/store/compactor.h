@@ -18,9 +18,16 @@ class Compactor {
   void review_soon();
   // Looks for work at once.
   void start();
-  void count_lookups(size_t lookups) { recent_lookups_ += lookups; }
+  // Lookups can call for work too, since they show which lists are slow.
+  void count_lookups(size_t lookups) {
+    recent_lookups_ += lookups;
+    if (recent_lookups_ >= kLookupsWorthAReview) {
+      review_soon();
+    }
+  }
 
  private:
+  static constexpr uint64_t kLookupsWorthAReview = 10'000;
   void review();
   Task<> work();
   // These return whether they changed anything.
