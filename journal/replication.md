@@ -40,7 +40,7 @@ under 25 KB.
 who has restarted, who has filled and who is leaving. The next configuration is then a pure function (`Draft`).
 
 **A holder that hands over resigns.** The starting design had it wait out its lease. Giving the lease up and saying so
-in the proposal lets the voters accept at once: a move of a small range is three epochs in about 10 ms.
+in the proposal lets the voters accept at once: a move of a small range is three epochs in about 10 simulated ms.
 
 **No new epoch while a holder is late.** Learning of an epoch counts as a fresh promise to all its holders. Two holders
 that die together have promises that end up to 1 s apart, so dropping the first alone would have stalled writes for

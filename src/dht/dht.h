@@ -81,6 +81,8 @@ struct RangeStatus {
   std::vector<PeerInfo> filling;
   std::vector<PeerInfo> witnesses;
   Load load;
+  // It is serving, and has a lease.
+  bool answers_reads = false;
 };
 
 struct Status {

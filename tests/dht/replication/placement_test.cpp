@@ -21,6 +21,7 @@ std::optional<std::string> leave(TestNetwork& network, TestPeer& peer) {
 TEST(Placement, FoundingSpreadsRangesEvenlyOverMachinesAndRegions) {
   simulated::SeededRandom random(1);
   std::vector<PeerInfo> roster;
+  roster.reserve(600);
   for (uint32_t i = 0; i < 600; ++i) {
     roster.push_back({PeerId{random()}, Incarnation{random()}, {i, 1}, i % 12, i % 3});
   }
