@@ -1,0 +1,77 @@
+# Votes choose candidates; records decide
+
+## The problem
+
+The design ranked results by votes, weighing a hit by (1 - d / d_last)^2 against the first hit not returned. That finds
+the top result, but it cannot be a score. It changes with what was pruned and with the size of the collection, and it
+is zero for a picture with more copies than a lookup returns. Its other proposal, a reference of half the mean distance
+nearby, gave 0.953 against 0.962.
+
+Figures are for the hard edits of copy set 1 in the idealised index of [pruning.md](pruning.md), unless marked. "Noise"
+is the best image other than the original, which is what a query that matches nothing would get.
+
+## Votes
+
+95% of the true hits are the nearest of their lookup, so four hits are enough, and the fourth is the reference. With 3,
+4 or 6 hits recall was 0.975, 0.976 and 0.977. A reference from the background lost 0.5 to 1.5 points, as before.
+
+How often a hit is true depends on its distinction, 1 - d / d_fourth, and hardly at all on d itself:
+
+| distinction | below 0.1 | 0.2 to 0.3 | 0.3 to 0.4 | 0.4 to 0.5 | 0.5 to 0.6 | above |
+| --- | --- | --- | --- | --- | --- | --- |
+| true, over bands of d | up to 0.01 | 0.03 to 0.08 | 0.18 to 0.25 | 0.50 to 0.72 | 0.89 to 0.95 | 0.98 to 1 |
+
+We began with the plain distinction, which ranks as well as its square. But the square separates better: at the
+threshold that 3% of noise passes, 96.2% of originals pass instead of 94.3%. On copy set 2:
+
+| votes of at least | originals | noise | used as |
+| --- | --- | --- | --- |
+| 0.10 | 0.974 | 0.771 | |
+| 0.16 | 0.972 | 0.372 | worth a read if nothing is better, two at most |
+| 0.33 | 0.962 | 0.050 | always worth a read |
+| 1 | 0.896 | 0.002 | |
+
+So 63% of the searches that match nothing read no candidate. Making it 95% would cost a point of hard recall.
+
+## Scores
+
+A candidate's record has to be read anyway, to see that it is live. Reading its codes too (19 KB) allows the two images
+to be compared whole. The result depends on nothing else, so it means the same at any size. With keypoints the
+comparison is geometric. Without, mutual nearest neighbours are weighed by (1 - d / rival)^2, where the rival is the
+nearer of the two second neighbours, or 500. With 160 lookups and 8 candidates:
+
+| ranked by | recall@1 | originals above the 99th percentile of noise |
+| --- | --- | --- |
+| votes, with the background as a floor | 0.973 | 0.794 |
+| pairs, by distance alone | 0.980 | 0.788 |
+| **pairs, against the rival** | **0.982** | **0.967** |
+| the same with a cap of 400, plus twice the votes | 0.981 | 0.929 |
+
+0.982 is every original that was among the candidates. Noise weighs 0.7 at the median, 1.2 at the 90th percentile and
+1.8 at the 99th; originals weigh 3.0 at the 5th percentile, 5.4 at the 10th and 16 at the median. So `similar` begins at
+1.2 and `copy` at 5. A collection of tight clusters could lift noise above 5, so a weak `copy` must also have stood out
+in the index.
+
+The first comparison took 370 to 600 us a candidate on the busy test machine, with one pass over packed codes for each
+query code. Unpacking both images once and multiplying in 4 x 32 tiles takes 80.
+
+## Many copies
+
+When all four hits are copies none is distinct. A hit that is close on an absolute scale then still votes, at a quarter
+of the weight. That was not enough, for three reasons that the tests in `scenarios/search_test.cpp` and the simulator
+cover:
+
+- Among hundreds of copies each lookup returns different ones, and none passes a threshold. So when lookups are crowded
+  the search reads two weak candidates, and each that proves to be a copy earns eight more a reading.
+- Among copies of falling quality every lookup returns the same four. So while results are lacking, up to 24 lookups
+  whose hits are all accounted for are asked again for more than `k`. The same uncovers a live image behind removed ones.
+- We first allowed a fixed number of rounds and marked what was left as failed. The simulator (seed 122) showed partial
+  answers in a healthy network. Only the deadline ends a search now.
+
+## Captions without keypoints
+
+Forty pictures with one caption and forty copies of one picture give the same pattern of matches. Dividing each match by
+the number of candidates that share it would fix the ranking, but would make a copy's score fall as more are published.
+So shared matches are discounted only when some candidate matches the rest of the query and not the shared part. The
+price: of two pictures side by side, one with four or more copies is called `similar`. With keypoints none of this
+applies.
