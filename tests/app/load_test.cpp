@@ -70,8 +70,10 @@ TEST(Ledger, PromisesBindOnlySearchesThatOverlapNoWrite) {
 
 TEST(SearchAnswer, EveryRuleCanBeBroken) {
   const std::vector<vision::Descriptor> query(3);
-  const json own{{"id", search::ImageId::of(query).text()}, {"score", 1}, {"match", "identical"}, {"listings", {1}}};
-  const json other{{"id", std::string(32, 'a')}, {"score", 0.5}, {"match", "copy"}, {"listings", {1}}};
+  const json listings = json::parse(R"([{"name": "a"}])");
+  const json own{
+      {"id", search::ImageId::of(query).text()}, {"score", 1}, {"match", "identical"}, {"listings", listings}};
+  const json other{{"id", std::string(32, 'a')}, {"score", 0.5}, {"match", "copy"}, {"listings", listings}};
   const json good{{"results", {own, other}},
                   {"partial", true},
                   {"coverage", 0.75},

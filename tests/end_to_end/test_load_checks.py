@@ -52,7 +52,7 @@ class StandIn:
         verdicts = {True: {"score": 1, "match": "identical"}, False: {"score": 0.9, "match": "copy"}}
         failed = 1 if self.fault == "hides failed lookups" else 0
         return {
-            "results": [{"id": id, "listings": [{}], **verdicts[id == own]} for id in found],
+            "results": [{"id": id, "listings": [{"name": ""}], **verdicts[id == own]} for id in found],
             "partial": False,
             "coverage": 1 - failed / 10,
             "words": {"total": 10, "answered": 10 - failed, "pruned": 0, "failed": failed},

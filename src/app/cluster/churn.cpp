@@ -46,6 +46,7 @@ class Churn {
     }
     std::this_thread::sleep_until(start_ + Seconds(options_.duration_s));
     departures.clear();
+    report(fmt::format("done; peers replaced: {}", replaced_));
     return !failed_;
   }
 
@@ -73,6 +74,7 @@ class Churn {
       wait_until_ready({newcomer}, kTimeToLeaveOrJoin);
       report(newcomer.name + " is ready");
       const std::lock_guard lock(mutex_);
+      ++replaced_;
       in_transit_.erase(peer.name);
       in_transit_.erase(newcomer.name);
     } catch (const std::exception& error) {
@@ -112,6 +114,7 @@ class Churn {
   std::atomic<bool> failed_ = false;
   std::mutex mutex_;
   std::set<std::string> in_transit_;
+  size_t replaced_ = 0;
 };
 
 }  // namespace

@@ -25,6 +25,8 @@ ClientRequest post(std::string target, const vision::Features& image) {
           .body = std::string(bytes_of_all<vision::Descriptor>(image.descriptors))};
 }
 
+std::string listing_name(uint64_t number) { return fmt::format("load-{}", number); }
+
 // Null if there is no such field.
 nlohmann::json field(const ClientResponse& response, const char* name) {
   auto body = nlohmann::json::parse(response.body, nullptr, false);
@@ -115,8 +117,7 @@ WriteOutcome Driver::finish_write(const std::string& kind, const ClientResponse&
 }
 
 Task<WriteOutcome> Driver::publish(uint64_t number, vision::Features image, search::ImageId id, Instant due) {
-  const ClientResponse response =
-      co_await send("publish", post(fmt::format("/v1/images?name=load-{}", number), image), due);
+  const ClientResponse response = co_await send("publish", post("/v1/images?name=" + listing_name(number), image), due);
   if (response.ok() && field(response, "id") != id.text()) {
     wrong(fmt::format("image {} has the id {}, but its publish answered {}", number, id.text(), response.body));
   }
@@ -133,17 +134,19 @@ Task<WriteOutcome> Driver::remove(search::ImageId id, bool surely_listed, Instan
 }
 
 Task<std::optional<uint64_t>> Driver::audit(search::ImageId id) {
-  const ClientResponse response =
-      co_await send("audit", {.target = "/v1/images/" + id.text() + "/audit"}, SteadyClock::now());
+  const Instant due = SteadyClock::now();
+  const ClientResponse response = co_await send("audit", {.target = "/v1/images/" + id.text() + "/audit"}, due);
   if (!response.ok() && response.status != 404) {
     co_return std::nullopt;
   }
+  tally(due).waits["audit.complete"].add(SteadyClock::now() - due);
   const nlohmann::json copies = field(response, "min_copies");
   co_return copies.is_number_unsigned() ? copies.get<uint64_t>() : 0;
 }
 
 void Driver::score_copy(Edit edit, uint64_t original, const SearchAnswer& answer, Instant due) {
-  const bool found = answer.has_on_top(search::ImageId::of(corpus().image(original).descriptors));
+  const bool found =
+      !answer.results.empty() && std::ranges::count(answer.results.front().names, listing_name(original)) > 0;
   ++tally(due).counts[name_of(edit) + ".asked"];
   tally(due).counts[name_of(edit) + ".found"] += found ? 1 : 0;
 }

@@ -29,7 +29,11 @@ SearchAnswer::Result read_result(const json& result, std::span<const vision::Des
   require(identical == (score == 1), "an identical match, and only that, scores 1");
   require(!identical || *id == search::ImageId::of(query), "an identical match has the query's id");
   require(!result.at("listings").empty(), "a result has a listing");
-  return {.id = *id, .same_picture = match != "similar"};
+  SearchAnswer::Result read{.id = *id, .same_picture = match != "similar"};
+  for (const json& listing : result.at("listings")) {
+    read.names.push_back(listing.at("name"));
+  }
+  return read;
 }
 
 SearchAnswer read_answer(const json& body, std::span<const vision::Descriptor> query, size_t most_results) {

@@ -17,6 +17,7 @@ struct SearchAnswer {
     search::ImageId id;
     // Whether the verdict is `identical` or `copy`.
     bool same_picture = false;
+    std::vector<std::string> names;
   };
 
   bool has_on_top(search::ImageId id) const { return !results.empty() && results.front().id == id; }

@@ -12,7 +12,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array<const char*, 3> kRequestKinds{"search", "publish", "remove"};
+constexpr std::array<const char*, 4> kRequestKinds{"search", "publish", "remove", "audit"};
 constexpr double kMebibyte = 1 << 20;
 
 double ratio(double part, double whole) { return part / whole; }
@@ -109,7 +109,7 @@ std::string requests_text(const json& summary) {
 
 std::string searches_text(const json& summary) {
   const auto share = [](const json& of) {
-    return fmt::format("{} of {}", percent(of["share"]), figure(of["asked"], 0));
+    return of["asked"] == 0 ? "not asked" : fmt::format("{} of {}", percent(of["share"]), figure(of["asked"], 0));
   };
   return fmt::format("search p99, if only complete answers count: {} ms\n",
                      figure(summary["search"]["p99_complete_ms"])) +
