@@ -1,0 +1,24 @@
+# The first working version
+
+Commit `56abf27` is the first on which `make bench` runs with its present workload: 16 peers, 2,000 synthetic images,
+then 100 searches, 20 publishes and 2 removals a second. Later versions are timed against it.
+
+One run, on a 32-core AMD EPYC virtual machine that was busy with other work (load average 36), so the times are high
+and noisy. To compare two commits, run both in turn on a quiet machine.
+
+| | |
+| --- | --- |
+| search p50, p99 | 2.93 ms, 10.06 ms |
+| complete answers, wrong answers | 100% of 2,033, none |
+| CPU per search | 11.2 ms, with 194 datagrams and 225 KB |
+| CPU per publish | 24.8 ms, with 347 datagrams and 262 KB |
+| publish p99 | 254 ms |
+| recall@1, easy and hard | 100%, 92.4% |
+| false alarms | 0% |
+| preload, and words afterwards | 4.8 s, 71 |
+
+A minute earlier, with searches at 200 and 150 a second and 3,000 images, p99 was 6.39 ms and a search cost 10.0 ms. We
+lowered the rates because that load needs over two cores, and the benchmark should not measure a queue on a small machine.
+
+The demo at this commit found 17 of the 19 wallpapers from their edited copies. The other two are drawings, flat stripes
+and a smooth gradient, whose copies match nothing. The demo now leaves them out.

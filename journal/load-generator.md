@@ -1,0 +1,54 @@
+# The load generator
+
+**Problem.** The number that matters is the p99 wait for complete, right answers. A generator can flatter it in four
+ways: by waiting for answers before sending, by leaving refusals out, by averaging percentiles of machines, and by not
+looking at the answers.
+
+| risk | what we do | how we know it works |
+| --- | --- | --- |
+| a stall holds back the requests that would have shown it | an open loop, timed from when each request was due | a stand-in peer that stalls once for 0.5 s gives a p99 over 400 ms |
+| refusing the slow 2% improves p99 | a second p99 counts partial, busy and lost requests as endless; `make bench` prints that one | unit test |
+| percentiles do not add up | reports carry histograms with 64 buckets a doubling | unit test |
+| a check that cannot fail | the stand-in breaks six promises or rules, one at a time | each fails the run, and the faultless one passes |
+
+## Checking without a shared history
+
+A general checker would collect every machine's history and search it for an order, which needs synchronised clocks and
+grows with the run. Instead each image has one writer: preloaded images are never removed, and each thread publishes and
+removes only numbers of its own, one write at a time. Then the thread's own clock says what a search must show, and
+reports merge by adding. Requests still go to random peers. What this cannot see is two clients racing on one image;
+that is left to the simulator.
+
+A write answered `busy` leaves the image unknown until the next acknowledged write. A write with no answer may still be
+queued at the peer and override anything, so its image is never judged again.
+
+A search for a random own image comes seconds after its publish, when any index has caught up. So half of those searches
+are held back, and sent the moment that an acknowledgement arrives.
+
+## Cost per search and per publish
+
+A peer has one CPU counter. Splitting it by timing handlers would miss the kernel, the wake-ups and the background work
+that a publish causes later, so the generator names a cost only for a run of one kind, and `make bench` makes three runs.
+These costs depend on the rate and on the machine's load, as idle work and wake-ups are shared among fewer or more
+requests: a publish cost 10 ms of CPU at 165 a second on 12 peers, and 25 ms at 40 a second on 16.
+
+## Clusters
+
+`cluster down` could signal the pids in `cluster.json` after checking them. But the interface invites users to
+restart a peer by its `command`, which gives it a pid that the file lacks. Searching `/proc` for the data folder solves
+that and reused pids at once.
+
+On 1,000 machines nothing may depend on a founder printing an invite and someone carrying it around. The network's
+secret, the token and the publisher key are all derived from one shared file, and the contacts are the first hosts.
+
+## Skipping unchanged files
+
+The network knows an image by its descriptors, so asking it means extracting again, which is nearly all of the cost. A
+local list of published files alone would go wrong after a removal, or on another network. So the local cache only maps
+an unchanged file to its id, and the catalogue must confirm the very listing.
+
+## Manifests
+
+Of 46 rewrites of a sample manifest as spreadsheets and people save them, one ordinary form failed: file names with
+decomposed accents, as from a Mac. Names are now compared in composed form. The separator is not guessed from counts:
+it is the one that makes a row of known headings appear, which also skips title rows.
