@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +19,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "build-mutations"
 TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests"]
-SECONDS_FOR_PROGRAM = 600
+SECONDS_FOR_SHARD = 120
 
 
 @dataclass(frozen=True)
@@ -73,13 +74,22 @@ def build(target: str, jobs: int) -> str:
     return f"build/bin/{target}"
 
 
+def failing_test_in_shard(program: str, shard: int, shards: int) -> str | None:
+    sharding = [f"GTEST_SHARD_INDEX={shard}", f"GTEST_TOTAL_SHARDS={shards}"]
+    output = output_if_failed(["env", *sharding, "timeout", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"])
+    if output is None:
+        return None
+    # A test that stops the program is the last one to have started.
+    return str([program, *re.findall(r"\[ RUN +\] (\S+)", output)][-1])
+
+
 def failing_test(jobs: int) -> str | None:
-    for program in TEST_PROGRAMS:
-        command = ["timeout", str(SECONDS_FOR_PROGRAM), build(program, jobs), "--gtest_fail_fast"]
-        if output := output_if_failed(command):
-            started = re.findall(r"\[ RUN +\] (\S+)", output)
-            failed = re.findall(r"\[  FAILED  \] ([^\s,]+)", output)
-            return str((failed or started[-1:] or [program])[0])
+    for name in TEST_PROGRAMS:
+        program = build(name, jobs)
+        with ThreadPoolExecutor(jobs) as pool:
+            failures = pool.map(failing_test_in_shard, [program] * jobs, range(jobs), [jobs] * jobs)
+        if failure := next(filter(None, failures), None):
+            return failure
     return None
 
 

@@ -170,23 +170,4 @@ void Checker::answered_lookup_has_posting(const Image& image, size_t ordinal, Sp
   }
 }
 
-void Checker::peers_agree_on_epochs() {
-  for (Peer* peer : cluster_.running()) {
-    for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
-      const Decision decision{
-          .range = status.range, .serving = std::move(status.serving), .filling = std::move(status.filling)};
-      std::vector<Decision>& known = decisions_[status.epoch];
-      // Ranges need not be equal: after a split, a peer may know one half only as a part of the old range.
-      const auto rival =
-          std::ranges::find_if(known, [&](const Decision& other) { return other.range.overlaps(decision.range); });
-      if (rival == known.end()) {
-        known.push_back(decision);
-      } else if (rival->serving != decision.serving || rival->filling != decision.filling) {
-        report("one decision", fmt::format("{} knows a second configuration of {} in epoch {}", peer->name(),
-                                           decision.range.text(), status.epoch));
-      }
-    }
-  }
-}
-
 }  // namespace mosaic::simulator

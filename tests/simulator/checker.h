@@ -22,6 +22,7 @@ class Checker {
 
   const std::optional<std::string>& violation() const { return violation_; }
   void report(std::string_view rule, std::string_view what);
+  void report(std::string_view rule, const Image& image, Span read, std::string_view what);
 
   // Promise 1, for a publish that began at `began` and is being acknowledged.
   void acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began);
@@ -36,17 +37,8 @@ class Checker {
   void failure_is_busy(const search::Failure& failure);
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);
   void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
-  // Beneath all four: no epoch of any key is decided twice.
-  void peers_agree_on_epochs();
 
  private:
-  struct Decision {
-    dht::Range range;
-    std::vector<dht::PeerInfo> serving;
-    std::vector<dht::PeerInfo> filling;
-  };
-
-  void report(std::string_view rule, const Image& image, Span read, std::string_view what);
   void holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
                      std::map<index::Word, std::vector<Peer*>>& holders);
 
@@ -54,7 +46,6 @@ class Checker {
   Cluster& cluster_;
   const std::deque<Image>& images_;
   std::vector<search::PublisherId> publishers_;
-  std::map<dht::Epoch, std::vector<Decision>> decisions_;
   std::optional<std::string> violation_;
 };
 

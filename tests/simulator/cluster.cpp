@@ -55,7 +55,7 @@ Peer& Cluster::join() {
 void Cluster::start(Peer& peer, size_t founding_peers) {
   check(!peer.up() && !peer.gone, "only a member that is down starts");
   search::NodeOptions options{
-      .secret = {1},
+      .secret = kSecret,
       .address = peer.host.address(),
       .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
       .dht = {.machine = fmt::format("m{}", options_.machines > 0 ? peer.number % options_.machines : peer.number),

@@ -41,6 +41,7 @@ struct Peer {
 class Cluster {
  public:
   static constexpr size_t kPublishers = 2;
+  static constexpr transport::NetworkSecret kSecret = {1};
 
   // Starts the peers, which have yet to find each other.
   Cluster(simulated::World& world, const ClusterOptions& options);

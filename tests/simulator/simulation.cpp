@@ -5,7 +5,8 @@
 namespace mosaic::simulator {
 namespace {
 
-constexpr Duration kEpochWatchInterval = 250ms;
+constexpr Duration kEpochWatchInterval = 500ms;
+constexpr Duration kWatchAfterNews = 10ms;
 constexpr Duration kTimeToSettle = 5min;
 // Ranges and words start moving of their own accord, so one quiet moment proves little.
 constexpr Duration kQuietTime = 4s;
@@ -23,9 +24,13 @@ Simulation::Simulation(uint64_t seed, const ClusterOptions& options, bool verbos
     : world(seed),
       cluster(with_verbosity(world, verbose), options),
       checker(world, cluster, images),
-      users(world, checker, images),
+      replicas(cluster, images, checker),
+      users(world, checker, replicas, images),
+      censor(world.fabric(), Cluster::kSecret),
       epoch_watch_(world.clock()) {
   watch_epochs();
+  // Peers log their decisions, and a lease that outlasts one may do so only by milliseconds.
+  world.on_log([this] { watch_epochs_by(world.now() + kWatchAfterNews); });
 }
 
 Simulation::~Simulation() {
@@ -37,8 +42,15 @@ Simulation::~Simulation() {
 }
 
 void Simulation::watch_epochs() {
-  checker.peers_agree_on_epochs();
-  epoch_watch_.set(world.now() + kEpochWatchInterval, [this] { watch_epochs(); });
+  replicas.check_ranges(users.next_moment());
+  watch_epochs_by(world.now() + kEpochWatchInterval);
+}
+
+void Simulation::watch_epochs_by(Time when) {
+  if (!epoch_watch_.pending() || when < next_watch_) {
+    next_watch_ = when;
+    epoch_watch_.set(when, [this] { watch_epochs(); });
+  }
 }
 
 void Simulation::run_for(Duration length) {

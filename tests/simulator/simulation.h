@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tests/simulator/censor.h"
 #include "tests/simulator/users.h"
 
 namespace mosaic::simulator {
@@ -26,12 +27,16 @@ class Simulation {
   Cluster cluster;
   std::deque<Image> images;
   Checker checker;
+  ReplicaChecker replicas;
   Users users;
+  Censor censor;
 
  private:
   void watch_epochs();
+  void watch_epochs_by(Time when);
   void require_complete(std::string_view what, Future<Answer> answer);
 
+  Time next_watch_;
   Timer epoch_watch_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "dht/context.h"
+
 namespace mosaic::simulator {
 namespace {
 
@@ -30,7 +32,8 @@ Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
       focus_(random_.chance(0.3) ? index::kFirstWord : dht::Key{random_()}),
       peers_at_start_(cluster_.members().size()) {
   std::vector<Fault> allowed = {&Storm::spoil_links, &Storm::partition, &Storm::cut_off_one, &Storm::pause,
-                                &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave};
+                                &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave,
+                                &Storm::censor,      &Storm::censor};
   if (kind != Kind::deaths) {
     allowed.insert(allowed.end(), {&Storm::restart, &Storm::restart_several, &Storm::cut_power_everywhere,
                                    &Storm::restart_on_old_disk, &Storm::restart_on_empty_disk, &Storm::damage_disk,
@@ -173,8 +176,27 @@ void Storm::cut_off_one() {
   later(20s, [this] { heal(); });
 }
 
+void Storm::censor() {
+  using namespace dht::method;
+  constexpr std::array kMethods = {kLearn,  kLearn,   kHeartbeat,       kHeartbeat,  kPropose,
+                                   kSurvey, kForward, kBackgroundWrite, kDifference, kDifference};
+  const Peer& peer = victim();
+  const bool incoming = random_.chance(0.5);
+  const bool everyone = random_.chance(0.2);
+  const std::optional<Address> address = everyone ? std::nullopt : std::optional(peer.host.address());
+  for (size_t count = 1 + random_.below(3); count > 0; --count) {
+    const transport::Method method = kMethods[random_.below(kMethods.size())];
+    cluster_.note(fmt::format("requests of method {} {} {} are lost", method.id, incoming ? "to" : "from",
+                              everyone ? "anyone" : peer.name()));
+    simulation_.censor.forbid(
+        {.method = method, .from = incoming ? std::nullopt : address, .to = incoming ? address : std::nullopt});
+  }
+  later(20s, [this] { heal(); });
+}
+
 void Storm::heal() {
   cluster_.note("partitions heal");
+  simulation_.censor.allow_all();
   fabric_.heal();
 }
 
@@ -315,7 +337,7 @@ void Storm::fail_syncs() {
 void Storm::clear() {
   cluster_.note("the storm ends");
   timers_.clear();
-  fabric_.heal();
+  heal();
   fabric_.set_all_links({});
   for (Peer* peer : cluster_.members()) {
     simulated::MemoryDisk& disk = peer->host.disk();

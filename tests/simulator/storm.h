@@ -42,6 +42,7 @@ class Storm {
   void spoil_links();
   void partition();
   void cut_off_one();
+  void censor();
   void heal();
   void pause();
   void skew_clock();

@@ -156,6 +156,7 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
     checker_.failure_is_busy(*failure);
     co_return Answer::busy;
   }
+  replicas_.check_image(*image, next_moment());
   if (write.kind == Write::Kind::publish) {
     checker_.acknowledged_postings_have_three_copies(*image, write.span, began);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/simulator/checker.h"
+#include "tests/simulator/replica_checker.h"
 
 namespace mosaic::simulator {
 
@@ -16,8 +16,8 @@ struct Tally {
 // that it resumes. The future of a request whose peer stops is `busy`.
 class Users {
  public:
-  Users(simulated::World& world, Checker& checker, std::deque<Image>& images)
-      : world_(world), checker_(checker), images_(images), painter_(world.random()()) {}
+  Users(simulated::World& world, Checker& checker, ReplicaChecker& replicas, std::deque<Image>& images)
+      : world_(world), checker_(checker), replicas_(replicas), images_(images), painter_(world.random()()) {}
 
   Image& new_image() { return images_.emplace_back(painter_.paint()); }
 
@@ -48,6 +48,7 @@ class Users {
 
   simulated::World& world_;
   Checker& checker_;
+  ReplicaChecker& replicas_;
   std::deque<Image>& images_;
   Painter painter_;
   Moment moment_ = 0;

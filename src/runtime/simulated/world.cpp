@@ -12,6 +12,9 @@ Address World::new_address() {
 Host& World::add_host() {
   return hosts_.emplace_back(timeline_, fabric_, new_address(), random_(),
                              [this](Address host, bool warning, std::string_view line) {
+                               if (log_observer_) {
+                                 log_observer_();
+                               }
                                if (verbose_) {
                                  note(host.text(), fmt::format("{}{}", warning ? "warning: " : "", line));
                                }

@@ -39,6 +39,8 @@ class World {
 
   // Whether to print the hosts' log lines, and `note`s, with their simulated times.
   void set_verbose(bool verbose) { verbose_ = verbose; }
+  // Runs whenever a host logs a line, which is when something of note has just happened.
+  void on_log(std::function<void()> observer) { log_observer_ = std::move(observer); }
   void note(std::string_view source, std::string_view line) const;
 
   void run_for(Duration length);
@@ -73,6 +75,7 @@ class World {
   std::deque<Host> hosts_;
   uint32_t addresses_used_ = 0;
   bool verbose_ = false;
+  std::function<void()> log_observer_;
 };
 
 }  // namespace mosaic::simulated

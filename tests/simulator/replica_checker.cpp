@@ -1,0 +1,87 @@
+#include "tests/simulator/replica_checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "search/records/stored_record.h"
+
+namespace mosaic::simulator {
+namespace {
+
+bool answers_for(Peer& peer, dht::Key key) {
+  return std::ranges::any_of(peer.node->dht().status().ranges, [key](const dht::RangeStatus& status) {
+    return status.answers_reads && status.range.contains(key);
+  });
+}
+
+}  // namespace
+
+void ReplicaChecker::check_ranges(Moment now) {
+  std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
+  for (Peer* peer : cluster_.running()) {
+    for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
+      record_decision(*peer, status);
+      if (status.answers_reads) {
+        leased.emplace_back(peer, std::move(status));
+      }
+    }
+  }
+  for (const auto& [peer, status] : leased) {
+    check_lease(*peer, status);
+    if (!replicas_read_.emplace(peer->node->dht().self().incarnation, status.range, status.epoch).second) {
+      continue;
+    }
+    for (const Image& image : images_) {
+      if (status.range.contains(image.picture.id.key)) {
+        check_record(*peer, image, now);
+      }
+    }
+  }
+}
+
+void ReplicaChecker::check_image(const Image& image, Moment now) {
+  for (Peer* peer : cluster_.running()) {
+    check_record(*peer, image, now);
+  }
+}
+
+void ReplicaChecker::record_decision(const Peer& peer, const dht::RangeStatus& status) {
+  std::vector<dht::RangeStatus>& known = decisions_[status.epoch];
+  // Ranges need not be equal: after a split, a peer may know one half only as a part of the old range.
+  const auto rival =
+      std::ranges::find_if(known, [&](const dht::RangeStatus& other) { return other.range.overlaps(status.range); });
+  if (rival == known.end()) {
+    known.push_back(status);
+  } else if (rival->serving != status.serving || rival->filling != status.filling ||
+             rival->witnesses != status.witnesses) {
+    checker_.report("one decision", fmt::format("{} knows a second configuration of {} in epoch {}", peer.name(),
+                                                status.range.text(), status.epoch));
+  }
+}
+
+void ReplicaChecker::check_lease(Peer& peer, const dht::RangeStatus& status) {
+  const dht::PeerInfo& self = peer.node->dht().self();
+  for (auto later = decisions_.upper_bound(status.epoch); later != decisions_.end(); ++later) {
+    for (const dht::RangeStatus& decided : later->second) {
+      if (decided.range.overlaps(status.range) && std::ranges::count(decided.serving, self) == 0 &&
+          std::ranges::count(decided.filling, self) == 0) {
+        checker_.report("lease", fmt::format("{} answers for {} in epoch {}, though epoch {} has dropped it",
+                                             peer.name(), status.range.text(), status.epoch, decided.epoch));
+      }
+    }
+  }
+}
+
+void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
+  const Span read{.began = now, .ended = now};
+  const Expected expected = image.history.of_image(read);
+  const bool live = search::StoredRecord::read(peer.node->store(), image.picture.id).has_live_listing();
+  // The lease comes last, since reading may reveal damage.
+  if (expected == (live ? Expected::absent : Expected::present) && answers_for(peer, image.picture.id.key)) {
+    checker_.report(live ? "promise 3" : "promise 2", image, read,
+                    fmt::format("{} would answer that it is {}", peer.name(), live ? "listed" : "not listed"));
+  }
+}
+
+}  // namespace mosaic::simulator

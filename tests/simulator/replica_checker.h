@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "tests/simulator/checker.h"
+
+namespace mosaic::simulator {
+
+// Looks inside the peers for what would make a read wrong, without waiting for one to fall into the gap.
+class ReplicaChecker {
+ public:
+  ReplicaChecker(Cluster& cluster, const std::deque<Image>& images, Checker& checker)
+      : cluster_(cluster), images_(images), checker_(checker) {}
+
+  // No epoch of a key is decided twice, no dropped holder still has a lease, and whoever begins to answer for a range
+  // has all its records.
+  void check_ranges(Moment now);
+  // Every peer that would answer for the image, even a paused one, has all its acknowledged writes.
+  void check_image(const Image& image, Moment now);
+
+ private:
+  void record_decision(const Peer& peer, const dht::RangeStatus& status);
+  void check_lease(Peer& peer, const dht::RangeStatus& status);
+  void check_record(Peer& peer, const Image& image, Moment now);
+
+  Cluster& cluster_;
+  const std::deque<Image>& images_;
+  Checker& checker_;
+  std::map<dht::Epoch, std::vector<dht::RangeStatus>> decisions_;
+  std::set<std::tuple<dht::Incarnation, dht::Range, dht::Epoch>> replicas_read_;
+};
+
+}  // namespace mosaic::simulator
