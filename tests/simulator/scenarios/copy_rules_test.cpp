@@ -1,0 +1,122 @@
+#include "tests/simulator/scenarios/puppet_stage.h"
+
+namespace mosaic::dht {
+namespace {
+
+class CopyRules : public PuppetStage {
+ protected:
+  wire::Verdict supplies_fill(const Config& in) {
+    wire::DifferenceRequest request;
+    *request.mutable_at() = range_epoch(in);
+    request.set_hashes("");
+    return ask<wire::DifferenceReply>(puppets.back(), method::kDifference, request).verdict();
+  }
+
+  static void script_holder(Puppet& holder, wire::Verdict verdict) {
+    script<wire::Forward>(holder, method::kForward, [verdict](const wire::Forward&) {
+      wire::ForwardReply reply;
+      reply.add_verdicts(verdict);
+      return reply;
+    });
+  }
+
+  static void script_disk(Puppet& listed) {
+    script<wire::DifferenceRequest>(listed, method::kDifference, [&listed](const wire::DifferenceRequest&) {
+      wire::DifferenceReply reply;
+      reply.set_verdict(wire::GRANTED);
+      *reply.mutable_source() = to_wire(listed.info);
+      return reply;
+    });
+  }
+
+  bool saves_as_first_holder() { return world.run(node->dht().write_as_first_holder(value_at_key())); }
+
+  bool reports_filled(const Config& in) {
+    world.run_for(30s);
+    return ask<wire::SurveyReply>(puppets.back(), method::kSurvey, to_wire(in)).filled();
+  }
+};
+
+TEST_F(CopyRules, SourceSuppliesOnlyOnceItKnowsTheFillersEpoch) {
+  announce(config(1, 1));
+  EXPECT_EQ(supplies_fill(config(2, 1)), wire::BEHIND);
+  announce(config(2, 1));
+  EXPECT_EQ(supplies_fill(config(2, 1)), wire::GRANTED);
+}
+
+TEST_F(CopyRules, RestartedHolderNeitherSuppliesNorAcknowledges) {
+  const Config current = config(1, 1);
+  announce(current);
+  ASSERT_EQ(forward_write(current), wire::GRANTED);
+  restart_after_power_cut();
+  EXPECT_NE(supplies_fill(current), wire::GRANTED);
+  EXPECT_NE(forward_write(current), wire::GRANTED);
+}
+
+TEST_F(CopyRules, HolderAcknowledgesInItsNewestEpochOnly) {
+  announce(config(2, 1));
+  EXPECT_NE(forward_write(config(1, 1)), wire::GRANTED);
+  EXPECT_NE(forward_write(config(3, 1)), wire::GRANTED);
+  EXPECT_EQ(forward_write(config(2, 1)), wire::GRANTED);
+}
+
+TEST_F(CopyRules, AcknowledgedWriteSurvivesAPowerCutAtOnce) {
+  announce(config(1, 1));
+  host.disk().set_latency(1s, 1s);
+  const Time asked = world.now();
+  ASSERT_EQ(forward_write(config(1, 1)), wire::GRANTED);
+  EXPECT_GE(world.now(), asked + 1s);
+  restart_after_power_cut();
+  EXPECT_TRUE(stores_value());
+}
+
+TEST_F(CopyRules, FailedSyncIsNotAcknowledged) {
+  announce(config(1, 1));
+  host.disk().set_failing(true);
+  EXPECT_NE(forward_write(config(1, 1)), wire::GRANTED);
+}
+
+TEST_F(CopyRules, WriteNeedsEveryHoldersConsentFillersIncluded) {
+  announce(config(1, 0, 3, 1));
+  script_holder(puppets[0], wire::GRANTED);
+  script_holder(puppets[1], wire::GRANTED);
+  script_holder(puppets[2], wire::REFUSED);
+  EXPECT_FALSE(saves_as_first_holder());
+  script_holder(puppets[2], wire::GRANTED);
+  EXPECT_TRUE(saves_as_first_holder());
+}
+
+TEST_F(CopyRules, TwoHoldersSaveNothing) {
+  announce(config(1, 0, 2));
+  script_holder(puppets[0], wire::GRANTED);
+  EXPECT_FALSE(saves_as_first_holder());
+}
+
+TEST_F(CopyRules, DroppedHolderKeepsItsDataWhileItIsListed) {
+  const Config first = config(1, 1);
+  announce(first);
+  ASSERT_EQ(forward_write(first), wire::GRANTED);
+  Config next = successor_without(first, node->dht().self());
+  announce(next);
+  EXPECT_TRUE(stores_value());
+  ++next.epoch;
+  next.record_holders();
+  announce(next);
+  EXPECT_FALSE(stores_value());
+}
+
+TEST_F(CopyRules, WithNoServingHolderAFillReadsThreeDisksOfEachSet) {
+  Config current = config(2, 0, 0, 3);
+  current.history = {{node->dht().self(), puppets[0].info, puppets[1].info, puppets[2].info},
+                     {puppets[0].info, puppets[1].info, puppets[3].info}};
+  current.history_since = 1;
+  announce(current);
+  script_disk(puppets[0]);
+  script_disk(puppets[1]);
+  EXPECT_FALSE(reports_filled(current));
+  script_disk(puppets[3]);
+  EXPECT_TRUE(reports_filled(current));
+}
+
+}  // namespace
+}  // namespace mosaic::dht

@@ -1,0 +1,119 @@
+#include "tests/simulator/scenarios/puppet_stage.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr size_t kAsWitness = kVoters - 1;
+
+class LeaseRules : public PuppetStage {
+ protected:
+  wire::HeartbeatReply heartbeat(Puppet& holder, const Config& in) {
+    wire::Heartbeat beat;
+    *beat.add_claims() = range_epoch(in);
+    return ask<wire::HeartbeatReply>(holder, method::kHeartbeat, beat);
+  }
+
+  bool promises(Puppet& holder, const Config& in) { return heartbeat(holder, in).verdicts(0) == wire::GRANTED; }
+
+  // The first `count` puppets promise for as long as `promising` is set.
+  void script_promises(size_t count, Duration delay = {}) {
+    for (size_t i = 0; i < count; ++i) {
+      const auto answer = [this](const wire::Heartbeat&) {
+        last_promised = promising ? world.now() : last_promised;
+        wire::HeartbeatReply reply;
+        reply.add_verdicts(promising ? wire::GRANTED : wire::REFUSED);
+        return reply;
+      };
+      script<wire::Heartbeat>(puppets[i], method::kHeartbeat, answer, delay);
+    }
+  }
+
+  bool answers_reads() { return node->dht().status().ranges.at(0).answers_reads; }
+
+  bool promising = true;
+  Time last_promised;
+};
+
+TEST_F(LeaseRules, LeaseNeedsAMajority) {
+  announce(config(1, 1));
+  script_promises(2);
+  EXPECT_FALSE(world.run_until([&] { return answers_reads(); }, 10s));
+  script_promises(3);
+  EXPECT_TRUE(world.run_until([&] { return answers_reads(); }, 10s));
+}
+
+TEST_F(LeaseRules, LeaseEndsBeforeThePromiseDespiteSlowRepliesAndDrift) {
+  constexpr double kDrift = 0.02;
+  host.clock().set_drift(-kDrift);
+  announce(config(1, 1));
+  script_promises(3, 500ms);
+  world.run_for(5s);
+  ASSERT_TRUE(answers_reads());
+  promising = false;
+  // A voter whose clock is fast may accept the holder's drop from this moment.
+  world.run_for(last_promised + std::chrono::ceil<Duration>(kLease / (1 + kDrift)) - world.now());
+  EXPECT_FALSE(answers_reads());
+}
+
+TEST_F(LeaseRules, VoterPromisesNothingOnceItHasAccepted) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  ASSERT_TRUE(promises(puppets[0], current));
+  ASSERT_TRUE(propose(proposal(current, 1, successor_without(current, puppets[0].info))).granted());
+  world.run_for(10s);
+  EXPECT_FALSE(promises(puppets[0], current));
+}
+
+TEST_F(LeaseRules, DropOfALiveHolderWaitsForTheLastPromiseAndNoLonger) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  world.run_for(10s);
+  const Time promised = world.now();
+  ASSERT_TRUE(promises(puppets[0], current));
+  std::optional<Time> accepted;
+  const transport::Rpc::Call drop =
+      puppets[1].rpc.start(node->dht().self().contact(), method::kPropose,
+                           proposal(current, 1, successor_without(current, puppets[0].info)).SerializeAsString(),
+                           {.timeout = 20s}, [&](const std::optional<transport::Reply>&) { accepted = world.now(); });
+  while (!accepted) {
+    world.run_for(500ms);
+    ASSERT_FALSE(promises(puppets[0], current));
+  }
+  EXPECT_GE(accepted, promised + kLease);
+  EXPECT_LE(accepted, promised + kLease + 100ms);
+}
+
+TEST_F(LeaseRules, LearningOfAnEpochAndStartingUpAreFreshPromises) {
+  const Config current = config(1, kAsWitness);
+  const Config next = successor_without(current, puppets[0].info);
+  Time promised = world.now();
+  announce(current);
+  ASSERT_TRUE(propose(proposal(current, 1, next)).granted());
+  EXPECT_GE(world.now(), promised + kLease);
+  promised = world.now();
+  restart_after_power_cut();
+  ASSERT_TRUE(propose(proposal(current, 2, next)).granted());
+  EXPECT_GE(world.now(), promised + kLease);
+}
+
+TEST_F(LeaseRules, RestartedVoterPromisesNothing) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  ASSERT_TRUE(promises(puppets[0], current));
+  restart_after_power_cut();
+  EXPECT_FALSE(promises(puppets[0], current));
+}
+
+TEST_F(LeaseRules, FormerVoterAnswersAnOldEpochWithTheNewerEvenAfterARestart) {
+  const Config old = config(1, kAsWitness);
+  announce(old);
+  announce(successor_without(old, node->dht().self()));
+  restart_after_power_cut();
+  const wire::HeartbeatReply reply = heartbeat(puppets[0], old);
+  ASSERT_EQ(reply.newer().configs_size(), 1);
+  EXPECT_EQ(reply.newer().configs(0).epoch(), 2);
+  EXPECT_FALSE(propose(proposal(old, 1)).granted());
+}
+
+}  // namespace
+}  // namespace mosaic::dht

@@ -1,0 +1,106 @@
+#include "tests/simulator/scenarios/puppet_stage.h"
+
+namespace mosaic::dht {
+namespace {
+
+class VoteRules : public PuppetStage {
+ protected:
+  // The puppets answer surveys and first phases, and the value that the real peer then proposes is kept.
+  void script_voters(const std::optional<Config>& accepted_earlier = {}, size_t not_hearing_last_holder = 0) {
+    for (size_t i = 0; i < puppets.size(); ++i) {
+      const PeerInfo voter = puppets[i].info;
+      script<wire::Config>(puppets[i], method::kSurvey, [=, this](const wire::Config&) {
+        wire::SurveyReply reply;
+        *reply.mutable_peer() = to_wire(voter);
+        if (i < not_hearing_last_holder) {
+          reply.add_unheard(static_cast<uint64_t>(puppets[2].info.incarnation));
+        }
+        return reply;
+      });
+      script<wire::Proposal>(puppets[i], method::kPropose, [=, this](const wire::Proposal& asked) {
+        wire::Vote vote;
+        *vote.mutable_voter() = to_wire(voter);
+        vote.set_granted(!asked.has_value());
+        if (asked.has_value()) {
+          proposed = asked.value();
+        } else if (accepted_earlier) {
+          *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
+          *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
+        }
+        return vote;
+      });
+      script<wire::Heartbeat>(puppets[i], method::kHeartbeat, [](const wire::Heartbeat&) {
+        wire::HeartbeatReply reply;
+        reply.add_verdicts(wire::GRANTED);
+        return reply;
+      });
+    }
+  }
+
+  bool proposes() {
+    return world.run_until([this] { return proposed.has_value(); }, 20s);
+  }
+
+  std::optional<wire::Successors> proposed;
+};
+
+TEST_F(VoteRules, VoteSurvivesAPowerCutRightAfterItIsSent) {
+  const Config current = config(1, kVoters - 1);
+  announce(current);
+  host.disk().set_latency(50ms, 50ms);
+  for (uint64_t round = 10; round < 100; round += 10) {
+    ASSERT_TRUE(propose(proposal(current, round)).granted());
+    restart_after_power_cut();
+    ASSERT_FALSE(propose(proposal(current, round - 1)).granted());
+  }
+}
+
+TEST_F(VoteRules, ProposerCarriesOnWhatAVoterHasAccepted) {
+  const Config current = config(1, 0);
+  const Config accepted = successor_without(current, puppets.back().info);
+  announce(current);
+  script_voters(accepted);
+  // The restart gives it a proposal of its own: to be readmitted.
+  restart_after_power_cut();
+  ASSERT_TRUE(proposes());
+  EXPECT_EQ(from_wire(proposed->configs(0)), accepted);
+}
+
+TEST_F(VoteRules, VoterThatHasAcceptedFinishesAnAbandonedProposal) {
+  const Config current = config(1, kVoters - 1);
+  const Config accepted = successor_without(current, puppets.back().info);
+  ASSERT_TRUE(propose(proposal(current, 1, accepted)).granted());
+  script_voters(accepted);
+  ASSERT_TRUE(proposes());
+  EXPECT_EQ(from_wire(proposed->configs(0)), accepted);
+}
+
+TEST_F(VoteRules, HolderIsDroppedOnlyWhenAMajorityHasStoppedHearingIt) {
+  announce(config(1, 0));
+  world.fabric().isolate(puppets[2].host.address());
+  // The real peer is one of those that do not hear it, and the holder itself cannot say so.
+  script_voters({}, 3);
+  EXPECT_FALSE(proposes());
+  script_voters({}, 4);
+  ASSERT_TRUE(proposes());
+  EXPECT_EQ(from_wire(proposed->configs(0)).count(Role::serving), kHolders - 1);
+}
+
+TEST_F(VoteRules, HolderGivesUpItsLeaseBeforeItAsksToBeDroppedAtOnce) {
+  Config current = config(1, 0, kHolders + 1);
+  current.members[0].retiring = true;
+  script_voters();
+  // It must have a lease to give up.
+  for (Puppet& puppet : puppets) {
+    script<wire::Config>(puppet, method::kSurvey, [](const wire::Config&) { return wire::SurveyReply(); });
+  }
+  announce(current);
+  ASSERT_TRUE(world.run_until([&] { return node->dht().status().ranges.at(0).answers_reads; }));
+  script_voters();
+  ASSERT_TRUE(proposes());
+  ASSERT_EQ(Incarnation{proposed->resigned()}, node->dht().self().incarnation);
+  EXPECT_FALSE(node->dht().status().ranges.at(0).answers_reads);
+}
+
+}  // namespace
+}  // namespace mosaic::dht
