@@ -47,9 +47,9 @@ def measure(network: Network, label: str, rate: float, seconds: int, *options: o
 
 def find_peak(network: Network) -> float:
     """Climbs until two rates in a row fail, since one stall of the machine can spoil a single run."""
-    peak, rate, failures = 0.0, 100.0, 0
+    peak, rate, failures = 0.0, 200.0, 0
     while failures < 2:
-        summary = measure(network, "climbing", rate, 4, warm_up=1)
+        summary = measure(network, "climbing", rate, 3, warm_up=1)
         if p99(summary) < PEAK_P99_MS and summary["search"]["complete_share"] >= PEAK_COMPLETE_SHARE:
             peak, failures = rate, 0
         else:
@@ -66,7 +66,7 @@ def restarted(network: Network, edit: Callable[[int, list[str]], list[str]]) -> 
     network.cluster("down")
     with (network.folder / "impaired.log").open("a") as log:
         processes = [
-            subprocess.Popen(edit(index, peer.command), stdout=log, stderr=log)
+            subprocess.Popen(edit(index, peer.command), stdout=log, stderr=log, start_new_session=True)
             for index, peer in enumerate(network.peers)
         ]
 
@@ -96,23 +96,23 @@ def in_own_region(index: int, command: list[str]) -> list[str]:
 
 
 def calm(network: Network, peak: float) -> None:
-    measure(network, "half of peak", peak / 2, 15)
+    measure(network, "half of peak", peak / 2, 10)
 
 
 def loss(network: Network, peak: float) -> None:
     with restarted(network, lambda _, command: [*command, "--impair-loss", "1"]):
-        measure(network, "1% loss", peak / 2, 15)
+        measure(network, "1% loss", peak / 2, 10)
 
 
 def slow(network: Network, peak: float) -> None:
     others = ",".join(peer.name for peer in network.peers[1:])
     with restarted(network, lambda index, command: command if index else [*command, "--impair-delay-ms", "200"]):
-        measure(network, "one slow peer", peak / 2, 15, "--only", others)
+        measure(network, "one slow peer", peak / 2, 10, "--only", others)
 
 
 def regions(network: Network, peak: float) -> None:
     with restarted(network, in_own_region):
-        measure(network, "three regions", peak / 2, 15)
+        measure(network, "three regions", peak / 2, 10)
 
 
 def overload(network: Network, peak: float) -> None:
