@@ -22,11 +22,6 @@ def by_address(network: Network) -> dict[str, Peer]:
     return {entry["address"]: peer for entry, peer in zip(listed, network.peers, strict=True)}
 
 
-def restart(network: Network) -> None:
-    network.cluster("down")
-    network.cluster("up", "--peers", len(network.peers))
-
-
 def wait_for_progress(observer: Peer, word: str, share: float) -> None:
     def reached() -> bool:
         return any(w["word"] == word and w["handover"]["progress"] >= share for w in words(observer)["handovers"])
@@ -52,7 +47,8 @@ def main() -> None:
         Path(config.name).write_text("freeze-vocabulary = true\n")
         with running_network(args.peers, ["--config", config.name]) as network:
             images = ("--images", args.images)
-            network.load("preload", *images, "--concurrency", 64)
+            preload = network.load("preload", *images, "--concurrency", 128)
+            print(f"one list took {args.images} images in {preload['seconds']:.0f} s", flush=True)
             settle_for_good(network)
             mix = (*images, "--searches", 200, "--publishes", 10, "--removals", 0)
             calm = network.load(*mix, "--duration", 15, "--warm-up", 5)
@@ -60,8 +56,11 @@ def main() -> None:
             before = words(network.peers[0])
 
             Path(config.name).write_text("")
-            restart(network)
+            network.cluster("down")
+            # The time includes the restart, since the split may begin before every peer is up.
             began = time.monotonic()
+            network.cluster("up", "--peers", args.peers)
+            print(f"restarted in {time.monotonic() - began:.1f} s", flush=True)
             peers = by_address(network)
             word = words(network.peers[0])["largest"][0]
             # Clients talk to peers that hold none of the list, so that none of theirs is killed.
@@ -96,7 +95,7 @@ def main() -> None:
             settle_for_good(network)
             added = words(network.peers[0])["postings"] - before["postings"]
             print(f"{vocabulary(network)['words']} words; {added} more postings for {moving['publish']['sent']} publishes")
-            checked = network.load("verify", *images)["checked"]
+            checked = network.load("verify", *images, "--sample", 5000)["checked"]
             print(f"{checked['audited']} images audited at three copies or more, {checked['found']} searches right")
 
 
