@@ -39,8 +39,6 @@ keys means the same at every holder. The price is a second round trip for lookup
 
 - *Ranks are not needed.* A successor's id is a hash of its predecessors', and a pool follows its whole family, so there
   are no cycles.
-- *Nor is a wide split for a huge list.* The copy runs in order of image hash, so the first postings to arrive are a fair
-  sample. Successors split at their limit while still filling, and the copier follows their plans.
 - *Nor is a founding protocol for a seed vocabulary.* A seed that only some peers had would be unsafe: the others would
   write to the first word, which nobody reads. Offering each plan as an ordinary handover is safe at any time.
 - *Nor is a message for offering plans.* An offer is a write that the guard takes up and refuses, so it gets the DHT's

@@ -25,7 +25,9 @@ def share_a_descriptor(file: Path) -> None:
         descriptors[first : first + 100] = np.arange(128) % 16 * 5
 
 
-def watch(network: Network, title: str, windows: int, load: tuple[object, ...], beside: tuple[object, ...] = ()) -> None:
+def watch(
+    network: Network, title: str, windows: int, load: tuple[object, ...], beside: tuple[object, ...] = ()
+) -> None:
     for window in range(windows):
         with ThreadPoolExecutor() as pool:
             other = pool.submit(network.load, *beside) if beside else None
@@ -33,10 +35,11 @@ def watch(network: Network, title: str, windows: int, load: tuple[object, ...], 
             if other:
                 other.result()
         known, listed = vocabulary(network), words(network.peers[0])
+        holders = max(len(word["holders"]) for word in listed["busiest"])
         print(
             f"{title}, to {(window + 1) * WINDOW_S} s: {balance(summary)}; {known['words']} words, "
             f"{known['splits']} splits, {known['merges']} merges, {known['stripes']} stripes; "
-            f"longest {listed['largest'][0]['postings']}; most holders {max(len(w['holders']) for w in listed['busiest'])}; "
+            f"longest {listed['largest'][0]['postings']}; most holders {holders}; "
             f"complete {summary['search']['complete_share']:.2%}, hard recall {summary['recall']['hard']['share']:.3f}",
             flush=True,
         )

@@ -27,6 +27,16 @@ def total(peers: Sequence[Peer], name: str) -> float:
     return sum(metric(peer, name) for peer in peers)
 
 
+def listed_images(peer: Peer) -> list[str]:
+    ids: list[str] = []
+    after = ""
+    while True:
+        page = peer.request("GET", "/v1/listings" + (f"?after={after}" if after else "")).json()
+        ids += [listing["id"] for listing in page["listings"]]
+        if not (after := page["next"]):
+            return ids
+
+
 def settle_for_good(network: Network) -> None:
     digest = None
     while True:

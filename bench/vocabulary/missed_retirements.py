@@ -26,7 +26,9 @@ def main() -> None:
         known = absent.status()["vocabulary"]["splits"]
         mix = ("--searches", 200, "--publishes", 20, "--removals", 2, "--duration", 3, "--verify")
         summary = network.load("--images", preloaded, "--only", absent.name, *mix)
-        print(f"it knew {known} of {missed['splits']} splits when it resumed; wrong answers: {summary['wrong_answers']}")
+        print(
+            f"it knew {known} of {missed['splits']} splits when it resumed; wrong answers: {summary['wrong_answers']}"
+        )
         for second, row in enumerate(summary["timeline"]):
             for kind, of in row.items():
                 print(f"second {second}: {of['complete']} of {of['sent']} {kind} complete, p99 {of['p99_ms']} ms")

@@ -4,19 +4,9 @@ import argparse
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from measuring import settle_for_good, total, vocabulary
+from measuring import listed_images, settle_for_good, total, vocabulary
 
 from local_network import Network, Peer, running_network
-
-
-def listed_images(peer: Peer) -> list[str]:
-    ids: list[str] = []
-    after = ""
-    while True:
-        page = peer.request("GET", "/v1/listings" + (f"?after={after}" if after else "")).json()
-        ids += [listing["id"] for listing in page["listings"]]
-        if not (after := page["next"]):
-            return ids
 
 
 def remove(peer: Peer, image: str) -> None:

@@ -83,7 +83,7 @@ struct Grower {
       word = both;
       ++unions;
     }
-    vocabulary.add(plan_for_length(word, codes.size(), sample(codes), random()));
+    vocabulary.add(plan_for_length(word, codes.size(), 8, sample(codes), random()));
     moved += codes.size();
     for (const Code& code : codes) add(code, word);
   }

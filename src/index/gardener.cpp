@@ -13,7 +13,8 @@ constexpr Duration kIdlePeriod = 2s;
 // While lists grow or move.
 constexpr Duration kBusyPeriod = 250ms;
 constexpr size_t kMaxHandoversBegun = 4;
-constexpr size_t kTrainingSample = 2048;
+constexpr size_t kLeastSample = 2048;
+constexpr size_t kSamplePerCentre = 128;
 // Outlasts a burst, and the lag of the network's mean load.
 constexpr Duration kHotPatience = 10s;
 constexpr Duration kMaxHotPatience = 10min;
@@ -107,7 +108,9 @@ Task<> Gardener::divide(ListSummary list) {
   if (!holds_several_images(tools_.store, list.word)) {
     co_return;
   }
-  std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, kTrainingSample);
+  const size_t fanout = fanout_for(list.length, limits());
+  std::vector<vision::Code> sample =
+      tools_.store.sample_codes(list.word, std::max(kLeastSample, fanout * kSamplePerCentre));
   if (sample.empty()) {
     co_return;
   }
@@ -125,8 +128,8 @@ Task<> Gardener::divide(ListSummary list) {
     std::ranges::copy(co_await tools_.census.sample_of(*neighbour, count, deadline), std::back_inserter(sample));
   }
   const std::optional<Plan> plan =
-      co_await plan_on_worker([whole, sample = std::move(sample), seed = runtime_.random()] {
-        return plan_for_length(whole.word, whole.length, sample, seed);
+      co_await plan_on_worker([whole, fanout, sample = std::move(sample), seed = runtime_.random()] {
+        return plan_for_length(whole.word, whole.length, fanout, sample, seed);
       });
   if (plan && !joining) {
     tools_.handovers.begin(*plan);

@@ -44,7 +44,7 @@ const Vocabulary& Index::vocabulary() const { return parts_->vocabulary.known();
 
 SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
-Task<bool> Index::save(dht::Key image, dht::Version version, std::vector<PostingValue> values,
+Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<PostingValue>& values,
                        dht::WriteOptions options) {
   std::vector<RoutedPosting> postings;
   postings.reserve(values.size());
@@ -54,7 +54,7 @@ Task<bool> Index::save(dht::Key image, dht::Version version, std::vector<Posting
   return parts_->writer.write(std::move(postings), options);
 }
 
-Task<bool> Index::erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes,
+Task<bool> Index::erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,
                         dht::WriteOptions options) {
   std::vector<FoundPosting> found;
   found.reserve(codes.size());

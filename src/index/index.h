@@ -34,9 +34,11 @@ class Index {
 
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
   // passed, and then any of them may still take effect. Only `deadline` and `background` of the options count.
-  Task<bool> save(dht::Key image, dht::Version version, std::vector<PostingValue> values, dht::WriteOptions options);
+  Task<bool> save(dht::Key image, dht::Version version, const std::vector<PostingValue>& values,
+                  dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.
-  Task<bool> erase(dht::Key image, dht::Version version, std::vector<vision::Code> codes, dht::WriteOptions options);
+  Task<bool> erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,
+                   dht::WriteOptions options);
   // Like `erase`, for postings whose own codes are no longer known. Each tombstone goes the way that its lookup went,
   // so it misses a posting that a split has moved elsewhere since.
   Task<bool> erase_found(dht::Key image, dht::Version version, std::vector<FoundPosting> found,

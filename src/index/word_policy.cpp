@@ -9,6 +9,8 @@ namespace mosaic::index {
 namespace {
 
 constexpr size_t kFanout = 8;
+// The mean successor of a wide split starts at this share of the limit, which leaves room for uneven ones.
+constexpr double kFreshSuccessor = 0.4;
 constexpr double kShareOfMeanPeer = 1.0 / 3;
 // Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
 constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
@@ -67,10 +69,15 @@ double Limits::share(WordLoad load) const {
   return std::max(load.postings / most.postings, load.lookups_per_second / most.lookups_per_second);
 }
 
-Plan plan_for_length(Word word, uint64_t length, std::span<const vision::Code> postings, uint64_t seed) {
-  vision::Centres centres = vision::Centres::train(postings, kFanout, seed);
+size_t fanout_for(uint64_t length, const Limits& limits) {
+  const double wanted = static_cast<double>(length) / (kFreshSuccessor * limits.most.postings);
+  return std::clamp(static_cast<size_t>(wanted), kFanout, Plan::kMaxFanout);
+}
+
+Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed) {
+  vision::Centres centres = vision::Centres::train(postings, fanout, seed);
   if (largest_share(centres, postings) > kMostKeptByLength) {
-    return Plan::stripe(word, kFanout, Cause::length, length);
+    return Plan::stripe(word, fanout, Cause::length, length);
   }
   return Plan::split(word, std::move(centres), Cause::length, length);
 }

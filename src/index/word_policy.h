@@ -29,8 +29,10 @@ struct Limits {
   bool quiet = false;
 };
 
+// Eight, or more for a list so far over the limit that its successors would only have to split again.
+size_t fanout_for(uint64_t length, const Limits& limits);
 // Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
-Plan plan_for_length(Word word, uint64_t length, std::span<const vision::Code> postings, uint64_t seed);
+Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed);
 // Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
 // then only more holders help.
 std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed);

@@ -193,7 +193,8 @@ TEST_F(HandoverTest, AMergeIntoAWordThatIsSplittingFollowsTheSplit) {
 TEST(Audit, CountsWhatHoldersReallyStore) {
   IndexNetwork network(3, kPeers, kManual);
   network.publish(random_codes(50, network.world.random()));
-  auto [image, codes] = *network.images.begin();
+  const dht::Key image = network.images.begin()->first;
+  const std::vector<vision::Code> codes = network.images.at(image);
   const auto audit = [&] { return *network.world.run(network.peer(0).index.audit(image, codes, Time::max())); };
   EXPECT_EQ(audit().postings, 50);
   EXPECT_EQ(audit().min_copies, 4);

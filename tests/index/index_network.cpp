@@ -108,8 +108,8 @@ Task<> IndexNetwork::publishing(size_t via, dht::Key image, std::vector<vision::
     values.push_back({code, {}});
   }
   IndexPeer& at = peer(via);
-  const bool saved = co_await at.index.save(image, kPublished, std::move(values),
-                                            {.deadline = at.runtime.clock.now() + kWritePatience});
+  const bool saved =
+      co_await at.index.save(image, kPublished, values, {.deadline = at.runtime.clock.now() + kWritePatience});
   EXPECT_TRUE(saved);
   if (saved) {
     images[image] = std::move(codes);

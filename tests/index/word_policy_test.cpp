@@ -48,11 +48,17 @@ TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
 
 TEST_F(WordPolicyTest, IdenticalCodesAreStripedAndOthersSplit) {
   std::vector<vision::Code> codes(950, random_code(random));
-  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::stripe);
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, 8, codes, 1).rule(), Rule::stripe);
   std::ranges::copy(random_codes(50, random), std::back_inserter(codes));
-  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::stripe);
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, 8, codes, 1).rule(), Rule::stripe);
   std::ranges::copy(random_codes(1000, random), std::back_inserter(codes));
-  EXPECT_EQ(plan_for_length(kFirstWord, 5000, codes, 1).rule(), Rule::split);
+  EXPECT_EQ(plan_for_length(kFirstWord, 5000, 8, codes, 1).rule(), Rule::split);
+}
+
+TEST_F(WordPolicyTest, AListFarOverTheLimitSplitsMoreWays) {
+  EXPECT_EQ(fanout_for(1000, limits), 8);
+  EXPECT_EQ(fanout_for(12'000, limits), 30);
+  EXPECT_EQ(fanout_for(1'000'000, limits), Plan::kMaxFanout);
 }
 
 TEST_F(WordPolicyTest, TrafficForOneCodeSplitsNothing) {
