@@ -15,13 +15,14 @@
 namespace mosaic::vision {
 namespace {
 
+// journal/copy-verdict.md has the evidence for copies and for shared overlays on either side of these.
 constexpr uint32_t kCopyInliers = 8;
-constexpr double kCopySpread = 0.33;
+constexpr double kCopySpread = 0.37;
+constexpr double kInliersForHalfStrength = 20;
 
 // Squared distances between codes: to suggest a placement, and to confirm one.
 constexpr uint16_t kMaxSuggestingDistance = 450;
 constexpr uint16_t kMaxConfirmingDistance = 700;
-constexpr size_t kPartnersPerCode = 3;
 constexpr size_t kMaxSuggestions = 64;
 constexpr size_t kMaxSeeds = 16;
 constexpr size_t kMinConsensus = 3;
@@ -122,10 +123,10 @@ class Comparison {
     auto operator<=>(const Likeness&) const = default;
   };
 
-  // Keeps each query code's few nearest: in a repeated texture the true partner need not be the first.
+  // Keeps each query code's three nearest: in a repeated texture the true partner need not be the first.
   void find_likenesses(std::span<const Code> query, std::span<const Code> stored) {
     constexpr Likeness kNone{.distance = kMaxDistance};
-    std::vector<std::array<Likeness, kPartnersPerCode>> nearest(query.size(), {kNone, kNone, kNone});
+    std::vector<std::array<Likeness, 3>> nearest(query.size(), {kNone, kNone, kNone});
     for_each_near_pair(query, stored, kMaxConfirmingDistance, [&](size_t q, size_t s, uint16_t distance) {
       Likeness& farthest = *std::ranges::max_element(nearest[q]);
       farthest = std::min(farthest, Likeness{distance, static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
@@ -211,10 +212,11 @@ uint32_t count_consistent(std::span<const Correspondence> correspondences) {
   return static_cast<uint32_t>(largest_consensus(pairs).size());
 }
 
-bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= kCopySpread; }
+// Few inliers measure spread only roughly, so they need more of it.
+bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= kCopySpread + (1.0 / inliers); }
 
 double Evidence::score() const {
-  const double strength = spread * inliers / (inliers + 20.0);
+  const double strength = spread * inliers / (inliers + kInliersForHalfStrength);
   return (is_copy() ? 0.5 : 0) + (strength / 2);
 }
 

@@ -41,8 +41,8 @@ struct Area {
 struct Evidence {
   // Pairs of keypoints that look alike and agree on one placement of the query.
   uint32_t inliers = 0;
-  // From 0 to 1: how much of the part that the pictures share under that placement has inliers, counting its middle
-  // most. A common caption, frame, watermark or colour chart has many inliers and little spread.
+  // From 0 to 1: how much of the part that the pictures share under that placement has inliers, as a whole and in its
+  // middle. A common caption, frame, watermark or colour chart has many inliers and little spread.
   double spread = 0;
   bool mirrored = false;
   // Where the match lies. Empty without inliers.

@@ -1,6 +1,7 @@
 #include "vision/spread.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -15,8 +16,12 @@ constexpr int kMaxGridSide = 9;
 constexpr float kAgreeingShare = 0.2;
 // A cell has its full say from this share of the mean cell's keypoints: lettering gets no more say for being dense.
 constexpr float kFullSayShare = 0.5;
-// Of the bell that defines the middle, in sides of the grid.
-constexpr float kMiddleDeviation = 0.15;
+// The middle is looked at through a bell-shaped window, in five places because a frame on a wall need not be centred.
+// These are in sides of the grid, from its centre.
+constexpr float kWindowDeviation = 0.15;
+constexpr std::array<Point, 5> kWindowCentres = {{{0, 0}, {0.15, 0}, {-0.15, 0}, {0, 0.15}, {0, -0.15}}};
+// A window holds few cells, so the worst of five reads low even for a copy.
+constexpr float kWindowAllowance = 1.35;
 // An overlap that is a smaller share than this of both pictures counts in proportion.
 constexpr float kFullOverlap = 0.7;
 
@@ -86,7 +91,7 @@ float agreement(const Shared& own, const Shared& other, std::span<const Point> i
   const std::vector<float> other_spots = count_by_cell(other.there, own.box, side);
   const auto from_middle = [&](int step) { return ((step + 0.5F) / side) - 0.5F; };
   WeightedMean whole;
-  WeightedMean middle;
+  std::array<WeightedMean, kWindowCentres.size()> windows;
   for (int cell = 0; cell < side * side; ++cell) {
     // Detail in only one of the pictures speaks against a copy too, though less than unmatched detail in both.
     const float in_both = std::min(own_spots[cell], other_spots[cell]);
@@ -98,10 +103,13 @@ float agreement(const Shared& own, const Shared& other, std::span<const Point> i
       const float say = std::min(kFullSayShare, expected * side * side / possible);
       const Point offset{from_middle(cell % side), from_middle(cell / side)};
       whole.add(agrees, say);
-      middle.add(agrees, say * std::exp(-offset.squared_length() / (2 * kMiddleDeviation * kMiddleDeviation)));
+      for (size_t i = 0; i < windows.size(); ++i) {
+        const float apart = (offset - kWindowCentres[i]).squared_length();
+        windows[i].add(agrees, say * std::exp(-apart / (2 * kWindowDeviation * kWindowDeviation)));
+      }
     }
   }
-  return std::min(whole.value(), middle.value());
+  return std::min(whole.value(), kWindowAllowance * std::ranges::min(windows, {}, &WeightedMean::value).value());
 }
 
 }  // namespace
