@@ -32,6 +32,10 @@ that a publish causes later, so the generator names a cost only for a run of one
 These costs depend on the rate and on the machine's load, as idle work and wake-ups are shared among fewer or more
 requests: a publish cost 10 ms of CPU at 165 a second on 12 peers, and 25 ms at 40 a second on 16.
 
+The generator itself spent 0.26 ms of CPU a search, about 45% of it on making the query and 20% in the kernel. Asked for
+20,000 a second on a machine with no core to spare, it fell 2.8 s behind, and said so: that is why every summary
+has its own lateness.
+
 ## Clusters
 
 `cluster down` could signal the pids in `cluster.json` after checking them. But the interface invites users to

@@ -190,8 +190,9 @@ Report drive(const LoadContext& context, const std::function<void(Driver&, unsig
   for (auto& thread : threads) {
     report.merge(thread.get());
   }
+  report.measured_seconds = Seconds(SteadyClock::now() - context.start).count();
   if (report.seconds == 0) {
-    report.seconds = Seconds(SteadyClock::now() - context.start).count();
+    report.seconds = report.measured_seconds;
   }
   record_usage(before, context.targets.read_metrics(), report);
   return report;

@@ -43,7 +43,8 @@ class OpenLoop {
       std::exponential_distribution<> gap_s(rate);
       std::discrete_distribution<> requests{options_.searches, options_.publishes, options_.removals};
       for (double at_s = gap_s(random_) - options_.warm_up_s; at_s < options_.duration_s; at_s += gap_s(random_)) {
-        hot_set_ = options_.first_hot_set + (options_.hot_change_s > 0 ? static_cast<uint64_t>(std::max(at_s, 0.0) / options_.hot_change_s) : 0);
+        hot_set_ = options_.first_hot_set +
+                   (options_.hot_change_s > 0 ? static_cast<uint64_t>(std::max(at_s, 0.0) / options_.hot_change_s) : 0);
         const Instant due = after(start, at_s);
         std::optional<Task<>> request = prepare(static_cast<Request>(requests(random_)), due);
         co_await driver_.http().sleep_until(due);

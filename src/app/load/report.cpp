@@ -14,7 +14,7 @@ constexpr int kFormatVersion = 1;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, counts, waits)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, seconds, timeline, checked_found, checked_gone, checked_copies,
-                                   wrong_answers, given_up, first_problems, peers, unmeasured_peers)
+                                   wrong_answers, given_up, first_problems, peers, unmeasured_peers, measured_seconds)
 
 void Tally::merge(const Tally& other) {
   for (const auto& [key, count] : other.counts) {
@@ -57,6 +57,7 @@ void Report::merge(const Report& other) {
   }
   peers.insert(other.peers.begin(), other.peers.end());
   unmeasured_peers += other.unmeasured_peers;
+  measured_seconds = std::max(measured_seconds, other.measured_seconds);
   merge_checks(other);
 }
 

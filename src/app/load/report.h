@@ -54,6 +54,8 @@ struct Report {
   // Those that could be measured at both ends of the run.
   std::map<std::string, PeerUsage> peers;
   uint64_t unmeasured_peers = 0;
+  // Between those two readings. Longer than `seconds` if the last answers were slow.
+  double measured_seconds = 0;
 };
 
 }  // namespace mosaic::app::load

@@ -67,7 +67,7 @@ json summarize_peers(const Report& report, const Tally& total) {
                 {{"cpu", busiest_over_mean("process_cpu_seconds_total")},
                  {"lookups", busiest_over_mean("mosaic_lookups_served_total")},
                  {"postings", busiest_over_mean("mosaic_postings_stored")}}},
-               {"cost_per", {{"peer_second", cost_of_one(peers * report.seconds)}}}};
+               {"cost_per", {{"peer_second", cost_of_one(peers * report.measured_seconds)}}}};
   // Counters cannot tell which kind of request caused a cost, so only a run of one kind can name it.
   uint64_t requests = 0;
   std::string unit = "request";
