@@ -128,11 +128,14 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write_values(ValueFile value
 Task<std::shared_ptr<const CellTree>> FileWriter::write_tree(std::vector<std::shared_ptr<const Segment>> segments,
                                                              uint64_t length) {
   const uint64_t seed = runtime_.random();
-  co_return CellTree::load(co_await write(
+  const std::shared_ptr<const StoredFile> file = co_await write(
       files_.take_number(), FileKind::cells, 0, [segments = std::move(segments), length, seed](std::string& out) {
         out = train_tree(sample_of(segments, tree_sample_size(length)), length, seed).bytes();
         return Progress::done;
-      }));
+      });
+  const auto tree = std::make_shared<std::shared_ptr<const CellTree>>();
+  co_await runtime_.workers.run([tree, file] { *tree = CellTree::load(file); });
+  co_return std::move(*tree);
 }
 
 Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, FileKind kind, uint64_t expected_bytes,
