@@ -9,7 +9,7 @@ from functools import partial
 from itertools import cycle
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import parse_qsl, quote, urlencode
 
 from make_set import Search, read_searches
 
@@ -30,13 +30,17 @@ class Outcome:
         return {Path(original).name for original in self.search.originals}
 
     @property
+    def due(self) -> int:
+        return min(len(self.wanted), self.search.wanted_results)
+
+    @property
     def found_first(self) -> bool:
-        """With two originals, both must come before anything else."""
-        return self.wanted <= set().union(*(names for names, _ in self.results[: len(self.wanted)]))
+        """With several originals, as many as were asked for must come before anything else."""
+        return sum(bool(names & self.wanted) for names, _ in self.results[: self.due]) == self.due
 
     @property
     def called_copy(self) -> bool:
-        return self.wanted <= set().union(*(names for names, match in self.results if match != "similar"))
+        return sum(bool(names & self.wanted) and match != "similar" for names, match in self.results) >= self.due
 
     @property
     def false_copies(self) -> list[str]:
@@ -59,7 +63,8 @@ def publish(peer: Peer, picture: Path) -> None:
 
 
 def run_search(folder: Path, parameters: str, peer: Peer, search: Search) -> Outcome:
-    answer = post(peer, f"/v1/search?{parameters}", folder / search.query) or {"results": [], "partial": False}
+    target = "/v1/search?" + urlencode({"k": search.wanted_results, **dict(parse_qsl(parameters))})
+    answer = post(peer, target, folder / search.query) or {"results": [], "partial": False}
     results = [({listing["name"] for listing in each["listings"]}, each["match"]) for each in answer["results"]]
     return Outcome(search, results, answer["partial"])
 

@@ -25,7 +25,9 @@ def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tupl
             pairs[kind] = list(islice(permutations(queries[kind], 2), unrelated))
         elif kind.startswith("same_"):
             overlay = kind.removeprefix("same_")
-            strangers = [query for other in queries if overlay in other and 'same_' not in other for query in queries[other]]
+            strangers = [
+                query for other in queries if overlay in other and "same_" not in other for query in queries[other]
+            ]
             pairs[kind] = [*permutations(queries[kind], 2), *product(strangers, queries[kind])]
         else:
             pairs[kind] = [(search.query, original) for search in group for original in search.originals]

@@ -15,6 +15,7 @@ import edits
 import numpy as np
 
 OVERLAID_PICTURES = 40
+COPIES = 200
 MIN_SIDE = 200
 
 
@@ -25,6 +26,7 @@ class Search:
     query: str
     # The published pictures that it is a copy of. Any other `copy` is false.
     originals: list[str]
+    wanted_results: int = 10
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,15 @@ class Maker:
         published = self.save(f"published/{kind}-{photo.stem}.jpg", picture)
         return [Search(f"same_{kind}", published, [published])]
 
+    def much_copied(self, photo: Path) -> list[Search]:
+        picture, rng = cv2.imread(str(photo)), self.rng(photo)
+        published = [self.link("published", photo)]
+        for number in range(COPIES):
+            copy = edits.scaled(edits.crop(picture, rng.uniform(0.5, 0.95), rng), rng.uniform(0.6, 1))
+            published.append(self.save(f"published/{photo.stem}-{number}.jpg", edits.recolour(copy, rng)))
+        edited = self.save(f"queries/much_copied-{photo.stem}.jpg", edits.EDITS["easy"](picture, rng))
+        return [Search("100_of_200_copies", query, published, COPIES // 2) for query in (published[0], edited)]
+
     def unpublished(self, photo: Path) -> list[Search]:
         return [Search("unpublished", self.link("queries", photo), [])]
 
@@ -86,6 +97,7 @@ def main() -> None:
     parser.add_argument("photos", type=Path, nargs="+", help="folders of JPEGs, all with different names")
     parser.add_argument("--edited", type=int, default=200, help="photographs that get each edit")
     parser.add_argument("--unpublished", type=int, default=1000, help="photographs that should match nothing")
+    parser.add_argument("--much-copied", type=int, default=3, help="photographs with 200 published copies")
     parser.add_argument("--others", type=int, default=3000, help="at most this many are published as they are")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=8)
@@ -104,6 +116,7 @@ def main() -> None:
         for kind in edits.OVERLAYS:
             groups += pool.starmap(maker.overlaid, [(kind, photo) for photo in islice(photos, OVERLAID_PICTURES)])
     groups += map(maker.unpublished, islice(photos, args.unpublished))
+    groups += map(maker.much_copied, islice(photos, args.much_copied))
     for photo in islice(photos, args.others):
         maker.link("published", photo)
     searches = [asdict(search) for group in groups for search in group]

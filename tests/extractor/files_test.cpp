@@ -169,5 +169,17 @@ TEST_F(Files, AMirroredCropIsACopyAndAnotherPictureIsNot) {
   EXPECT_FALSE(compare_features(features(discs(2)), original_).is_copy());
 }
 
+TEST_F(Files, ASharedFrameOrStripIsNoCopyAndHidesNone) {
+  const VImage ornament = discs(9, 1520, 1140).shrink(2, 2);
+  const auto framed = [&](uint32_t seed) { return features(ornament.insert(discs(seed), 80, 60)); };
+  const auto captioned = [&](uint32_t seed) { return features(discs(seed).insert(ornament, 0, 360)); };
+  for (const auto& [overlaid, stranger] : {std::pair(framed(1), framed(2)), std::pair(captioned(1), captioned(2))}) {
+    const vision::Evidence shared = compare_features(overlaid, stranger);
+    EXPECT_GT(shared.inliers, 20);
+    EXPECT_FALSE(shared.is_copy());
+    EXPECT_TRUE(compare_features(overlaid, original_).is_copy());
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::extractor
