@@ -46,7 +46,8 @@ class Operator:
 
         wait_for(listening, f"{name} to listen")
         token = (self.folder / "mosaic/token").read_text().strip()
-        return Peer(name, process.pid, f"http://127.0.0.1:{self.ports[name] + 1}", self.folder / name, [], token)
+        url, address = f"http://127.0.0.1:{self.ports[name] + 1}", f"127.0.0.1:{self.ports[name]}"
+        return Peer(name, process.pid, url, address, self.folder / name, [], token)
 
     def stop(self, name):
         process = self.processes.pop(name)

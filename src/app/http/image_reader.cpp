@@ -61,7 +61,7 @@ Outcome<Format> unwrap_form(std::string_view content_type, std::string& body, Pa
   }
   for (const FormPart& part : *parts) {
     if (!part.is_file) {
-      parameters.add(std::string(part.name), std::string(part.bytes));
+      parameters.add(std::string(part.name), part.bytes);
     }
   }
   const FormPart& file = *std::ranges::find_if(*parts, &FormPart::is_file);

@@ -59,23 +59,23 @@ Parameters::Parameters(std::string_view query, std::string_view known) : known_(
     if (pair.empty()) {
       continue;
     }
-    std::optional<std::string> name = percent_decoded(take_until(pair, "="));
-    std::optional<std::string> value = percent_decoded(pair);
+    const std::optional<std::string> name = percent_decoded(take_until(pair, "="));
+    const std::optional<std::string> value = percent_decoded(pair);
     if (name && value) {
-      add(std::move(*name), std::move(*value));
+      add(*name, *value);
     } else {
       fail("the URL has a % that two hexadecimal digits do not follow; write a percent sign as %25");
     }
   }
 }
 
-void Parameters::add(std::string name, std::string value) {
+void Parameters::add(const std::string& name, std::string_view value) {
   if (!is_text(name) || !is_text(value)) {
     fail("parameters must be UTF-8 text without NUL characters");
   } else if (!lists(known_, name)) {
     fail(fmt::format("there is no parameter '{:.64}' here; this request takes: {}", name,
                      known_.empty() ? "none" : known_));
-  } else if (!values_.try_emplace(name, std::move(value)).second) {
+  } else if (!values_.try_emplace(name, value).second) {
     fail(name + " is given twice");
   }
 }

@@ -17,7 +17,7 @@ class Parameters {
   // `known` lists the names that the route takes, separated by spaces. A misspelt name is an error, not a silent
   // default.
   Parameters(std::string_view query, std::string_view known);
-  void add(std::string name, std::string value);
+  void add(const std::string& name, std::string_view value);
 
   std::optional<std::string> text(std::string_view name) const;
   std::optional<uint64_t> integer(std::string_view name, uint64_t least, uint64_t most);
