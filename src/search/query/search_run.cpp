@@ -33,7 +33,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     const bool brings_hits = !round.lookups.empty();
     const Time now = clock_.now();
     co_await run(std::move(round), brings_hits ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
-    if (brings_hits) {
+    if (shortlist_.mark_overlays(findings_) || brings_hits) {
       candidates = count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
     }
     round = next_round(candidates);
@@ -147,7 +147,7 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
   if (!record->live()) {
     return Standing::excluded;
   }
-  return verdicts_.add(std::move(*record)) ? Standing::convincing : Standing::unlike;
+  return verdicts_.add(std::move(*record));
 }
 
 Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates) {
@@ -162,7 +162,7 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
   answer.unverified = static_cast<uint32_t>(shortlist_.count(Standing::unreadable));
 
   for (const Candidate& candidate : candidates) {
-    if (shortlist_.standing(candidate.image) == Standing::convincing) {
+    if (shortlist_.standing(candidate.image) != Standing::unread) {
       verdicts_.set_distinct_votes(candidate.image, candidate.distinct_votes);
     }
   }

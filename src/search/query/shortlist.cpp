@@ -58,13 +58,31 @@ std::vector<dht::Key> Shortlist::obvious_after(const Findings& found) {
   return obvious;
 }
 
+bool Shortlist::mark_overlays(std::span<Findings> findings) const {
+  if (count(Standing::overlay) == 0) {
+    return false;
+  }
+  bool changed = false;
+  for (Findings& found : findings) {
+    const auto is_overlay = [&](const index::Hit& hit) {
+      const bool is_match = found.closeness(hit) > 0 || hit == found.hits.front();
+      return is_match && standing(hit.image) == Standing::overlay;
+    };
+    if (!found.on_overlay && std::ranges::any_of(found.hits, is_overlay)) {
+      found.on_overlay = changed = true;
+    }
+  }
+  return changed;
+}
+
 Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const {
   bool has_likely = false;
   size_t earned_places = 0;
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= kLikelyVotes) {
-      has_likely = has_likely || (!is_withheld(known) && known != Standing::unlike);
+      has_likely =
+          has_likely || (known == Standing::unread || known == Standing::unreadable || known == Standing::convincing);
     } else if (known == Standing::convincing) {
       earned_places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {

@@ -8,12 +8,10 @@
 #include <span>
 #include <vector>
 
+#include "search/query/standing.h"
 #include "search/query/votes.h"
 
 namespace mosaic::search {
-
-// What a search knows of an image.
-enum class Standing : uint8_t { unread, reading, unreadable, unlike, convincing, excluded, removed };
 
 class Shortlist {
  public:
@@ -28,6 +26,8 @@ class Shortlist {
 
   // Takes one lookup's answer, and returns the images that it makes obvious enough to read before the others answer.
   std::vector<dht::Key> obvious_after(const Findings& found);
+  // Marks the lookups that an overlay explains, and returns whether any is new.
+  bool mark_overlays(std::span<Findings> findings) const;
   // `candidates` come best first.
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
   // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results

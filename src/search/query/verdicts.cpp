@@ -17,9 +17,11 @@ constexpr uint32_t kSimilarInliers = 6;
 // In summed weights of code matches. journal/scores.md has their distribution for copies and for unrelated images.
 constexpr double kSimilarWeight = 1.2;
 constexpr double kCopyWeight = 5;
+// An image with these votes stands out in the index, and needs less weight to be similar.
+constexpr float kDistinctVotes = 0.33F;
+constexpr double kVouchedSimilarWeight = 0.4;
 // In a dense collection unrelated images can reach kCopyWeight. So a copy must also stand out in the index, or else
 // match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
-constexpr float kCopyDistinctVotes = 0.4F;
 constexpr double kCopyShare = 0.05;
 // Images too small to reach those weights are alike if they match this share.
 constexpr double kTinyImageShare = 0.45;
@@ -52,21 +54,22 @@ Region region_of(vision::Area area, uint32_t width, uint32_t height) {
   return {.x = x, .y = y, .width = std::min(area.width / across, 1 - x), .height = std::min(area.height / down, 1 - y)};
 }
 
-bool Verdicts::add(Record record) {
+Standing Verdicts::add(Record record) {
   const Body body = std::exchange(record.body, {});
   Compared& compared = compared_.emplace_back(Compared{.record = std::move(record)});
-  bool convincing = true;
-  if (compared.record.id != query_.id) {
-    if (!query_.body.keypoints.empty() && !body.keypoints.empty()) {
-      compared.geometry = vision::compare({query_.body.codes, query_.body.keypoints}, {body.codes, body.keypoints});
-      convincing = compared.geometry->inliers >= kSimilarInliers;
-    } else {
-      compared.matches = vision::match_codes(query_.body.codes, body.codes);
-      convincing = total_weight(compared.matches) >= kCopyWeight;
-    }
+  if (compared.record.id == query_.id) {
+    return Standing::convincing;
   }
-  convincing_ += convincing ? 1 : 0;
-  return convincing;
+  if (query_.body.keypoints.empty() || body.keypoints.empty()) {
+    compared.matches = vision::match_codes(query_.body.codes, body.codes);
+    return total_weight(compared.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
+  }
+  const vision::Evidence& evidence = compared.geometry.emplace(
+      vision::compare({query_.body.codes, query_.body.keypoints}, {body.codes, body.keypoints}));
+  if (evidence.is_copy()) {
+    return Standing::convincing;
+  }
+  return evidence.inliers >= kSimilarInliers ? Standing::overlay : Standing::unlike;
 }
 
 void Verdicts::set_distinct_votes(dht::Key image, float votes) {
@@ -124,13 +127,14 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
   const auto query_size = static_cast<double>(query_.body.codes.size());
   const double stored_size = std::max(compared.record.descriptor_count, 1U);
   const double share = weight / std::min(query_size, stored_size);
-  if (weight < kSimilarWeight && share < kTinyImageShare) {
+  const bool vouched_for = weight >= kVouchedSimilarWeight && compared.distinct_votes >= kDistinctVotes;
+  if (weight < kSimilarWeight && share < kTinyImageShare && !vouched_for) {
     return std::nullopt;
   }
   SearchResult result{
       .matched_descriptors = static_cast<uint32_t>(std::ranges::count_if(
           compared.matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; }))};
-  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare)) {
+  if (weight >= kCopyWeight && (compared.distinct_votes >= kDistinctVotes || share >= kCopyShare)) {
     result.match = Match::copy;
     result.score =
         std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/query/query.h"
+#include "search/query/standing.h"
 #include "vision/geometry.h"
 #include "vision/likeness.h"
 
@@ -28,12 +29,10 @@ class Verdicts {
   // `query` must outlive this.
   explicit Verdicts(const QueryImage& query) : query_(query) {}
 
-  // Takes a live record, with its body unless it is the query's own. Returns whether it shares much with the query.
-  bool add(Record record);
+  // Takes a live record, with its body unless it is the query's own. Returns `unlike`, `overlay` or `convincing`.
+  Standing add(Record record);
   // Says how far a record's hits stood out among all that the index holds. Call it before `results`.
   void set_distinct_votes(dht::Key image, float votes);
-  // How many of the records share much with the query.
-  size_t convincing() const { return convincing_; }
 
   // Best first, without the records that are unlike the query.
   std::vector<SearchResult> results() &&;
@@ -53,7 +52,6 @@ class Verdicts {
 
   const QueryImage& query_;
   std::vector<Compared> compared_;
-  size_t convincing_ = 0;
 };
 
 }  // namespace mosaic::search

@@ -10,6 +10,8 @@ namespace {
 
 // No hit farther than this says anything, however empty the index is.
 constexpr float kFarthestMatch = 500;
+// With too few images to fill the answer, this share of the background stands in for the last hit.
+constexpr float kLastShareOfBackground = 0.7F;
 // A hit nearer than this share of the background is a match, even if all the lookup's hits are as near.
 constexpr float kCloseShareOfBackground = 0.4F;
 // So is one nearer than this: among thousands of copies, the background itself is made of copies.
@@ -39,6 +41,9 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
   std::vector<Vote> votes;
   votes.reserve(findings.size() * 4);
   for (const Findings& found : findings) {
+    if (found.on_overlay) {
+      continue;
+    }
     for (const index::Hit& hit : found.hits) {
       const float distinction = found.distinction(hit);
       const float strength = std::max(distinction, kSharedVote * found.closeness(hit));
@@ -91,7 +96,9 @@ void Findings::add(std::span<const index::Hit> more, uint16_t their_background) 
 }
 
 float Findings::distinction(const index::Hit& hit) const {
-  return nearness(hit.distance, full() ? std::min<float>(hits.back().distance, kFarthestMatch) : kFarthestMatch);
+  const float last = full() ? static_cast<float>(hits.back().distance)
+                            : std::max(kLastShareOfBackground * static_cast<float>(background), 2 * kAlwaysClose);
+  return nearness(hit.distance, std::min(last, kFarthestMatch));
 }
 
 float Findings::closeness(const index::Hit& hit) const {

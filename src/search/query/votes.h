@@ -16,6 +16,8 @@ struct Findings {
   uint16_t descriptor = 0;
   uint8_t wanted_hits = 0;
   uint16_t background = 0;
+  // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
+  bool on_overlay = false;
   // Nearest first, one for each image, and at most `wanted_hits`.
   boost::container::small_vector<index::Hit, 4> hits;
 
@@ -28,7 +30,7 @@ struct Findings {
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
   float closeness(const index::Hit& hit) const;
   // Whether even the last hit is close: the descriptor is in many copies, or in many unrelated images.
-  bool crowded() const { return full() && closeness(hits.back()) > 0; }
+  bool crowded() const { return !on_overlay && full() && closeness(hits.back()) > 0; }
 };
 
 struct Candidate {

@@ -25,7 +25,7 @@ TEST(Votes, AHitCountsByHowFarItStandsOutFromTheLast) {
 }
 
 TEST(Votes, AStoredDescriptorVotesOnce) {
-  const std::vector all = {findings(0, {hit(1, 7, 250)}), findings(1, {hit(1, 7, 0)}), findings(2, {hit(1, 7, 100)})};
+  const std::vector all = {findings(0, {hit(1, 7, 200)}), findings(1, {hit(1, 7, 0)}), findings(2, {hit(1, 7, 100)})};
   EXPECT_FLOAT_EQ(count_votes(all, {}, 0).at(0).votes, 1);
 }
 
