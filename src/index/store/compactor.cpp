@@ -66,10 +66,8 @@ Task<> Compactor::work() {
     co_await Sleep(runtime_.clock, Duration::zero());
     const bool trained = co_await train_lists();
     const bool merged = co_await merge_some();
-    if (merged || !files_.unused().empty()) {
-      co_await saver_.commit_files();
-    }
-    wanted_ = wanted_ || trained || merged;
+    const bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
+    wanted_ = wanted_ || (saved && (trained || merged));
   }
   await_tombstones();
 }
@@ -106,8 +104,7 @@ Task<bool> Compactor::merge_some() {
     co_return false;
   }
   const std::optional<std::vector<std::shared_ptr<Segment>>> segments = co_await writer_.write_segments(plans);
-  // The merge has left out superseded rows, so the rows that superseded them must be durable before it counts.
-  if (!segments || !co_await saver_.sync()) {
+  if (!segments) {
     co_return false;
   }
   for (size_t i = 0; i < plans->size(); ++i) {

@@ -25,6 +25,7 @@ Saver::Saver(Runtime& runtime, StoreFiles& files, Contents& contents, FileWriter
       on_checkpoint_(std::move(on_checkpoint)),
       log_(runtime.clock, files, [this] { on_log_failure(); }),
       first_log_(recovery.first_log),
+      logged_manifest_(contents.describe(first_log_).bytes()),
       recorded_bytes_(recovery.replayed_bytes),
       retry_delay_(kFirstRetryDelay),
       retry_(runtime.clock) {
@@ -167,7 +168,17 @@ Task<bool> Saver::flush() {
 
 Task<bool> Saver::save_manifest() {
   const std::vector<FileNumber> unused = files_.unused();
-  log_.append({FrameKind::manifest, contents_.describe(first_log_).bytes()});
+  std::string manifest = contents_.describe(first_log_).bytes();
+  const uint64_t number = ++manifests_described_;
+  // It leaves out what has been superseded or deleted, so the changes that did so must be durable before it is.
+  if (!co_await log_.sync()) {
+    co_return false;
+  }
+  if (number > logged_manifest_number_) {
+    logged_manifest_number_ = number;
+    logged_manifest_ = std::move(manifest);
+    log_.append({FrameKind::manifest, logged_manifest_});
+  }
   if (!co_await log_.sync()) {
     co_return false;
   }
@@ -184,13 +195,12 @@ FileNumber Saver::start_log() {
       files_.remove(*failed_trial);
     }
   }
-  const std::string manifest = contents_.describe(first_log_).bytes();
   std::string notes;
   for (const auto& [name, value] : contents_.notes()) {
     append_note(notes, name, value);
   }
   for (int copy = 0; copy < kHeadCopies; ++copy) {
-    log_.append({FrameKind::manifest, manifest});
+    log_.append({FrameKind::manifest, logged_manifest_});
     log_.append({FrameKind::all_notes, notes});
   }
   return number;

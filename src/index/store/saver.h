@@ -52,6 +52,10 @@ class Saver {
   std::function<void()> on_checkpoint_;
   WriteLog log_;
   FileNumber first_log_;
+  std::string logged_manifest_;
+  // A checkpoint and a merge may each be saving a manifest, and the older must not be logged last.
+  uint64_t manifests_described_ = 0;
+  uint64_t logged_manifest_number_ = 0;
   // Of all bytes recorded: how many the latest checkpoint took on, and how many are in files.
   uint64_t recorded_bytes_;
   uint64_t frozen_bytes_ = 0;
