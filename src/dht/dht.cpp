@@ -89,7 +89,8 @@ struct Dht::Parts {
     if (!seat.config.seat_of(context.self)) {
       return true;
     }
-    return seat.place && !seat.outdated && (!seat.holds() || seats.can_answer(seat.config.range.first));
+    const bool is_needed = seat.holds() && (seat.is_whole() || seat.config.count(Role::serving) < kMinCopies);
+    return seat.place && !seat.outdated && (!is_needed || seats.can_answer(seat.config.range.first));
   }
 
   Options options;

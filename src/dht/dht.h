@@ -86,7 +86,8 @@ struct RangeStatus {
 };
 
 struct Status {
-  // Routes are known for the whole ring, and this peer has caught up on the ranges that it held.
+  // Routes are known for the whole ring, and this peer has been readmitted and serves where it is needed. It stays
+  // true.
   bool ready = false;
   // Ranges of this peer that lack holders, are being filled, or are about to lose a dead voter.
   size_t repairs_in_progress = 0;

@@ -95,7 +95,8 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
     return Wish{.split = true};
   }
   const size_t most = std::min(kHolders + kMaxExtraHolders, context_.directory.peer_count());
-  if (share.reads > kHotRange && holders < most && holders == kHolders + config.extra_holders) {
+  // A range that is hot because it is huge would cost more to copy than its words cost to split.
+  if (share.reads > kHotRange && share.data < 1 && holders < most && holders == kHolders + config.extra_holders) {
     return Wish{.extra_holders = std::min(most, holders + (holders / 2)) - kHolders};
   }
   return std::nullopt;

@@ -74,20 +74,33 @@ Task<bool> Filler::read_history(Config config, std::vector<PeerInfo>& read) {
   if (read.empty()) {
     read.push_back(context_.self);
   }
-  for (const transport::Contact& contact : seats_.contacts(listed)) {
-    // Members have just shown that they are there, so they are read even if enough disks have been, for slack.
-    const bool is_holder = std::ranges::any_of(
-        config.members, [&](const Member& member) { return member.holds() && member.peer.address == contact.address; });
-    if (std::ranges::count(read, contact.address, &PeerInfo::address) > 0 ||
-        (!is_holder && config.is_recovered_by(read))) {
-      continue;
+  // Holders have just shown that they are there, so all of them are read, for slack. The others may well be dead, and
+  // are tried only if that was not enough.
+  for (const bool holders : {true, false}) {
+    std::vector<Task<std::optional<PeerInfo>>> pulls;
+    for (const transport::Contact& contact : seats_.contacts(listed)) {
+      const bool is_holder = std::ranges::any_of(config.members, [&](const Member& member) {
+        return member.holds() && member.peer.address == contact.address;
+      });
+      if (is_holder == holders && std::ranges::count(read, contact.address, &PeerInfo::address) == 0) {
+        pulls.push_back(pull_all(config, contact, Difference::Source::listed_disk));
+      }
     }
-    Difference::Cursor cursor{config.range.first, {}};
-    if (const auto disk = co_await difference_.pull(config, contact, Difference::Source::listed_disk, cursor)) {
-      read.push_back(*disk);
+    for (const std::optional<PeerInfo>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
+      if (disk) {
+        read.push_back(*disk);
+      }
+    }
+    if (config.is_recovered_by(read)) {
+      co_return true;
     }
   }
-  co_return config.is_recovered_by(read);
+  co_return false;
+}
+
+Task<std::optional<PeerInfo>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
+  Difference::Cursor cursor{config.range.first, {}};
+  co_return co_await difference_.pull(std::move(config), from, source, cursor);
 }
 
 void Filler::tick() {
@@ -114,8 +127,7 @@ Task<> Filler::compare_with_holders(Config config) {
   comparing_ = true;
   for (const PeerInfo& holder : config.peers(Role::serving)) {
     if (holder != context_.self) {
-      Difference::Cursor cursor{config.range.first, {}};
-      co_await difference_.pull(config, holder.contact(), Difference::Source::serving_holder, cursor);
+      co_await pull_all(config, holder.contact(), Difference::Source::serving_holder);
     }
   }
   comparing_ = false;

@@ -27,6 +27,7 @@ class Filler {
   Task<> fill(Range range, Epoch admitted);
   // With no holder serving, no single disk can be trusted, so this merges several. `read` carries over between tries.
   Task<bool> read_history(Config config, std::vector<PeerInfo>& read);
+  Task<std::optional<PeerInfo>> pull_all(Config config, transport::Contact from, Difference::Source source);
   Task<> compare_with_holders(Config config);
 
   Context& context_;
