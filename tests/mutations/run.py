@@ -76,7 +76,9 @@ def build(target: str, jobs: int) -> str:
 
 def failing_test_in_shard(program: str, shard: int, shards: int) -> str | None:
     sharding = [f"GTEST_SHARD_INDEX={shard}", f"GTEST_TOTAL_SHARDS={shards}"]
-    output = output_if_failed(["env", *sharding, "timeout", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"])
+    output = output_if_failed(
+        ["env", *sharding, "timeout", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"]
+    )
     if output is None:
         return None
     # A test that stops the program is the last one to have started.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace mosaic::simulator {
 namespace {
@@ -105,6 +106,31 @@ void Checker::holders_store(const Image& image, Span now, const index::Vocabular
       }
     }
   }
+}
+
+Checker::Leftovers Checker::count_leftovers(Moment now) {
+  std::set<dht::Key> removed;
+  Leftovers leftovers;
+  for (const Image& image : images_) {
+    if (image.history.of_image({.began = now, .ended = now}) == Expected::absent) {
+      removed.insert(image.picture.id.key);
+      leftovers.removed += image.picture.codes.size();
+    }
+  }
+  std::set<index::PostingId> left;
+  for (Peer* peer : cluster_.running()) {
+    for (const dht::Range range : peer->node->dht().led_ranges()) {
+      peer->node->store().scan(range.first, {}, range.last(), [&](const dht::Entry& entry) {
+        if (const auto posting = index::Posting::parse(entry);
+            posting && posting->value && removed.contains(posting->id.image)) {
+          left.insert(posting->id);
+        }
+        return true;
+      });
+    }
+  }
+  leftovers.left = left.size();
+  return leftovers;
 }
 
 void Checker::published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer,

@@ -38,6 +38,13 @@ class Checker {
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);
   void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
 
+  struct Leftovers {
+    uint64_t removed = 0;
+    uint64_t left = 0;
+  };
+  // Counts the postings of removed images, and those that the holders of their words still store.
+  Leftovers count_leftovers(Moment now);
+
  private:
   void holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
                      std::map<index::Word, std::vector<Peer*>>& holders);

@@ -6,7 +6,6 @@ namespace mosaic::simulator {
 namespace {
 
 constexpr size_t kClusters = 12;
-constexpr size_t kOwnDescriptors = 16;
 constexpr size_t kWatermarkDescriptors = 4;
 constexpr double kShareWatermarked = 0.5;
 
@@ -30,10 +29,10 @@ vision::Descriptor Painter::near(const vision::Descriptor& centre, int spread) {
 
 vision::Descriptor Painter::next_descriptor() { return near(clusters_[random_.below(kClusters)], 50); }
 
-Picture Painter::paint() {
+Picture Painter::paint(size_t descriptors) {
   vision::Features features;
   features.descriptors.assign(random_.chance(kShareWatermarked) ? kWatermarkDescriptors : 0, watermark_);
-  for (size_t i = 0; i < kOwnDescriptors; ++i) {
+  for (size_t i = 0; i < descriptors; ++i) {
     features.descriptors.push_back(next_descriptor());
   }
   search::Draft draft = search::Draft::of(features);

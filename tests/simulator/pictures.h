@@ -20,7 +20,8 @@ class Painter {
  public:
   explicit Painter(uint64_t seed);
 
-  Picture paint();
+  // Besides any watermark.
+  Picture paint(size_t descriptors);
   // It has another id, so only the postings can lead from it to the original.
   vision::Features with_one_descriptor_changed(const Picture& picture);
   bool is_watermark(const vision::Code& code) const { return code == watermark_code_; }

@@ -8,15 +8,19 @@
 namespace mosaic::simulator {
 namespace {
 
-ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers) {
+// Large pictures cost time, but only they make fills and handovers that take several steps.
+constexpr double kShareOfLargeRuns = 0.08;
+constexpr size_t kLargeScale = 12;
+
+ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers, size_t scale) {
   const size_t drawn_peers = random.chance(0.8) ? 3 + random.below(6) : 9 + random.below(8);
   ClusterOptions options{.peers = peers > 0 ? peers : drawn_peers};
   options.founders = random.chance(0.3) ? 3 : options.peers;
   options.machines = random.chance(0.3) ? 1 + random.below(options.peers) : 0;
-  options.store.log_file_bytes = uint64_t{4096} << random.below(6);
-  options.index.split_at = 50 + random.below(250);
+  options.store.log_file_bytes = (4096 * scale) << random.below(6);
+  options.index.split_at = (50 + random.below(250)) * scale;
   if (random.chance(0.3)) {
-    options.index.handover_postings_per_second = 100;
+    options.index.handover_postings_per_second = 100 * scale;
   }
   return options;
 }
@@ -28,11 +32,12 @@ Storm::Kind draw_storm(simulated::SeededRandom& random, bool last) {
   return random.chance(0.25) ? Storm::Kind::deaths : Storm::Kind::restarts;
 }
 
-void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& backups) {
+void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& backups, size_t scale) {
   simulated::SeededRandom& random = simulation.world.random();
   {
     const Workload workload(simulation, {.mean_gap = random.between(30ms, 200ms),
-                                         .share_of_removals = !backups.empty() && random.chance(0.4) ? 0.9 : 0.25});
+                                         .share_of_removals = !backups.empty() && random.chance(0.4) ? 0.9 : 0.25,
+                                         .descriptors = kSmallPicture * scale});
     for (Peer* peer : simulation.cluster.members()) {
       backups[peer->number].push_back(peer->host.disk().snapshot());
     }
@@ -49,6 +54,7 @@ void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& bac
 
 RunTotals totals_of(Simulation& simulation) {
   const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
+  const Checker::Leftovers leftovers = simulation.checker.count_leftovers(simulation.users.next_moment());
   return {.simulated_seconds = static_cast<uint64_t>(simulation.world.now().time_since_epoch() / 1s),
           .datagrams = simulation.world.fabric().datagrams_sent(),
           .writes_acknowledged = simulation.users.writes().complete,
@@ -58,22 +64,26 @@ RunTotals totals_of(Simulation& simulation) {
           .reads_busy = simulation.users.reads().busy,
           .splits = index.splits,
           .merges = index.merges,
-          .stripes = index.stripes};
+          .stripes = index.stripes,
+          .postings_removed = leftovers.removed,
+          .postings_left_behind = leftovers.left};
 }
 
 }  // namespace
 
 void RunTotals::add(const RunTotals& other) {
-  for (const auto field : {&RunTotals::simulated_seconds, &RunTotals::datagrams, &RunTotals::writes_acknowledged,
-                           &RunTotals::writes_busy, &RunTotals::reads_complete, &RunTotals::reads_partial,
-                           &RunTotals::reads_busy, &RunTotals::splits, &RunTotals::merges, &RunTotals::stripes}) {
+  for (const auto field :
+       {&RunTotals::simulated_seconds, &RunTotals::datagrams, &RunTotals::writes_acknowledged, &RunTotals::writes_busy,
+        &RunTotals::reads_complete, &RunTotals::reads_partial, &RunTotals::reads_busy, &RunTotals::splits,
+        &RunTotals::merges, &RunTotals::stripes, &RunTotals::postings_removed, &RunTotals::postings_left_behind}) {
     this->*field += other.*field;
   }
 }
 
 RunResult random_run(uint64_t seed, const RunOptions& options) {
   simulated::SeededRandom random(seed);
-  const ClusterOptions cluster = draw_cluster(random, options.peers);
+  const size_t scale = random.chance(kShareOfLargeRuns) ? kLargeScale : 1;
+  const ClusterOptions cluster = draw_cluster(random, options.peers, scale);
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
   Storm::Backups backups;
@@ -81,7 +91,7 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);
     constexpr std::array kKinds = {"restarts", "deaths", "ruin"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
-    weather_storm(simulation, kind, backups);
+    weather_storm(simulation, kind, backups, scale);
   }
   if (simulation.failed()) {
     simulation.cluster.note_ranges();

@@ -25,6 +25,9 @@ struct RunTotals {
   uint64_t splits = 0;
   uint64_t merges = 0;
   uint64_t stripes = 0;
+  // Of removed images, and those of them that some store still has at the end. No promise covers the latter.
+  uint64_t postings_removed = 0;
+  uint64_t postings_left_behind = 0;
 
   void add(const RunTotals& other);
   bool operator==(const RunTotals&) const = default;

@@ -6,6 +6,8 @@ namespace mosaic::simulator {
 
 enum class Answer { complete, partial, busy };
 
+inline constexpr size_t kSmallPicture = 16;
+
 struct Tally {
   uint64_t complete = 0;
   uint64_t partial = 0;
@@ -19,7 +21,7 @@ class Users {
   Users(simulated::World& world, Checker& checker, ReplicaChecker& replicas, std::deque<Image>& images)
       : world_(world), checker_(checker), replicas_(replicas), images_(images), painter_(world.random()()) {}
 
-  Image& new_image() { return images_.emplace_back(painter_.paint()); }
+  Image& new_image(size_t descriptors = kSmallPicture) { return images_.emplace_back(painter_.paint(descriptors)); }
 
   Future<Answer> publish(Peer& peer, Image& image, std::string name = "a");
   // Without a name, all listings of the peer's publisher.

@@ -36,7 +36,8 @@ void Workload::write(Peer& peer) {
   Users& users = simulation_.users;
   const bool removal = !simulation_.images.empty() && random_.chance(options_.share_of_removals);
   const bool new_image = simulation_.images.empty() || (!removal && random_.chance(0.6));
-  Image& image = new_image ? users.new_image() : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
+  Image& image =
+      new_image ? users.new_image(options_.descriptors) : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
   const std::string name = random_.chance(0.8) ? "a" : "b";
   if (removal) {
     (void)users.remove(peer, image, random_.chance(0.3) ? std::optional(name) : std::nullopt);

@@ -8,6 +8,7 @@ struct WorkloadOptions {
   Duration mean_gap = 100ms;
   // Of the writes. Above a half the collection shrinks, and words merge.
   double share_of_removals = 0.3;
+  size_t descriptors = kSmallPicture;
 };
 
 // Random requests at random peers, for as long as it lives. Most concern the few images written last, so that

@@ -1,6 +1,7 @@
 #include "runtime/real/process.h"
 
 #include <fmt/chrono.h>
+#include <malloc.h>
 #include <sodium.h>
 
 #include <array>
@@ -85,7 +86,11 @@ struct Process::Parts {
   Runtime runtime;
 };
 
-Process::Process(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
+Process::Process(const Options& options) : parts_(std::make_unique<Parts>(options)) {
+  // Left to adapt, glibc raises these limits to 32 MiB and more, and keeps the buffers of every merge for good.
+  mallopt(M_MMAP_THRESHOLD, 512 << 10);
+  mallopt(M_TRIM_THRESHOLD, 1 << 20);
+}
 
 Process::~Process() = default;
 
