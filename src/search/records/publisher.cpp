@@ -35,8 +35,9 @@ Failure overloaded() {
 }
 
 Failure not_saved(std::string_view what) {
-  return {Failure::Kind::busy,
-          fmt::format("{} could not be saved at every holder in time; it is safe to repeat", what)};
+  return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time. It is safe to repeat; if "
+                                           "that keeps failing, see whether peers are down or their disks are full",
+                                           what)};
 }
 
 std::optional<Failure> check_limits(const vision::Features& features, const Label& label) {

@@ -1,0 +1,98 @@
+# Records, and who finishes and cleans up after them
+
+## The problem
+
+A publish touches a record, some 300 postings and a catalogue, on many peers, and its coordinator can die between any two.
+A removal must be final once acknowledged, yet the same image may be published again at any moment, by anyone, while its
+postings are being deleted. And a publish may cost the whole network only about 2.9 ms of CPU.
+
+## A fence instead of generations
+
+The first design gave each record a generation, closed it at every holder in a round of its own, and had publishers read
+it first. But all of a record's writes already pass through one first holder, which also hands out its versions. So that
+peer can see "no live listing" and store a fence at its next version in one step. Postings carry their publish's version,
+and tombstones the fence's. A later publish outranks them with no further rule; an earlier one that arrives late is
+refused and takes a new version. A publish reads nothing. Generations were not built, so there is no measured comparison.
+
+Two details were not obvious:
+
+- A search that meets postings of a dead image may delete them, but not at the fence's version. A fence that reached one
+  holder and was never saved can coexist with a listing that the next first holder finds live. The search uses the version
+  of the *deleted summary*, which is only written after the fence is saved.
+- Damage makes an entry look missing, and a missing listing looks like a removed image. Clean-up therefore asks whether it
+  still leads the key *after* reading.
+
+`experiments/break_record_rules.py` breaks one rule at a time and runs the 31 record tests of that moment:
+
+| broken | tests that fail |
+| --- | --- |
+| a write may be saved in a later epoch than its version's | 1 |
+| a removal that reads nothing writes nothing | 4 |
+| a tombstone covers nothing | 14 |
+| the guard ignores the fence | 2 |
+| no fence is stored; it is stored but not awaited | 4; 1 |
+| finishing another's publish takes a new version | 1 |
+| a new first holder does not sweep | 3 |
+| a search learns no clean-up version | 1 |
+| bare descriptors overwrite keypoints; signatures are not checked; no done marks | 1 each |
+
+The checks for "not awaited" and "takes a new version" were added when this list was drawn up: no test had covered them.
+
+## Knowing that a publish finished
+
+The first holder must finish abandoned publishes without repeating the others. Cost of one publish of 300 descriptors, its
+aftermath included and idle traffic subtracted, on 7 simulated peers with one word (`experiments/done_marks_cost.cpp`):
+
+| the coordinator | at 1 a second: datagrams, KB, syncs | at 20 a second |
+| --- | --- | --- |
+| says nothing, so every publish is done twice | 274, 334, 15.8 | 280, 341, 11.3 |
+| writes a done mark at once | 177, 212, 15.9 | 188, 215, 10.7 |
+| **gathers its marks for 2 s** | 176, 212, 15.3 | 177, 214, 10.0 |
+
+Marks save over a third. Gathering them saves less than expected, 6% at 20 a second, because the DHT's own batching already
+shares most syncs. It was kept since it is ten lines. Marks are kept for each listing, not each image: with one mark for the
+image, a second publisher's finished publish would hide the first one's missing catalogue entry.
+
+The first holder learns of work from its write guard, and sweeps a range only when it begins to lead it in an epoch. The
+first sweep read two values of every record. Epochs turned out to be frequent (the balancer decided several a second on 16
+peers), and at full size those would be cold reads on the thread that serves searches. It now looks at names and versions,
+which are in memory. That change was argued, not timed. Its first draft took "the summary is no newer than the newest mark"
+for settled, which leaks the body of a delayed publish whose removal was settled first; a test now covers that order.
+
+## One id, with and without keypoints
+
+An id depends on the descriptors alone, so the same image can come with keypoints or without. Entries of one name and
+version must be equal, and a publish may be finished by another peer. So the body holds codes and keypoints together, at the
+publish's version, and postings are always derived from the body of their version.
+
+That alone would let a later bare publish erase the keypoints from every posting, and with them geometric verification.
+Reading the record before each publish would cost everyone a round trip. Instead the guard refuses a bare body over one with
+keypoints and hands the keypoints back, so only that rare case pays.
+
+## Sixty-four bits of key
+
+A posting has room for 8 bytes of the id. Among 400 million images, some pair shares them with a chance of 0.4%. Worse, a
+mistyped id that differs only in its second half would have removed the real image. So every entry's name carries the other
+8 bytes, and records under one key are independent. What remains: two such images' postings replace each other where word and
+ordinal also agree, and a search that knows only the key reads the first live record. Each is still found by itself.
+
+## Catalogues
+
+One key for each publisher would put a museum's whole ingest on one range. There are 256, chosen by the listing's name, so
+that removing or replacing by name is one read. Unnamed listings would all share one, and go by id instead. Listing reads
+1, 2, 4 and up to 32 shards at a time: a page of 1,000 out of 2,000 listings took 18 ms on 8 real peers.
+
+## Measured on real peers
+
+Eight processes on a 32-core machine at a load average of about 55, 2,000 images, `--split-at 20000`. 1,800 removals from 32
+threads took 7 s. Totals over all peers:
+
+| seconds after the last removal | postings | records | MB on disk |
+| --- | --- | --- | --- |
+| before | 2,400,000 | 8,000 | 488 |
+| 3 | 705,678 | 2,381 | 217 |
+| 12 | 240,000 | 800 | 120 |
+| 64 | 240,000 | 800 | 52 |
+
+At 60 publishes a second on 8 peers a publish cost 14.9 ms of CPU in all, five times the budget. In that profile hashing,
+signing and verifying were about 1%; the rest was spread over the kernel, the store, allocation and quantizing.
