@@ -22,8 +22,9 @@ def shuffled_preload(network: Network, images: tuple[object, ...], per_era: int)
         done = upto
 
 
-def run(case: str, peers: int, per_era: int, split_at: int, seed: int, config: Path) -> None:
-    settings = f"split-at = {split_at}\nno-border-merges = {str(case == 'no-border-merges').lower()}\n"
+def run(case: str, peers: int, per_era: int, split_at: int | None, seed: int, config: Path) -> None:
+    settings = f"no-border-merges = {str(case == 'no-border-merges').lower()}\n"
+    settings += f"split-at = {split_at}\n" if split_at else ""
     config.write_text(settings)
     images = ("--images-per-era", per_era, "--seed", seed)
     with running_network(peers, ["--config", config]) as network:
@@ -56,7 +57,7 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--peers", type=int, default=16)
     parser.add_argument("--images-per-era", type=int, default=1000)
-    parser.add_argument("--split-at", type=int, default=20_000)
+    parser.add_argument("--split-at", type=int)
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     with tempfile.NamedTemporaryFile() as config:
