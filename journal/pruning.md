@@ -118,3 +118,16 @@ first thing to try if publishing must become cheaper.
 Stopping after 32 would spare half the lookups of most searches that match. We do not. Most real searches match nothing
 and would pay an extra round trip, which is what p99 is made of. Finding one copy says nothing about whether a harder
 one exists. And `pruned` would come to depend on the answers, and so on failures.
+
+## Pictures
+
+A query with keypoints may show the original in a small part. The hardest edit in `bench/pictures` is two paintings on
+a wall, with both to be found first. On its tuning set of 200, through 8 peers:
+
+| descriptors asked | 128 | 160 | 200 | all |
+| --- | --- | --- | --- | --- |
+| both found first | 0.935 | 0.960 | 0.965 | 0.970 |
+
+So such queries ask 192. We also spread the choice over the picture, by a penalty for each better descriptor in the same
+sixteenth. Penalties of 0, 20 and 60 gave 0.935, 0.930 and 0.925: the extractor has spread its features already, and the
+code is gone.

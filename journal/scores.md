@@ -75,3 +75,11 @@ the number of candidates that share it would fix the ranking, but would make a c
 So shared matches are discounted only when some candidate matches the rest of the query and not the shared part. The
 price: of two pictures side by side, one with four or more copies is called `similar`. With keypoints none of this
 applies.
+
+## Overlays with keypoints
+
+Geometry tells an overlay from a copy, but only for candidates that are read. Forty published photographs of one wall
+and frame outvoted the two paintings on it and took all the places: both were found for 73% of queries with `k=10`, and
+97% with `k=60`. Reading more would cost in proportion to the overlay's fame. Instead, once one candidate proves to
+share only an overlay, the descriptors that matched it stop voting and the votes are counted again. The result no longer
+depends on `k`: 93.5% with `k=2` or 10 and 93.0% with 60, the rest being lost to pruning.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kWordBudget = 80;
 // A picture may show the original in a small part, beside a wall, a frame or a caption.
-constexpr size_t kWordBudgetWithKeypoints = 128;
+constexpr size_t kWordBudgetWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
 // Stop words are asked only to make up this many.
@@ -27,8 +27,6 @@ constexpr int kBlankPatchWeight = -250;
 constexpr int kMarginWeight = 3;
 constexpr uint32_t kSafeMargin = 64;
 constexpr int kBlankPatchEnergy = 8;
-// For each better descriptor in the same sixteenth of the picture.
-constexpr int kCrowdingWeight = -20;
 
 // SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
 // patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
@@ -68,17 +66,6 @@ struct Ranked {
   }
 };
 
-// REQUIRES: `ranked` is sorted.
-void spread_over_picture(std::vector<Ranked>& ranked, std::span<const vision::Keypoint> keypoints) {
-  constexpr int kQuarterShift = 14;
-  std::array<std::array<int, 4>, 4> better{};
-  for (Ranked& descriptor : ranked) {
-    const vision::Keypoint& keypoint = keypoints[descriptor.position];
-    descriptor.promise += kCrowdingWeight * better[keypoint.y >> kQuarterShift][keypoint.x >> kQuarterShift]++;
-  }
-  std::sort(ranked.begin(), ranked.end());
-}
-
 }  // namespace
 
 size_t default_word_budget(const Body& query) {
@@ -94,9 +81,6 @@ std::vector<uint16_t> choose_descriptors(const Body& query, std::span<const inde
                  .position = static_cast<uint16_t>(i)};
   }
   std::sort(ranked.begin(), ranked.end());
-  if (!query.keypoints.empty()) {
-    spread_over_picture(ranked, query.keypoints);
-  }
 
   std::vector<uint16_t> chosen;
   std::vector<vision::Code> chosen_codes;

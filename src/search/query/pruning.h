@@ -15,7 +15,7 @@ namespace mosaic::search {
 size_t default_word_budget(const Body& query);
 
 // The positions of at most `budget` descriptors, and of at least one: those likeliest to be found again in an edited
-// copy, spread over the picture, without repeats and, if the query has enough others, without stop words.
+// copy, without repeats and, if the query has enough others, without stop words.
 // `words[i]` is where `query.codes[i]` belongs.
 std::vector<uint16_t> choose_descriptors(const Body& query, std::span<const index::Quantized> words, size_t budget);
 

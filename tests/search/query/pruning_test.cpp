@@ -53,13 +53,5 @@ TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
   EXPECT_EQ(choose_descriptors(query, words, 80).size(), 80);
 }
 
-TEST_F(PruningTest, ACaptionInOneCornerDoesNotUseUpTheBudget) {
-  for (size_t i = 0; i < 300; ++i) {
-    const auto coordinate = [&] { return static_cast<uint16_t>(i < 220 ? random() % 10000 : random()); };
-    query.keypoints.push_back({.x = coordinate(), .y = coordinate(), .log_size = 100});
-  }
-  EXPECT_LT(chosen_below(220, 80), 40);
-}
-
 }  // namespace
 }  // namespace mosaic::search
