@@ -1,0 +1,49 @@
+# When geometry says `copy`
+
+**Problem.** Two pictures with one caption or frame share 30 to 170 inliers, and a true copy on a wall may have 10. So
+inliers alone cannot decide. Nor can the area of their hull: a frame's hull is the whole picture.
+
+**Method.** `bench/pictures/check_pairs.py` on the tuning photographs: 200 true pairs for each of 20 edits, and strangers
+with the same overlay. The figures in docs/matching.md are from other photographs.
+
+## Spread
+
+A grid is laid over the part where the two pictures overlap under the placement found.
+
+| rule | false copies | true copies missed |
+| --- | --- | --- |
+| 1. A cell agrees if it has one inlier. The grid's size follows the inliers. Weighted to the middle | of 1,560 pairs each: frame 320, watermark 336, tiled watermark 183, wall 156, meme 93 | 51 of 3,600 |
+| 2. A cell agrees by the share of its keypoints that are inliers. The grid's size follows the keypoints | 1 of 10,920 | 84 |
+| 3. The same, after features were spread better, and two harder overlays were added | wide frame 106 of 1,560, central badge 7 | 55 of 4,200 |
+| 4. The less of two means: the whole grid, and a narrow window on its middle | 0 of 14,040; but 10 of 118,040 once edited queries were paired with the strangers too | 137 |
+| **5. The worst of five windows, and few inliers need more spread** | **0 of 118,040** | **125** |
+
+Rule 1 was the obvious one and failed badly: few inliers gave a coarse grid, which a frame fills. Each later rule looked
+finished until the test got harder, so trust rule 5 only for overlays like those in `edits.py`.
+
+Of rule 5's misses, 48 have an opaque badge over the middle and 22 a watermark tiled all over. "Everything matches but
+the middle" describes both a badge on a copy and two paintings in one wide frame. We chose against false copies: the
+badged picture is then `similar`, and its score still puts it first. The strangers' greatest spread is about 0.35
+against a threshold of 0.37, so the margin is thin; the true copies' median is 0.8.
+
+What did not help: weighing a cell by the keypoints that both pictures have there (a sky against a texture then says
+nothing: 83 false copies against 1); a finer grid when inliers are many; subtracting a coarse grid's blur.
+
+## Placement
+
+Each of the 16 best pairs proposes a shift, turn and scale, mirrored and not, so nothing is random. The best proposal is
+refined by least squares in four rounds, each of which pairs up all keypoints again with a looser limit on the codes'
+distance. A second placement is tried if the first gives no copy, because the first may be the overlay's.
+
+| model | result |
+| --- | --- |
+| affine only | as many copies found, but weak spread (under 0.63) for 12 of 200 walls seen from 35°, against 2 |
+| homography from 10 inliers, else affine | a fit to one colour chart's strip bent across the whole picture: a false copy |
+| **homography always, with keypoint directions as equations and a pull towards flatness** | neither fault, and one code path |
+
+16 seeds did as well as 32, and 64 suggestions as 128. A comparison takes 0.15 to 0.3 ms, on a busy machine.
+
+## Through the network
+
+The first run found every edit first for 96% or more, except two paintings on a wall: 73%. With `k=60` it was 97%, so
+pruning was not the cause. The 40 published photographs of the same wall outvoted the paintings and filled the shortlist.
