@@ -1,0 +1,144 @@
+// Whole networks through fixed sequences of faults. The checkers of the random runs judge them.
+#include <gtest/gtest.h>
+
+#include "dht/context.h"
+#include "tests/simulator/simulation.h"
+
+namespace mosaic::simulator {
+namespace {
+
+void publish_images(Simulation& simulation, size_t count) {
+  while (count-- > 0) {
+    Users& users = simulation.users;
+    ASSERT_EQ(simulation.world.run(users.publish(simulation.any_running_peer(), users.new_image())), Answer::complete);
+  }
+}
+
+void cut_power_everywhere(Cluster& cluster) {
+  for (Peer* peer : cluster.members()) {
+    cluster.cut_power(*peer);
+    cluster.start(*peer);
+  }
+}
+
+void expect_recovery(Simulation& simulation) {
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+TEST(Network, FounderOnAnEmptyDiskFoundsNoSecondNetworkWithNewcomers) {
+  Simulation simulation(1, {.peers = 4});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  publish_images(simulation, 5);
+  Peer& founder = cluster.peer(0);
+  cluster.crash(founder);
+  founder.host.disk().wipe();
+  const std::vector<Address> cut_off = {founder.host.address(), cluster.join().host.address(),
+                                        cluster.join().host.address()};
+  for (const size_t number : {1, 2, 3}) {
+    simulation.world.fabric().partition(cut_off, {cluster.peer(number).host.address()});
+  }
+  cluster.start(founder);
+  simulation.run_for(60s);
+  EXPECT_EQ(simulation.world.run(simulation.users.search(founder, simulation.images.front())), Answer::busy);
+  simulation.world.fabric().heal();
+  expect_recovery(simulation);
+}
+
+TEST(Network, FounderMayLosePowerAtAnyMomentOnceAnotherPeerKnowsOfTheNetwork) {
+  for (Duration delay = 0us; delay < 3ms; delay += 500us) {
+    Simulation simulation(1, {.peers = 5});
+    Cluster& cluster = simulation.cluster;
+    const auto hidden = cluster.peer(4).host.address();
+    simulation.censor.forbid({.method = dht::method::kLearn, .to = hidden});
+    ASSERT_TRUE(simulation.run_until([&] { return !cluster.peer(1).node->dht().status().ranges.empty(); }, 10s));
+    simulation.run_for(delay);
+    cluster.cut_power(cluster.peer(0));
+    simulation.censor.allow_all();
+    cluster.start(cluster.peer(0));
+    expect_recovery(simulation);
+  }
+}
+
+TEST(Network, DeadPeersLoseTheirSeatsSoThatTheRestCanRestart) {
+  Simulation simulation(1, {.peers = 5});
+  simulation.require_settling();
+  publish_images(simulation, 20);
+  simulation.cluster.kill_for_good(simulation.cluster.peer(0));
+  simulation.cluster.kill_for_good(simulation.cluster.peer(1));
+  simulation.run_for(2min);
+  cut_power_everywhere(simulation.cluster);
+  expect_recovery(simulation);
+}
+
+TEST(Network, SevenPeersRecoverFromAPowerCutThatOneDoesNotSurvive) {
+  Simulation simulation(1, {.peers = 7});
+  simulation.require_settling();
+  publish_images(simulation, 20);
+  simulation.cluster.kill_for_good(simulation.cluster.peer(3));
+  cut_power_everywhere(simulation.cluster);
+  expect_recovery(simulation);
+}
+
+TEST(Network, SixPeersStayBusyAfterAPowerCutUntilTheLastReturns) {
+  Simulation simulation(1, {.peers = 6});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  publish_images(simulation, 20);
+  cut_power_everywhere(cluster);
+  cluster.crash(cluster.peer(5));
+  simulation.run_for(60s);
+  EXPECT_EQ(simulation.world.run(simulation.users.search(cluster.peer(0), simulation.images.front())), Answer::busy);
+  cluster.start(cluster.peer(5));
+  expect_recovery(simulation);
+}
+
+TEST(Network, HandoverResumesFromWhatWasSavedAndNotFromWhatWasSent) {
+  Simulation simulation(1, {.peers = 8, .index = {.frozen = true}});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  publish_images(simulation, 100);
+  Peer& copier = *cluster.holders_of(index::kFirstWord).front();
+  simulation.censor.forbid({.method = dht::method::kBackgroundWrite, .from = copier.host.address()});
+  const Time deadline = copier.host.clock().now() + 5s;
+  ASSERT_TRUE(simulation.world.run(
+      copier.node->index().propose({index::Plan::stripe(index::kFirstWord, 8, index::Cause::length, 0)}, deadline)));
+  simulation.run_for(5s);
+  ASSERT_EQ(copier.node->index().status().stripes, 0);
+  cluster.kill_for_good(copier);
+  expect_recovery(simulation);
+  EXPECT_EQ(cluster.running().front()->node->index().status().stripes, 1);
+}
+
+// The checks must be able to fail. These go beyond what the network tolerates.
+TEST(Checks, NoticeWhenEveryDiskGoesBackInTime) {
+  for (const bool removal : {false, true}) {
+    Simulation simulation(1, {.peers = 3});
+    Cluster& cluster = simulation.cluster;
+    simulation.require_settling();
+    publish_images(simulation, 1);
+    Image& image = simulation.users.new_image();
+    if (removal) {
+      ASSERT_EQ(simulation.world.run(simulation.users.publish(cluster.peer(0), image)), Answer::complete);
+    }
+    std::vector<simulated::MemoryDisk::Snapshot> backups;
+    for (Peer* peer : cluster.members()) {
+      backups.push_back(peer->host.disk().snapshot());
+    }
+    Users& users = simulation.users;
+    ASSERT_EQ(
+        simulation.world.run(removal ? users.remove(cluster.peer(0), image) : users.publish(cluster.peer(0), image)),
+        Answer::complete);
+    for (Peer* peer : cluster.members()) {
+      cluster.crash(*peer);
+      peer->host.disk().restore(backups[peer->number]);
+      cluster.start(*peer);
+    }
+    simulation.require_full_recovery();
+    EXPECT_TRUE(simulation.checker.violation().value_or("").starts_with(removal ? "promise 3" : "promise 2"));
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
