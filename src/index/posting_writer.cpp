@@ -8,6 +8,7 @@ namespace mosaic::index {
 namespace {
 
 constexpr size_t kMaxFrozenPlans = 1024;
+constexpr size_t kMaxPlansOffered = 512;
 // About the time that saving a plan takes.
 constexpr Duration kUndecidedWait = 20ms;
 
@@ -38,6 +39,7 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
 }
 
 Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
+  // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
   while (true) {
     std::erase_if(plans, [this](const Plan& plan) { return has_ended(plan.word()); });
     if (plans.empty()) {
@@ -45,7 +47,7 @@ Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
     }
     // A proposal travels as a write of the fate. The first holder's guard takes it up, and always refuses the entry.
     dht::Batch batch;
-    for (const Plan& plan : plans) {
+    for (const Plan& plan : std::span(plans).last(std::min(plans.size(), kMaxPlansOffered))) {
       batch.add(Fate{plan}.as_entry());
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
