@@ -3,7 +3,11 @@
 import subprocess
 import sys
 
-from local_network import REPOSITORY, mosaic, running_network
+from local_network import REPOSITORY, mosaic, running_network, wait_for
+
+
+def splits(network):
+    return network.peers[0].status()["vocabulary"]["splits"]
 
 
 def test_demo_finds_every_edited_photograph_and_not_the_removed_one(tmp_path):
@@ -22,18 +26,20 @@ def test_demo_finds_every_edited_photograph_and_not_the_removed_one(tmp_path):
 def test_sixteen_peers_take_ten_thousand_images_while_words_split():
     with running_network(16) as network:
         network.load("preload", "--images", 10_000)
+        assert splits(network) > 0
         verified = network.load("verify", "--images", 10_000)
         assert verified["checked"] == {"found": 20_000, "gone": 0, "audited": 10_000}
-        assert network.peers[0].status()["vocabulary"]["splits"] >= 5
+        # Splitting yields to requests, so on a small machine it finishes after them.
+        wait_for(lambda: splits(network) >= 5, "five splits")
 
 
 def test_promises_hold_under_a_mixed_load_while_words_split():
     with running_network(6, ["--split-at", 2000]) as network:
         network.load("preload", "--images", 50)
-        splits_before = network.peers[0].status()["vocabulary"]["splits"]
+        splits_before = splits(network)
         rates = ("--searches", 60, "--publishes", 20, "--removals", 6)
         summary = network.load("--images", 50, *rates, "--duration", 6, "--run", 1, "--verify")
         assert summary["checked"]["found"] > 50
         assert summary["checked"]["gone"] > 5
         assert summary["recall"]["easy"]["share"] > 0.95
-        assert network.peers[0].status()["vocabulary"]["splits"] > splits_before
+        assert splits(network) > splits_before
