@@ -162,13 +162,15 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   write_secret(folder_ / kPublisherKeyFile, search::to_hex(bytes_of(derive(folder_, kPublisherKeyFile))));
 
   try {
-    // On many machines, only the common contacts are sure to lead to the founder.
-    const std::string joining = invite(whole_network ? file_.peers : std::vector<ClusterPeer>{});
+    // Peers that first meet each other, and not the founder, take seconds to be counted. A restart needs more contacts.
+    const std::string joining = invite(whole_network ? std::vector{file_.peers.front()} : std::vector<ClusterPeer>{});
+    const std::string rejoining = invite(file_.peers);
     if (founding_peers > 0) {
       initialize_founder(founding_peers, joining);
     }
     for (ClusterPeer& peer : file_.peers) {
       start(peer, joining);
+      peer.command = command_of(peer, rejoining);
     }
     file_.write(folder_);
     wait_until_ready(file_.peers, timeout);
@@ -258,13 +260,15 @@ void Cluster::initialize_founder(size_t founding_peers, const std::string& invit
   if (!succeeded(start_process(command, log_of(founder)))) {
     throw std::runtime_error("cannot found the network. " + end_of_log(founder));
   }
+  // It holds the invite, and people pass logs around.
+  fs::remove(log_of(founder));
 }
 
-void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
-  peer.command = {this_program(), "peer"};
+std::vector<std::string> Cluster::command_of(const ClusterPeer& peer, const std::string& invite) const {
+  std::vector<std::string> command{this_program(), "peer"};
   const auto option = [&](const char* name, const std::string& value) {
     if (!value.empty()) {
-      peer.command.insert(peer.command.end(), {name, value});
+      command.insert(command.end(), {name, value});
     }
   };
   const std::string listen = listening_on(Address::parse(peer.address).value());
@@ -277,7 +281,12 @@ void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
   option("--token-file", folder_ / kTokenFile);
   option("--publisher-key", folder_ / kPublisherKeyFile);
   option("--join", invite);
-  peer.command.insert(peer.command.end(), file_.peer_options.begin(), file_.peer_options.end());
+  command.insert(command.end(), file_.peer_options.begin(), file_.peer_options.end());
+  return command;
+}
+
+void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
+  peer.command = command_of(peer, invite);
   peer.pid = start_process(peer.command, log_of(peer));
 }
 
