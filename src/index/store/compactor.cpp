@@ -13,6 +13,8 @@ constexpr uint64_t kSegmentShareOfLimit = 16;
 constexpr uint64_t kLogsPerSharedFile = 2;
 // Once writes stop, a log above this share of its full size is flushed, so that an idle peer needs little memory.
 constexpr uint64_t kIdleLogShare = 16;
+// Then merges get their turn.
+constexpr size_t kMaxTrainedInARow = 64;
 // What a posting takes in the log.
 constexpr uint64_t kLoggedPostingBytes = 100;
 
@@ -68,17 +70,20 @@ Task<> Compactor::work() {
     const bool merged = co_await merge_some();
     const bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
     wanted_ = wanted_ || (saved && (trained || merged));
+    if (!wanted_) {
+      co_await await_tombstones();
+    }
   }
-  await_tombstones();
 }
 
 Task<bool> Compactor::train_lists() {
   std::vector<dht::Key> words;
-  for (const auto& [word, list] : contents_.lists()) {
+  co_await contents_.visit_lists([&](const PostingList& list) {
     if (needs_new_tree(list, eager_)) {
-      words.push_back(word);
+      words.push_back(list.word());
     }
-  }
+    return words.size() < kMaxTrainedInARow;
+  });
   bool trained = false;
   for (const dht::Key word : words) {
     const PostingList* list = contents_.list(word);
@@ -99,21 +104,12 @@ Task<bool> Compactor::train_lists() {
 }
 
 Task<bool> Compactor::merge_some() {
-  const FileWriter::Plans plans = writer_.finalize(plan_merges());
-  if (plans->empty()) {
-    co_return false;
-  }
-  const std::optional<std::vector<std::shared_ptr<Segment>>> segments = co_await writer_.write_segments(plans);
-  if (!segments) {
-    co_return false;
-  }
-  for (size_t i = 0; i < plans->size(); ++i) {
-    contents_.install((*plans)[i], (*segments)[i]);
-  }
-  co_return true;
+  const std::optional<WrittenSegments> segments =
+      co_await writer_.write_segments(writer_.finalize(co_await plan_merges()));
+  co_return segments && segments->file&& co_await contents_.install(*segments);
 }
 
-MergeConditions Compactor::conditions() const {
+Task<MergeConditions> Compactor::conditions() {
   MergeConditions conditions{
       .max_segment_bytes = std::min(kMaxSegmentBytes, files_.limit_bytes() / kSegmentShareOfLimit),
       .eager = eager_,
@@ -124,59 +120,60 @@ MergeConditions Compactor::conditions() const {
     uint64_t file_bytes = 0;
   };
   std::map<FileNumber, Use> uses;
-  for (const auto& [word, list] : contents_.lists()) {
+  co_await contents_.visit_lists([&](const PostingList& list) {
     for (const std::shared_ptr<Segment>& segment : list.segments()) {
       Use& use = uses[segment->file().number];
       use = {use.used_bytes + segment->stored_bytes(), segment->file().body.size()};
     }
-  }
+    return true;
+  });
   for (const auto& [number, use] : uses) {
     if (2 * use.used_bytes < use.file_bytes) {
       conditions.sparse_files.insert(number);
     }
   }
-  return conditions;
+  co_return conditions;
 }
 
-std::vector<MergePlan> Compactor::plan_merges() {
-  const MergeConditions now = conditions();
+Task<std::vector<MergePlan>> Compactor::plan_merges() {
+  const MergeConditions now = co_await conditions();
   const uint64_t shared_file_bytes = std::min(kLogsPerSharedFile * options_.log_file_bytes, now.max_segment_bytes);
   // Merging is how a full store shrinks, so only the disk's own free space stops it.
   const uint64_t free_bytes = files_.free_bytes();
-  const Contents::Lists& lists = contents_.lists();
   std::vector<MergePlan> plans;
   uint64_t planned_bytes = 0;
-  auto listed = lists.upper_bound(last_merged_);
-  for (size_t left = lists.size(); left > 0; --left, ++listed) {
-    listed = listed == lists.end() ? lists.begin() : listed;
-    const std::vector<std::shared_ptr<Segment>> chosen = choose_merge(listed->second, now);
+  const auto plan_list = [&](const PostingList& list) {
+    const std::vector<std::shared_ptr<Segment>> chosen = choose_merge(list, now);
     if (chosen.empty()) {
-      continue;
+      return true;
     }
-    MergePlan plan = listed->second.plan_merge(chosen);
+    MergePlan plan = list.plan_merge(chosen);
     const uint64_t bytes = planned_bytes + plan.expected_bytes();
     if (!plans.empty() && bytes > shared_file_bytes) {
-      break;
+      next_turn_ = list.word();
+      return false;
     }
     if (2 * bytes <= free_bytes) {
       planned_bytes = bytes;
-      last_merged_ = plan.word;
       plans.push_back(std::move(plan));
     }
-  }
-  return plans;
+    return true;
+  };
+  co_await contents_.visit_lists(plan_list, next_turn_);
+  co_return plans;
 }
 
-void Compactor::await_tombstones() {
+Task<> Compactor::await_tombstones() {
   const uint64_t now = contents_.calendar_seconds();
   std::optional<uint64_t> first_due;
-  for (const auto& [word, list] : contents_.lists()) {
+  co_await contents_.visit_lists([&](const PostingList& list) {
     for (const std::shared_ptr<Segment>& segment : list.segments()) {
       if (const std::optional<uint64_t> due = tombstones_due_at(*segment, options_.tombstone_seconds()); due > now) {
         first_due = std::min(first_due.value_or(*due), *due);
       }
     }
-  }
+    return true;
+  });
   if (first_due) {
     tombstone_timer_.set(runtime_.clock.now() + std::chrono::seconds(*first_due - now), [this] { start(); });
   } else {

@@ -33,9 +33,9 @@ class Compactor {
   // These return whether they changed anything.
   Task<bool> train_lists();
   Task<bool> merge_some();
-  MergeConditions conditions() const;
-  std::vector<MergePlan> plan_merges();
-  void await_tombstones();
+  Task<MergeConditions> conditions();
+  Task<std::vector<MergePlan>> plan_merges();
+  Task<> await_tombstones();
 
   Runtime& runtime_;
   StoreFiles& files_;
@@ -49,7 +49,7 @@ class Compactor {
   bool eager_ = false;
   bool wanted_ = false;
   // Lists take turns, so that a huge one cannot keep the others waiting.
-  dht::Key last_merged_{};
+  dht::Key next_turn_{};
   Timer review_timer_;
   Timer tombstone_timer_;
   TaskScope working_;

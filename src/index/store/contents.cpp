@@ -5,6 +5,9 @@
 namespace mosaic::index {
 namespace {
 
+// A fraction of a millisecond's work.
+constexpr size_t kListsAtOnce = 64;
+
 // No posting whose name is at or after `name` has a lower id.
 PostingId first_id_from(std::string_view name) {
   std::string padded(name.starts_with(kPostingKind) ? name : std::string_view(&kPostingKind, 1));
@@ -139,12 +142,44 @@ bool Contents::settle_damage(PostingList& list) {
   return true;
 }
 
-bool Contents::install(const MergePlan& plan, std::shared_ptr<Segment> merged) {
+Task<> Contents::visit_lists(std::function<bool(PostingList&)> visit, dht::Key first) {
+  // Counted from `first`, round the ring.
+  const auto offset_of = [first](dht::Key key) { return static_cast<uint64_t>(key) - static_cast<uint64_t>(first); };
+  dht::Key next = first;
+  for (size_t visited = 1; !lists_.empty(); ++visited) {
+    const auto found = lists_.lower_bound(next);
+    auto& [word, list] = found != lists_.end() ? *found : *lists_.begin();
+    if (offset_of(word) < offset_of(next) || !visit(list)) {
+      break;
+    }
+    next = dht::Key{static_cast<uint64_t>(word) + 1};
+    if (next == first) {
+      break;
+    }
+    if (visited % kListsAtOnce == 0) {
+      co_await Sleep(clock_, Duration::zero());
+    }
+  }
+}
+
+Task<bool> Contents::install(WrittenSegments written) {
+  bool complete = true;
+  for (size_t i = 0; i < written.ends.size(); ++i) {
+    complete = install((*written.plans)[i], written.file, written.ends[i]) && complete;
+    if ((i + 1) % kListsAtOnce == 0) {
+      co_await Sleep(clock_, Duration::zero());
+    }
+  }
+  co_return complete;
+}
+
+bool Contents::install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end) {
   PostingList* target = list(plan.word);
   if (target == nullptr || !target->holds_any_input(plan)) {
     return true;
   }
-  const bool installed = target->install(plan, std::move(merged));
+  std::shared_ptr<Segment> merged = Segment::open(file, end, [&](FileNumber /*number*/) { return plan.tree; });
+  const bool installed = merged && target->install(plan, std::move(merged));
   settle_damage(*target);
   if (target->runs().empty()) {
     lists_.erase(plan.word);

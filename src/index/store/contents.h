@@ -12,6 +12,13 @@
 
 namespace mosaic::index {
 
+// One segment for each plan, all in one file.
+struct WrittenSegments {
+  std::shared_ptr<const std::vector<MergePlan>> plans;
+  std::shared_ptr<const StoredFile> file;
+  std::vector<uint64_t> ends;
+};
+
 class Contents {
  public:
   using Notes = std::map<std::string, std::string, std::less<>>;
@@ -35,8 +42,13 @@ class Contents {
   PostingList* list(dht::Key word);
   // Call it after reading a list. Discards and reports the runs found damaged, and says whether there were any.
   bool settle_damage(PostingList& list);
-  // Installs the result of a merge, unless the list has been dropped or has lost an input. False in the latter case.
-  bool install(const MergePlan& plan, std::shared_ptr<Segment> merged);
+  // Puts each written segment in place of its plan's inputs, unless the list has been dropped. False if a list has
+  // lost an input, or a segment cannot be read: then that list stays as it was.
+  Task<bool> install(WrittenSegments written);
+
+  // Visits the lists from key `first` round to just before it, until the visitor returns false. It lets other work in
+  // now and then, since there can be thousands, so the store may change between two visits.
+  Task<> visit_lists(std::function<bool(PostingList&)> visit, dht::Key first = {});
 
   Lists& lists() { return lists_; }
   const Lists& lists() const { return lists_; }
@@ -50,6 +62,7 @@ class Contents {
   uint32_t calendar_seconds() const { return static_cast<uint32_t>(clock_.calendar_time().time_since_epoch().count()); }
 
  private:
+  bool install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end);
   bool has_ended(dht::Key word) const { return values_.version_of(word, kFateName) == dht::Version::final; }
 
   bool scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit);

@@ -7,9 +7,12 @@
 namespace mosaic::index {
 namespace {
 
-// Pieces of this size stay in the processor's cache between being made and being written. They are written at multiples
-// of it, because the kernel then caches the file in large blocks, which halves the cost of a random read.
+// Files are written in aligned pieces, because the kernel caches them in blocks of the size written and a lookup spends
+// much of its time translating addresses. The largest make huge pages, which cost more to get and so suit only files
+// that will last.
 constexpr size_t kPieceBytes = size_t{256} * 1024;
+constexpr size_t kHugePieceBytes = size_t{2} << 20;
+constexpr uint64_t kLeastBytesForHugePieces = uint64_t{16} << 20;
 // About 10 ms of work.
 constexpr uint64_t kStepBytes = uint64_t{8} << 20;
 
@@ -75,10 +78,9 @@ FileWriter::Plans FileWriter::finalize(std::vector<MergePlan> plans) const {
   return std::make_shared<const std::vector<MergePlan>>(std::move(plans));
 }
 
-Task<std::optional<std::vector<std::shared_ptr<Segment>>>> FileWriter::write_segments(Plans plans) {
-  std::vector<std::shared_ptr<Segment>> segments;
+Task<std::optional<WrittenSegments>> FileWriter::write_segments(Plans plans) {
   if (plans->empty()) {
-    co_return segments;
+    co_return WrittenSegments{.plans = plans};
   }
   uint64_t expected_bytes = 0;
   for (const MergePlan& plan : *plans) {
@@ -94,19 +96,15 @@ Task<std::optional<std::vector<std::shared_ptr<Segment>>>> FileWriter::write_seg
         return sequence->done() ? Progress::done : Progress::more;
       });
 
+  if (file) {
+    co_return WrittenSegments{plans, file, sequence->ends()};
+  }
   for (const MergePlan& plan : *plans) {
     if (PostingList* list = contents_.list(plan.word)) {
       contents_.settle_damage(*list);
     }
   }
-  for (size_t i = 0; i < plans->size(); ++i) {
-    const auto find_tree = [&](FileNumber /*number*/) { return (*plans)[i].tree; };
-    segments.push_back(file ? Segment::open(file, sequence->ends()[i], find_tree) : nullptr);
-    if (!segments.back()) {
-      co_return std::nullopt;
-    }
-  }
-  co_return segments;
+  co_return std::nullopt;
 }
 
 Task<std::shared_ptr<const StoredFile>> FileWriter::write_values(ValueFile values) {
@@ -143,17 +141,19 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
   struct Job {
     std::shared_ptr<AppendFile> file;
     Source source;
+    size_t piece_bytes = 0;
     std::string unwritten;
     Progress progress = Progress::more;
 
     void step() {
       for (const uint64_t end = file->size() + kStepBytes; progress == Progress::more && file->size() < end;) {
-        while (progress == Progress::more && unwritten.size() < kPieceBytes) {
+        while (progress == Progress::more && unwritten.size() < piece_bytes) {
           progress = source(unwritten);
         }
         std::string_view rest = unwritten;
-        while (progress != Progress::failed && rest.size() >= (progress == Progress::done ? 1 : kPieceBytes)) {
-          const std::string_view piece = rest.substr(0, kPieceBytes - (file->size() % kPieceBytes));
+        while (progress != Progress::failed &&
+               rest.size() >= (progress == Progress::done ? 1 : piece_bytes - (file->size() % piece_bytes))) {
+          const std::string_view piece = rest.substr(0, piece_bytes - (file->size() % piece_bytes));
           rest.remove_prefix(piece.size());
           progress = file->append(piece) ? progress : Progress::failed;
         }
@@ -162,8 +162,10 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
     }
   };
 
-  const auto job =
-      std::make_shared<Job>(Job{.file = files_.create(number, kind, expected_bytes), .source = std::move(source)});
+  const auto job = std::make_shared<Job>(
+      Job{.file = files_.create(number, kind, expected_bytes),
+          .source = std::move(source),
+          .piece_bytes = expected_bytes < kLeastBytesForHugePieces ? kPieceBytes : kHugePieceBytes});
   bool written = job->file != nullptr;
   while (written && job->progress == Progress::more) {
     co_await runtime_.workers.run([job] { job->step(); });

@@ -24,8 +24,8 @@ class FileWriter {
 
   // Fills in what the plans need to know about time.
   Plans finalize(std::vector<MergePlan> plans) const;
-  // One segment for each plan, all in one file. Nothing if the disk failed or an input turned out to be damaged.
-  Task<std::optional<std::vector<std::shared_ptr<Segment>>>> write_segments(Plans plans);
+  // Nothing if the disk failed or an input turned out to be damaged.
+  Task<std::optional<WrittenSegments>> write_segments(Plans plans);
   Task<std::shared_ptr<const StoredFile>> write_values(ValueFile values);
   // Trains on the list's segments.
   Task<std::shared_ptr<const CellTree>> write_tree(std::vector<std::shared_ptr<const Segment>> segments,

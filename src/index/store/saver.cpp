@@ -137,32 +137,31 @@ Task<bool> Saver::checkpoint() {
 }
 
 Task<bool> Saver::flush() {
+  ValueTable::Frozen values = contents_.values().freeze();
   std::vector<MergePlan> tails;
-  for (auto& [word, list] : contents_.lists()) {
+  co_await contents_.visit_lists([&](PostingList& list) {
     if (std::optional<MergePlan> plan = list.plan_flush()) {
       tails.push_back(std::move(*plan));
     }
-  }
-  const FileWriter::Plans plans = writer_.finalize(std::move(tails));
-  const ValueTable::Frozen values = contents_.values().freeze();
+    return true;
+  });
 
-  const std::optional<std::vector<std::shared_ptr<Segment>>> segments = co_await writer_.write_segments(plans);
+  std::optional<WrittenSegments> segments = co_await writer_.write_segments(writer_.finalize(std::move(tails)));
+  if (!segments) {
+    co_return false;
+  }
   std::vector<std::shared_ptr<const StoredFile>> value_files;
-  for (size_t i = 0; segments && i < values.drafts.size(); ++i) {
-    value_files.push_back(co_await writer_.write_values(values.drafts[i]));
+  for (const ValueFile& draft : values.drafts) {
+    value_files.push_back(co_await writer_.write_values(draft));
     if (!value_files.back()) {
       co_return false;
     }
   }
-  if (!segments) {
-    co_return false;
-  }
 
   contents_.values().finish_freeze(values, value_files);
-  bool complete = true;
-  for (size_t i = 0; i < plans->size(); ++i) {
-    complete = contents_.install((*plans)[i], (*segments)[i]) && complete;
-  }
+  const bool complete = co_await contents_.install(*segments);
+  // Freeing megabytes would hold up the peer's thread.
+  std::ignore = runtime_.workers.run([plans = std::move(segments->plans), values = std::move(values)] {});
   co_return complete;
 }
 
