@@ -80,3 +80,10 @@ With 60 peers on a core, requests wait in the socket while the process is not ru
 looks empty. So the delay that admission control sees starts at the kernel's receive timestamp. The same wait is taken
 out of the round trip, so that distance and load stay separate signals. Each request carries its caller's remaining
 patience, and one that has outlived it is dropped unhandled.
+
+## Freeing a file stalled the peer's thread
+
+On ext4, whoever drops the last reference to a removed file pays for freeing it. `munmap` of a removed file took 1-6 ms at
+1 MB, 3-7 ms at 8 MB and 16-48 ms at 64 MB (five runs each, wall time on the loaded machine, of which a quarter or less was
+CPU). The store removes such files at every merge, and each stall would delay that peer's lookups. So the real disk holds
+every file until a helper thread lets go of it.

@@ -51,10 +51,22 @@ size_t write_all(const Descriptor& file, std::string_view bytes) {
   return written;
 }
 
+// The result stands for `object`, which is destroyed on the helper thread unless the disk has gone.
+template <typename T>
+std::shared_ptr<T> released_by(const std::shared_ptr<HelperThreads>& helper, std::shared_ptr<T> object) {
+  T* const pointer = object.get();
+  return {pointer, [weak_helper = std::weak_ptr(helper), object = std::move(object)](T*) mutable {
+            if (const std::shared_ptr<HelperThreads> running = weak_helper.lock()) {
+              running->release(std::move(object));
+            }
+          }};
+}
+
 class Appender final : public AppendFile {
  public:
-  Appender(HelperThreads& syncs, std::shared_ptr<const Descriptor> folder, const std::string& name)
-      : syncs_(syncs), shared_(std::make_shared<Shared>(std::move(folder), name)) {}
+  Appender(HelperThreads& syncs, const std::shared_ptr<HelperThreads>& releases,
+           std::shared_ptr<const Descriptor> folder, const std::string& name)
+      : syncs_(syncs), shared_(released_by(releases, std::make_shared<Shared>(std::move(folder), name))) {}
 
   bool valid() const { return shared_->file.valid(); }
 
@@ -138,6 +150,8 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
     : log_(log),
       path_(std::move(folder)),
       folder_(open_and_lock(path_)),
+      releases_(std::make_shared<HelperThreads>(
+          loop, HelperThreads::Options{.name = "mosaic-release", .max_threads = 1, .niceness = 0})),
       syncs_(loop, {.name = "mosaic-sync", .max_threads = 3, .niceness = 0}),
       replacements_(loop, {.name = "mosaic-replace", .max_threads = 1, .niceness = 0}) {
   const auto sync = [this](const std::string& name) {
@@ -166,7 +180,7 @@ std::vector<std::string> FolderDisk::list() {
 std::unique_ptr<AppendFile> FolderDisk::create(const std::string& name) {
   // A new file and not a truncated one, since the old one may be mapped.
   remove(name);
-  auto file = std::make_unique<Appender>(syncs_, folder_, name);
+  auto file = std::make_unique<Appender>(syncs_, releases_, folder_, name);
   if (!file->valid()) {
     log_.warn(fmt::format("cannot create {}: {}", (path_ / name).string(), last_error()));
     return nullptr;
@@ -181,7 +195,7 @@ std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
     void* start =
         status.st_size == 0 ? nullptr : mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, file.handle(), 0);
     if (start != MAP_FAILED) {
-      return std::make_shared<Mapping>(start, status.st_size);
+      return released_by(releases_, std::make_shared<Mapping>(start, status.st_size));
     }
   }
   if (errno != ENOENT) {
@@ -214,7 +228,12 @@ Future<bool> FolderDisk::replace(const std::string& name, std::string contents) 
   });
 }
 
-void FolderDisk::remove(const std::string& name) { unlinkat(folder_->handle(), name.c_str(), 0); }
+void FolderDisk::remove(const std::string& name) {
+  auto file = std::make_shared<Descriptor>(folder_->handle(), name, O_PATH);
+  if (unlinkat(folder_->handle(), name.c_str(), 0) == 0) {
+    releases_->release(std::move(file));
+  }
+}
 
 uint64_t FolderDisk::free_bytes() {
   struct statvfs status{};

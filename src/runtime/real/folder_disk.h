@@ -29,6 +29,8 @@ class FolderDisk final : public Disk {
   Log& log_;
   std::filesystem::path path_;
   std::shared_ptr<const Descriptor> folder_;
+  // Whoever lets go of a removed file last waits, for up to tens of milliseconds, while the kernel frees it.
+  std::shared_ptr<HelperThreads> releases_;
   // The log's syncs must not wait behind a large file's.
   HelperThreads syncs_;
   // One thread, so that replacements of a file keep their order.

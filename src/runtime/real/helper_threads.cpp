@@ -14,6 +14,10 @@ HelperThreads::~HelperThreads() {
   changed_.notify_all();
 }
 
+void HelperThreads::release(std::shared_ptr<const void> owned) {
+  add([owned = std::move(owned)] { return nullptr; });
+}
+
 void HelperThreads::add(Job job) {
   {
     const std::lock_guard lock(mutex_);
@@ -43,7 +47,9 @@ void HelperThreads::work() {
     }
     std::function<void()> afterwards = job();
     job = nullptr;
-    boost::asio::post(loop_.io(), std::move(afterwards));
+    if (afterwards) {
+      boost::asio::post(loop_.io(), std::move(afterwards));
+    }
   }
 }
 

@@ -38,8 +38,11 @@ class HelperThreads {
     return future;
   }
 
+  // Lets go of `owned` on a helper. May be called from any thread.
+  void release(std::shared_ptr<const void> owned);
+
  private:
-  // Returns what the peer's thread is to do afterwards.
+  // Returns what the peer's thread is to do afterwards, if anything.
   using Job = std::function<std::function<void()>()>;
 
   void add(Job job);
