@@ -121,12 +121,13 @@ def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator,
     key = tmp_path / "own.key"
     config = tmp_path / "peer.conf"
     config.write_text(f'join = {invite}\nclient-only = true\nregion = home\nmachine = x\npublisher-key = "{key}"\n')
-    client = operator.start("d", "--config", config, "--machine", "laptop")
+    client = operator.start("d", "--config", config, "--machine", "laptop", "--max-disk", "50MB")
     wait_until_ready(client)
     image_id = client.request("POST", "/v1/images", descriptors.tobytes(), "application/x-descriptors").json()["id"]
 
     status = client.status()
     assert (status["peers"], status["stored"]["postings"]) == (3, 0)
+    assert 25e6 < status["stored"]["room_bytes"] < 50e6
     assert (status["region"], status["machine"]) == ("home", "laptop")
     assert peers[0].request("DELETE", f"/v1/images/{image_id}").json() == {"removed": 0, "other_listings": 1}
 
@@ -135,6 +136,7 @@ def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator,
     mosaic("key", "import", tmp_path / "copy.key", "--force")
     assert mosaic("key", "show").stdout.strip() == status["publisher"]
 
+    assert "negative" in refusal("peer", "--config", config, "--max-disk", "-5")
     config.write_text("max-dsik = 1GB\n")
     assert "max-dsik" in refusal("peer", "--config", config)
 
