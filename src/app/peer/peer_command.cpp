@@ -58,7 +58,11 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
 void add_limit_options(CLI::App& command, PeerSettings& settings) {
   const std::string group = "Limits";
   // CLI11 would turn a negative size into a huge one, and so into no limit.
-  const CLI::Validator size([](std::string& text) { return text.find('-') == std::string::npos ? CLI::AsSizeValue(true)(text) : "a size cannot be negative"; }, "");
+  const CLI::Validator size(
+      [](std::string& text) {
+        return text.find('-') == std::string::npos ? CLI::AsSizeValue(true)(text) : "a size cannot be negative";
+      },
+      "");
   command
       .add_flag("--client-only", settings.node.dht.client_only,
                 "Search and publish, but hold no copies; works behind a router")
