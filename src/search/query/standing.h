@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace mosaic::search {
+
+// What a search knows of an image that it has met.
+enum class Standing : uint8_t {
+  unread,
+  reading,
+  unreadable,
+  removed,
+  // All its listings are by the publisher that the query excludes.
+  excluded,
+  unlike,
+  // It shares a caption, a frame or a backdrop with the query, and is another picture.
+  overlay,
+  convincing,
+};
+
+}  // namespace mosaic::search
