@@ -9,6 +9,7 @@
 #include <map>
 #include <random>
 
+#include "app/load/copy_set_file.h"
 #include "index/store/disk_store.h"
 #include "runtime/hash.h"
 #include "runtime/real/process.h"
@@ -20,7 +21,7 @@ namespace {
 struct Settings {
   std::filesystem::path copy_set;
   std::filesystem::path data;
-  std::string listen = "127.0.0.1:14000";
+  std::string listen = "127.0.0.1:0";
   size_t words = 64;
   size_t images = 100'000;
   size_t images_per_sync = 4;
@@ -31,36 +32,13 @@ struct Settings {
   StoreOptions store;
 };
 
-// Reads one file of the copy set, an image at a time.
-class ImageFile {
- public:
-  explicit ImageFile(const std::filesystem::path& path) : in_(path, std::ios::binary) {
-    in_.exceptions(std::ios::failbit);
-    counts_ = read<int32_t>(read<int32_t>(1)[0]);
-    truths_ = read<int32_t>(counts_.size());
-  }
+using app::load::CopySetFile;
 
-  size_t size() const { return counts_.size(); }
-  size_t truth(size_t image) const { return truths_[image]; }
-  std::vector<vision::Code> next() {
-    std::vector<vision::Code> codes;
-    std::ranges::transform(read<vision::Descriptor>(counts_[next_++]), std::back_inserter(codes), vision::encode);
-    return codes;
-  }
-
- private:
-  template <typename T>
-  std::vector<T> read(size_t count) {
-    std::vector<T> values(count);
-    in_.read(reinterpret_cast<char*>(values.data()), static_cast<std::streamsize>(count * sizeof(T)));
-    return values;
-  }
-
-  std::ifstream in_;
-  std::vector<int32_t> counts_;
-  std::vector<int32_t> truths_;
-  size_t next_ = 0;
-};
+std::vector<vision::Code> codes_of(const CopySetFile& file, size_t image) {
+  std::vector<vision::Code> codes;
+  std::ranges::transform(file.image(image).descriptors, std::back_inserter(codes), vision::encode);
+  return codes;
+}
 
 double microseconds(clockid_t clock) {
   timespec time{};
@@ -85,10 +63,10 @@ dht::Key word_key(size_t word) { return key_of(word, 'w'); }
 dht::Key image_key(size_t image) { return key_of(image, 'i'); }
 
 vision::Centres train_words(const Settings& settings) {
-  ImageFile collection(settings.copy_set / "collection");
+  const CopySetFile collection(settings.copy_set / "collection");
   std::vector<vision::Code> sample;
-  while (sample.size() < 30'000 + (30 * settings.words)) {
-    std::ranges::sample(collection.next(), std::back_inserter(sample), 30, std::mt19937(sample.size()));
+  for (size_t image = 0; image < std::min(1000 + settings.words, collection.size()); ++image) {
+    std::ranges::sample(codes_of(collection, image), std::back_inserter(sample), 30, std::mt19937(sample.size()));
   }
   return vision::Centres::train(sample, settings.words, 1);
 }
@@ -117,7 +95,7 @@ dht::Batch entries_of(size_t image, const std::vector<vision::Code>& codes, cons
 }
 
 Task<> load(Clock& clock, DiskStore& store, const Settings& settings, const vision::Centres& words) {
-  ImageFile collection(settings.copy_set / "collection");
+  const CopySetFile collection(settings.copy_set / "collection");
   const double start = process_time();
   const double thread_start = thread_time();
   double preparing = 0;
@@ -125,7 +103,7 @@ Task<> load(Clock& clock, DiskStore& store, const Settings& settings, const visi
   std::vector<double> stalls;
   for (size_t image = 0; image < std::min(settings.images, collection.size()); ++image) {
     const double before = thread_time();
-    const dht::Batch batch = entries_of(image, collection.next(), words);
+    const dht::Batch batch = entries_of(image, codes_of(collection, image), words);
     most_memory = image % 100 == 0 ? std::max(most_memory, private_mebibytes()) : most_memory;
     const double prepared = thread_time();
     preparing += prepared - before;
@@ -166,10 +144,10 @@ struct Query {
 
 // Asks about the descriptors that are farthest from a border between words, as a search does.
 std::vector<Query> read_queries(const Settings& settings, const vision::Centres& words) {
-  ImageFile file(settings.copy_set / "hard");
+  const CopySetFile file(settings.copy_set / "hard");
   std::vector<Query> queries;
   for (size_t i = 0; i < file.size(); ++i) {
-    std::vector<vision::Code> codes = file.next();
+    std::vector<vision::Code> codes = codes_of(file, i);
     std::ranges::sort(codes, std::greater(),
                       [&](const vision::Code& code) { return words.nearest_two(code).margin(); });
     codes.resize(std::min(codes.size(), settings.lookups_per_search));

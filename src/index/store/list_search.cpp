@@ -13,6 +13,11 @@ constexpr size_t kHitsPerLeaf = 4;
 constexpr size_t kLeavesPerTwig = 3;
 // Cells other than the code's home are skipped once this many signatures for each wanted leaf are to be compared.
 constexpr size_t kMaxSignaturesPerLeaf = 5 * kPostingsPerLeaf;
+// No tree can divide a code that thousands of images share. A cell of this size in which that many signatures, evenly
+// spread, are all the same is sampled instead of scanned.
+constexpr uint32_t kLeastSampledCell = 768;
+constexpr uint32_t kSignaturesTested = 12;
+constexpr uint32_t kSampledSignatures = 256;
 // Codes read beyond the hits wanted, since signatures rank only roughly.
 constexpr size_t kSpareCandidates = 2;
 // When the candidates are superseded or of few images, more are examined up to this many.
@@ -41,6 +46,17 @@ void add_hit(Nearest& answer, const Hit& hit, size_t wanted, uint64_t draw) {
     answer.hit_slots[place] = answer.hit_slots[place - 1];
   }
   answer.hit_slots[place] = hit;
+}
+
+bool repeats_one_code(const CellContents& cell) {
+  if (cell.count < kLeastSampledCell) {
+    return false;
+  }
+  uint32_t same = 0;
+  for (uint64_t i = 0; i < kSignaturesTested; ++i) {
+    same += cell.signatures[i * cell.count / kSignaturesTested] == cell.signatures[0] ? 1 : 0;
+  }
+  return same == kSignaturesTested;
 }
 
 size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDifferenceBlock * kDifferenceBlock; }
@@ -113,6 +129,12 @@ void ListSearch::locate_cells() {
   size_t kept = 0;
   for (Stretch& stretch : stretches_) {
     stretch.contents = stretch.run->cell(stretch.cell);
+    stretch.sampled = stretch.run->tree()->trained_length() > 0 && repeats_one_code(stretch.contents);
+    if (stretch.sampled) {
+      const uint32_t start = (draw_ >> 32) % (stretch.contents.count - kSampledSignatures + 1);
+      stretch.contents = {stretch.contents.signatures + start, stretch.contents.row_indexes + start,
+                          kSampledSignatures};
+    }
     const uint32_t count = stretch.contents.count;
     if (count == 0) {
       stretch.run->check_cell(stretch.cell, 0);
@@ -135,8 +157,10 @@ void ListSearch::compare_signatures() {
   const auto compare = signature_kernels().compare;
   for (const Stretch& stretch : stretches_) {
     const CellContents& contents = stretch.contents;
-    stretch.run->check_cell(
-        stretch.cell, compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]));
+    const uint64_t sum = compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]);
+    if (!stretch.sampled) {
+      stretch.run->check_cell(stretch.cell, sum);
+    }
   }
   std::fill_n(&differences_[compared_], kDifferenceBlock, kTaken);
   pick_candidates(lookup_->wanted_hits == 0 ? 0 : lookup_->wanted_hits + kSpareCandidates);

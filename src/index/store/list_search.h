@@ -33,6 +33,8 @@ class ListSearch {
     const Run* run = nullptr;
     Cell cell = 0;
     bool home = false;
+    // `contents` is only part of the cell.
+    bool sampled = false;
     const vision::Code* centre = nullptr;
     Signature query{};
     CellContents contents;

@@ -126,6 +126,21 @@ TEST(StoreLookup, DifferentCodesBringBackDifferentCopies) {
   EXPECT_GT(seen.size(), 100);
 }
 
+TEST(StoreLookup, ACodeSharedByThousandsOfImagesIsSampled) {
+  StoreRig rig(1, medium_files());
+  const vision::Code code = rig.random_code();
+  const std::vector<Posting> others = rig.save_images(kWord, 500, 10);
+  rig.save(copies_of(code, 1, 20'000));
+  rig.settle();
+  const Nearest nearest = rig.store->look_up({.word = kWord, .code = code});
+  EXPECT_EQ(std::ranges::count(nearest.hits(), 0, &Hit::distance), 4);
+  EXPECT_LT(rig.store->totals().postings_scanned, 1500);
+  const auto is_found = [&](const Posting& posting) {
+    return rig.store->look_up({.word = kWord, .code = posting.value->code}).hits()[0].distance == 0;
+  };
+  EXPECT_GT(std::ranges::count_if(others, is_found), 4950);
+}
+
 TEST(StoreLookup, ABatchGivesTheSameAnswersAsSingleLookups) {
   StoreRig rig;
   rig.save_images(dht::Key{0}, 300, 10);
