@@ -1,7 +1,6 @@
 #include "index/gardener.h"
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
 #include "dht/routing/directory.h"
@@ -75,12 +74,6 @@ Task<> Gardener::tend_lists() {
   }
 }
 
-Task<std::optional<Plan>> Gardener::plan_on_worker(std::function<std::optional<Plan>()> choose) {
-  const auto plan = std::make_shared<std::optional<Plan>>();
-  co_await runtime_.workers.run([plan, choose = std::move(choose)] { *plan = choose(); });
-  co_return std::move(*plan);
-}
-
 std::vector<ListSummary> Gardener::long_lists() const {
   std::vector<ListSummary> lists = tools_.store.lists_in({});
   std::erase_if(lists, [this, limit = limits().most.postings](const ListSummary& list) {
@@ -99,6 +92,7 @@ Task<> Gardener::divide_long_words() {
   for (const ListSummary list : long_lists()) {
     if (tools_.handovers.running() < kMaxHandoversBegun && is_live(list.word)) {
       co_await divide(list);
+      co_await Sleep(runtime_.clock, 0s);
     }
   }
 }
@@ -127,13 +121,11 @@ Task<> Gardener::divide(ListSummary list) {
     const auto count = static_cast<uint16_t>(sample.size() * (whole.length - list.length) / list.length);
     std::ranges::copy(co_await tools_.census.sample_of(*neighbour, count, deadline), std::back_inserter(sample));
   }
-  const std::optional<Plan> plan =
-      co_await plan_on_worker([whole, fanout, sample = std::move(sample), seed = runtime_.random()] {
-        return plan_for_length(whole.word, whole.length, fanout, sample, seed);
-      });
-  if (plan && !joining) {
-    tools_.handovers.begin(*plan);
-  } else if (plan && co_await tools_.writer.propose({*plan}, deadline)) {
+  // On the peer's thread: it takes a few milliseconds at most, and workers starve just when a split is most needed.
+  const Plan plan = plan_for_length(whole.word, whole.length, fanout, sample, runtime_.random());
+  if (!joining) {
+    tools_.handovers.begin(plan);
+  } else if (co_await tools_.writer.propose({plan}, deadline)) {
     // The union has split before anything merges into it, so each posting moves once.
     co_await tools_.writer.propose(
         {Plan::merge(list.word, whole.word, Cause::border), Plan::merge(*neighbour, whole.word, Cause::border)},
@@ -161,11 +153,7 @@ Task<> Gardener::divide_hot_words() {
     }
     heat.patience = std::min(2 * heat.patience, kMaxHotPatience);
     heat.split_after = now + heat.patience;
-    std::optional<Plan> plan =
-        co_await plan_on_worker([word, length, sample = std::move(*sample), seed = runtime_.random()] {
-          return plan_for_traffic(word, length, sample, seed);
-        });
-    if (plan) {
+    if (std::optional<Plan> plan = plan_for_traffic(word, length, *sample, runtime_.random())) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
     }
   }

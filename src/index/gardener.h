@@ -47,8 +47,6 @@ class Gardener {
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;
-  // Runs `choose` off the peer's thread.
-  Task<std::optional<Plan>> plan_on_worker(std::function<std::optional<Plan>()> choose);
 
   Runtime& runtime_;
   Tools tools_;
