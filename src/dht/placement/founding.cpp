@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "dht/common_wire.h"
@@ -94,14 +95,15 @@ std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
   const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
   const uint8_t depth = natural_depth(roster.size());
   const uint64_t ranges = uint64_t{1} << depth;
+  // Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to groups
+  // of four. A small network that does not divide by four has each peer in several groups, to keep the load even.
+  const size_t groups = roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders)
+                                                : roster.size() / kHolders;
   std::map<PeerId, double> held;
-  std::map<PeerId, int> led;
-
   std::vector<Config> configs;
-  for (uint64_t index = 0; index < ranges; ++index) {
-    // The least loaded of the next few peers tend to be the same group as last time, which keeps neighbours few.
+  for (size_t group = 0; group < groups; ++group) {
     std::vector<PeerInfo> window;
-    for (size_t at = index * roster.size() / ranges; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
+    for (size_t at = group * roster.size() / groups; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
       window.push_back(roster[at % roster.size()]);
       if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
           distinct(window, &PeerInfo::region) >= regions) {
@@ -111,16 +113,17 @@ std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
     std::vector<Candidate> candidates;
     std::ranges::transform(window, std::back_inserter(candidates),
                            [&](const PeerInfo& peer) { return Candidate{peer, held[peer.id]}; });
-    Config config = Draft::found({Key{index << (64 - depth)}, depth}, candidates);
-
+    Config config = Draft::found({}, candidates);
     const std::span holders = std::span(config.members).first(config.holder_count());
-    std::swap(holders.front(),
-              *std::ranges::min_element(holders, {}, [&](const Member& holder) { return led[holder.peer.id]; }));
-    ++led[holders.front().peer.id];
-    for (const Member& holder : holders) {
-      ++held[holder.peer.id];
+    while (configs.size() < (group + 1) * ranges / groups) {
+      config.range = {Key{uint64_t{configs.size()} << (64 - depth)}, depth};
+      configs.push_back(config);
+      // Each takes its turn as first holder.
+      std::ranges::rotate(holders, holders.begin() + 1);
+      for (const Member& holder : holders) {
+        ++held[holder.peer.id];
+      }
     }
-    configs.push_back(std::move(config));
   }
   return configs;
 }
