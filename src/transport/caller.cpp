@@ -66,7 +66,9 @@ void Caller::finish(uint32_t id, std::optional<Reply> reply) {
 }
 
 Duration Caller::first_patience(const Call& call) const {
-  return channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)];
+  // A request of several bursts gets receipts, and the loss of one of those should be noticed quickly.
+  const Duration hold = call.request.bursts_sent() <= 1 ? call.options.expected_hold : 0s;
+  return channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)] + hold;
 }
 
 Frame Caller::frame_for(const Call& call, FrameKind kind) const {

@@ -58,6 +58,8 @@ struct CallOptions {
   // Whether to send again after a silence. Callers that hedge through other peers turn it off. What the other peer
   // reports missing is always sent again.
   bool resend = true;
+  // How long the handler normally keeps the request on purpose. That much silence is not taken for loss.
+  Duration expected_hold = 0s;
 };
 
 using ReplyHandler = std::function<void(std::optional<Reply>)>;

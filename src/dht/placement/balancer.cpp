@@ -16,7 +16,9 @@ constexpr size_t kMaxExtraHolders = 28;
 constexpr double kHeavyRange = 0.3;
 constexpr double kHotRange = 0.7;
 constexpr double kCooledRange = 0.2;
-constexpr double kBusyPeer = 1.2;
+constexpr double kBusyPeer = 1.25;
+constexpr double kFairShare = 1.12;
+constexpr double kSwampedPeer = 1.6;
 constexpr double kIdlePeer = 0.72;
 // A move must be clearly worth its copying, or ranges would follow noise.
 constexpr double kLeastGain = 0.4;
@@ -121,8 +123,10 @@ void Balancer::split_heaviest() {
   }
 }
 
+double Balancer::own_share() const { return loads_.share(loads_.own()).largest() / context_.options.capacity; }
+
 bool Balancer::wants_to_shed() const {
-  const double own = loads_.share(loads_.own()).largest() / context_.options.capacity;
+  const double own = own_share();
   const bool uneven = own > kBusyPeer || (own > 1 && loads_.idlest() < kIdlePeer);
   return context_.store.room_bytes() == 0 || (context_.options.balance && uneven);
 }
@@ -135,6 +139,12 @@ double Balancer::gain(const Seat& seat, const wire::Offer& offer) const {
   const double burden = strain(theirs + range, capacity) - strain(theirs, capacity);
   if (context_.store.room_bytes() == 0) {
     return kLeastGain + (range.data / (1 + burden));
+  }
+  // Overloading the other peer in either respect would only make it pass the range on, or back.
+  const Share after = (theirs + range) * (1 / capacity);
+  const Share relieved = (mine + (range * -1)) * (1 / context_.options.capacity);
+  if (after.data > std::max(kFairShare, relieved.data) || after.reads > std::max(kFairShare, relieved.reads)) {
+    return 0;
   }
   return strain(mine, context_.options.capacity) - strain(mine + (range * -1), context_.options.capacity) - burden;
 }
@@ -166,6 +176,10 @@ Task<> Balancer::shed(Config config) {
 
   fruitless_tries_ = successor ? 0 : std::min(fruitless_tries_ + 1, kLongestRestSeconds);
   rest_until_ = context_.now() + (fruitless_tries_ * 1s);
+  // The rates take a while to show what a move has done.
+  if (successor && own_share() < kSwampedPeer && context_.store.room_bytes() > 0) {
+    rest_until_ += kPatience;
+  }
   if (fruitless_tries_ >= kTriesBeforeSplit) {
     split_heaviest();
   }

@@ -21,6 +21,7 @@ class Balancer {
   std::optional<Wish> reshape(const Seat& seat) const;
   bool may_split_for_load(const Config& config) const;
   void split_heaviest();
+  double own_share() const;
   bool wants_to_shed() const;
   Task<> shed(Config config);
   // How much more even the load would be if the offer's peer took the seat's range from this one.

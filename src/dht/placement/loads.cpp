@@ -19,7 +19,7 @@ constexpr double kNetworkReadsWorthBalancing = 3000;
 constexpr double kPeerReadsWorthBalancing = 5;
 // Read rates are averaged for long enough to count this many at the mean peer, or they would be mostly noise.
 constexpr double kReadsToAverage = 1000;
-constexpr Seconds kShortestReadMemory = 4s;
+constexpr Seconds kShortestReadMemory = 6s;
 constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 500ms;

@@ -13,8 +13,7 @@ namespace {
 constexpr size_t kStretchEntries = 1024;
 constexpr size_t kStretchBytes = size_t{512} * 1024;
 constexpr size_t kPageBytes = size_t{64} * 1024;
-// Up to this many hashes cost less than the round trip that a digest might waste.
-constexpr size_t kHashesWorthSending = 64;
+constexpr size_t kMaxStretches = 64;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
 constexpr Duration kPageTimeout = 4s;
 
@@ -30,8 +29,14 @@ wire::Position position_of(const Place& place) {
   return position;
 }
 
-bool is_before(const Entry& entry, const wire::Position& position) {
-  return std::tuple(entry.key, entry.name) < std::tuple(Key{position.key()}, std::string_view(position.name()));
+Difference::Cursor cursor_at(const wire::Position& position) { return {Key{position.key()}, position.name()}; }
+
+std::optional<Difference::Cursor> end_of(const wire::DifferenceRequest& request) {
+  return request.has_until() ? std::optional(cursor_at(request.until())) : std::nullopt;
+}
+
+bool is_before(const Entry& entry, const std::optional<Difference::Cursor>& end) {
+  return !end || std::tuple(entry.key, entry.name) < std::tuple(end->key, std::string_view(end->name));
 }
 
 }  // namespace
@@ -42,12 +47,15 @@ Difference::Difference(Context& context, Seats& seats) : context_(context), seat
       [this](transport::Contact /*from*/, wire::DifferenceRequest request) { return answer(std::move(request)); });
 }
 
-Difference::Stretch Difference::read_stretch(Range range, const Cursor& from) {
+Difference::Stretch Difference::read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until) {
   Stretch stretch;
   size_t bytes = 0;
   context_.store.scan(from.key, from.name, range.last(), [&](const Entry& entry) {
+    if (!is_before(entry, until)) {
+      return false;
+    }
     if (stretch.hashes.size() == kStretchEntries || bytes >= kStretchBytes) {
-      stretch.until = {entry.key, std::string(entry.name)};
+      stretch.next = {entry.key, std::string(entry.name)};
       return false;
     }
     stretch.hashes.push_back(hash_of(entry));
@@ -57,27 +65,50 @@ Difference::Stretch Difference::read_stretch(Range range, const Cursor& from) {
   return stretch;
 }
 
+Task<Difference::Digest> Difference::digest(Range range, Cursor from, std::optional<Cursor> until, size_t stretches) {
+  Digest digest{.next = std::move(from)};
+  for (size_t done = 0; done < stretches && digest.next; ++done) {
+    if (done > 0) {
+      co_await Sleep(context_.clock(), 0s);
+    }
+    Stretch stretch = read_stretch(range, *digest.next, until);
+    digest = {std::reduce(stretch.hashes.begin(), stretch.hashes.end(), digest.sum), std::move(stretch.next)};
+  }
+  co_return digest;
+}
+
+Task<std::optional<Difference::Cursor>> Difference::describe(Range range, Cursor cursor, size_t stretches,
+                                                             wire::DifferenceRequest& request) {
+  std::optional<Cursor> until;
+  if (stretches == 0) {
+    Stretch stretch = read_stretch(range, cursor, std::nullopt);
+    request.set_hashes(std::string(bytes_of_all<uint64_t>(stretch.hashes)));
+    until = std::move(stretch.next);
+  } else {
+    Digest held = co_await digest(range, cursor, std::nullopt, stretches);
+    request.set_digest(held.sum);
+    until = std::move(held.next);
+  }
+  request.set_stretches(stretches);
+  *request.mutable_from() = position_of(cursor);
+  request.clear_until();
+  if (until) {
+    *request.mutable_until() = position_of(*until);
+  }
+  co_return until;
+}
+
 Task<std::optional<PeerInfo>> Difference::pull(Config config, transport::Contact from, Source source, Cursor& cursor) {
   const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
   wire::DifferenceRequest request;
   *request.mutable_at() = range_epoch(config);
   request.set_history_since(source == Source::listed_disk ? config.history_since : 0);
   std::optional<PeerInfo> supplier;
-  bool expect_difference = false;
+  // For the next digest to cover. With none, hashes are sent instead.
+  size_t stretches = 0;
   size_t unsynced_bytes = 0;
   while (true) {
-    const Stretch stretch = read_stretch(config.range, cursor);
-    *request.mutable_from() = position_of(cursor);
-    request.clear_until();
-    if (stretch.until) {
-      *request.mutable_until() = position_of(*stretch.until);
-    }
-    if (expect_difference || stretch.hashes.size() <= kHashesWorthSending) {
-      request.set_hashes(std::string(bytes_of_all<uint64_t>(stretch.hashes)));
-    } else {
-      request.set_digest(std::reduce(stretch.hashes.begin(), stretch.hashes.end()));
-    }
-
+    const std::optional<Cursor> until = co_await describe(config.range, cursor, stretches, request);
     auto reply = co_await context_.rpc.ask<wire::DifferenceReply>(from, method::kDifference, request, kPageTimeout);
     Seat* seat = seats_.containing(config.range.first);
     if (!reply || seat->config.range != config.range || !seat->holds() || seat->me()->admitted != admitted) {
@@ -99,12 +130,13 @@ Task<std::optional<PeerInfo>> Difference::pull(Config config, transport::Contact
     }
     bytes_received_ += entries->bytes().size();
     unsynced_bytes += entries->bytes().size();
-    expect_difference = reply->differs() || !entries->empty();
+    const bool agreed = !reply->differs() && entries->empty();
+    stretches = agreed ? std::clamp<size_t>(2 * stretches, 1, kMaxStretches) : 0;
 
     if (reply->has_resume()) {
-      cursor = {Key{reply->resume().key()}, reply->resume().name()};
-    } else if (!reply->differs() && stretch.until) {
-      cursor = *stretch.until;
+      cursor = cursor_at(reply->resume());
+    } else if (!reply->differs() && until) {
+      cursor = *until;
     } else if (!reply->differs()) {
       co_return supplier;
     }
@@ -130,7 +162,7 @@ wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) con
   return has_data && seat->config.range == range ? wire::GRANTED : wire::REFUSED;
 }
 
-void Difference::compare(const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
+void Difference::find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
   std::vector<uint64_t> held;
   for (ByteReader reader(request.hashes()); !reader.done();) {
     held.push_back(reader.read<uint64_t>());
@@ -138,12 +170,12 @@ void Difference::compare(const wire::DifferenceRequest& request, wire::Differenc
   std::ranges::sort(held);
 
   Batch missing;
-  uint64_t digest = 0;
+  const std::optional<Cursor> until = end_of(request);
   size_t entries = 0;
   size_t bytes = 0;
   const Key last = from_wire(request.at().range()).last();
   context_.store.scan(Key{request.from().key()}, request.from().name(), last, [&](const Entry& entry) {
-    if (request.has_until() && !is_before(entry, request.until())) {
+    if (!is_before(entry, until)) {
       return false;
     }
     if (entries == 2 * kStretchEntries || bytes >= 2 * kStretchBytes || missing.bytes().size() >= kPageBytes) {
@@ -152,28 +184,29 @@ void Difference::compare(const wire::DifferenceRequest& request, wire::Differenc
     }
     ++entries;
     bytes += entry.value.size();
-    const uint64_t hash = hash_of(entry);
-    digest += hash;
-    if (request.has_hashes() && !std::ranges::binary_search(held, hash)) {
+    if (!std::ranges::binary_search(held, hash_of(entry))) {
       missing.add(entry);
     }
     return true;
   });
-  if (request.has_hashes()) {
-    reply.set_entries(missing.bytes());
-  } else {
-    reply.set_differs(reply.has_resume() || digest != request.digest());
-    reply.clear_resume();
-  }
+  reply.set_entries(missing.bytes());
 }
 
 Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) {
   wire::DifferenceReply reply;
   *reply.mutable_source() = to_wire(context_.self);
-  if (may_supply(request) == wire::GRANTED) {
-    compare(request, reply);
+  reply.set_verdict(may_supply(request));
+  if (reply.verdict() != wire::GRANTED) {
+    co_return reply;
   }
-  // Asked again, because the scan itself may have found damage.
+  if (request.has_hashes()) {
+    find_missing(request, reply);
+  } else {
+    const Digest held = co_await digest(from_wire(request.at().range()), cursor_at(request.from()), end_of(request),
+                                        std::min<size_t>(request.stretches(), kMaxStretches));
+    reply.set_differs(held.next || held.sum != request.digest());
+  }
+  // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
   reply.set_verdict(may_supply(request));
 
   const Time now = context_.now();

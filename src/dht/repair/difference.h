@@ -7,8 +7,9 @@
 
 namespace mosaic::dht {
 
-// Copies from one peer's store what another's lacks. The two compare a stretch of entries at a time, first by one
-// digest and only then by a hash of each, so a peer that is nearly up to date receives little.
+// Copies from one peer's store what another's lacks. The two compare ever longer spans by one digest for as long as
+// those agree, and otherwise a short stretch by a hash of each entry. So a peer that is nearly up to date receives
+// little, in few round trips.
 class Difference {
  public:
   // Where a pull has got to. Everything before it has been compared.
@@ -34,13 +35,22 @@ class Difference {
  private:
   struct Stretch {
     std::vector<uint64_t> hashes;
-    std::optional<Cursor> until;
+    // Where the next one begins, unless there is nothing more.
+    std::optional<Cursor> next;
+  };
+  struct Digest {
+    uint64_t sum = 0;
+    std::optional<Cursor> next;
   };
 
-  Stretch read_stretch(Range range, const Cursor& from);
+  // As much as can be read without keeping searches waiting. `until` is exclusive.
+  Stretch read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until);
+  Task<Digest> digest(Range range, Cursor from, std::optional<Cursor> until, size_t stretches);
+  // Says what this peer holds from `cursor` on, and returns where that ends.
+  Task<std::optional<Cursor>> describe(Range range, Cursor cursor, size_t stretches, wire::DifferenceRequest& request);
   Task<wire::DifferenceReply> answer(wire::DifferenceRequest request);
   wire::Verdict may_supply(const wire::DifferenceRequest& request) const;
-  void compare(const wire::DifferenceRequest& request, wire::DifferenceReply& reply);
+  void find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply);
 
   Context& context_;
   Seats& seats_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dht/common_wire.h"
+#include "dht/writes/flush_interval.h"
 
 namespace mosaic::dht {
 namespace {
@@ -14,10 +15,6 @@ constexpr size_t kForwardBytes = size_t{96} * 1024;
 // Beyond this, writers are told to retry. It fills up while a dead holder has not been dropped yet.
 constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
 constexpr Duration kForwardTimeout = 6s;
-// The more peers there are, the less of each publish one of them gets, and the longer a batch takes to gather.
-constexpr Duration kFlushIntervalPerPeer = 500us;
-constexpr Duration kShortestFlushInterval = 40ms;
-constexpr Duration kLongestFlushInterval = 500ms;
 // Lets a lone publish through without any wait.
 constexpr int kFlushBurst = 12;
 
@@ -199,23 +196,18 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   co_return reply;
 }
 
-Duration Replicator::flush_interval() const {
-  return std::clamp(kFlushIntervalPerPeer * static_cast<int64_t>(context_.directory.peer_count()),
-                    kShortestFlushInterval, kLongestFlushInterval);
-}
-
 void Replicator::schedule_flush() {
   const bool full = bytes_since_flush_ >= kFullFlushBytes;
   if (full || !flush_timer_.pending()) {
     const Time now = context_.now();
-    flush_timer_.set(full ? now : std::max(now, flush_debt_until_ - (kFlushBurst * flush_interval())),
+    flush_timer_.set(full ? now : std::max(now, flush_debt_until_ - (kFlushBurst * flush_interval(context_))),
                      [this] { flush(); });
   }
 }
 
 void Replicator::flush() {
   const Time now = context_.now();
-  const Duration interval = flush_interval();
+  const Duration interval = flush_interval(context_);
   flush_debt_until_ = std::min(std::max(flush_debt_until_, now), now + (kFlushBurst * interval)) + interval;
   bytes_since_flush_ = 0;
 
@@ -278,7 +270,8 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
   const size_t bytes = body.size();
   bytes_in_flight_ += bytes;
   const std::optional<transport::Reply> reply =
-      co_await context_.rpc.call(holder.contact(), method::kForward, std::move(body), {.timeout = kForwardTimeout});
+      co_await context_.rpc.call(holder.contact(), method::kForward, std::move(body),
+                                 {.timeout = kForwardTimeout, .expected_hold = flush_interval(context_)});
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;

@@ -45,7 +45,6 @@ class Replicator {
   bool apply(Seat& seat, const Batch& batch);
 
   void schedule_flush();
-  Duration flush_interval() const;
   void flush();
   Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers);
   Task<> pass_on(PeerInfo holder, Rounds rounds);

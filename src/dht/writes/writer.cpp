@@ -5,6 +5,7 @@
 #include <set>
 
 #include "dht/replication.pb.h"
+#include "dht/writes/flush_interval.h"
 
 namespace mosaic::dht {
 namespace {
@@ -142,9 +143,12 @@ Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
 Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transport::Method method, std::string body,
                                               Time deadline) {
   const Promise<std::optional<std::string>> outcome(context_.clock());
+  // A write waits for one flush at the first holder, and for another at each of the rest.
+  const transport::CallOptions options{
+      .timeout = std::min(kCallTimeout, deadline - context_.now()),
+      .expected_hold = method.id == method::kVersion.id ? 0s : 2 * flush_interval(context_)};
   const transport::Rpc::Call pending = context_.rpc.start(
-      holder.contact(), method, std::move(body), {.timeout = std::min(kCallTimeout, deadline - context_.now())},
-      [outcome](std::optional<transport::Reply> reply) {
+      holder.contact(), method, std::move(body), options, [outcome](std::optional<transport::Reply> reply) {
         outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
       });
   TaskScope watcher;
@@ -154,7 +158,7 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
 
 Task<> Writer::watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome) {
   Time refresh_at = context_.now() + kRefreshInterval;
-  co_await Sleep(context_.clock(), kRefreshInterval / 2);
+  co_await Sleep(context_.clock(), kRefreshInterval * 3 / 4);
   while (first_holder(key) == holder) {
     co_await Sleep(context_.clock(), kWatchInterval);
     if (context_.now() >= refresh_at) {

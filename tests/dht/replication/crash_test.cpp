@@ -172,6 +172,20 @@ TEST(Crashes, ARestartCopiesOnlyTheDifference) {
   EXPECT_LT(network.peers[1].dht().status().repair_bytes_received, 25'000);
 }
 
+TEST(Crashes, ARestartWithNothingMissingTakesFewRoundTrips) {
+  TestNetwork network(4);
+  for (TestPeer& peer : network.peers) {
+    for (uint64_t name = 0; name < 100'000; ++name) {
+      peer.disk.entries[{kKey, std::to_string(name)}] = {Version{1}, "x"};
+    }
+  }
+  network.world.fabric().set_all_links({.delay = 100ms});
+  network.peers[1].kill();
+  network.peers[1].start();
+  // One round trip for each thousand entries would take 20 s.
+  network.settle(10s);
+}
+
 TEST(Crashes, OnlyTheOperatorRevivesARangeWithoutAQuorum) {
   TestNetwork network(7);
   network.put_many(50);
