@@ -6,7 +6,10 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr size_t kMaxSearches = 1024;
+constexpr size_t kMaxSearches = 512;
+// Bounds the backlog that builds up before a queue has stood long enough to count.
+constexpr size_t kMaxSearchesInQueue = 64;
+constexpr size_t kFewSearches = 8;
 constexpr size_t kMaxWaitingWrites = 128;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
@@ -28,6 +31,10 @@ Admission::Ticket Admission::count(size_t& counter) {
 }
 
 Duration Admission::delay() const {
+  // With much work outstanding, silence is no sign of calm.
+  if (searches_.running > kFewSearches) {
+    return smoothed_delay_;
+  }
   const double half_lives = std::chrono::duration<double>(clock_.now() - observed_at_) / kHalfLife;
   return std::chrono::duration_cast<Duration>(smoothed_delay_ * std::exp2(-half_lives));
 }
@@ -64,7 +71,8 @@ bool Admission::refuses(const Lane& lane) {
 
 Admission::Ticket Admission::admit_search() {
   ++searches_unobserved_;
-  if (searches_.running >= kMaxSearches || refuses(searches_)) {
+  const size_t limit = delay() > searches_.crowded ? kMaxSearchesInQueue : kMaxSearches;
+  if (searches_.running >= limit || refuses(searches_)) {
     search_refused_at_ = clock_.now();
     return nullptr;
   }

@@ -22,6 +22,8 @@ class Admission {
 
   // How long one read lately waited in some peer's queue.
   void observe(Duration queue_delay);
+  // The recent mean of those.
+  Duration delay() const;
   // True now and then while searches run and nothing is observed, as when this peer holds every range itself.
   bool take_turn_to_probe();
 
@@ -35,7 +37,6 @@ class Admission {
   };
 
   static Ticket count(size_t& counter);
-  Duration delay() const;
   bool refuses(const Lane& lane);
 
   Clock& clock_;

@@ -12,8 +12,10 @@ namespace {
 
 constexpr double kHedgesForEachRead = 0.2;
 constexpr double kMaxHedgeBudget = 2000;
-// A read that cannot be hedged is still sent again, but only after this many times the usual patience.
+// A read that cannot be hedged is still sent again, but only after the longer of these. Anything sooner would multiply
+// the load just when every holder is slow.
 constexpr int kPatienceWithoutBudget = 8;
+constexpr Duration kWaitWithoutBudget = 300ms;
 constexpr Duration kFirstRest = 5ms;
 constexpr Duration kLongestRest = 200ms;
 constexpr Duration kLeastCallTimeout = 1s;
@@ -31,6 +33,11 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       latency(runtime.clock, directory.self().region),
       choice(directory, latency, runtime.random),
       hedge_budget(kMaxHedgeBudget) {}
+
+// The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
+Duration ReadContext::patience(const PeerInfo& holder) {
+  return std::max(latency.patience(holder), 2 * admission.delay());
+}
 
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)
     : context_(context),
@@ -139,7 +146,8 @@ void ReadRun::move_on(uint32_t index) {
     context_.latency.late(*attempt.holder);
     if (waiting > context_.hedge_budget) {
       attempt.over_budget = true;
-      attempt.due = context_.clock.now() + (kPatienceWithoutBudget * context_.latency.patience(*attempt.holder));
+      attempt.due = context_.clock.now() +
+                    std::max(kWaitWithoutBudget, kPatienceWithoutBudget * context_.patience(*attempt.holder));
       return;
     }
     context_.hedge_budget -= waiting;
@@ -234,7 +242,7 @@ void ReadRun::send(uint32_t index) {
     pack_question(request, question_of(reads_[read]));
   }
   const Time sent = context_.clock.now();
-  const Duration patience = context_.latency.patience(holder);
+  const Duration patience = context_.patience(holder);
   attempt.due = sent + patience;
   ++context_.counters.messages;
 

@@ -21,6 +21,9 @@ namespace mosaic::dht {
 struct ReadContext {
   ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
 
+  // After how long a message to the holder is hedged.
+  Duration patience(const PeerInfo& holder);
+
   Clock& clock;
   transport::Rpc& rpc;
   Directory& directory;

@@ -1,0 +1,128 @@
+#include "dht/routing/admission.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/dht/routing/routing_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+class AdmissionTest : public ::testing::Test {
+ protected:
+  void queue_stands(Duration delay, Duration length) {
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(1ms)) {
+      admission.observe(delay);
+    }
+  }
+
+  int searches_admitted_of_100() {
+    int admitted = 0;
+    for (int search = 0; search < 100; ++search) {
+      admitted += admission.admit_search() ? 1 : 0;
+    }
+    return admitted;
+  }
+
+  Task<> write(std::optional<bool>* admitted) { *admitted = co_await admission.admit_write(Time::max()) != nullptr; }
+
+  simulated::World world{1};
+  Admission admission{world.clock(), world.random()};
+  TaskScope writes;
+};
+
+TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
+  for (int stall = 0; stall < 10; ++stall) {
+    queue_stands(100us, 1s);
+    world.run_for(2s);
+    queue_stands(2s, 50ms);
+    EXPECT_EQ(searches_admitted_of_100(), 100);
+  }
+}
+
+TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
+  queue_stands(50ms, 2s);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+  // In a large network no peer ever runs many searches, so a long enough queue must close the door even so.
+  queue_stands(200ms, 1s);
+  EXPECT_LT(searches_admitted_of_100(), 50);
+}
+
+TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
+  queue_stands(70ms, 1s);
+  std::optional<bool> admitted;
+  writes.spawn(write(&admitted));
+  queue_stands(70ms, 1s);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+  EXPECT_EQ(admitted, std::nullopt);
+  queue_stands(100us, 200ms);
+  EXPECT_EQ(admitted, true);
+}
+
+TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
+  queue_stands(200ms, 1s);
+  EXPECT_LT(searches_admitted_of_100(), 100);
+  std::optional<bool> admitted;
+  writes.spawn(write(&admitted));
+  EXPECT_EQ(admitted, false);
+}
+
+struct Tally {
+  size_t complete = 0;
+  size_t partial = 0;
+  size_t refused = 0;
+};
+
+constexpr size_t kReadsInSearch = 40;
+constexpr Duration kReadCost = 100us;
+
+Task<> search(RoutingNetwork* network, size_t asker, Tally* tally) {
+  const Reads::Ticket ticket = (*network)[asker].reads.admit();
+  if (!ticket) {
+    ++tally->refused;
+    co_return;
+  }
+  bool whole = true;
+  ReadSession session((*network)[asker].reads, network->after(asker, 2s),
+                      [&](uint64_t /*tag*/, std::optional<std::string_view> answer) { whole = whole && answer; });
+  for (size_t read = 0; read < kReadsInSearch; ++read) {
+    session.add(kEcho, Key{network->world().random()()}, "", read);
+  }
+  co_await session.finish();
+  ++(whole ? tally->complete : tally->partial);
+}
+
+TEST(Overload, ThreeTimesCapacityKeepsGoodputAndThenRecovers) {
+  constexpr size_t kPeers = 12;
+  constexpr size_t kCapacity = kPeers * (1s / (kReadsInSearch * kReadCost));
+  RoutingNetwork network(1);
+  ASSERT_TRUE(network.grow(kPeers));
+  ASSERT_TRUE(network.deal(7));
+  for (size_t index = 0; index < kPeers; ++index) {
+    network[index].read_cost = kReadCost;
+  }
+  std::array<Tally, 4> tallies;
+  TaskScope running;
+  const auto offer = [&](size_t rate, Duration length, Tally& tally) {
+    simulated::World& world = network.world();
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(Duration(1s) / rate)) {
+      // A search waits its turn among the peer's datagrams, as an HTTP request does.
+      const size_t asker = world.random().below(kPeers);
+      const auto arrive = [&, asker] { running.spawn(search(&network, asker, &tally)); };
+      world.host(asker).clock().interrupt(arrive, [&] { return arrive; });
+    }
+  };
+  auto& [before, during, draining, after] = tallies;
+  offer(kCapacity / 2, 1s, before);
+  offer(3 * kCapacity, 4s, during);
+  offer(kCapacity / 2, 1s, draining);
+  offer(kCapacity / 2, 1s, after);
+  network.world().run_for(3s);
+
+  EXPECT_EQ(before.refused + after.refused, 0);
+  EXPECT_EQ(before.partial + during.partial + draining.partial + after.partial, 0);
+  EXPECT_GT(during.complete, 4 * kCapacity * 85 / 100);
+  EXPECT_GT(during.refused, during.complete);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
