@@ -63,7 +63,7 @@ def main() -> None:
             for name in ("collection", "easy", "hard"):
                 share_a_descriptor(Path(copy_set, name))
             images += ("--copy-set", copy_set)
-        network.load("preload", *images)
+        network.load("preload", *images, "--concurrency", max(32, args.peers // 2))
         settle_for_good(network)
 
         if args.case == "picture":
