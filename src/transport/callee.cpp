@@ -4,7 +4,7 @@ namespace mosaic::transport {
 namespace {
 
 // Sweeps ride on arriving frames, so an idle peer is not woken for them.
-constexpr Duration kSweepInterval = 250ms;
+constexpr Duration kSweepInterval = 1s;
 // A caller that is still there is heard well within this.
 constexpr Duration kLongestSilenceInAssembly = 3s;
 

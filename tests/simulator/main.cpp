@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <chrono>
 #include <cstring>
 #include <map>
 #include <span>
@@ -23,6 +24,7 @@ struct Campaign {
   uint64_t last_seed = 1;
   size_t jobs = 1;
   size_t max_failures = 20;
+  std::optional<double> minutes;
   rlim_t cpu_seconds_for_seed = 300;
   RunOptions run;
 };
@@ -70,8 +72,13 @@ bool run_campaign(const Campaign& campaign) {
   RunTotals totals;
   size_t failures = 0;
   uint64_t seed = campaign.first_seed;
+  const auto start = std::chrono::steady_clock::now();
+  const auto has_time = [&] {
+    return !campaign.minutes || std::chrono::steady_clock::now() - start < *campaign.minutes * std::chrono::minutes(1);
+  };
   while (true) {
-    for (; seed <= campaign.last_seed && failures < campaign.max_failures && !free_slots.empty(); ++seed) {
+    for (; seed <= campaign.last_seed && failures < campaign.max_failures && !free_slots.empty() && has_time();
+         ++seed) {
       const Job job{.seed = seed, .totals = free_slots.back()};
       free_slots.pop_back();
       const pid_t child = fork();
@@ -121,6 +128,7 @@ int run(int argc, char** argv) {
   app.add_option("--max-failures", campaign.max_failures, "Start no more seeds after this many have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_option("--minutes", campaign.minutes, "Start no more seeds after this long")->check(CLI::PositiveNumber);
   app.add_option("--cpu-limit", campaign.cpu_seconds_for_seed, "Seconds after which a seed counts as stuck")
       ->capture_default_str();
   app.add_option("--peers", campaign.run.peers, "Peers at the start; by default each seed draws 3 to 16")
