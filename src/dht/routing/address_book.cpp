@@ -104,14 +104,27 @@ std::optional<transport::Contact> AddressBook::seed() {
 }
 
 std::optional<transport::Contact> AddressBook::long_shot() {
-  const auto unlisted = [this](std::optional<transport::Contact> contact) {
-    const bool of_use = contact && contact->address != peers_.self().address && !peers_.at_address(contact->address);
-    return of_use ? contact : std::nullopt;
-  };
+  const auto any_of = [this](const std::vector<Address>& pool) { return pool[runtime_.random.below(pool.size())]; };
+  std::vector<Address> pool = contacts_;
+  if (!remembered_.empty()) {
+    pool.push_back(any_of(remembered_));
+  }
   const std::optional<PeerInfo> gone = peers_.sample_gone();
-  const auto lost = unlisted(gone ? std::optional(gone->contact()) : std::nullopt);
-  const auto forgotten = unlisted(seed());
-  return lost && (!forgotten || runtime_.random.below(4) != 0) ? lost : forgotten;
+  if (gone && gone->address != peers_.self().address) {
+    pool.push_back(gone->address);
+  }
+  peers_.rows().ascend({}, [&](const PeerRow& row) {
+    if (!row.gone()) {
+      std::erase(pool, row.info.address);
+    }
+    return !pool.empty();
+  });
+  if (pool.empty()) {
+    return std::nullopt;
+  }
+  // Most turns go to a gone peer, since that is how a partition shows.
+  const bool gone_turn = gone && pool.back() == gone->address && runtime_.random.below(4) != 0;
+  return gone_turn ? gone->contact() : transport::Contact{any_of(pool)};
 }
 
 void AddressBook::unreachable(transport::Contact contact) {

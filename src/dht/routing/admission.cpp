@@ -51,6 +51,8 @@ void Admission::observe(Duration queue_delay) {
   }
 }
 
+bool Admission::overloaded() const { return clock_.now() < search_refused_at_ + kOverloadMemory; }
+
 bool Admission::take_turn_to_probe() {
   if (searches_unobserved_ < kSearchesForEachProbe) {
     return false;
@@ -83,8 +85,7 @@ Task<Admission::Ticket> Admission::admit_write(Time deadline) {
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = count(waiting_writes_);
   while (refuses(writes_)) {
-    const Time now = clock_.now();
-    if (now >= give_up || now < search_refused_at_ + kOverloadMemory || waiting_writes_ > kMaxWaitingWrites) {
+    if (clock_.now() >= give_up || overloaded() || waiting_writes_ > kMaxWaitingWrites) {
       co_return nullptr;
     }
     co_await Sleep(clock_, random_.jitter(kWriteRetry));

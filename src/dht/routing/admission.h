@@ -24,6 +24,8 @@ class Admission {
   void observe(Duration queue_delay);
   // The recent mean of those.
   Duration delay() const;
+  // Whether a search was refused a moment ago.
+  bool overloaded() const;
   // True now and then while searches run and nothing is observed, as when this peer holds every range itself.
   bool take_turn_to_probe();
 

@@ -36,6 +36,8 @@ constexpr Duration kFollowFor = 3 * kKeepAlive;
 constexpr Duration kGather = 2ms;
 constexpr Duration kFirstRetry = 100ms;
 constexpr Duration kLastRetry = 2s;
+// Peers that start together can form islands, so long shots begin at this pace and then slow down.
+constexpr Duration kFirstLongShot = 200ms;
 
 // A period that grows with the network, as the news does, so that a peer's share of the messages stays level.
 struct Period {
@@ -92,7 +94,7 @@ class Gossip::Engine {
   void start(Partners& partners) {
     partners_ = &partners;
     next_rotation_ = now() + runtime_.random.jitter(kRotation.least);
-    next_long_shot_ = now() + runtime_.random.jitter(kLongShot.least);
+    next_long_shot_ = now() + runtime_.random.jitter(long_shot_gap_);
     rpc_.serve(kNewsMethod, [this](const transport::Request& request) { on_request(request); });
     wake_by(now());
   }
@@ -158,10 +160,12 @@ class Gossip::Engine {
     }
     if (next_long_shot_ <= now()) {
       keep_link(partners_->long_shot(), true);
-      next_long_shot_ = now() + runtime_.random.jitter(period(kLongShot));
+      long_shot_gap_ = std::min(long_shot_gap_ * 3 / 2, period(kLongShot));
+      next_long_shot_ = now() + runtime_.random.jitter(long_shot_gap_);
     }
-    // Rotations and long shots can wait for a wake-up that has another cause.
-    return lacking ? next_attempt_ : now() + kKeepAlive;
+    // Rotations and later long shots can wait for a wake-up that has another cause.
+    const Time next = long_shot_gap_ < kLongShot.least ? next_long_shot_ : now() + kKeepAlive;
+    return lacking ? std::min(next, next_attempt_) : next;
   }
 
   void keep_link(std::optional<Contact> contact, bool long_shot) {
@@ -375,6 +379,7 @@ class Gossip::Engine {
   Time next_attempt_ = Time::min();
   Time next_rotation_;
   Time next_long_shot_;
+  Duration long_shot_gap_ = kFirstLongShot;
 
   bool pulling_ = false;
   bool caught_up_ = false;

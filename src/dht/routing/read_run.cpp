@@ -144,7 +144,7 @@ void ReadRun::move_on(uint32_t index) {
   const auto waiting = static_cast<double>(std::ranges::count_if(reads, waits));
   if (attempt.holder && !attempt.over_budget) {
     context_.latency.late(*attempt.holder);
-    if (waiting > context_.hedge_budget) {
+    if (waiting > context_.hedge_budget || context_.admission.overloaded()) {
       attempt.over_budget = true;
       attempt.due = context_.clock.now() +
                     std::max(kWaitWithoutBudget, kPatienceWithoutBudget * context_.patience(*attempt.holder));

@@ -96,6 +96,22 @@ TEST(Gossip, TheContactOfACrowdIsNoHotSpot) {
   EXPECT_LT(bytes(0), 10 * total / network.size());
 }
 
+TEST(Gossip, NewcomersThatMeetEachOtherFirstSoonFindTheRest) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    RoutingNetwork network(seed);
+    std::vector<Address> contacts;
+    for (size_t index = 0; index < 8; ++index) {
+      contacts.push_back(network.address(network.add()));
+      network.crash(index);
+    }
+    for (size_t index = 0; index < network.size(); ++index) {
+      network.setup(index).contacts = contacts;
+      network.start(index);
+    }
+    EXPECT_TRUE(network.await_all([](RoutingPeer& peer) { return peer.directory.peer_count() == 8; }, 1s)) << seed;
+  }
+}
+
 TEST(Gossip, PartitionsHealHoweverLongTheyLast) {
   for (const Duration length : {Duration(3s), Duration(1min), Duration(30min)}) {
     RoutingNetwork network(7);
