@@ -16,11 +16,13 @@ constexpr size_t kWordBudgetWithKeypoints = 192;
 constexpr size_t kLeastShareAsked = 4;
 // Stop words are asked only to make up this many.
 constexpr size_t kFewestWords = 16;
+// Quantizing walks a vocabulary that may not fit the cache, so only this many percent of the budget are considered.
+constexpr size_t kConsideredPercent = 150;
 // A code this near to one already chosen would bring back the same hits.
 constexpr uint32_t kRepeatDistance = 40;
 
-// The weights of `promise` are a least-squares fit to the votes that descriptors of heavy edits gave their originals.
-// See journal/pruning.md.
+// The weights of a descriptor's promise are a least-squares fit to the votes that descriptors of heavy edits gave their
+// originals. See journal/pruning.md.
 constexpr int kInnerPatchWeight = 12;
 constexpr int kOuterPatchWeight = -4;
 constexpr int kBlankPatchWeight = -250;
@@ -30,8 +32,8 @@ constexpr int kBlankPatchEnergy = 8;
 
 // SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
 // patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
-// backdrop, which many pictures share and edits add. And one far from its word's border stays in that word.
-int promise(const vision::Code& code, const index::Quantized& word) {
+// backdrop, which many pictures share and edits add.
+int promise_of(const vision::Code& code) {
   constexpr size_t kPatches = 16;
   constexpr size_t kDirections = vision::kDimensions / kPatches;
   constexpr uint16_t kInnerPatches = 0b0000'0110'0110'0000;
@@ -41,7 +43,7 @@ int promise(const vision::Code& code, const index::Quantized& word) {
     levels[i] = code[i] & 0x0fU;
     levels[i + code.size()] = code[i] >> 4;
   }
-  int total = kMarginWeight * static_cast<int>(std::min(word.margin, kSafeMargin));
+  int total = 0;
   for (size_t patch = 0; patch < kPatches; ++patch) {
     int sum = 0;
     int energy = 0;
@@ -56,15 +58,41 @@ int promise(const vision::Code& code, const index::Quantized& word) {
   return total;
 }
 
-struct Ranked {
-  bool stop_word = false;
+struct Considered {
+  PlacedDescriptor descriptor;
   int promise = 0;
-  uint16_t position = 0;
-
-  bool operator<(const Ranked& other) const {
-    return std::tuple(stop_word, -promise, position) < std::tuple(other.stop_word, -other.promise, other.position);
-  }
 };
+
+// The best by their codes alone, less the repeats. Their promise then gains by their margin, since a descriptor far
+// from its word's border stays in that word.
+std::vector<Considered> consider(std::span<const vision::Code> codes, size_t wanted, const Quantizer& quantize) {
+  std::vector<std::pair<int, uint16_t>> best_first(codes.size());
+  for (size_t i = 0; i < codes.size(); ++i) {
+    best_first[i] = {-promise_of(codes[i]), i};
+  }
+  std::ranges::sort(best_first);
+
+  std::vector<Considered> considered;
+  std::vector<vision::Code> taken;
+  considered.reserve(wanted);
+  taken.reserve(wanted);
+  for (const auto& [negated_promise, position] : best_first) {
+    const vision::Code& code = codes[position];
+    if (taken.size() >= kFewestWords && vision::nearest(code, taken).distance < kRepeatDistance) {
+      continue;
+    }
+    const index::Quantized place = quantize(code);
+    const int margin = static_cast<int>(std::min(place.margin, kSafeMargin));
+    considered.push_back({{position, place}, (kMarginWeight * margin) - negated_promise});
+    if (!place.striped) {
+      taken.push_back(code);
+    }
+    if (taken.size() == wanted) {
+      break;
+    }
+  }
+  return considered;
+}
 
 }  // namespace
 
@@ -73,27 +101,21 @@ size_t default_word_budget(const Body& query) {
                   query.codes.size() / kLeastShareAsked);
 }
 
-std::vector<uint16_t> choose_descriptors(const Body& query, std::span<const index::Quantized> words, size_t budget) {
-  std::vector<Ranked> ranked(query.codes.size());
-  for (size_t i = 0; i < ranked.size(); ++i) {
-    ranked[i] = {.stop_word = words[i].striped,
-                 .promise = promise(query.codes[i], words[i]),
-                 .position = static_cast<uint16_t>(i)};
-  }
-  std::sort(ranked.begin(), ranked.end());
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, size_t budget,
+                                                 const Quantizer& quantize) {
+  budget = std::min(budget, codes.size());
+  std::vector<Considered> considered = consider(codes, budget * kConsideredPercent / 100, quantize);
+  std::ranges::sort(considered, {}, [](const Considered& one) {
+    return std::tuple(one.descriptor.place.striped, -one.promise, one.descriptor.position);
+  });
 
-  std::vector<uint16_t> chosen;
-  std::vector<vision::Code> chosen_codes;
-  chosen_codes.reserve(std::min(budget, ranked.size()));
-  for (const Ranked& descriptor : ranked) {
-    if (chosen.size() == budget || (descriptor.stop_word && chosen.size() >= kFewestWords)) {
+  std::vector<PlacedDescriptor> chosen;
+  chosen.reserve(budget);
+  for (const Considered& one : considered) {
+    if (chosen.size() == budget || (one.descriptor.place.striped && chosen.size() >= kFewestWords)) {
       break;
     }
-    const vision::Code& code = query.codes[descriptor.position];
-    if (chosen.size() < kFewestWords || vision::nearest(code, chosen_codes).distance >= kRepeatDistance) {
-      chosen.push_back(descriptor.position);
-      chosen_codes.push_back(code);
-    }
+    chosen.push_back(one.descriptor);
   }
   return chosen;
 }

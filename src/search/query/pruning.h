@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -14,9 +15,17 @@ namespace mosaic::search {
 // How many descriptors of this query a search looks up unless told otherwise.
 size_t default_word_budget(const Body& query);
 
-// The positions of at most `budget` descriptors, and of at least one: those likeliest to be found again in an edited
-// copy, without repeats and, if the query has enough others, without stop words.
-// `words[i]` is where `query.codes[i]` belongs.
-std::vector<uint16_t> choose_descriptors(const Body& query, std::span<const index::Quantized> words, size_t budget);
+struct PlacedDescriptor {
+  // In the query.
+  uint16_t position = 0;
+  index::Quantized place;
+};
+
+using Quantizer = std::function<index::Quantized(const vision::Code&)>;
+
+// At most `budget` descriptors, and at least one: those likeliest to be found again in an edited copy, without repeats
+// and, if the query has enough others, without stop words.
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, size_t budget,
+                                                 const Quantizer& quantize);
 
 }  // namespace mosaic::search

@@ -1,7 +1,6 @@
 #include "search/query/search_run.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "search/query/pruning.h"
 #include "search/records/record_reader.h"
@@ -50,22 +49,24 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
 
 SearchRun::Round SearchRun::first_round() {
   const Body& body = query_.body;
-  std::vector<index::Quantized> words(body.codes.size());
-  std::ranges::transform(body.codes, words.begin(),
-                         [this](const vision::Code& code) { return index_.vocabulary().quantize(code); });
-  std::vector<uint16_t> chosen(words.size());
+  const auto quantize = [this](const vision::Code& code) { return index_.vocabulary().quantize(code); };
+  std::vector<PlacedDescriptor> chosen;
   if (options_.exhaustive) {
-    std::iota(chosen.begin(), chosen.end(), 0);
+    for (const vision::Code& code : body.codes) {
+      chosen.push_back({.position = static_cast<uint16_t>(chosen.size()), .place = quantize(code)});
+    }
   } else {
-    chosen = choose_descriptors(body, words, options_.max_words.value_or(default_word_budget(body)));
+    chosen = choose_descriptors(body.codes, options_.max_words.value_or(default_word_budget(body)), quantize);
   }
 
   Round round{.records = {query_.id.key}};
+  round.lookups.reserve(chosen.size());
   findings_.reserve(chosen.size());
-  for (const uint16_t descriptor : chosen) {
+  asked_.reserve(chosen.size());
+  for (const PlacedDescriptor& descriptor : chosen) {
     round.lookups.push_back(findings_.size());
-    findings_.push_back({.descriptor = descriptor});
-    asked_.push_back({.place = words[descriptor]});
+    findings_.push_back({.descriptor = descriptor.position});
+    asked_.push_back({.place = descriptor.place});
   }
   return round;
 }
@@ -81,6 +82,7 @@ SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) co
 Task<> SearchRun::run(Round round, Time deadline) {
   // By the number of the lookup: a descriptor may ask two words.
   std::vector<size_t> owners;
+  owners.reserve(2 * round.lookups.size());
   std::optional<index::Lookups> lookups;
   dht::ReadSession session(reads_, deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
     if (index::Lookups::owns(tag)) {

@@ -9,6 +9,8 @@ namespace mosaic::search {
 namespace {
 
 constexpr double kLeastCopyScore = 0.5;
+// One photograph in six has an unrelated one that scores up to this, so less is returned only if nothing is better.
+constexpr double kFaintScore = 0.2;
 constexpr double kGreatestSimilarScore = 0.499;
 constexpr double kGreatestCopyScore = 0.999;
 
@@ -160,6 +162,10 @@ std::vector<SearchResult> Verdicts::results() && {
     }
   }
   std::ranges::sort(results, {}, [](const SearchResult& result) { return std::pair(-result.score, result.record.id); });
+  if (!results.empty()) {
+    const auto is_faint = [](const SearchResult& result) { return result.score < kFaintScore; };
+    results.erase(std::find_if(results.begin() + 1, results.end(), is_faint), results.end());
+  }
   return results;
 }
 

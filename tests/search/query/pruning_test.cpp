@@ -13,15 +13,19 @@ class PruningTest : public testing::Test {
   Body query{.codes = vision::codes_of(vision::made_up_descriptors(300, random))};
   std::vector<index::Quantized> words{300};
 
+  std::vector<PlacedDescriptor> choose(size_t budget) const {
+    return choose_descriptors(query.codes, budget,
+                              [this](const vision::Code& code) { return words.at(&code - query.codes.data()); });
+  }
   ptrdiff_t chosen_below(uint16_t position, size_t budget) const {
-    return std::ranges::count_if(choose_descriptors(query, words, budget), [&](uint16_t i) { return i < position; });
+    return std::ranges::count_if(choose(budget), [&](const PlacedDescriptor& one) { return one.position < position; });
   }
 };
 
 TEST_F(PruningTest, SpendsTheBudgetOrTakesAll) {
-  EXPECT_EQ(choose_descriptors(query, words, 1).size(), 1);
-  EXPECT_EQ(choose_descriptors(query, words, 80).size(), 80);
-  EXPECT_EQ(choose_descriptors(query, words, 1000).size(), 300);
+  EXPECT_EQ(choose(1).size(), 1);
+  EXPECT_EQ(choose(80).size(), 80);
+  EXPECT_EQ(choose(1000).size(), 300);
 }
 
 TEST_F(PruningTest, LeavesOutDescriptorsWithBlankPatches) {
@@ -44,13 +48,13 @@ TEST_F(PruningTest, AsksStopWordsOnlyWhenLittleElseIsLeft) {
   }
   EXPECT_EQ(chosen_below(250, 80), 0);
   std::ranges::fill(words, index::Quantized{.striped = true});
-  EXPECT_EQ(choose_descriptors(query, words, 80).size(), 16);
+  EXPECT_EQ(choose(80).size(), 16);
 }
 
 TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
-  std::fill_n(query.codes.begin(), 200, query.codes[choose_descriptors(query, words, 1)[0]]);
+  std::fill_n(query.codes.begin(), 200, query.codes[choose(1)[0].position]);
   EXPECT_LE(chosen_below(200, 80), 16);
-  EXPECT_EQ(choose_descriptors(query, words, 80).size(), 80);
+  EXPECT_EQ(choose(80).size(), 80);
 }
 
 }  // namespace

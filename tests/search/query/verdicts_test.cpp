@@ -75,6 +75,13 @@ TEST_F(VerdictsTest, AWeakMatchIsACopyOnlyIfItStandsOutInTheIndex) {
   EXPECT_EQ(judge(original, {weak}, 0.2F).at(0).match, Match::similar);
 }
 
+TEST_F(VerdictsTest, AFaintLikenessIsReturnedOnlyWhenNothingIsBetter) {
+  const Descriptors faint = vision::joined(fresh(299), {original[0]});
+  EXPECT_EQ(judge(original, {faint}).size(), 1);
+  EXPECT_EQ(judge(original, {faint}, 0).size(), 0);
+  EXPECT_EQ(judge(original, {faint, original}).size(), 1);
+}
+
 TEST_F(VerdictsTest, TheOriginalBeatsPicturesThatShareOnlyItsCaption) {
   const Descriptors caption = fresh(220);
   std::vector<Descriptors> stored = {original};
