@@ -11,6 +11,7 @@ constexpr uint64_t kMaxSegmentBytes = (uint64_t{2} << 20) * kStoredRowBytes[RowK
 constexpr uint64_t kSegmentShareOfLimit = 16;
 // Small merges share a file, up to this many times the size of a log.
 constexpr uint64_t kLogsPerSharedFile = 2;
+constexpr uint64_t kLogsPerShortMerge = 4;
 // Once writes stop, a log above this share of its full size is flushed, so that an idle peer needs little memory.
 constexpr uint64_t kIdleLogShare = 16;
 // Then merges get their turn.
@@ -41,6 +42,8 @@ void Compactor::start() {
   wanted_ = true;
   if (working_.size() == 0) {
     working_.spawn(work());
+  } else if (merging_short_.size() == 0) {
+    merging_short_.spawn(merge_short_segments());
   }
 }
 
@@ -67,12 +70,23 @@ Task<> Compactor::work() {
   while (std::exchange(wanted_, false)) {
     co_await Sleep(runtime_.clock, Duration::zero());
     const bool trained = co_await train_lists();
-    const bool merged = co_await merge_some();
+    const bool merged = co_await merge_some(co_await conditions());
     const bool saved = (!merged && files_.unused().empty()) || co_await saver_.commit_files();
     wanted_ = wanted_ || (saved && (trained || merged));
     if (!wanted_) {
       co_await await_tombstones();
     }
+  }
+}
+
+Task<> Compactor::merge_short_segments() {
+  co_await Sleep(runtime_.clock, Duration::zero());
+  const MergeConditions short_only{
+      .max_segment_bytes = std::min(kLogsPerShortMerge * options_.log_file_bytes, max_segment_bytes()),
+      .only_by_size = true};
+  while (co_await merge_some(short_only) && co_await saver_.commit_files()) {
+    // The other lane may have passed over these segments while they were busy.
+    start();
   }
 }
 
@@ -103,18 +117,27 @@ Task<bool> Compactor::train_lists() {
   co_return trained;
 }
 
-Task<bool> Compactor::merge_some() {
-  const std::optional<WrittenSegments> segments =
-      co_await writer_.write_segments(writer_.finalize(co_await plan_merges()));
-  co_return segments && segments->file&& co_await contents_.install(*segments);
+Task<bool> Compactor::merge_some(MergeConditions conditions) {
+  const FileWriter::Plans plans = writer_.finalize(co_await plan_merges(std::move(conditions)));
+  const std::optional<WrittenSegments> segments = co_await writer_.write_segments(plans);
+  const bool merged = !plans->empty() && segments && co_await contents_.install(*segments);
+  for (const MergePlan& plan : *plans) {
+    for (const MergePlan::Input& input : plan.inputs) {
+      being_merged_.erase(input.run.get());
+    }
+  }
+  co_return merged;
+}
+
+uint64_t Compactor::max_segment_bytes() const {
+  return std::min(kMaxSegmentBytes, files_.limit_bytes() / kSegmentShareOfLimit);
 }
 
 Task<MergeConditions> Compactor::conditions() {
-  MergeConditions conditions{
-      .max_segment_bytes = std::min(kMaxSegmentBytes, files_.limit_bytes() / kSegmentShareOfLimit),
-      .eager = eager_,
-      .now = contents_.calendar_seconds(),
-      .tombstone_seconds = options_.tombstone_seconds()};
+  MergeConditions conditions{.max_segment_bytes = max_segment_bytes(),
+                             .eager = eager_,
+                             .now = contents_.calendar_seconds(),
+                             .tombstone_seconds = options_.tombstone_seconds()};
   struct Use {
     uint64_t used_bytes = 0;
     uint64_t file_bytes = 0;
@@ -135,31 +158,35 @@ Task<MergeConditions> Compactor::conditions() {
   co_return conditions;
 }
 
-Task<std::vector<MergePlan>> Compactor::plan_merges() {
-  const MergeConditions now = co_await conditions();
-  const uint64_t shared_file_bytes = std::min(kLogsPerSharedFile * options_.log_file_bytes, now.max_segment_bytes);
+Task<std::vector<MergePlan>> Compactor::plan_merges(MergeConditions conditions) {
+  const uint64_t shared_file_bytes =
+      std::min(kLogsPerSharedFile * options_.log_file_bytes, conditions.max_segment_bytes);
   // Merging is how a full store shrinks, so only the disk's own free space stops it.
   const uint64_t free_bytes = files_.free_bytes();
   std::vector<MergePlan> plans;
   uint64_t planned_bytes = 0;
+  dht::Key& next_turn = conditions.only_by_size ? next_short_turn_ : next_turn_;
   const auto plan_list = [&](const PostingList& list) {
-    const std::vector<std::shared_ptr<Segment>> chosen = choose_merge(list, now);
+    const std::vector<std::shared_ptr<Segment>> chosen = choose_merge(list, conditions, being_merged_);
     if (chosen.empty()) {
       return true;
     }
     MergePlan plan = list.plan_merge(chosen);
     const uint64_t bytes = planned_bytes + plan.expected_bytes();
     if (!plans.empty() && bytes > shared_file_bytes) {
-      next_turn_ = list.word();
+      next_turn = list.word();
       return false;
     }
     if (2 * bytes <= free_bytes) {
       planned_bytes = bytes;
+      for (const std::shared_ptr<Segment>& segment : chosen) {
+        being_merged_.insert(segment.get());
+      }
       plans.push_back(std::move(plan));
     }
     return true;
   };
-  co_await contents_.visit_lists(plan_list, next_turn_);
+  co_await contents_.visit_lists(plan_list, next_turn);
   co_return plans;
 }
 

@@ -1,4 +1,5 @@
-// Merges segments, trains cells and gives space back, one job at a time. A store that nobody writes to sets no timer,
+// Merges segments, trains cells and gives space back, one job at a time. While that is busy, short merges go on beside
+// it, since new segments would otherwise pile up and slow every lookup. A store that nobody writes to sets no timer,
 // once its tombstones have expired.
 #pragma once
 
@@ -30,11 +31,13 @@ class Compactor {
   static constexpr uint64_t kLookupsWorthAReview = 10'000;
   void review();
   Task<> work();
+  Task<> merge_short_segments();
   // These return whether they changed anything.
   Task<bool> train_lists();
-  Task<bool> merge_some();
+  Task<bool> merge_some(MergeConditions conditions);
+  uint64_t max_segment_bytes() const;
   Task<MergeConditions> conditions();
-  Task<std::vector<MergePlan>> plan_merges();
+  Task<std::vector<MergePlan>> plan_merges(MergeConditions conditions);
   Task<> await_tombstones();
 
   Runtime& runtime_;
@@ -50,9 +53,12 @@ class Compactor {
   bool wanted_ = false;
   // Lists take turns, so that a huge one cannot keep the others waiting.
   dht::Key next_turn_{};
+  dht::Key next_short_turn_{};
+  std::unordered_set<const Run*> being_merged_;
   Timer review_timer_;
   Timer tombstone_timer_;
   TaskScope working_;
+  TaskScope merging_short_;
 };
 
 }  // namespace mosaic::index

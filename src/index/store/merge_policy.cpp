@@ -35,15 +35,17 @@ bool must_be_rewritten(const Segment& segment, const PostingList& list, const Me
 
 }  // namespace
 
-std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions) {
+std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions,
+                                                   const std::unordered_set<const Run*>& busy) {
   std::vector<std::shared_ptr<Segment>> by_size(list.segments().begin(), list.segments().end());
+  std::erase_if(by_size, [&](const std::shared_ptr<Segment>& segment) { return busy.contains(segment.get()); });
   std::ranges::sort(by_size, {}, [](const std::shared_ptr<Segment>& segment) {
     return std::tuple(segment->current_bytes(), segment->file().number, segment->end());
   });
 
   // The largest segment that must be rewritten takes smaller ones along.
   const auto due = std::find_if(by_size.rbegin(), by_size.rend(), [&](const std::shared_ptr<Segment>& segment) {
-    return must_be_rewritten(*segment, list, conditions);
+    return !conditions.only_by_size && must_be_rewritten(*segment, list, conditions);
   });
   if (due != by_size.rend()) {
     std::vector<std::shared_ptr<Segment>> chosen{*due};
@@ -64,7 +66,7 @@ std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, cons
     const uint64_t largest = by_size[i]->current_bytes();
     bytes += largest;
     // A merge that nearly fills a segment is the last for its postings, so less growth will do.
-    const double needed = bytes * 2 > conditions.max_segment_bytes ? kEagerGrowth : growth;
+    const double needed = !conditions.only_by_size && bytes * 2 > conditions.max_segment_bytes ? kEagerGrowth : growth;
     if (bytes <= conditions.max_segment_bytes && static_cast<double>(bytes) >= needed * static_cast<double>(largest)) {
       count = i + 1;
     }

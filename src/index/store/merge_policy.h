@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <set>
+#include <unordered_set>
 #include <vector>
 
 #include "index/store/posting_list.h"
@@ -14,6 +15,8 @@ struct MergeConditions {
   uint64_t max_segment_bytes = 0;
   // Whether lookups outnumber writes, so that fewer segments are worth more rewriting.
   bool eager = false;
+  // Only merge segments of like size, and leave all that must be rewritten for other reasons.
+  bool only_by_size = false;
   // Calendar time.
   uint32_t now = 0;
   uint32_t tombstone_seconds = 0;
@@ -21,8 +24,9 @@ struct MergeConditions {
   std::set<FileNumber> sparse_files;
 };
 
-// The segments to merge next, or none.
-std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions);
+// The segments to merge next, or none. `busy` are in another merge.
+std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions,
+                                                   const std::unordered_set<const Run*>& busy);
 // The calendar time at which the segment will be worth rewriting for its tombstones, if ever.
 std::optional<uint64_t> tombstones_due_at(const Segment& segment, uint32_t tombstone_seconds);
 

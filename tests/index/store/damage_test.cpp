@@ -144,7 +144,7 @@ TEST(StoreDamage, AnyFileMayBeMissingEmptyCutOffOrZeroed) {
 }
 
 // Opening may drop what is damaged. After that, every read is right unless a loss has been reported.
-TEST(StoreDamage, NoChangedByteGivesAWrongAnswerInSilence) {
+TEST(StoreDamage, NoChangedBytesGiveAWrongAnswerInSilence) {
   StoreRig rig;
   const std::vector<Posting> postings = fill(rig);
   rig.crash();
@@ -155,7 +155,12 @@ TEST(StoreDamage, NoChangedByteGivesAWrongAnswerInSilence) {
     for (size_t back = 1; back <= bytes->size() && !HasFailure(); back += 3 + (back / 5)) {
       SCOPED_TRACE(name + ", " + std::to_string(back) + " from the end");
       rig.host.disk().restore(intact);
-      rig.host.disk().damage(name, bytes->size() - back);
+      edit_file(rig, name, [&](std::string& damaged) {
+        // One byte, or enough to hide a signature from every search.
+        for (char& byte : std::span(damaged).last(back).first(back % 2 == 0 ? std::min<size_t>(back, 40) : 1)) {
+          byte = static_cast<char>(~byte);
+        }
+      });
       rig.open();
       rig.losses.clear();
       // Damage to a log's last frame cannot be told from a torn write.

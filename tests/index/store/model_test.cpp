@@ -189,8 +189,6 @@ TEST_P(StoreModel, KeepsWhatItAcknowledgedThroughPowerCutsAndDiskFailures) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoreModel, ::testing::Range(1, 9));
-// A manifest without a deleted list once outlived the unsynced entry that had deleted it.
-INSTANTIATE_TEST_SUITE_P(PastFailures, StoreModel, ::testing::Values(161));
 
 }  // namespace
 }  // namespace mosaic::index::testing

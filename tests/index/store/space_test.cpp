@@ -106,6 +106,27 @@ TEST(StoreSpace, AFinalFateDeletesTheListForGood) {
   EXPECT_TRUE(rig.store->lists_in({}).empty());
 }
 
+TEST(StoreSpace, APowerCutNeverKeepsAListsDeletionWithoutItsFate) {
+  for (uint64_t seed = 1; seed <= 1500; ++seed) {
+    StoreRig rig(seed);
+    rig.save_images(kWord, 2, 10);
+    rig.settle();
+    rig.save_images(kWord, 1, 10);
+    ASSERT_TRUE(rig.store->apply(batch_of(dht::Key{1}, "r", 1, std::string(rig.options.log_file_bytes, 'r'))));
+    if (seed % 2 == 0) {
+      rig.world.run_for(Duration(rig.draw(3000)));
+    }
+    ASSERT_TRUE(rig.store->apply(batch_of(kWord, kFateName, ~uint64_t{0}, "plan")));
+    if (seed % 4 < 2) {
+      std::ignore = rig.store->sync();
+    }
+    rig.world.run_for(Duration(rig.draw(seed % 3 == 0 ? 8000 : 1000)));
+    rig.cut_power();
+    rig.open();
+    ASSERT_EQ(rig.store->list_length(kWord), rig.store->version_of(kWord, kFateName) ? 0 : 30) << "seed " << seed;
+  }
+}
+
 TEST(StoreSpace, SupersededAndDroppedValuesLeaveTheDisk) {
   StoreRig rig;
   for (uint64_t version = 1; version <= 4; ++version) {
