@@ -18,6 +18,8 @@ struct Context {
   // When the store last failed to take or sync a write.
   std::optional<Time> store_failed_at = std::nullopt;
 
+  // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
+  bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }
 };

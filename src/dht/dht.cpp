@@ -72,6 +72,7 @@ struct Dht::Parts {
     // Peers that start together should not beat together.
     co_await Sleep(context.clock(), context.runtime.random.jitter(kHeartbeatInterval) / 2);
     while (true) {
+      seats.tick();
       loads.tick();
       leases.beat();
       filler.tick();

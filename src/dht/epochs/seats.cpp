@@ -172,6 +172,16 @@ void Seats::save(const Seat& seat) {
   context_.store.put_note(note_name(seat.config.range.first), note.SerializeAsString());
 }
 
+void Seats::tick() {
+  for (auto& [first, seat] : seats_) {
+    seat.holding.unfit &= context_.store_is_failing();
+    // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
+    if (seat.leads()) {
+      publish_route(seat);
+    }
+  }
+}
+
 void Seats::publish_route(const Seat& seat) {
   const Route route = seat.config.route();
   // Epochs that change only fillers or witnesses are no news to readers, and gossip reaches every peer.

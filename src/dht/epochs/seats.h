@@ -38,6 +38,9 @@ class Seats : public ReplicaView {
   // Durable after the store's next sync.
   void save(const Seat& seat);
 
+  // Call it about once a second.
+  void tick();
+
   // Where the peers may be found: at their named addresses, and at any newer ones that gossip has brought.
   std::vector<transport::Contact> contacts(const std::vector<PeerInfo>& peers) const;
   std::vector<transport::Contact> contacts(const Config& config) const;

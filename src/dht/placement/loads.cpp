@@ -24,7 +24,6 @@ constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 500ms;
 constexpr Duration kReservation = 1s;
-constexpr Duration kShunnedAfterStoreFailure = 30s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
 constexpr size_t kNeighbourhood = 48;
 constexpr size_t kWidestNeighbourhood = 1024;
@@ -151,8 +150,7 @@ wire::Offer Loads::offer(bool reserve) {
   offer.mutable_load()->set_ranges(ranges);
   offer.mutable_load()->set_bytes(own_.bytes() + static_cast<float>(filling * mean_.bytes() / (mean_ranges_ + 1)));
   offer.set_can_vote(!context_.options.client_only && !context_.leaving);
-  const bool failed = context_.store_failed_at && now - *context_.store_failed_at < kShunnedAfterStoreFailure;
-  offer.set_room_bytes(failed ? 0 : context_.store.room_bytes());
+  offer.set_room_bytes(context_.store_is_failing() ? 0 : context_.store.room_bytes());
   offer.set_settling(filling > 0 || now < settling_until_);
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;

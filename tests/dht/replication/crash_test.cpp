@@ -154,7 +154,10 @@ TEST(Crashes, DamageIsRepairedAndNeverServed) {
   TestNetwork network(5);
   ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
   TestPeer& damaged = *network.holders(kKey).front();
+  ASSERT_TRUE(damaged.dht().leads(kKey));
   damaged.running->store.lose(Range::around(kKey, 20));
+  // Clean-up would otherwise take a lost listing for a removed one.
+  EXPECT_FALSE(damaged.dht().leads(kKey));
   EXPECT_EQ(network.get(damaged, kKey), "value");
   network.world.run_for(3s);
   network.settle();
