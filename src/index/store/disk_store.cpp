@@ -38,7 +38,7 @@ struct DiskStore::Parts {
   Parts(Runtime& runtime, StoreOptions store_options)
       : runtime(runtime),
         options(store_options),
-        files(runtime, options),
+        files(runtime.disk, options),
         contents(runtime.clock, files, options, [this](dht::Key key) { report_loss(key); }),
         writer(runtime, files, contents, options),
         saver(runtime, files, contents, writer, options, recover_and_report(), [this] { after_checkpoint(); }),

@@ -38,8 +38,7 @@ std::string file_header(uint32_t format_version) {
   return header;
 }
 
-StoreFiles::StoreFiles(Runtime& runtime, const StoreOptions& options)
-    : disk_(runtime.disk), workers_(runtime.workers), options_(options) {
+StoreFiles::StoreFiles(Disk& disk, const StoreOptions& options) : disk_(disk), options_(options) {
   for (const std::string& name : disk_.list()) {
     if (!name.starts_with(kNamePrefix)) {
       continue;
@@ -91,7 +90,6 @@ std::shared_ptr<const StoredFile> StoreFiles::open(FileNumber number, FileKind k
   auto opened =
       std::make_shared<const StoredFile>(StoredFile{number, mapping, mapping->bytes().substr(kFileHeaderBytes)});
   file.reader = opened;
-  file.mapping = mapping;
   resize(file, mapping->bytes().size());
   return opened;
 }
@@ -102,7 +100,6 @@ std::shared_ptr<AppendFile> StoreFiles::create(FileNumber number, FileKind kind,
   file.kind = kind;
   file.writer = writer;
   file.reader.reset();
-  file.mapping.reset();
   resize(file, 0);
   count_append(number, kFileHeaderBytes + expected_bytes);
   if (!writer || !writer->append(file_header(kStoreFormatVersion))) {
@@ -120,13 +117,8 @@ void StoreFiles::count_append(FileNumber number, uint64_t bytes) {
 
 void StoreFiles::remove(FileNumber number) {
   if (auto node = files_.extract(number)) {
-    File& file = node.mapped();
-    const std::string name = name_of(number, file.kind);
-    // Whoever lets go of a removed file last frees its pages, which takes 0.1 ms for each megabyte.
-    std::shared_ptr<const MappedFile> last_use = file.mapping ? std::move(file.mapping) : disk_.map(name);
-    disk_.remove(name);
-    std::ignore = workers_.run([last_use = std::move(last_use)]() mutable { last_use.reset(); });
-    resize(file, 0);
+    disk_.remove(name_of(number, node.mapped().kind));
+    resize(node.mapped(), 0);
   }
 }
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "index/store/store_options.h"
-#include "runtime/runtime.h"
+#include "runtime/disk.h"
 
 namespace mosaic::index {
 
@@ -33,7 +33,7 @@ struct StoredFile {
 class StoreFiles {
  public:
   // Throws std::runtime_error if a file has a newer format.
-  StoreFiles(Runtime& runtime, const StoreOptions& options);
+  StoreFiles(Disk& disk, const StoreOptions& options);
 
   // In order of number.
   std::vector<FileNumber> logs() const;
@@ -65,8 +65,6 @@ class StoreFiles {
     uint64_t bytes = 0;
     std::weak_ptr<AppendFile> writer;
     std::weak_ptr<const StoredFile> reader;
-    // Outlives the reader, so that a worker can let go of it.
-    std::shared_ptr<const MappedFile> mapping;
 
     bool unused() const { return kind != FileKind::log && writer.expired() && reader.expired(); }
   };
@@ -74,7 +72,6 @@ class StoreFiles {
   void resize(File& file, uint64_t bytes);
 
   Disk& disk_;
-  Workers& workers_;
   const StoreOptions& options_;
   std::map<FileNumber, File> files_;
   FileNumber next_number_ = 1;
