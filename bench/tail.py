@@ -15,7 +15,7 @@ from local_network import Network, running_network, wait_for
 
 PEERS = 16
 REGIONS = 3
-IMAGES = 3000
+IMAGES = 10_000
 PUBLISHES_FOR_EACH_SEARCH = 2 / 5
 PEAK_P99_MS = 50
 PEAK_COMPLETE_SHARE = 0.999
@@ -47,22 +47,30 @@ def measure(network: Network, label: str, rate: float, seconds: int, *options: o
 
 def find_peak(network: Network) -> float:
     """Climbs until two rates in a row fail, since one stall of the machine can spoil a single run."""
-    peak, rate, failures = 0.0, 200.0, 0
+    peak, rate, failures = 0.0, 250.0, 0
     while failures < 2:
         summary = measure(network, "climbing", rate, 3, warm_up=1)
         if p99(summary) < PEAK_P99_MS and summary["search"]["complete_share"] >= PEAK_COMPLETE_SHARE:
             peak, failures = rate, 0
         else:
             failures += 1
-        rate *= 1.25
+        rate *= 1.5 if p99(summary) < PEAK_P99_MS / 5 else 1.2
     if peak == 0:
         raise SystemExit("no rate met the definition of peak; is the machine busy?")
     return peak
 
 
 @contextmanager
+def loaded_network(*cluster_options: object) -> Iterator[Network]:
+    with running_network(PEERS, cluster_options=cluster_options) as network:
+        network.load("preload", "--images", IMAGES, "--concurrency", 128)
+        network.settle()
+        yield network
+
+
+@contextmanager
 def restarted(network: Network, edit: Callable[[int, list[str]], list[str]]) -> Iterator[None]:
-    """Runs the peers with edited command lines."""
+    """Runs the peers with edited command lines, and leaves them stopped."""
     network.cluster("down")
     with (network.folder / "impaired.log").open("a") as log:
         processes = [
@@ -85,7 +93,6 @@ def restarted(network: Network, edit: Callable[[int, list[str]], list[str]]) -> 
             process.terminate()
         for process in processes:
             process.wait()
-    network.cluster("up", "--peers", PEERS)
 
 
 def in_own_region(index: int, command: list[str]) -> list[str]:
@@ -131,16 +138,13 @@ def main() -> None:
     arguments = parser.parse_args()
     scenarios = [SCENARIOS[name] for name in arguments.scenarios]
     print(f"{PEERS} peers on {len(os.sched_getaffinity(0))} cores; load average {os.getloadavg()[0]:.0f}")
-    # With labels but no delay, regions would still steer reads, so only their own scenario has them.
-    for labelled in (False, True):
-        if chosen := [scenario for scenario in scenarios if (scenario is regions) == labelled]:
-            with running_network(PEERS, cluster_options=("--regions", REGIONS) if labelled else ()) as network:
-                network.load("preload", "--images", IMAGES)
-                network.settle()
-                arguments.peak = arguments.peak or find_peak(network)
-                for scenario in chosen:
-                    network.settle()
-                    scenario(network, arguments.peak)
+    if not (peak := arguments.peak):
+        with loaded_network() as network:
+            peak = find_peak(network)
+    # Each gets a network of its own, because the load makes the collection grow.
+    for scenario in scenarios:
+        with loaded_network(*(("--regions", REGIONS) if scenario is regions else ())) as network:
+            scenario(network, peak)
 
 
 if __name__ == "__main__":
