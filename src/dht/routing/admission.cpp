@@ -85,7 +85,12 @@ Task<Admission::Ticket> Admission::admit_write(Time deadline) {
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = count(waiting_writes_);
   while (refuses(writes_)) {
-    if (clock_.now() >= give_up || overloaded() || waiting_writes_ > kMaxWaitingWrites) {
+    const bool out_of_time = clock_.now() >= give_up;
+    // One write at a time always gets through in the end, since the queues may have another cause.
+    if (out_of_time && writes_.running == 0) {
+      break;
+    }
+    if (out_of_time || overloaded() || waiting_writes_ > kMaxWaitingWrites) {
       co_return nullptr;
     }
     co_await Sleep(clock_, random_.jitter(kWriteRetry));

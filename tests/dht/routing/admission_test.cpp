@@ -58,6 +58,14 @@ TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
   EXPECT_EQ(admitted, true);
 }
 
+TEST_F(AdmissionTest, ALoneWriteIsNotKeptOutForEver) {
+  queue_stands(70ms, 1s);
+  std::optional<bool> admitted;
+  writes.spawn(write(&admitted));
+  queue_stands(70ms, 4s);
+  EXPECT_EQ(admitted, true);
+}
+
 TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
   queue_stands(200ms, 1s);
   EXPECT_LT(searches_admitted_of_100(), 100);
