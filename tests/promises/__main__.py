@@ -1,0 +1,84 @@
+"""Checks Mosaic's promises from outside. The exit code is 1 if one was broken."""
+
+from __future__ import annotations
+
+import argparse
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from .hosts import ISOLATE, Loopback, Namespaces
+from .processes import Processes
+from .record import read_record
+from .report import report
+from .runs import RECORD_FILE, record_network, run_with_faults
+
+LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16))  # peers, machines
+
+
+def _parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tests/promises/check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="found a network on this machine, load it, apply faults and judge")
+    run.add_argument("--peers", type=int, default=5)
+    run.add_argument("--machines", type=int, help="3 or more (default: one a peer)")
+    run.add_argument("--faults", nargs="+", default=[], help="names from faults.py (default: all)")
+    run.add_argument("--partitions", action="store_true", help="give each machine a network namespace; needs root")
+    long = commands.add_parser("long", help="`run --partitions` on 3, 5, 12 and 32 peers at once")
+    record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
+    record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
+    record.add_argument("--token-file", type=Path, required=True)
+    record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
+    for command in (run, long, record):
+        command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
+        command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
+        command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
+    for command in (run, long):
+        command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
+    commands.add_parser("judge", help="judge a record again").add_argument("record", type=Path)
+    return parser.parse_args()
+
+
+def _run_all_sizes(options: argparse.Namespace) -> bool:
+    options.dir.mkdir(parents=True)
+    children = {}
+    for peers, machines in LONG_SIZES:
+        folder = options.dir / f"{peers}-peers"
+        settings = {"dir": folder, "peers": peers, "machines": machines, "seed": options.seed * 100 + peers}
+        settings |= {"rate": options.rate, "rounds": options.rounds}
+        command = [
+            sys.executable,
+            "-m",
+            "promises",
+            "run",
+            "--partitions",
+            *(f"--{k}={v}" for k, v in settings.items()),
+        ]
+        with folder.with_suffix(".txt").open("w") as output:
+            children[folder] = subprocess.Popen(command, stdout=output, stderr=output)
+    for folder, child in children.items():
+        print(f"{folder}.txt: {'FAILED' if child.wait() else 'every promise was kept'}", flush=True)
+    return not any(child.returncode for child in children.values())
+
+
+def main() -> bool:
+    options = _parse()
+    if options.command == "judge":
+        return report(read_record(options.record))
+    if options.command == "long":
+        return _run_all_sizes(options)
+    if options.command == "run" and options.partitions and os.getpid() != 1:
+        os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-m", "promises", *sys.argv[1:]])
+    options.dir.mkdir(parents=True)
+    if options.command == "run":
+        machines = options.machines or options.peers
+        network = Processes(options.dir.resolve(), machines, Namespaces(machines) if options.partitions else Loopback())
+        run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults)
+    else:
+        token = options.token_file.read_text().strip()
+        record_network(options.dir / RECORD_FILE, options.peer, token, options.seed, options.rate, options.seconds)
+    return report(read_record(options.dir / RECORD_FILE))
+
+
+sys.exit(0 if main() else 1)

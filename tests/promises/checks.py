@@ -1,0 +1,232 @@
+"""Judges a record against each promise. README.md says which check covers which sentence of the documents."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from .listings import Listings
+from .record import Call, Event, Record
+
+SAVED_COPIES = 3
+REPAIRED_COPIES = 4
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """One occasion on which a promise applied. `fault` is empty if it was kept."""
+
+    subject: Call | Event
+    fault: str = ""
+    image: str = ""
+
+
+Verdicts = Iterator[Verdict]
+
+
+def _verdict(subject: Call | Event, kept: object, fault: str, image: str = "") -> Verdict:
+    return Verdict(subject, "" if kept else fault, image or getattr(subject, "image", ""))
+
+
+def _answered(record: Record, *kinds: str) -> list[Call]:
+    return [call for call in record.calls_of(*kinds) if call.status == 200]
+
+
+def _complete_searches(record: Record) -> list[Call]:
+    return [call for call in _answered(record, "search") if not call.answer["partial"]]
+
+
+def _ids(search: Call) -> list[str]:
+    return [result["id"] for result in search.answer["results"]]
+
+
+def _shown_images(record: Record) -> Iterator[tuple[Call, Any]]:
+    for call in _answered(record, "search", "get"):
+        for shown in call.answer["results"] if call.kind == "search" else [call.answer]:
+            yield call, shown
+
+
+def saved_on_three(record: Record, listings: Listings) -> Verdicts:
+    """An audit finds every posting on 3 peers, less those struck since the publish began and not yet repaired."""
+    publishes = defaultdict(list)
+    for call in _answered(record, "publish"):
+        publishes[call.image].append(call)
+    strikes, recoveries = record.events_of("strike"), record.events_of("recovered")
+    for audit in _answered(record, "audit"):
+        if listings.must_exist(audit.image, audit):
+            saved = max(call.start for call in publishes[audit.image] if call.end < audit.start)
+            since = max([saved, *(event.end for event in recoveries if event.end < audit.start)])
+            needed = SAVED_COPIES - sum(s.peers for s in strikes if s.end > since and s.start < audit.end)
+            kept = audit.answer["postings"] == audit.descriptors and audit.answer["min_copies"] >= needed
+            yield _verdict(audit, kept, f"needs {audit.descriptors} postings on {needed} peers")
+
+
+def identical_is_top(record: Record, listings: Listings) -> Verdicts:
+    for call in _answered(record, "search"):
+        if not call.one_changed and listings.must_exist(call.image, call):
+            top = [(result["id"], result["match"], result["score"]) for result in call.answer["results"][:1]]
+            excused = call.answer["partial"] and call.image not in _ids(call)
+            yield _verdict(call, excused or top == [(call.image, "identical", 1)], "the image is not first")
+
+
+def found_through_postings(record: Record, listings: Listings) -> Verdicts:
+    for call in _complete_searches(record):
+        if call.one_changed and listings.must_exist(call.image, call):
+            yield _verdict(call, call.image in _ids(call), "a complete answer lacks the image")
+
+
+def copies_are_returned(record: Record, listings: Listings) -> Verdicts:
+    for call in _complete_searches(record):
+        if listings.must_exist(call.twin, call):
+            yield _verdict(call, call.twin in _ids(call), "a complete answer lacks the image's copy", call.twin)
+
+
+def saved_is_known(record: Record, listings: Listings) -> Verdicts:
+    for call in record.calls_of("get", "audit"):
+        if call.status in (200, 404) and listings.must_exist(call.image, call):
+            yield _verdict(call, call.status == 200, "a saved image is not found")
+
+
+def removed_is_gone(record: Record, listings: Listings) -> Verdicts:
+    for call, shown in _shown_images(record):
+        if not listings.may_exist(shown["id"], call):
+            yield Verdict(call, "shows an image that is removed or was never published", shown["id"])
+    for call in record.calls_of("search", "get", "audit"):
+        if call.status in (200, 404) and not listings.may_exist(call.image, call):
+            yield _verdict(call, call.kind != "audit" or call.status == 404, "audits an image that is gone")
+
+
+def _compare_listings(call: Call, image: str, shown: list[Any], listings: Listings, publisher: str = "") -> Verdict:
+    allowed = {key: titles for key, titles in listings.allowed(image, call).items() if publisher in ("", key[0])}
+    seen = {(listing.get("publisher", publisher), listing["name"]): listing["title"] for listing in shown}
+    for key in sorted(allowed.keys() | seen.keys()):
+        if seen.get(key) not in (titles := allowed.get(key, {None})):
+            return Verdict(call, f"listing {key[1]} of {key[0][:8]} is {seen.get(key)}, not one of {titles}", image)
+    return _verdict(call, len(seen) == len(shown), "a listing is shown twice", image)
+
+
+def listings_are_current(record: Record, listings: Listings) -> Verdicts:
+    for call, shown in _shown_images(record):
+        if shown["listings"]:
+            yield _compare_listings(call, shown["id"], shown["listings"], listings)
+        else:
+            yield Verdict(call, "shows an image with no listing", shown["id"])
+
+
+def catalogue_is_current(record: Record, listings: Listings) -> Verdicts:
+    for call in _answered(record, "catalogue"):
+        shown: dict[str, list[Any]] = {image: [] for image in listings.images}
+        for listing in call.answer["listings"]:
+            shown.setdefault(listing["id"], []).append(listing)
+        for image, its_listings in shown.items():
+            yield _compare_listings(call, image, its_listings, listings, call.publisher)
+
+
+def abandoned_write_never_overrides(record: Record, listings: Listings) -> Verdicts:
+    """What is wrong only if a write counts as over once its client has stopped waiting."""
+    strict = Listings(record, abandoned_writes_end=True)
+    for lenient, verdict in zip(
+        listings_are_current(record, listings), listings_are_current(record, strict), strict=True
+    ):
+        if not lenient.fault:
+            yield verdict
+
+
+def removals_count_right(record: Record, listings: Listings) -> Verdicts:
+    for call in _answered(record, "remove"):
+        allowed = listings.allowed(call.image, call)
+        own = {key for key in allowed if key[0] == call.publisher and call.name in ("", key[1])}
+        counted = {"removed": own}
+        if call.request.startswith("DELETE /v1/images"):
+            counted["other_listings"] = allowed.keys() - own
+        for field, keys in counted.items():
+            least = sum(None not in allowed[key] for key in keys)
+            # A write that overlaps this removal may add a listing back before the rest are counted.
+            most = sum(bool(allowed[key] - {None}) for key in (keys if field == "removed" else allowed))
+            yield _verdict(call, least <= call.answer[field] <= most, f"{field} should be from {least} to {most}")
+
+
+def id_depends_on_descriptors(record: Record, _: Listings) -> Verdicts:
+    for call in _answered(record, "publish", "get"):
+        yield _verdict(call, call.answer["id"] == call.image, "the id is not the hash of the sorted descriptors")
+
+
+def _search_rules(call: Call) -> dict[str, bool]:
+    answer, words, results = call.answer, call.answer["words"], call.answer["results"]
+    asked = words["answered"] + words["failed"]
+    scores = [result["score"] for result in results]
+
+    def is_labelled_right(result: Any) -> bool:
+        identical = result["id"] == call.image and not call.one_changed
+        match = "identical" if identical else "copy" if result["score"] >= 0.5 else "similar"
+        return bool(result["match"] == match and (result["score"] == 1) == identical and 0 <= result["score"] <= 1)
+
+    return {
+        "words add up to the descriptors": words["total"] == asked + words["pruned"] == call.descriptors,
+        "partial means failed or unverified": answer["partial"] == (words["failed"] + answer["unverified"] > 0),
+        "coverage is the share answered": math.isclose(answer["coverage"] * asked, words["answered"], abs_tol=0.01),
+        "all lookups failing is busy": words["answered"] > 0 or words["failed"] == 0,
+        "exhaustive prunes nothing": "exhaustive=true" not in call.request or words["pruned"] == 0,
+        "results are distinct and best first": len(set(_ids(call))) == len(scores) and scores == sorted(scores)[::-1],
+        "match and score agree with the image": all(map(is_labelled_right, results)),
+    }
+
+
+def searches_account_for_words(record: Record, _: Listings) -> Verdicts:
+    for call in _answered(record, "search"):
+        broken = [rule for rule, holds in _search_rules(call).items() if not holds]
+        yield _verdict(call, not broken, f"false: {'; '.join(broken)}")
+
+
+def refusals_are_explicit(record: Record, _: Listings) -> Verdicts:
+    for call in record.calls:
+        if call.status > 0 and (call.status != 200 or not call.authorized):
+            codes = {503: "busy"} | ({404: "not_found"} if call.kind in ("get", "audit") else {})
+            code = (codes if call.authorized else {401: "unauthorized"}).get(call.status)
+            explained = (
+                isinstance(call.answer, dict) and call.answer.get("error") == code and call.answer.get("message")
+            )
+            kept = code and explained and (call.status != 503 or call.retry_after)
+            yield _verdict(call, kept, "not a documented refusal of this request")
+
+
+def copies_are_restored(record: Record, _: Listings) -> Verdicts:
+    """At rest, the last audit of each image shows 4 copies on 4 machines, as far as the network has them."""
+    for rest in record.events_of("rest"):
+        last = {call.image: call for call in _answered(record, "audit") if call.start > rest.end}
+        copies, machines = min(REPAIRED_COPIES, rest.peers), min(REPAIRED_COPIES, rest.machines)
+        for call in last.values():
+            kept = call.answer["min_copies"] >= copies and call.answer["min_machines"] >= machines
+            yield _verdict(call, kept, f"needs {copies} copies on {machines} machines")
+
+
+def expectations_are_met(record: Record, _: Listings) -> Verdicts:
+    for event in record.events_of("expectation"):
+        yield _verdict(event, event.met, f"not met: {event.what}")
+
+
+CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
+    saved_on_three,
+    saved_is_known,
+    identical_is_top,
+    found_through_postings,
+    copies_are_returned,
+    removed_is_gone,
+    listings_are_current,
+    catalogue_is_current,
+    abandoned_write_never_overrides,
+    removals_count_right,
+    id_depends_on_descriptors,
+    searches_account_for_words,
+    refusals_are_explicit,
+    copies_are_restored,
+    expectations_are_met,
+]
+
+
+def judge(record: Record) -> dict[str, list[Verdict]]:
+    listings = Listings(record)
+    return {check.__name__: list(check(record, listings)) for check in CHECKS}

@@ -1,0 +1,139 @@
+"""The HTTP interface, with every request and answer recorded."""
+
+from __future__ import annotations
+
+import http.client
+import itertools
+import json
+from dataclasses import dataclass, replace
+from typing import Any
+from urllib.parse import urlencode
+
+from .images import image, twin_of
+from .record import ABANDONED, BROKEN, NOT_SENT, Call, Recorder
+
+PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    address: str  # HOST:PORT of a peer's HTTP server
+    publisher: str = ""
+
+
+class Client:
+    def __init__(self, recorder: Recorder, token: str, seed: int) -> None:
+        self.recorder = recorder
+        self._token = token
+        self._seed = seed
+        self._titles = itertools.count()
+
+    def publish(
+        self,
+        at: Endpoint,
+        number: int,
+        name: str,
+        authorized: bool = True,
+        patience_s: float = PATIENCE_S,
+        **query: Any,
+    ) -> Call:
+        title = f"t{next(self._titles)}"
+        call = replace(self._about("publish", at, number), name=name, title=title, authorized=authorized)
+        body = image(self._seed, number).body()
+        return self._send(call, "POST", "/v1/images", {"name": name, "title": title, **query}, body, patience_s)
+
+    def remove(self, at: Endpoint, number: int, name: str = "", authorized: bool = True, **query: Any) -> Call:
+        call = replace(self._about("remove", at, number), name=name, authorized=authorized)
+        return self._send(call, "DELETE", f"/v1/images/{call.image}", query | ({"name": name} if name else {}))
+
+    def remove_by_name(self, at: Endpoint, number: int, name: str) -> Call:
+        """Requires that no other image ever has a listing of this name."""
+        return self._send(
+            replace(self._about("remove", at, number), name=name), "DELETE", "/v1/listings", {"name": name}
+        )
+
+    def search(self, at: Endpoint, number: int, one_changed: bool = False, **query: Any) -> Call:
+        twin = twin_of(number)
+        twin_id = "" if twin is None else image(self._seed, twin).id
+        call = replace(self._about("search", at, number), one_changed=one_changed, twin=twin_id)
+        return self._send(call, "POST", "/v1/search", query, image(self._seed, number).body(one_changed))
+
+    def get(self, at: Endpoint, number: int) -> Call:
+        call = self._about("get", at, number)
+        return self._send(call, "GET", f"/v1/images/{call.image}", {})
+
+    def audit(self, at: Endpoint, number: int) -> Call:
+        call = self._about("audit", at, number)
+        return self._send(call, "GET", f"/v1/images/{call.image}/audit", {})
+
+    def status(self, at: Endpoint) -> Call:
+        call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {}, None, 5)
+        if call.status == 200:
+            kept = ("ready", "state", "peers", "vocabulary", "stored", "repairs_in_progress", "publisher", "machine")
+            call = replace(call, answer={key: call.answer[key] for key in kept})
+        self.recorder.add(call)
+        return call
+
+    def catalogue(self, at: Endpoint) -> Call:
+        """Reads all the pages, and records them as one call."""
+        start, listings, query = self.recorder.now(), [], {"limit": "100"}
+        while True:
+            call = Call("catalogue", 0, 0, 0, peer=at.address, publisher=at.publisher)
+            call = self._exchange(call, "GET", "/v1/listings", query, None, PATIENCE_S)
+            if call.status != 200:
+                break
+            listings += call.answer["listings"]
+            if not call.answer["next"]:
+                call = replace(call, start=start, answer={"listings": listings})
+                break
+            query["after"] = call.answer["next"]
+        self.recorder.add(call)
+        return call
+
+    def _about(self, kind: str, at: Endpoint, number: int) -> Call:
+        subject = image(self._seed, number)
+        call = Call(kind, 0, 0, 0, peer=at.address, publisher=at.publisher)
+        return replace(call, image=subject.id, number=number, descriptors=len(subject.descriptors))
+
+    def _send(
+        self,
+        call: Call,
+        method: str,
+        path: str,
+        query: dict[str, Any],
+        body: bytes | None = None,
+        patience_s: float = PATIENCE_S,
+    ) -> Call:
+        call = self._exchange(call, method, path, query, body, patience_s)
+        self.recorder.add(call)
+        return call
+
+    def _exchange(
+        self, call: Call, method: str, path: str, query: dict[str, Any], body: bytes | None, patience_s: float
+    ) -> Call:
+        """Each call has its own connection, so a refused one is known to have had no effect."""
+        target = f"{path}?{urlencode(query)}" if query else path
+        headers = {"Content-Type": "application/x-descriptors"} if body else {}
+        if call.kind in ("publish", "remove"):
+            headers["Authorization"] = f"Bearer {self._token if call.authorized else 'wrong'}"
+        connection = http.client.HTTPConnection(call.peer, timeout=patience_s)
+        status, answer, retry_after = NOT_SENT, None, False
+        start = self.recorder.now()
+        try:
+            connection.connect()
+            status = BROKEN
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            text = response.read().decode(errors="replace")
+            status, retry_after = response.status, response.getheader("Retry-After") is not None
+            answer = json.loads(text)
+        except json.JSONDecodeError as error:
+            answer = error.doc
+        except TimeoutError:
+            status = NOT_SENT if status == NOT_SENT else ABANDONED
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+        call = replace(call, start=start, end=self.recorder.now(), request=f"{method} {target}")
+        return replace(call, status=status, answer=answer, retry_after=retry_after)

@@ -1,0 +1,230 @@
+"""Faults on one machine. Each stays within the limits of docs/guarantees.md, and ends before it returns."""
+
+from __future__ import annotations
+
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import wait
+from contextlib import contextmanager
+
+from .client import Endpoint
+from .hosts import Namespaces
+from .observer import Observer
+from .processes import Process, Processes
+from .record import Event
+from .workload import Workload
+
+LEASE_S = 3.0
+SMALLEST_NETWORK = 3
+
+
+class Faults:
+    def __init__(self, network: Processes, workload: Workload, observer: Observer, seed: int) -> None:
+        self._network = network
+        self._workload = workload
+        self._observer = observer
+        self._recorder = workload.client.recorder
+        self._chance = random.Random(seed)
+
+    def menu(self) -> list[Callable[[], None]]:
+        menu = [
+            self.kill_two,
+            self.pause,
+            self.old_folders,
+            self.empty_folders,
+            self.damaged_files,
+            self.kill_all,
+            self.join_and_leave,
+            self.overload,
+            self.flurry,
+            self.lose_machine,
+        ]
+        if isinstance(self._network.hosts, Namespaces):
+            menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
+        return menu
+
+    def note_deaths(self) -> bool:
+        """Records the peers that ended unasked, and returns whether there are any."""
+        dead = [f"{p.name} with {p.exit_code()}" for p in self._network.peers if p.exit_code() is not None]
+        if dead:
+            self._recorder.mark("expectation", what=f"no peer exits unasked, but {', '.join(dead)}", met=False)
+        return bool(dead)
+
+    def kill_two(self) -> None:
+        victims = self._some(2)
+        self._kill("kill", victims)
+        self._expect_service_without(victims)
+        self._let_time_pass()
+        self._restart(victims)
+
+    def pause(self) -> None:
+        victims = self._some(self._chance.choice([1, 2]))
+        self._signal("pause", victims, signal.SIGSTOP)
+        time.sleep(LEASE_S * self._chance.uniform(1.2, 4))
+        # These wait in the sockets, and are the first thing that a peer sees on waking with a lapsed lease.
+        self._workload.question(self._endpoints(victims))
+        time.sleep(0.3)
+        for peer in victims:
+            peer.signal(signal.SIGCONT)
+
+    def old_folders(self) -> None:
+        victims = self._some(self._bad_disks_allowed())
+        for peer in victims:
+            if not peer.old_copy.exists():
+                self._signal("pause for a copy", [peer], signal.SIGSTOP)
+                peer.keep_old_copy()
+                peer.signal(signal.SIGCONT)
+        time.sleep(LEASE_S)
+        self._restart_after("old folder", victims, Process.restore_old_copy)
+
+    def empty_folders(self) -> None:
+        self._restart_after("empty folder", self._some(self._bad_disks_allowed()), Process.empty_folder)
+
+    def damaged_files(self) -> None:
+        def damage(peer: Process) -> None:
+            self._recorder.mark("strike", what=peer.damage_files(self._chance))
+
+        self._restart_after("damaged files", self._some(self._bad_disks_allowed()), damage)
+
+    def kill_all(self) -> None:
+        """The page cache survives this, so some disks go back in time instead, as many as are allowed."""
+        peers = self._network.peers
+        self._kill("kill all", peers)
+        for peer in self._some(self._chance.randint(0, self._bad_disks_allowed())):
+            if peer.old_copy.exists():
+                self._recorder.mark("strike", what=f"old folder: {peer.name}")
+                peer.restore_old_copy()
+            else:
+                self._recorder.mark("strike", what=f"empty folder: {peer.name}")
+                peer.empty_folder()
+        self._restart(self._some(len(peers)))
+
+    def lose_machine(self) -> None:
+        machine = self._chance.randrange(self._network.machines)
+        victims = [peer for peer in self._network.peers if peer.machine == machine]
+        self._kill("lose a machine", victims)
+        self._expect_service_without(victims)
+        for peer in victims[: self._bad_disks_allowed()]:
+            peer.empty_folder()
+        self._restart(victims)
+
+    def flurry(self) -> None:
+        """Restarts and short pauses that do not wait for repairs. The disks stay intact."""
+        for _ in range(8):
+            victims = self._some(1)
+            if self._chance.random() < 0.6:
+                self._kill("stop", victims, self._chance.choice([signal.SIGKILL, signal.SIGTERM]))
+                self._restart(victims)
+            else:
+                self._signal("pause", victims, signal.SIGSTOP)
+                time.sleep(self._chance.uniform(0, LEASE_S * 1.2))
+                victims[0].signal(signal.SIGCONT)
+            time.sleep(self._chance.uniform(0, 1.5))
+
+    def overload(self) -> None:
+        """The flood gathers in a peer's sockets during a short pause, and so arrives all at once."""
+        (victim,) = self._some(1)
+        self._signal("overload", [victim], signal.SIGSTOP)
+        calls = self._workload.flood(self._endpoints([victim])[0])
+        time.sleep(1)
+        victim.signal(signal.SIGCONT)
+        wait(calls)
+
+    def join_and_leave(self) -> None:
+        (leaver,) = self._some(1)
+        if len(self._network.peers) == SMALLEST_NETWORK:
+            refused = self._network.command(leaver, "leave").returncode != 0
+            self._recorder.mark("expectation", what="the third peer may not leave", met=refused)
+        newcomer = self._network.join(leaver.machine)
+        if not self._observer.admit([newcomer.address]):
+            return
+        with self._strike(f"{newcomer.name} has joined, {leaver.name} leaves", 0):
+            left = self._network.command(leaver, "leave")
+        self._recorder.mark("expectation", what=f"leave succeeds {left.stdout.split()}", met=left.returncode == 0)
+        if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
+            self._network.peers.remove(leaver)
+            self._workload.endpoints = self._endpoints(self._network.peers)
+            self._network.renew_invite(newcomer)
+
+    def partition(self) -> None:
+        few, many = self._two_sides()
+        self._cut("partition", [(few, many), (many, few)], few)
+
+    def one_way_partition(self) -> None:
+        few, many = self._two_sides()
+        self._cut("one-way partition", [self._chance.choice([(few, many), (many, few)])], few)
+
+    def partition_with_go_between(self) -> None:
+        few, (_, *many) = self._two_sides()
+        self._cut("partition with a go-between", [(few, many), (many, few)], few)
+
+    def _two_sides(self) -> tuple[list[int], list[int]]:
+        machines = self._chance.sample(range(self._network.machines), self._network.machines)
+        few = self._chance.randint(1, len(machines) // 2)
+        return machines[:few], machines[few:]
+
+    def _cut(self, what: str, deaf_to: list[tuple[list[int], list[int]]], few: list[int]) -> None:
+        hosts = self._network.hosts
+        assert isinstance(hosts, Namespaces)
+        # Whichever side an audit is made from, it cannot count the other side's copies while this lasts.
+        with self._strike(f"{what}: (machines, deaf to) {deaf_to}", len(self._network.peers)):
+            for machines, senders in deaf_to:
+                hosts.deafen(machines, senders)
+            time.sleep(LEASE_S * self._chance.choice([1.5, 3, 5, 13]))  # The longest outlasts a voter's seat.
+            self._workload.question(self._endpoints([peer for peer in self._network.peers if peer.machine == few[0]]))
+            time.sleep(0.5)
+            hosts.heal()
+
+    def _some(self, count: int) -> list[Process]:
+        return self._chance.sample(self._network.peers, count)
+
+    def _endpoints(self, peers: Sequence[Process]) -> list[Endpoint]:
+        return [at for at in self._workload.endpoints if at.address in {peer.address for peer in peers}]
+
+    def _bad_disks_allowed(self) -> int:
+        return 1 if len(self._network.peers) == SMALLEST_NETWORK else 2
+
+    def _let_time_pass(self) -> None:
+        time.sleep(LEASE_S * self._chance.choice([0, 0.5, 1, 2]))
+
+    def _expect_service_without(self, victims: Sequence[Process]) -> None:
+        size = len(self._network.peers)
+        tolerated = min(3, (size - 1) // 2)
+        survivors = self._endpoints([peer for peer in self._network.peers if peer not in victims])
+        if len(victims) <= tolerated:
+            self._observer.expect_searches(survivors)
+            if size > SMALLEST_NETWORK:
+                self._observer.expect_writes(survivors)
+
+    @contextmanager
+    def _strike(self, what: str, peers: int) -> Iterator[None]:
+        start = self._recorder.now()
+        yield
+        self._recorder.add(Event("strike", start, self._recorder.now(), what, peers))
+
+    def _signal(self, what: str, victims: Sequence[Process], number: signal.Signals) -> None:
+        self.note_deaths()
+        with self._strike(f"{what}: {' '.join(peer.name for peer in victims)}", len(victims)):
+            for peer in victims:
+                peer.signal(number)
+            if number != signal.SIGSTOP:
+                for peer in victims:
+                    peer.reap()
+
+    def _kill(self, what: str, victims: Sequence[Process], number: signal.Signals = signal.SIGKILL) -> None:
+        self._signal(f"{what} ({number.name})", victims, number)
+
+    def _restart(self, victims: Sequence[Process]) -> None:
+        for peer in victims:
+            peer.start(self._network.invite)
+        time.sleep(self._chance.uniform(0.05, 0.5))
+        self._workload.question(self._endpoints(victims[:2]))
+
+    def _restart_after(self, what: str, victims: Sequence[Process], harm: Callable[[Process], None]) -> None:
+        self._kill(what, victims)
+        for peer in victims:
+            harm(peer)
+        self._let_time_pass()
+        self._restart(victims)

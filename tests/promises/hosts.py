@@ -1,0 +1,78 @@
+"""Where the peers of a run on one machine live: on loopback, or in network namespaces that can be cut apart."""
+
+from __future__ import annotations
+
+import socket
+import subprocess
+from collections.abc import Collection
+
+from local_network import first_port
+
+# Runs a command where it sees no network and no process but its own, all of which end with it.
+ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+class Loopback:
+    def __init__(self) -> None:
+        self._next_port = first_port()
+
+    def host(self, machine: int) -> str:
+        return "127.0.0.1"
+
+    def launcher(self, machine: int) -> list[str]:
+        return []
+
+    def take_port(self) -> int:
+        """A port that is free for both UDP and TCP, so that one number serves a peer."""
+        while True:
+            self._next_port += 1
+            with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
+                try:
+                    udp.bind(("127.0.0.1", self._next_port))
+                    tcp.bind(("127.0.0.1", self._next_port))
+                except OSError:
+                    continue
+            return self._next_port
+
+
+def _run(command: str, text: str = "") -> None:
+    subprocess.run(command.split(), input=text, text=True, check=True)
+
+
+class Namespaces(Loopback):
+    """One namespace for each machine, on a bridge. Requires that this process was started through ISOLATE."""
+
+    def __init__(self, machines: int) -> None:
+        super().__init__()
+        self._machines = machines
+        _run("mount -t tmpfs tmpfs /run")
+        _run("ip link set lo up")
+        _run("ip link add switch up type bridge")
+        _run("ip address add 10.213.0.254/24 dev switch")
+        for machine in range(machines):
+            _run(f"ip netns add m{machine}")
+            _run(f"ip link add v{machine} up master switch type veth peer name eth0 netns m{machine}")
+            _run(f"ip -n m{machine} address add {self.host(machine)}/24 dev eth0")
+            _run(f"ip -n m{machine} link set eth0 up")
+            _run(f"ip -n m{machine} link set lo up")
+
+    def host(self, machine: int) -> str:
+        return f"10.213.0.{machine + 1}"
+
+    def launcher(self, machine: int) -> list[str]:
+        return ["nsenter", f"--net=/run/netns/m{machine}"]
+
+    def deafen(self, machines: Collection[int], to: Collection[int]) -> None:
+        """`machines` receive nothing from `to`. Clients still reach everyone."""
+        senders = ", ".join(map(self.host, to))
+        rules = f"""
+            add table ip cut
+            add chain ip cut input {{ type filter hook input priority 0; }}
+            add rule ip cut input ip saddr {{ {senders} }} drop
+        """
+        for machine in machines:
+            _run(f"ip netns exec m{machine} nft -f -", rules)
+
+    def heal(self) -> None:
+        for machine in range(self._machines):
+            _run(f"ip netns exec m{machine} nft flush ruleset")

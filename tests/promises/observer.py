@@ -1,0 +1,144 @@
+"""Waits, through HTTP alone, for what must come eventually, and records whether it came."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from .client import Client, Endpoint
+from .record import Call, Event
+from .workload import Workload, listing_names
+
+EVENTUALLY_S = 120.0  # Not a promise of speed: only the point at which waiting ends.
+COPIES = 4
+SWEEP_THREADS = 8
+
+
+def is_complete(call: Call) -> bool:
+    return call.status == 404 or (call.status == 200 and not call.answer.get("partial"))
+
+
+class Observer:
+    def __init__(self, workload: Workload) -> None:
+        self._workload = workload
+        self._client: Client = workload.client
+        self._recorder = workload.client.recorder
+
+    def expect(self, what: str, condition: Callable[[], object]) -> bool:
+        start = self._recorder.now()
+        while not (met := bool(condition())) and self._recorder.now() < start + EVENTUALLY_S:
+            time.sleep(0.3)
+        self._recorder.add(Event("expectation", start, self._recorder.now(), what, met=met))
+        return met
+
+    def admit(self, addresses: Sequence[str]) -> bool:
+        """Waits until these peers are ready, and sends load to them from then on."""
+        ready: dict[str, Endpoint] = {}
+
+        def all_ready() -> bool:
+            for address in set(addresses) - set(ready):
+                call = self._client.status(Endpoint(address))
+                if call.status == 200 and call.answer["ready"]:
+                    ready[address] = Endpoint(address, call.answer["publisher"])
+            return len(ready) == len(addresses)
+
+        met = self.expect("new peers are ready", all_ready)
+        self._workload.endpoints = self._workload.endpoints + list(ready.values())
+        return met
+
+    def expect_writes(self, endpoints: Sequence[Endpoint]) -> None:
+        def saved() -> bool:
+            number = self._workload.new_number()
+            return self._client.publish(random.choice(endpoints), number, listing_names(number)[0]).status == 200
+
+        self.expect("publishes are saved meanwhile", lambda: all(saved() for _ in range(5)))
+
+    def expect_searches(self, endpoints: Sequence[Endpoint]) -> None:
+        def complete(at: Endpoint) -> bool:
+            return is_complete(self._client.search(at, random.randrange(self._workload.newest), True))
+
+        self.expect("searches are complete meanwhile", lambda: all(map(complete, endpoints)))
+
+    def expect_recovery(self) -> bool:
+        """Each peer has been seen ready and with no repair. Under load, ranges are always moving somewhere."""
+        waiting = set(self._workload.endpoints)
+
+        def repaired() -> bool:
+            for at in list(waiting):
+                call = self._client.status(at)
+                if call.status == 200 and call.answer["ready"] and call.answer["repairs_in_progress"] == 0:
+                    waiting.remove(at)
+            return not waiting
+
+        met = self.expect("every peer is ready and repaired", repaired)
+        if met:
+            self._recorder.mark("recovered")
+        return met
+
+    def finish(self) -> None:
+        """Once the load has stopped: reads everything back, then removes everything."""
+        self.expect_recovery()
+        self.expect("all peers agree on the vocabulary, with no handover or repair", self._is_at_rest)
+        machines = {status["machine"] for status in self._statuses()}
+        self._recorder.mark("rest", peers=len(self._workload.endpoints), machines=len(machines))
+        self._for_each_image(
+            "every image is read back, with all its copies", lambda n: self._read_back(n, len(machines))
+        )
+        self.expect("the catalogues are read", self._read_catalogues)
+        self._for_each_image("every image is removed", self._remove)
+        self._recorder.mark("emptied")
+        self.expect("no peer stores a posting", lambda: self._at_every_peer(lambda s: s["stored"]["postings"] == 0))
+        self.expect("words have split", lambda: self._at_every_peer(lambda s: s["vocabulary"]["splits"] > 0))
+        self.expect("words have merged", lambda: self._at_every_peer(lambda s: s["vocabulary"]["merges"] > 0))
+
+    def _statuses(self) -> list[Any]:
+        return [call.answer for call in map(self._client.status, self._workload.endpoints) if call.status == 200]
+
+    def _at_every_peer(self, holds: Callable[[Any], object]) -> bool:
+        return len(list(filter(holds, self._statuses()))) == len(self._workload.endpoints)
+
+    def _is_at_rest(self) -> bool:
+        digests = set()
+
+        def quiet(status: Any) -> bool:
+            digests.add(status["vocabulary"]["digest"])
+            return bool(status["ready"] and status["vocabulary"]["in_progress"] == status["repairs_in_progress"] == 0)
+
+        return self._at_every_peer(quiet) and len(digests) == 1
+
+    def _one_of_each_publisher(self) -> list[Endpoint]:
+        endpoints = self._workload.endpoints
+        return list({at.publisher: at for at in random.sample(endpoints, len(endpoints))}.values())
+
+    def _for_each_image(self, what: str, attempt: Callable[[int], bool]) -> None:
+        waiting = list(range(self._workload.newest + 1))
+
+        def all_done() -> bool:
+            with ThreadPoolExecutor(SWEEP_THREADS) as pool:
+                waiting[:] = [n for n, done in zip(waiting, pool.map(attempt, waiting), strict=True) if not done]
+            return not waiting
+
+        self.expect(what, all_done)
+
+    def _read_back(self, number: int, machines: int) -> bool:
+        endpoints = self._workload.endpoints
+        audit = self._client.audit(random.choice(endpoints), number)
+        if audit.status == 200 and (
+            audit.answer["min_copies"] < min(COPIES, len(endpoints))
+            or audit.answer["min_machines"] < min(COPIES, machines)
+        ):
+            return False
+        return (
+            is_complete(audit)
+            and is_complete(self._client.search(random.choice(endpoints), number))
+            and is_complete(self._client.search(random.choice(endpoints), number, True))
+        )
+
+    def _read_catalogues(self) -> bool:
+        return all(self._client.catalogue(at).status == 200 for at in self._one_of_each_publisher())
+
+    def _remove(self, number: int) -> bool:
+        return all(self._client.remove(at, number).status == 200 for at in self._one_of_each_publisher())

@@ -1,0 +1,135 @@
+"""Real peer processes and their folders, started as docs/running-a-peer.md says."""
+
+from __future__ import annotations
+
+import json
+import random
+import secrets
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from local_network import PROGRAM, mosaic, wait_for
+
+from .hosts import Loopback
+
+SPLIT_AT = 600
+
+
+class Process:
+    def __init__(self, folder: Path, number: int, machine: int, hosts: Loopback) -> None:
+        self.name = f"peer{number}"
+        self.machine = machine
+        self.address = f"{hosts.host(machine)}:{hosts.take_port()}"
+        self.data = folder / self.name
+        self.old_copy = folder / f"{self.name}.old"
+        self.launcher = hosts.launcher(machine)
+        self._options = [
+            *("--data", self.data, "--listen", self.address, "--http", self.address, "--machine", f"m{machine}"),
+            *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{number % 2}.key"),
+            *("--split-at", SPLIT_AT),
+        ]
+        self._log = folder / f"{self.name}.log"
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start(self, invite: str) -> None:
+        command = [*self.launcher, PROGRAM, "peer", *self._options, "--join", invite]
+        with self._log.open("a") as log:
+            self._child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def exit_code(self) -> int | None:
+        """None unless it has ended without `reap` being called."""
+        return self._child.poll() if self._child else None
+
+    def signal(self, number: signal.Signals) -> None:
+        if self._child:
+            self._child.send_signal(number)
+
+    def reap(self) -> None:
+        if self._child:
+            self._child.wait()
+        self._child = None
+
+    def keep_old_copy(self) -> None:
+        """Requires that the peer is paused or dead."""
+        shutil.rmtree(self.old_copy, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.data, self.old_copy], check=True)
+
+    def restore_old_copy(self) -> None:
+        self.empty_folder()
+        shutil.copytree(self.old_copy, self.data)
+
+    def empty_folder(self) -> None:
+        shutil.rmtree(self.data)
+
+    def damage_files(self, chance: random.Random) -> str:
+        files = sorted(file for file in self.data.rglob("*") if file.is_file() and file.stat().st_size)
+        done = []
+        for file in chance.sample(files, min(3, len(files))):
+            content = bytearray(file.read_bytes())
+            place = chance.randrange(len(content))
+            harm = chance.choice(["flip", "zero", "cut", "delete"])
+            if harm == "flip":
+                content[place] ^= 1 << chance.randrange(8)
+            elif harm == "zero":
+                content[place : place + 4096] = bytes(len(content[place : place + 4096]))
+            elif harm == "cut":
+                del content[place:]
+            file.write_bytes(content)
+            if harm == "delete":
+                file.unlink()
+            done.append(f"{harm} {file.name} at {place}")
+        return f"{self.name}: {', '.join(done)}"
+
+
+class Processes:
+    """A network with two publishers, whose peers are dealt to the machines in turn."""
+
+    def __init__(self, folder: Path, machines: int, hosts: Loopback) -> None:
+        self.folder = folder
+        self.machines = machines
+        self.hosts = hosts
+        self.peers: list[Process] = []
+        self.invite = ""
+        self.token = secrets.token_hex(16)
+        self._started = 0
+        (folder / "token").touch(0o600)
+        (folder / "token").write_text(self.token)
+
+    def found(self, peers: int) -> None:
+        founder = self._new(0)
+        arguments = ("--data", founder.data, "--listen", founder.address, "--peers", peers, "--json")
+        self.invite = _invite_in(mosaic("init", *arguments).stdout)
+        founder.start(self.invite)
+        for number in range(1, peers):
+            if number <= 2:
+                # A key is made at its first peer's start, and the next peer to use it must find it there.
+                wait_for((self.folder / f"publisher{number - 1}.key").exists, "a publisher key")
+            self.join(number % self.machines)
+
+    def join(self, machine: int) -> Process:
+        peer = self._new(machine)
+        peer.start(self.invite)
+        return peer
+
+    def renew_invite(self, peer: Process) -> None:
+        """An invite names the peers of its day, and an empty folder needs one of them to be alive."""
+        self.invite = _invite_in(self.command(peer, "invite").stdout)
+
+    def command(self, peer: Process, name: str) -> subprocess.CompletedProcess[str]:
+        return mosaic(name, "--peer", f"http://{peer.address}", "--json", token=self.token, check=False)
+
+    def end(self) -> None:
+        for peer in self.peers:
+            peer.signal(signal.SIGKILL)
+            peer.reap()
+
+    def _new(self, machine: int) -> Process:
+        self.peers.append(Process(self.folder, self._started, machine, self.hosts))
+        self._started += 1
+        return self.peers[-1]
+
+
+def _invite_in(output: str) -> str:
+    return str(json.loads(output)["invite"])

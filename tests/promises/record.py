@@ -1,0 +1,115 @@
+"""The record of a run: one JSON object a line, for each request with its answer and for each event.
+
+All times are seconds on the recorder's one monotonic clock.
+"""
+
+from __future__ import annotations
+
+import json
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+VERSION = 1
+
+# Statuses of calls that got no HTTP answer.
+NOT_SENT = 0
+BROKEN = -1  # The peer's end of the connection closed.
+ABANDONED = -2  # The client stopped waiting.
+
+
+@dataclass(frozen=True)
+class Call:
+    kind: str  # publish, remove, search, get, audit, catalogue or status
+    start: float
+    end: float
+    status: int
+    answer: Any = None
+    retry_after: bool = False
+    request: str = ""
+    peer: str = ""
+    publisher: str = ""  # The key with which that peer signs.
+    image: str = ""
+    number: int = -1
+    descriptors: int = 0
+    twin: str = ""
+    one_changed: bool = False
+    name: str = ""  # Empty in a removal of all the publisher's listings.
+    title: str = ""  # Unique to one publish, so that a listing shows which write it came from.
+    authorized: bool = True
+
+
+@dataclass(frozen=True)
+class Event:
+    """Something that the driver did or saw.
+
+    strike:      a fault began, which may take `peers` peers' copies out of reach.
+    recovered:   every earlier fault is over and repaired.
+    expectation: the driver waited for `what`, and `met` says whether it came.
+    rest:        faults and load have ended on `peers` peers and `machines` machines. The final sweep follows.
+    emptied:     after the sweep, every listing has been removed.
+    """
+
+    kind: str
+    start: float
+    end: float
+    what: str = ""
+    peers: int = 0
+    machines: int = 0
+    met: bool = True
+
+
+@dataclass
+class Record:
+    calls: list[Call] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+
+    def calls_of(self, *kinds: str) -> list[Call]:
+        return [call for call in self.calls if call.kind in kinds]
+
+    def events_of(self, kind: str) -> list[Event]:
+        return [event for event in self.events if event.kind == kind]
+
+
+def read_record(path: Path) -> Record:
+    record = Record()
+    with path.open() as lines:
+        if json.loads(next(lines))["version"] != VERSION:
+            raise ValueError(f"{path} is not a record of version {VERSION}")
+        for line in lines:
+            item = json.loads(line)
+            if "status" in item:
+                record.calls.append(Call(**item))
+            else:
+                record.events.append(Event(**item))
+    return record
+
+
+class Recorder:
+    """Writes a record. Any thread may call it."""
+
+    def __init__(self, path: Path, seed: int) -> None:
+        self._file = path.open("w")
+        self._lock = threading.Lock()
+        self._origin = time.monotonic()
+        self._file.write(json.dumps({"version": VERSION, "seed": seed, "unix_time": time.time()}) + "\n")
+
+    def now(self) -> float:
+        return round(time.monotonic() - self._origin, 6)
+
+    def add(self, item: Call | Event) -> None:
+        line = json.dumps(vars(item), separators=(",", ":")) + "\n"
+        with self._lock:
+            self._file.write(line)
+        if isinstance(item, Event):
+            outcome = "" if item.met else "NOT MET: "
+            print(f"{item.start:7.1f} +{item.end - item.start:4.1f} s {item.kind} {outcome}{item.what}", flush=True)
+
+    def mark(self, kind: str, **details: Any) -> None:
+        now = self.now()
+        self.add(Event(kind, now, now, **details))
+
+    def close(self) -> None:
+        self._file.close()

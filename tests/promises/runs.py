@@ -1,0 +1,64 @@
+"""Whole runs, each of which leaves a record."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+from .client import Client
+from .faults import Faults
+from .observer import Observer
+from .processes import Processes
+from .record import Event, Recorder
+from .workload import Workload
+
+RECORD_FILE = "record.jsonl"
+CALM_S = 2.0  # Before each fault, so that there is something new to lose.
+
+
+def run_with_faults(network: Processes, peers: int, seed: int, rate: float, rounds: int, only: Sequence[str]) -> None:
+    """Founds the network. Each round applies every fault, or those named, in a new order, with recovery between."""
+    with closing(Recorder(network.folder / RECORD_FILE, seed)) as recorder:
+        workload = Workload(Client(recorder, network.token, seed), seed, rate)
+        observer = Observer(workload)
+        faults = Faults(network, workload, observer, seed)
+        menu = {fault.__name__: fault for fault in faults.menu()}
+        names, chance = list(only or menu), random.Random(seed)
+        plan = [menu[name] for _ in range(rounds) for name in chance.sample(names, len(names))]
+        try:
+            network.found(peers)
+            if not observer.admit([peer.address for peer in network.peers]):
+                return
+            network.renew_invite(network.peers[0])
+            workload.start()
+            try:
+                for fault in plan:
+                    time.sleep(CALM_S)
+                    fault()
+                    time.sleep(CALM_S / 2)
+                    if faults.note_deaths() or not observer.expect_recovery():
+                        return
+            finally:
+                workload.stop()
+            observer.finish()
+        finally:
+            faults.note_deaths()
+            network.end()
+
+
+def record_network(path: Path, addresses: Sequence[str], token: str, seed: int, rate: float, seconds: float) -> None:
+    """Loads a new, empty network that runs elsewhere. Someone else applies faults, and ends them within `seconds`."""
+    with closing(Recorder(path, seed)) as recorder:
+        workload = Workload(Client(recorder, token, seed), seed, rate)
+        observer = Observer(workload)
+        if not observer.admit(addresses):
+            return
+        start = recorder.now()
+        workload.start()
+        time.sleep(seconds)
+        workload.stop()
+        recorder.add(Event("strike", start, recorder.now(), "faults from outside", len(addresses)))
+        observer.finish()

@@ -1,0 +1,158 @@
+"""Each check accepts a right history, and rejects the same history with one thing wrong."""
+
+from dataclasses import replace
+
+import pytest
+
+from .checks import CHECKS, judge
+from .record import ABANDONED, BROKEN, NOT_SENT, Call, Event, Record
+from .report import report
+
+BUSY = {"error": "busy", "message": "try again"}
+NOT_FOUND = {"error": "not_found", "message": "no such image"}
+
+
+def call(kind, at, answer, status=200, took=1, **fields):
+    fields = {"image": "x", "publisher": "ann", "descriptors": 10, "retry_after": status == 503} | fields
+    return Call(kind, at, at + took, status, BUSY if status == 503 else answer, **fields)
+
+
+def publish(at, title="t1", image="x", **fields):
+    return call("publish", at, {"id": image}, name="a", title=title, image=image, **fields)
+
+
+def remove(at, removed=1, others=0, **fields):
+    answer = {"removed": removed, "other_listings": others}
+    return call("remove", at, answer, **{"request": "DELETE /v1/images/x"} | fields)
+
+
+def listing(title="t1", publisher="ann"):
+    return {"name": "a", "title": title, "publisher": publisher}
+
+
+def hit(*listings, image="x", match="identical", score=1):
+    return {"id": image, "match": match, "score": score, "listings": list(listings) or [listing()]}
+
+
+def search(at, *results, failed=0, lie=None, **fields):
+    words = {"total": 10, "answered": 8 - failed, "pruned": 2, "failed": failed}
+    answer = {"results": list(results), "partial": failed > 0, "coverage": 1 - failed / 8, "unverified": 0}
+    return call("search", at, answer | {"words": words} | (lie or {}), **fields)
+
+
+def get(at, *listings):
+    return call("get", at, {"id": "x", "listings": list(listings)}) if listings else call("get", at, NOT_FOUND, 404)
+
+
+def audit(at, copies=4, machines=4, postings=10):
+    return call("audit", at, {"postings": postings, "min_copies": copies, "min_machines": machines})
+
+
+def catalogue(at, *titles):
+    return call("catalogue", at, {"listings": [{"id": "x", "name": "a", "title": title} for title in titles]})
+
+
+def record_of(history):
+    return Record([i for i in history if isinstance(i, Call)], [i for i in history if isinstance(i, Event)])
+
+
+def failing_checks(history):
+    return {name for name, verdicts in judge(record_of(history)).items() if any(v.fault for v in verdicts)}
+
+
+SAVED = [publish(0)]
+REMOVED = [publish(0), remove(2)]
+TWO_KILLED = Event("strike", 2, 2, peers=2)
+REST = Event("rest", 2, 2, peers=5, machines=5)
+COPY = hit(match="copy", score=0.9)
+TWIN = hit(image="y", match="copy", score=0.8)
+
+# The check, what happened before, a right last step, and a wrong one.
+CASES = [
+    ("saved_on_three", SAVED, audit(5, copies=3), audit(5, copies=2)),
+    ("saved_on_three", SAVED, audit(5), audit(5, postings=9)),
+    ("saved_on_three", [*SAVED, TWO_KILLED], audit(5, copies=1), audit(5, copies=0)),
+    ("saved_on_three", [TWO_KILLED, publish(3)], audit(5, copies=3), audit(5, copies=2)),
+    ("saved_on_three", [*SAVED, TWO_KILLED, Event("recovered", 4, 4)], audit(5, copies=3), audit(5, copies=2)),
+    ("saved_is_known", SAVED, get(5, listing()), get(5)),
+    ("saved_is_known", SAVED, get(0.5), get(1.5)),
+    ("saved_is_known", [remove(0, removed=0, status=503), publish(2)], get(5, listing()), get(5)),
+    ("identical_is_top", SAVED, search(5, hit()), search(5)),
+    ("identical_is_top", SAVED, search(5, failed=1), search(5, COPY, failed=1)),
+    ("identical_is_top", [*SAVED, publish(0, image="y")], search(5, hit(), TWIN), search(5, TWIN, hit())),
+    ("identical_is_top", [*SAVED, remove(2, removed=0, others=1, publisher="bob")], search(5, hit()), search(5)),
+    ("identical_is_top", [*SAVED, remove(2, status=NOT_SENT)], search(5, hit()), search(5)),
+    ("found_through_postings", SAVED, search(5, COPY, one_changed=True), search(5, one_changed=True)),
+    ("found_through_postings", SAVED, search(5, one_changed=True, failed=1), search(5, one_changed=True)),
+    (
+        "copies_are_returned",
+        [*SAVED, publish(0, image="y")],
+        search(5, hit(), TWIN, twin="y"),
+        search(5, hit(), twin="y"),
+    ),
+    ("removed_is_gone", REMOVED, search(5), search(5, hit())),
+    ("removed_is_gone", REMOVED, search(2.5, hit()), search(5, hit(), failed=1)),
+    ("removed_is_gone", REMOVED, get(5), get(5, listing())),
+    ("removed_is_gone", REMOVED, call("audit", 5, NOT_FOUND, 404), audit(5)),
+    ("removed_is_gone", SAVED, search(5, hit()), search(5, hit(), TWIN)),
+    ("removed_is_gone", [publish(0, status=503), remove(2)], search(5), search(5, hit())),
+    ("removed_is_gone", [publish(0, status=BROKEN), remove(2)], search(5), search(5, hit())),
+    ("removed_is_gone", [publish(3, status=503)], search(5, hit()), search(1, hit())),
+    ("listings_are_current", [*SAVED, publish(2, "t2")], get(5, listing("t2")), get(5, listing("t1"))),
+    ("listings_are_current", [*SAVED, publish(0.5, "t2")], get(5, listing("t1")), get(5, listing("t3"))),
+    ("listings_are_current", SAVED, get(5, listing()), get(5, listing(), listing())),
+    (
+        "listings_are_current",
+        [*SAVED, publish(0, "t2", publisher="bob")],
+        get(5, listing(), listing("t2", "bob")),
+        get(5, listing()),
+    ),
+    (
+        "listings_are_current",
+        [*SAVED, publish(0, "t2", publisher="bob"), remove(2, others=1)],
+        search(5, hit(listing("t2", "bob"))),
+        search(5, hit(listing(), listing("t2", "bob"))),
+    ),
+    ("catalogue_is_current", SAVED, catalogue(5, "t1"), catalogue(5)),
+    ("catalogue_is_current", REMOVED, catalogue(5), catalogue(5, "t1")),
+    ("abandoned_write_never_overrides", [publish(0, status=ABANDONED), remove(2)], search(5), search(5, hit())),
+    ("removals_count_right", SAVED, remove(2), remove(2, removed=0)),
+    ("removals_count_right", REMOVED, remove(5, removed=0), remove(5)),
+    ("removals_count_right", [publish(0, publisher="bob")], remove(2, 0, others=1), remove(2, 0)),
+    ("id_depends_on_descriptors", [], publish(0), replace(publish(0), answer={"id": "y"})),
+    ("searches_account_for_words", [], search(0, failed=2), search(0, failed=2, lie={"partial": False})),
+    ("searches_account_for_words", [], search(0, failed=2), search(0, failed=2, lie={"coverage": 1})),
+    ("searches_account_for_words", [], search(0), search(0, lie={"unverified": 1})),
+    ("searches_account_for_words", [], search(0), search(0, descriptors=11)),
+    ("searches_account_for_words", [], search(0, failed=7), search(0, failed=8)),
+    ("searches_account_for_words", [], search(0), search(0, request="POST /v1/search?exhaustive=true")),
+    ("searches_account_for_words", SAVED, search(5, hit()), search(5, hit(), hit())),
+    ("searches_account_for_words", SAVED, search(5, COPY, one_changed=True), search(5, hit(), one_changed=True)),
+    ("refusals_are_explicit", [], publish(0, status=503), publish(0, status=503, retry_after=False)),
+    ("refusals_are_explicit", [], publish(0, status=503), publish(0, status=500)),
+    ("refusals_are_explicit", [], publish(0, status=503), replace(publish(0, status=503), answer="<html>")),
+    (
+        "refusals_are_explicit",
+        [],
+        call("publish", 0, {"error": "unauthorized", "message": "wrong token"}, 401, authorized=False),
+        publish(0, authorized=False),
+    ),
+    ("copies_are_restored", [*SAVED, REST, audit(3, copies=3)], audit(5), audit(5, copies=3)),
+    ("copies_are_restored", [*SAVED, REST], audit(5), audit(5, machines=3)),
+    ("expectations_are_met", [], Event("expectation", 0, 1), Event("expectation", 0, 1, met=False)),
+]
+
+
+@pytest.mark.parametrize(("check", "before", "right", "wrong"), CASES, ids=[case[0] for case in CASES])
+def test_one_wrong_step_fails_the_check(check, before, right, wrong):
+    assert failing_checks([*before, right]) == set()
+    assert check in failing_checks([*before, wrong])
+
+
+def test_every_check_is_shown_to_fail():
+    assert {case[0] for case in CASES} == {check.__name__ for check in CHECKS}
+
+
+def test_a_record_in_which_a_check_never_applies_fails(capsys):
+    assert not report(record_of([*SAVED, search(5, hit())]))
+    assert "NEVER APPLIED" in capsys.readouterr().out
