@@ -28,6 +28,8 @@ constexpr int kThreads = 8;
 struct Coded {
   std::vector<vision::Code> codes;
   std::vector<vision::Keypoint> keypoints;
+  uint32_t width = 0;
+  uint32_t height = 0;
 };
 
 // Empty for a picture that is refused.
@@ -42,6 +44,8 @@ Coded load(app::Extractor& extractor, const std::string& picture, const std::fil
   if (const auto* features = std::get_if<vision::Features>(&extraction)) {
     std::ranges::transform(features->descriptors, std::back_inserter(coded.codes), vision::encode);
     coded.keypoints = features->keypoints;
+    coded.width = features->width;
+    coded.height = features->height;
   }
   return coded;
 }
@@ -66,7 +70,8 @@ void load_all(std::map<std::string, Coded>& pictures, const std::filesystem::pat
 
 void report(const Coded& query, const Coded& stored) {
   const auto start = std::chrono::steady_clock::now();
-  const vision::Evidence evidence = vision::compare({query.codes, query.keypoints}, {stored.codes, stored.keypoints});
+  const vision::Evidence evidence = vision::compare({query.codes, query.keypoints, query.width, query.height},
+                                                    {stored.codes, stored.keypoints, stored.width, stored.height});
   const std::chrono::duration<double, std::micro> took = std::chrono::steady_clock::now() - start;
   std::vector<uint16_t> distances(stored.codes.size());
   const auto close = std::ranges::count_if(query.codes, [&](const vision::Code& code) {

@@ -76,24 +76,29 @@ std::vector<SpotPair> largest_consensus(std::span<const SpotPair> pairs) {
   return largest;
 }
 
-std::vector<Spot> spots_of(std::span<const Keypoint> keypoints) {
-  std::vector<Spot> spots(keypoints.size());
-  std::ranges::transform(keypoints, spots.begin(), Spot::of);
-  return spots;
+Layout layout_of(const CodedPicture& picture) {
+  Layout layout{.spots = std::vector<Spot>(picture.keypoints.size())};
+  std::ranges::transform(picture.keypoints, layout.spots.begin(), Spot::of);
+  layout.extent = Box::around(layout.spots);
+  if (picture.width > 0 && picture.height > 0) {
+    const auto longer = static_cast<float>(std::max(picture.width, picture.height));
+    layout.extent = {.low = {0, 0}, .high = {picture.width / longer, picture.height / longer}};
+  }
+  return layout;
 }
 
 Area area_of(const Box& box) {
   if (box.area() == 0) {
     return {};
   }
-  const auto units = [](float fraction) { return static_cast<uint16_t>(fraction * 65536); };
+  const auto units = [](float fraction) { return static_cast<uint16_t>(std::min(fraction * 65536, 65535.0F)); };
   return {units(box.low.x), units(box.low.y), units(box.high.x - box.low.x), units(box.high.y - box.low.y)};
 }
 
 class Comparison {
  public:
   Comparison(const CodedPicture& query, const CodedPicture& stored)
-      : query_(spots_of(query.keypoints)), stored_(spots_of(stored.keypoints)) {
+      : query_(layout_of(query)), stored_(layout_of(stored)) {
     find_likenesses(query.codes, stored.codes);
   }
 
@@ -140,14 +145,14 @@ class Comparison {
   // The acceptable pairs, most alike first, with each keypoint in at most one.
   template <typename Accept>
   std::vector<SpotPair> pair_up(Accept accept) const {
-    std::vector<bool> query_taken(query_.size());
-    std::vector<bool> stored_taken(stored_.size());
+    std::vector<bool> query_taken(query_.spots.size());
+    std::vector<bool> stored_taken(stored_.spots.size());
     std::vector<SpotPair> pairs;
     for (const Likeness& likeness : likenesses_) {
       if (!query_taken[likeness.query] && !stored_taken[likeness.stored] && accept(likeness)) {
         query_taken[likeness.query] = true;
         stored_taken[likeness.stored] = true;
-        pairs.push_back({query_[likeness.query], stored_[likeness.stored]});
+        pairs.push_back({query_.spots[likeness.query], stored_.spots[likeness.stored]});
       }
     }
     return pairs;
@@ -162,8 +167,8 @@ class Comparison {
 
   std::vector<SpotPair> confirm(const Placement& placement, float looseness) const {
     return pair_up([&](const Likeness& likeness) {
-      const Spot& query = query_[likeness.query];
-      const Spot& stored = stored_[likeness.stored];
+      const Spot& query = query_.spots[likeness.query];
+      const Spot& stored = stored_.spots[likeness.stored];
       const float miss = (placement.apply(query.centre) - stored.centre).squared_length();
       if (miss > kMaxSlack * kMaxSlack) {
         return false;
@@ -196,8 +201,8 @@ class Comparison {
             .stored_area = area_of(overlap.stored)};
   }
 
-  std::vector<Spot> query_;
-  std::vector<Spot> stored_;
+  Layout query_;
+  Layout stored_;
   // Most alike first.
   std::vector<Likeness> likenesses_;
 };

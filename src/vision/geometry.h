@@ -26,6 +26,10 @@ uint32_t count_consistent(std::span<const Correspondence> correspondences);
 struct CodedPicture {
   std::span<const Code> codes;
   std::span<const Keypoint> keypoints;
+  // In pixels. With them, a blank part of this picture speaks against a picture that has detail there. Leave them zero
+  // if they are unknown, or if the keypoints are those of a part only.
+  uint32_t width = 0;
+  uint32_t height = 0;
 };
 
 // In the unit of keypoints: 65,536ths of the picture's longer side.

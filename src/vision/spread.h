@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "vision/placement.h"
 
@@ -12,21 +13,29 @@ struct Box {
   Point low{1, 1};
   Point high{0, 0};
 
+  static Box around(std::span<const Spot> spots);
   void include(Point point);
   bool contains(Point point) const;
+  Point size() const { return high - low; }
   float area() const;
+};
+
+// One picture's keypoints, and the part of it in which they were looked for.
+struct Layout {
+  std::vector<Spot> spots;
+  Box extent;
 };
 
 struct Overlap {
   // See Evidence::spread.
   float spread = 0;
-  // Around the keypoints of each picture that fall within the other.
+  // In each picture, around the keypoints that fall within both.
   Box query;
   Box stored;
 };
 
-// `inliers` are pairs of those spots, and `placement` is where they put the query.
-Overlap measure_overlap(std::span<const Spot> query, std::span<const Spot> stored, std::span<const SpotPair> inliers,
+// `inliers` are pairs of the pictures' spots, and `placement` is where they put the query.
+Overlap measure_overlap(const Layout& query, const Layout& stored, std::span<const SpotPair> inliers,
                         const Placement& placement);
 
 }  // namespace mosaic::vision

@@ -72,7 +72,8 @@ inline vision::Evidence compare_features(const vision::Features& query, const vi
     std::ranges::transform(features.descriptors, codes.begin(), vision::encode);
     return codes;
   };
-  return vision::compare({codes_of(query), query.keypoints}, {codes_of(stored), stored.keypoints});
+  return vision::compare({codes_of(query), query.keypoints, query.width, query.height},
+                         {codes_of(stored), stored.keypoints, stored.width, stored.height});
 }
 
 }  // namespace mosaic::extractor

@@ -130,6 +130,16 @@ TEST(Compare, ASharedOverlayIsNoCopyAndHidesNone) {
   }
 }
 
+TEST(Compare, ABadgeOnABlankPictureIsNoCropOfAnother) {
+  const auto badge = [](Point p) { return std::max(std::abs(p.x - 0.5F), std::abs(p.y - 0.5F)) < 0.17F; };
+  const Sketch blank = Sketch().covered(badge, Sketch::random(3));
+  const Sketch detailed = Sketch::random(1).covered(badge, Sketch::random(3));
+  const CodedPicture stored{detailed.codes, detailed.keypoints, 500, 500};
+  EXPECT_FALSE(compare({blank.codes, blank.keypoints, 500, 500}, stored).is_copy());
+  // As the keypoints of a chosen region, the same ones are a copy.
+  EXPECT_TRUE(compare({blank.codes, blank.keypoints}, stored).is_copy());
+}
+
 TEST(Compare, LooksPastAFrameThatOutvotesACrop) {
   const Sketch original = Sketch::random(1);
   const Sketch overlay = Sketch::random(3);
