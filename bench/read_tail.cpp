@@ -24,6 +24,7 @@ struct Scenario {
   // One peer in a hundred, and at least one.
   bool some_slow = false;
   bool some_dead = false;
+  bool labelled = true;
 };
 
 Task<> search(RoutingNetwork* network, size_t asker, std::vector<Duration>* waits) {
@@ -41,7 +42,8 @@ Task<> search(RoutingNetwork* network, size_t asker, std::vector<Duration>* wait
 void measure(const Scenario& scenario, size_t peers, size_t searches) {
   RoutingNetwork network(1);
   simulated::World& world = network.world();
-  check(network.grow(peers, scenario.regions) && network.deal(std::bit_width(peers)), "the network forms");
+  check(network.grow(peers, scenario.labelled ? scenario.regions : 1) && network.deal(std::bit_width(peers)),
+        "the network forms");
   const size_t victims = std::max<size_t>(1, peers / 100);
   const auto is_victim = [&](size_t index) { return index % (peers / victims) == 0; };
   const uint32_t first_host = network.address(0).host;
@@ -102,6 +104,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a bench
                                    {.name = "1% dead", .some_dead = true},
                                    {.name = "3 regions", .regions = 3},
                                    {.name = "3 regions, 1% dead", .regions = 3, .some_dead = true},
+                                   {.name = "3 regions, no labels", .regions = 3, .labelled = false},
                                    {.name = "5 regions", .regions = 5},
                                    {.name = "5 regions, 0.1% loss", .regions = 5, .loss = 0.001}}) {
     mosaic::dht::measure(scenario, peers, searches);

@@ -1,6 +1,7 @@
 #include "dht/routing/latency_model.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace mosaic::dht {
 namespace {
@@ -11,6 +12,8 @@ constexpr double kTailQuantile = 0.97;
 constexpr Duration kShortestQuantile = 50us;
 constexpr Duration kNearGuess = 2ms;
 constexpr Duration kFarGuess = 100ms;
+// A peer that has our label and yet is this far away is classed with others at its distance, to within a factor of two.
+constexpr Duration kFar = 20ms;
 constexpr Duration kLeastMargin = 2ms;
 
 constexpr Duration kNotableQueue = 500us;
@@ -30,14 +33,18 @@ void RunningQuantile::add(Duration sample) {
 }
 
 LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
-  if (const auto known = std::ranges::find(regions_, peer.region, &Region::id); known != regions_.end()) {
+  const bool foreign = peer.region != own_region_;
+  const Duration round_trip = foreign ? 0us : rpc_.round_trip(peer.address).value_or(0us);
+  const uint64_t distance_class = std::bit_width(static_cast<uint64_t>(round_trip / kFar));
+  const uint64_t id = (distance_class << 32) | peer.region;
+  if (const auto known = std::ranges::find(regions_, id, &Region::id); known != regions_.end()) {
     return *known;
   }
   if (regions_.size() == kMaxRegions) {
     regions_.pop_back();
   }
-  const Duration guess = peer.region == own_region_ ? kNearGuess : kFarGuess;
-  return regions_.emplace_back(Region{peer.region, false, {0.5, guess}, {kTailQuantile, 2 * guess}});
+  const Duration guess = foreign ? kFarGuess : std::max(kNearGuess, round_trip);
+  return regions_.emplace_back(Region{id, foreign, {0.5, guess}, {kTailQuantile, 2 * guess}});
 }
 
 LatencyModel::Peer& LatencyModel::exception_for(PeerId id) {
@@ -76,8 +83,8 @@ void LatencyModel::answered(const PeerInfo& peer, Duration took, Duration queue_
     known.strikes = in_time ? 0 : known.strikes;
   }
   Region& region = region_of(peer);
-  if (!region.measured && peer.region != own_region_) {
-    region = {peer.region, true, {0.5, took}, {kTailQuantile, took}};
+  if (region.guessed) {
+    region = {region.id, false, {0.5, took}, {kTailQuantile, took}};
   }
   region.median.add(took);
   region.tail.add(took);

@@ -26,7 +26,8 @@ class RunningQuantile {
 // twice, so most is learned for each region, and only the exceptions for single peers.
 class LatencyModel {
  public:
-  LatencyModel(const Clock& clock, uint32_t own_region) : clock_(clock), own_region_(own_region) {}
+  LatencyModel(const Clock& clock, const transport::Rpc& rpc, uint32_t own_region)
+      : clock_(clock), rpc_(rpc), own_region_(own_region) {}
 
   Duration expected(const PeerInfo& peer);
   // After how long a message to the peer is late.
@@ -38,8 +39,10 @@ class LatencyModel {
 
  private:
   struct Region {
-    uint32_t id;
-    bool measured;
+    // A label, and above it a class of measured distance.
+    uint64_t id;
+    // Whether the quantiles rest on nothing but the label's being foreign.
+    bool guessed;
     RunningQuantile median;
     RunningQuantile tail;
   };
@@ -58,6 +61,7 @@ class LatencyModel {
   Peer& exception_for(PeerId id);
 
   const Clock& clock_;
+  const transport::Rpc& rpc_;
   uint32_t own_region_;
   std::vector<Region> regions_;
   // Peers that were late, or had a queue.

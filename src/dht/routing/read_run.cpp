@@ -30,7 +30,7 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       directory(directory),
       admission(runtime.clock, runtime.random),
       server(rpc, directory, replicas, admission, counters),
-      latency(runtime.clock, directory.self().region),
+      latency(runtime.clock, rpc, directory.self().region),
       choice(directory, latency, runtime.random),
       hedge_budget(kMaxHedgeBudget) {}
 

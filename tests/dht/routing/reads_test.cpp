@@ -209,6 +209,18 @@ TEST(Reads, StayInTheAskersRegion) {
   EXPECT_LT(slowest_of(network, 0, 50), 5ms);
 }
 
+TEST(Reads, FindTheNearHoldersWithoutLabels) {
+  RoutingNetwork network(5);
+  network.world().fabric().set_links(
+      [](Address from, Address to) { return simulated::Link{.delay = from.host % 3 == to.host % 3 ? 100us : 75ms}; });
+  ASSERT_TRUE(network.grow(15));
+  ASSERT_TRUE(network.deal(6));
+  slowest_of(network, 0, 100);
+  const uint64_t hedges = network[0].reads.counters().hedge_messages;
+  EXPECT_LT(slowest_of(network, 0, 1000), 2ms);
+  EXPECT_EQ(network[0].reads.counters().hedge_messages, hedges);
+}
+
 TEST(Reads, ShareAHotRangeEvenlyAmongAllItsHolders) {
   RoutingNetwork network(4);
   ASSERT_TRUE(network.grow(9));
