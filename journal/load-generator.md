@@ -45,10 +45,10 @@ that and reused pids at once.
 On 1,000 machines nothing may depend on a founder printing an invite and someone carrying it around. The network's
 secret, the token and the publisher key are all derived from one shared file, and the contacts are the first hosts.
 
-With up to eight contacts in the invite, founding 6 peers usually took 0.15 s, but 8 s in 7 of 40 tries: a peer that first
-met another newcomer was counted late. With the founder as the only contact, the slowest of 40 took 0.28 s, and 250
-peers took 1.1 s. So a local cluster's first start names only the founder, while the recorded commands keep all contacts.
-A list of hosts still names eight, so that 60,000 peers do not knock at one.
+Founding 6 peers usually took 0.15 s, but 8 s in 7 of 40 tries: a peer that first met another newcomer was counted late.
+Naming only the founder in the first invite hid it (the slowest of 40 took 0.28 s), but 60,000 peers cannot all knock at
+one. Once gossip merged such islands by itself we took that out again: the slowest of 40 now takes 0.37 s, and 250
+peers take 2.8 s.
 
 ## Skipping unchanged files
 

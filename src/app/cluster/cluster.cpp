@@ -162,15 +162,13 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   write_secret(folder_ / kPublisherKeyFile, search::to_hex(bytes_of(derive(folder_, kPublisherKeyFile))));
 
   try {
-    // Peers that first meet each other, and not the founder, take seconds to be counted. A restart needs more contacts.
-    const std::string joining = invite(whole_network ? std::vector{file_.peers.front()} : std::vector<ClusterPeer>{});
-    const std::string rejoining = invite(file_.peers);
+    // On many machines, only the common contacts are sure to lead to the founder.
+    const std::string joining = invite(whole_network ? file_.peers : std::vector<ClusterPeer>{});
     if (founding_peers > 0) {
       initialize_founder(founding_peers, joining);
     }
     for (ClusterPeer& peer : file_.peers) {
       start(peer, joining);
-      peer.command = command_of(peer, rejoining);
     }
     file_.write(folder_);
     wait_until_ready(file_.peers, timeout);
@@ -264,11 +262,11 @@ void Cluster::initialize_founder(size_t founding_peers, const std::string& invit
   fs::remove(log_of(founder));
 }
 
-std::vector<std::string> Cluster::command_of(const ClusterPeer& peer, const std::string& invite) const {
-  std::vector<std::string> command{this_program(), "peer"};
+void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
+  peer.command = {this_program(), "peer"};
   const auto option = [&](const char* name, const std::string& value) {
     if (!value.empty()) {
-      command.insert(command.end(), {name, value});
+      peer.command.insert(peer.command.end(), {name, value});
     }
   };
   const std::string listen = listening_on(Address::parse(peer.address).value());
@@ -281,12 +279,7 @@ std::vector<std::string> Cluster::command_of(const ClusterPeer& peer, const std:
   option("--token-file", folder_ / kTokenFile);
   option("--publisher-key", folder_ / kPublisherKeyFile);
   option("--join", invite);
-  command.insert(command.end(), file_.peer_options.begin(), file_.peer_options.end());
-  return command;
-}
-
-void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
-  peer.command = command_of(peer, invite);
+  peer.command.insert(peer.command.end(), file_.peer_options.begin(), file_.peer_options.end());
   peer.pid = start_process(peer.command, log_of(peer));
 }
 

@@ -60,7 +60,6 @@ class Cluster {
   size_t place_among_hosts(const ClusterOptions& options);
   void make_peers(size_t count, uint16_t first_port, bool skip_taken_ports);
   std::string invite(const std::vector<ClusterPeer>& local_contacts) const;
-  std::vector<std::string> command_of(const ClusterPeer& peer, const std::string& invite) const;
   void start(ClusterPeer& peer, const std::string& invite) const;
   void initialize_founder(size_t founding_peers, const std::string& invite) const;
 
