@@ -59,6 +59,7 @@ def test_the_founders_command_rejoins_without_its_data_and_down_finds_it(loaded)
             wait_for(lambda: is_ready(founder), "the founder to rejoin")
             loaded.settle()
             assert loaded.load("verify", *IMAGES, "--only", founder.name)["checked"]["found"] == 120
+            assert len(founder.ask("list")["listings"]) == 60
         finally:
             loaded.cluster("down")
         assert restarted.wait(30) == 0

@@ -6,6 +6,7 @@ import socket
 
 import numpy as np
 import pytest
+from stand_in import serving
 
 from demo import make_edited_copy, wallpapers
 from local_network import mosaic
@@ -159,3 +160,10 @@ def test_a_wrong_token_or_address_stops_the_command_with_advice(peer, folder):
         deaf.bind(("127.0.0.1", 0))
         unreachable = mosaic("status", "--peer", f"http://127.0.0.1:{deaf.getsockname()[1]}", check=False)
     assert unreachable.returncode == 1 and "Is a peer running there?" in unreachable.stderr
+
+
+def test_busy_is_tried_again_for_as_long_as_asked(folder):
+    with serving("is often busy") as url:
+        assert mosaic("publish", folder, "--peer", url, "--jobs", 1).stdout.endswith("2 published\n")
+        impatient = mosaic("publish", folder, "--peer", url, "--jobs", 1, "--patience", 0, check=False)
+    assert impatient.returncode == 1 and "still busy" in impatient.stderr
