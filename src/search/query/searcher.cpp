@@ -58,6 +58,7 @@ Outcome<QueryImage> crop(QueryImage image, const Region& region) {
   if (image.body.keypoints.empty() || image.width == 0 || image.height == 0) {
     return bad_request("region needs a picture or its features: bare descriptors do not say where they lie");
   }
+  image.cropped = true;
   const Body whole = std::exchange(image.body, {});
   for (size_t i = 0; i < whole.codes.size(); ++i) {
     const vision::Keypoint& keypoint = whole.keypoints[i];

@@ -67,7 +67,7 @@ Standing Verdicts::add(Record record) {
     return total_weight(compared.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
   }
   const vision::Evidence& evidence = compared.geometry.emplace(
-      vision::compare({query_.body.codes, query_.body.keypoints}, {body.codes, body.keypoints}));
+      vision::compare(query_.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height}));
   if (evidence.is_copy()) {
     return Standing::convincing;
   }

@@ -19,6 +19,10 @@ struct QueryImage {
   // In pixels. Zero if unknown.
   uint32_t width = 0;
   uint32_t height = 0;
+  // The body is that of a region only.
+  bool cropped = false;
+
+  vision::CodedPicture coded() const { return {body.codes, body.keypoints, cropped ? 0 : width, cropped ? 0 : height}; }
 };
 
 // In fractions of a picture of this size in pixels. One of unknown size counts as square.
