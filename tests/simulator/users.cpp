@@ -9,7 +9,6 @@
 namespace mosaic::simulator {
 namespace {
 
-constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 constexpr Duration kReadTime = search::kDefaultSearchTime;
 constexpr Duration kGrace = 500ms;
 
@@ -102,16 +101,16 @@ Task<> Users::run(std::shared_ptr<Request> request, std::function<Task<Answer>(T
   request->answer = co_await work(request->begin());
 }
 
-Future<Answer> Users::publish(Peer& peer, Image& image, std::string name) {
+Future<Answer> Users::publish(Peer& peer, Image& image, std::string name, Duration time_limit) {
   const Write write{.listing = {.publisher = peer.number % Cluster::kPublishers, .name = std::move(name)}};
-  return submit(peer, describe("publish", image, write.listing.name), writes_, kWriteTime,
+  return submit(peer, describe("publish", image, write.listing.name), writes_, time_limit,
                 [this, &peer, &image, write](Time deadline) { return run_write(&peer, &image, write, deadline); });
 }
 
-Future<Answer> Users::remove(Peer& peer, Image& image, std::optional<std::string> name) {
+Future<Answer> Users::remove(Peer& peer, Image& image, std::optional<std::string> name, Duration time_limit) {
   const Write write{.kind = name ? Write::Kind::remove_one : Write::Kind::remove_all,
                     .listing = {.publisher = peer.number % Cluster::kPublishers, .name = name.value_or("")}};
-  return submit(peer, describe("remove", image, write.listing.name), writes_, kWriteTime,
+  return submit(peer, describe("remove", image, write.listing.name), writes_, time_limit,
                 [this, &peer, &image, write](Time deadline) { return run_write(&peer, &image, write, deadline); });
 }
 

@@ -6,6 +6,7 @@ namespace mosaic::simulator {
 
 enum class Answer { complete, partial, busy };
 
+inline constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 inline constexpr size_t kSmallPicture = 16;
 
 struct Tally {
@@ -23,9 +24,10 @@ class Users {
 
   Image& new_image(size_t descriptors = kSmallPicture) { return images_.emplace_back(painter_.paint(descriptors)); }
 
-  Future<Answer> publish(Peer& peer, Image& image, std::string name = "a");
+  Future<Answer> publish(Peer& peer, Image& image, std::string name = "a", Duration time_limit = kWriteTime);
   // Without a name, all listings of the peer's publisher.
-  Future<Answer> remove(Peer& peer, Image& image, std::optional<std::string> name = {});
+  Future<Answer> remove(Peer& peer, Image& image, std::optional<std::string> name = {},
+                        Duration time_limit = kWriteTime);
   Future<Answer> search(Peer& peer, const Image& image);
   Future<Answer> search_for_copy(Peer& peer, const Image& image);
   Future<Answer> get(Peer& peer, const Image& image);

@@ -4,6 +4,7 @@ namespace mosaic::simulator {
 namespace {
 
 constexpr double kShareOfWrites = 0.4;
+constexpr double kShareInHaste = 0.1;
 constexpr size_t kRecentImages = 4;
 // Of the requests, these follow the last at once.
 constexpr double kShareInBursts = 0.3;
@@ -39,10 +40,12 @@ void Workload::write(Peer& peer) {
   Image& image =
       new_image ? users.new_image(options_.descriptors) : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
   const std::string name = random_.chance(0.8) ? "a" : "b";
+  // A short limit leaves the write half done.
+  const Duration limit = random_.chance(kShareInHaste) ? random_.between(100us, 10ms) : kWriteTime;
   if (removal) {
-    (void)users.remove(peer, image, random_.chance(0.3) ? std::optional(name) : std::nullopt);
+    (void)users.remove(peer, image, random_.chance(0.3) ? std::optional(name) : std::nullopt, limit);
   } else {
-    (void)users.publish(peer, image, name);
+    (void)users.publish(peer, image, name, limit);
   }
   recent_.push_back(&image);
   if (recent_.size() > kRecentImages) {

@@ -7,6 +7,11 @@
 #include <boost/asio/post.hpp>
 
 namespace mosaic::real {
+namespace {
+
+constexpr Duration kIdleAfter = 5s;
+
+}  // namespace
 
 HelperThreads::~HelperThreads() {
   const std::lock_guard lock(mutex_);
@@ -37,7 +42,13 @@ void HelperThreads::work() {
     {
       std::unique_lock lock(mutex_);
       ++idle_threads_;
-      changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+      const auto is_needed = [this] { return stopping_ || !jobs_.empty(); };
+      if (options_.when_idle != nullptr && !changed_.wait_for(lock, kIdleAfter, is_needed)) {
+        lock.unlock();
+        options_.when_idle();
+        lock.lock();
+      }
+      changed_.wait(lock, is_needed);
       --idle_threads_;
       if (stopping_) {
         return;

@@ -20,6 +20,8 @@ class HelperThreads {
     const char* name;
     size_t max_threads;
     int niceness;
+    // Runs on a thread, once, when that has had no job for a few seconds.
+    void (*when_idle)() = nullptr;
   };
 
   HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {}

@@ -46,9 +46,13 @@ class StandardErrorLog final : public Log {
   }
 };
 
+// After a bulk load, glibc would keep about 15 MiB of freed pages.
+void return_freed_memory() { malloc_trim(0); }
+
 class WorkerThreads final : public Workers {
  public:
-  explicit WorkerThreads(EventLoop& loop) : threads_(loop, {.name = "mosaic-work", .max_threads = 2, .niceness = 10}) {}
+  explicit WorkerThreads(EventLoop& loop)
+      : threads_(loop, {.name = "mosaic-work", .max_threads = 2, .niceness = 10, .when_idle = return_freed_memory}) {}
 
   Future<> run(std::function<void()> work) override {
     return threads_.run<std::monostate>([work = std::move(work)] {
