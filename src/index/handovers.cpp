@@ -14,6 +14,8 @@ constexpr size_t kChunkPostings = 1024;
 // Over all of a peer's handovers. Each takes about 400 KB until it is saved.
 constexpr size_t kMaxChunksInFlight = 24;
 constexpr Duration kTurnPoll = 2ms;
+// Timers fire late and reading takes time. Without making that up, copying falls a third short of its rate.
+constexpr Duration kPacingSlack = 3ms;
 constexpr Duration kChunkTimeout = 10s;
 // What a change of first holder makes the next one copy again, at most.
 constexpr Duration kCheckpointPeriod = 1s;
@@ -170,7 +172,8 @@ Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
     }
     return true;
   });
-  next_turn_ = runtime_.clock.now() + Duration(seen * Duration(1s).count() / postings_per_second_);
+  next_turn_ = std::max(next_turn_, runtime_.clock.now() - kPacingSlack) +
+               Duration(seen * Duration(1s).count() / postings_per_second_);
   return chunk;
 }
 
