@@ -61,6 +61,8 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
   return {
       .most = {options.split_at ? static_cast<double>(*options.split_at) : limit(&WordLoad::postings),
                options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
+      .lasting_postings =
+          options.split_at ? static_cast<double>(*options.split_at) : kShareOfMeanPeer * mean_peer.postings,
       .quiet = quiet,
   };
 }
@@ -70,8 +72,13 @@ double Limits::share(WordLoad load) const {
 }
 
 size_t fanout_for(uint64_t length, const Limits& limits) {
-  const double wanted = static_cast<double>(length) / (kFreshSuccessor * limits.most.postings);
-  return std::clamp(static_cast<size_t>(wanted), kFanout, Plan::kMaxFanout);
+  auto parts =
+      static_cast<size_t>(static_cast<double>(length) / std::max(1.0, kFreshSuccessor * limits.lasting_postings));
+  // If one split cannot make that many, it leaves whole ordinary splits to its successors.
+  while (parts > Plan::kMaxFanout) {
+    parts /= kFanout;
+  }
+  return std::max(parts, kFanout);
 }
 
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed) {

@@ -25,11 +25,13 @@ struct Limits {
   double share(WordLoad load) const;
 
   WordLoad most;
+  // The length limit without its floors. As data grows, a word stays the same share of this.
+  double lasting_postings = 0;
   // Whether there are so few lookups that they say nothing about which words are hot.
   bool quiet = false;
 };
 
-// Eight, or more for a list so far over the limit that its successors would only have to split again.
+// Eight, or more for a list so large a part of the whole that its successors would only have to split again.
 size_t fanout_for(uint64_t length, const Limits& limits);
 // Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed);

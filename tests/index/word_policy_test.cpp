@@ -24,7 +24,7 @@ class WordPolicyTest : public testing::Test {
   }
 
   simulated::SeededRandom random{1};
-  Limits limits{.most = {1000, 1000}};
+  Limits limits{.most = {1000, 1000}, .lasting_postings = 1000};
 };
 
 TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
@@ -58,7 +58,16 @@ TEST_F(WordPolicyTest, IdenticalCodesAreStripedAndOthersSplit) {
 TEST_F(WordPolicyTest, AListFarOverTheLimitSplitsMoreWays) {
   EXPECT_EQ(fanout_for(1000, limits), 8);
   EXPECT_EQ(fanout_for(12'000, limits), 30);
-  EXPECT_EQ(fanout_for(1'000'000, limits), Plan::kMaxFanout);
+  EXPECT_EQ(fanout_for(25'600, limits), Plan::kMaxFanout);
+}
+
+TEST_F(WordPolicyTest, TheFirstSplitSuitsTheNumberOfPeers) {
+  const auto first_fanout = [](size_t peers) {
+    return fanout_for(4100, Limits::from({4 * 4101.0 / static_cast<double>(peers), 0}, {4100, 0}, peers, {}));
+  };
+  EXPECT_EQ(first_fanout(4), 8);
+  EXPECT_EQ(first_fanout(16), 29);
+  EXPECT_EQ(first_fanout(64), 14);
 }
 
 TEST_F(WordPolicyTest, TrafficForOneCodeSplitsNothing) {
