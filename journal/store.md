@@ -61,13 +61,16 @@ lookups outnumber writes. Training less often would trade the search's time for 
 Merges follow the same rule. While writes dominate, segments merge when the result is six times the largest; otherwise
 at one and a half times, which leaves one or two for each list.
 
+On 8 real peers loading 20,000 images, the workers took 26% of all CPU and syncs 6%. In searches on the same network,
+lookups took a little over 20%.
+
 ## Memory
 
 - A `std::map` of names would take about 160 bytes for each of a record's five or six entries: 26 MiB at full size.
   Sorted chunks take about 70. A freshly opened store of 8 million postings has 19.5 MiB, and opens in 0.12 to 0.16 s.
 - Eight real peers with 3 million postings each had 60 to 94 MiB. glibc raises its mmap threshold when a large block is
   freed, and then keeps every merge buffer. With the threshold fixed they had 19 to 35.
-- After a bulk load 15 MiB of freed pages are still resident, until `malloc_trim`.
+- After a bulk load freed pages stayed resident: 36.8 MiB, and 21.5 after `malloc_trim`, which idle workers now call.
 
 ## Faults that tests found
 
