@@ -16,6 +16,11 @@ constexpr size_t kLeastSample = 2048;
 constexpr size_t kSamplePerCentre = 128;
 // Outlasts a burst, and the lag of the network's mean load.
 constexpr Duration kHotPatience = 10s;
+// A long list costs more to move, and has to stay hot for longer.
+constexpr Duration kHotPatiencePerPosting = 20us;
+constexpr double kStillAsked = 0.25;
+// While a holder serves no more than this over the mean, placement is coping and its words need not split.
+constexpr double kBurdenedPeer = 1.2;
 constexpr Duration kMaxHotPatience = 10min;
 // A shorter list is cheap to serve and to give more holders, and splitting it would only cost recall.
 constexpr uint64_t kLeastPostingsToSplitHot = 1000;
@@ -136,10 +141,12 @@ Task<> Gardener::divide(ListSummary list) {
 Task<> Gardener::divide_hot_words() {
   const double limit = limits().most.lookups_per_second;
   const Time now = runtime_.clock.now();
-  std::erase_if(hot_, [&](const auto& hot) { return tools_.traffic.per_second(hot.first) < limit; });
+  const bool burdened = tools_.traffic.total_per_second() > kBurdenedPeer * tools_.dht.mean_load().reads_per_second;
+  const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
   for (const auto& [word, traffic] : tools_.traffic.words()) {
-    if (traffic.per_second >= limit) {
-      hot_.try_emplace(word, Heat{now + kHotPatience, kHotPatience});
+    if (burdened && traffic.per_second >= limit && traffic.per_second_lately >= kStillAsked * traffic.per_second) {
+      const Duration patience = kHotPatience + (tools_.store.list_length(word) * kHotPatiencePerPosting);
+      hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now + patience, patience});
     }
   }
   for (auto& [word, heat] : hot_) {

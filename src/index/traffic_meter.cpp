@@ -6,6 +6,7 @@ namespace mosaic::index {
 namespace {
 
 constexpr double kSmoothingSeconds = 10;
+constexpr double kLatelySeconds = 2;
 constexpr double kQuietPerSecond = 0.05;
 // At full size a hot word draws only a few lookups a second, so after a while a smaller sample has to do.
 constexpr size_t kSampleSize = 1024;
@@ -32,6 +33,7 @@ void TrafficMeter::update(Time now) {
   for (auto& [word, traffic] : words_) {
     const auto counted = static_cast<double>(std::exchange(traffic.since_update, 0));
     traffic.per_second = (traffic.per_second * kSmoothingSeconds + counted) / (kSmoothingSeconds + seconds);
+    traffic.per_second_lately = (traffic.per_second_lately * kLatelySeconds + counted) / (kLatelySeconds + seconds);
   }
   std::erase_if(words_, [](const auto& word) { return word.second.per_second < kQuietPerSecond; });
 }

@@ -17,6 +17,8 @@ class TrafficMeter {
   struct Traffic {
     // Smoothed over about ten seconds.
     double per_second = 0;
+    // Over about two, so that it shows when a burst has ended.
+    double per_second_lately = 0;
     uint64_t since_update = 0;
     std::optional<Time> sampling_since;
     std::vector<vision::Code> sample;

@@ -20,14 +20,14 @@ void expect_no_more_changes(IndexNetwork& network) {
   EXPECT_EQ(status_of(network).digest, digest);
 }
 
-// Sends about 800 lookups a second.
+// A search is 80 lookups.
 template <typename DrawCode>
-void search_for(IndexNetwork& network, Duration length, DrawCode draw) {
+void search_for(IndexNetwork& network, Duration length, DrawCode draw, Duration pause = 100ms) {
   for (const Time end = network.world.now() + length; network.world.now() < end;) {
     std::vector<vision::Code> codes(80);
     std::ranges::generate(codes, draw);
     network.world.run(network.peer(network.any_peer()).look_up(codes));
-    network.world.run_for(100ms);
+    network.world.run_for(pause);
   }
 }
 
@@ -133,6 +133,17 @@ TEST(Gardener, AHotWordSplitsStaysSplitInALullAndMergesOnceOthersAreHot) {
   EXPECT_FALSE(vocabulary.heir_of(top.successor(1)));
   network.settle();
   network.expect_stored_exactly();
+}
+
+TEST(Gardener, BurstsOfSearchesSplitNothing) {
+  IndexNetwork network(7, kPeers, {});
+  Random& random = network.world.random();
+  network.publish(random_codes(2000, random), 200);
+  for (int burst = 0; burst < 4; ++burst) {
+    search_for(network, 3s, [&] { return random_code(random); }, 5ms);
+    network.world.run_for(15s);
+  }
+  EXPECT_EQ(status_of(network).words, 1);
 }
 
 TEST(Gardener, NeitherOneHotCodeNorTrafficWithoutAdaptationSplitsAWord) {
