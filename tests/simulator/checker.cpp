@@ -176,6 +176,22 @@ void Checker::listings_are_current(const search::Record& record, Span read) {
   }
 }
 
+void Checker::catalogue_is_current(size_t publisher, const std::vector<search::CatalogueItem>& items, Moment now) {
+  const Span read{.began = now, .ended = now};
+  for (const Image& image : images_) {
+    for (const ListingId& listing : image.history.listings()) {
+      const bool shown = std::ranges::any_of(items, [&](const search::CatalogueItem& item) {
+        return item.id == image.picture.id && item.label.name == listing.name;
+      });
+      if (listing.publisher == publisher &&
+          image.history.of_listing(listing, read) == (shown ? Expected::absent : Expected::present)) {
+        report("catalogue", image, read,
+               fmt::format("{}/{} is {}", publisher, listing.name, shown ? "still there" : "missing"));
+      }
+    }
+  }
+}
+
 void Checker::failure_is_busy(const search::Failure& failure) {
   if (failure.kind != search::Failure::Kind::busy) {
     report("promise 4", fmt::format("a good request failed with other than busy: {}", failure.message));

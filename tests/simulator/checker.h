@@ -20,6 +20,7 @@ class Checker {
  public:
   Checker(simulated::World& world, Cluster& cluster, const std::deque<Image>& images);
 
+  const search::PublisherId& publisher_id(size_t publisher) const { return publishers_.at(publisher); }
   const std::optional<std::string>& violation() const { return violation_; }
   void report(std::string_view rule, std::string_view what);
   void report(std::string_view rule, const Image& image, Span read, std::string_view what);
@@ -33,6 +34,8 @@ class Checker {
   void published_image_has_record(const Image& image, Span read, const search::Record* record);
   // Promise 3, and that no acknowledged listing is missing.
   void listings_are_current(const search::Record& record, Span read);
+  // The same for a publisher's catalogue, in a settled network.
+  void catalogue_is_current(size_t publisher, const std::vector<search::CatalogueItem>& items, Moment now);
   // Promise 4.
   void failure_is_busy(const search::Failure& failure);
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);

@@ -87,12 +87,31 @@ void Simulation::require_complete(std::string_view what, Future<Answer> answer) 
   }
 }
 
+void Simulation::require_current_catalogue(size_t publisher) {
+  Peer& peer = any_running_peer();
+  std::vector<search::CatalogueItem> items;
+  search::CatalogueQuery query{.publisher = checker.publisher_id(publisher)};
+  do {
+    const auto page = world.run(peer.node->catalogues().list(query, peer.host.clock().now() + kWriteTime));
+    if (!page) {
+      checker.report("recovery", "a catalogue cannot be read in a settled network");
+      return;
+    }
+    items.insert(items.end(), page->items.begin(), page->items.end());
+    query.after = page->next;
+  } while (!query.after.empty());
+  checker.catalogue_is_current(publisher, items, users.next_moment());
+}
+
 void Simulation::require_full_recovery() {
   require_settling();
   if (failed()) {
     return;
   }
   checker.holders_store_every_posting(users.next_moment());
+  for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
+    require_current_catalogue(publisher);
+  }
   require_complete("a publish", users.publish(any_running_peer(), users.new_image()));
   for (size_t i = 0; i < kImagesReadAfterRecovery && !failed(); ++i) {
     const Image& image = images[world.random().below(images.size())];

@@ -34,6 +34,7 @@ class Simulation {
  private:
   void watch_epochs();
   void watch_epochs_by(Time when);
+  void require_current_catalogue(size_t publisher);
   void require_complete(std::string_view what, Future<Answer> answer);
 
   Time next_watch_;

@@ -111,6 +111,30 @@ TEST(Network, HandoverResumesFromWhatWasSavedAndNotFromWhatWasSent) {
   EXPECT_EQ(cluster.running().front()->node->index().status().stripes, 1);
 }
 
+TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntry) {
+  Simulation simulation(1, {.peers = 8});
+  Cluster& cluster = simulation.cluster;
+  Users& users = simulation.users;
+  simulation.require_settling();
+  Peer& first_holder = *cluster.holders_of(index::kFirstWord).back();
+  simulation.censor.forbid({.method = dht::method::kForward, .from = first_holder.host.address()});
+  Peer& publisher = *cluster.holders_of(index::kFirstWord).front();
+  std::vector<Image*> stranded;
+  while (stranded.size() < 4) {
+    if (Image& image = users.new_image(); cluster.holders_of(image.picture.id.key).front() == &first_holder) {
+      stranded.push_back(&image);
+      ASSERT_EQ(simulation.world.run(users.publish(publisher, image, "a", 100ms)), Answer::busy);
+    }
+  }
+  // Long enough for it to take the publishes for abandoned, and to finish them.
+  simulation.run_for(60s);
+  cluster.kill_for_good(first_holder);
+  for (Image* image : stranded) {
+    ASSERT_EQ(simulation.world.run(users.remove(publisher, *image)), Answer::complete);
+  }
+  expect_recovery(simulation);
+}
+
 // The checks must be able to fail. These go beyond what the network tolerates.
 TEST(Checks, NoticeWhenEveryDiskGoesBackInTime) {
   for (const bool removal : {false, true}) {
