@@ -175,18 +175,45 @@ Task<bool> Janitor::settle_listings(StoredRecord record) {
       co_return false;
     }
   }
+  // This holder may be the only one that has them. If they died with it, nobody would correct the catalogue.
+  if (!co_await save_as_they_stand(id, listings)) {
+    co_return false;
+  }
   dht::Batch catalogue_entries;
   dht::Batch marks;
   for (const StoredListing& listing : listings) {
     layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
                                 listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
-    if (!listing.live && listing.has_text) {
-      marks.add({id.key, layout::slot_name(layout::kListingKind, id, listing.slot), listing.version, {}});
-    }
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
   co_return result.status == dht::WriteResult::Status::saved&& co_await save_everywhere(std::move(marks));
+}
+
+Task<bool> Janitor::save_as_they_stand(ImageId id, std::vector<StoredListing> listings) {
+  const auto add_stored = [&](dht::Batch& batch, const std::string& name) {
+    if (const std::optional<index::StoredValue> stored = store_.get(id.key, name)) {
+      batch.add({id.key, name, stored->version, stored->value});
+    }
+  };
+  dht::Batch parts;
+  if (std::ranges::any_of(listings, &StoredListing::live)) {
+    for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind}) {
+      add_stored(parts, layout::part_name(kind, id));
+    }
+  }
+  dht::Batch statements;
+  for (const StoredListing& listing : listings) {
+    const std::string name = layout::slot_name(layout::kListingKind, id, listing.slot);
+    if (!listing.live && listing.has_text) {
+      statements.add({id.key, name, listing.version, {}});
+    } else {
+      add_stored(statements, name);
+    }
+  }
+  // Only damage leaves no statement.
+  co_return !statements.empty() && (parts.empty() || co_await save_everywhere(std::move(parts))) &&
+      co_await save_everywhere(std::move(statements));
 }
 
 Task<bool> Janitor::save_everywhere(dht::Batch batch) {
