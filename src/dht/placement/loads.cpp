@@ -13,7 +13,7 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 // What an empty range counts for, so that ranges spread out before there is any data.
-constexpr double kBytesOfEmptyRange = 1024 * 1024;
+constexpr double kBytesOfEmptyRange = 128 * 1024;
 // Below these rates, for the network and for one peer, reads are not worth moving data for.
 constexpr double kNetworkReadsWorthBalancing = 3000;
 constexpr double kPeerReadsWorthBalancing = 5;
