@@ -50,6 +50,10 @@ Naming only the founder in the first invite hid it (the slowest of 40 took 0.28 
 one. Once gossip merged such islands by itself we took that out again: the slowest of 40 now takes 0.37 s, and 250
 peers take 2.8 s.
 
+The test with 10,000 images once saw only 3 splits on two cores, and we blamed a starved worker. Wrong: a new network's
+first word had begun to split up to 64 ways, and on a free machine one split made room for everything. The test now sets
+the limit, so that words keep splitting throughout.
+
 ## Skipping unchanged files
 
 The network knows an image by its descriptors, so asking it means extracting again, which is nearly all of the cost. A

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from local_network import REPOSITORY, mosaic, running_network, wait_for
+from local_network import REPOSITORY, mosaic, running_network
 
 
 def splits(network):
@@ -24,13 +24,12 @@ def test_demo_finds_every_edited_photograph_and_not_the_removed_one(tmp_path):
 
 
 def test_sixteen_peers_take_ten_thousand_images_while_words_split():
-    with running_network(16) as network:
+    # By default one wide split would make room for them all.
+    with running_network(16, ["--split-at", 30_000]) as network:
         network.load("preload", "--images", 10_000)
-        assert splits(network) > 0
+        assert splits(network) >= 5
         verified = network.load("verify", "--images", 10_000)
         assert verified["checked"] == {"found": 20_000, "gone": 0, "audited": 10_000}
-        # Splitting yields to requests, so on a small machine it finishes after them.
-        wait_for(lambda: splits(network) >= 5, "five splits")
 
 
 def test_promises_hold_under_a_mixed_load_while_words_split():
