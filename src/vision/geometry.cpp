@@ -18,7 +18,7 @@ namespace {
 // journal/copy-verdict.md has the evidence for copies and for shared overlays on either side of these.
 constexpr uint32_t kCopyInliers = 8;
 constexpr double kCopySpread = 0.37;
-constexpr double kInliersForHalfStrength = 20;
+constexpr double kInliersForHalfStrength = 5;
 
 // Squared distances between codes: to suggest a placement, and to confirm one.
 constexpr uint16_t kMaxSuggestingDistance = 450;
@@ -39,6 +39,9 @@ constexpr float kMaxSlack = 0.1;
 constexpr float kSlackPerDistance = 0.25;
 constexpr float kMaxSizeRatio = 1.45;
 constexpr float kMinCosine = 0.9;
+
+// Few inliers measure spread only roughly, so they need more of it.
+double spread_of_a_copy(uint32_t inliers) { return kCopySpread + (1.0 / inliers); }
 
 bool arrows_agree(Point a, Point b) {
   const float a_squared = a.squared_length();
@@ -217,12 +220,18 @@ uint32_t count_consistent(std::span<const Correspondence> correspondences) {
   return static_cast<uint32_t>(largest_consensus(pairs).size());
 }
 
-// Few inliers measure spread only roughly, so they need more of it.
-bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= kCopySpread + (1.0 / inliers); }
+bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= spread_of_a_copy(inliers); }
 
 double Evidence::score() const {
-  const double strength = spread * inliers / (inliers + kInliersForHalfStrength);
-  return (is_copy() ? 0.5 : 0) + (strength / 2);
+  if (inliers == 0) {
+    return 0;
+  }
+  const double strength = inliers / (inliers + kInliersForHalfStrength);
+  if (is_copy()) {
+    return (1 + (strength * spread)) / 2;
+  }
+  // A near miss scores close to a copy, and a shared overlay far below.
+  return strength * std::min(1.0, spread / spread_of_a_copy(inliers)) / 2;
 }
 
 Evidence compare(const CodedPicture& query, const CodedPicture& stored) {

@@ -163,6 +163,15 @@ TEST(Compare, AcceptsDegenerateKeypoints) {
   EXPECT_EQ(compare_sketches(line, line).spread, 0);
 }
 
+TEST(Evidence, ANearMissOutscoresAnOverlayWithMoreInliers) {
+  const Evidence near_miss{.inliers = 12, .spread = 0.4};
+  const Evidence overlay{.inliers = 150, .spread = 0.15};
+  EXPECT_FALSE(near_miss.is_copy());
+  EXPECT_GT(near_miss.score(), 0.3);
+  EXPECT_LT(overlay.score(), 0.2);
+  EXPECT_LT((Evidence{.inliers = 7, .spread = 1}.score()), 0.5);
+}
+
 TEST(CountConsistent, CountsTruePairsAmongFalseOnes) {
   const Sketch original = Sketch::random(1);
   const Sketch copy = original.moved(flip);
