@@ -28,14 +28,18 @@ Acceptor::Acceptor(Context& context, Seats& seats) : context_(context), seats_(s
 
 Time Acceptor::withhold_leases(Seat& seat, const wire::Successors& value) {
   Time free_at{};
+  std::vector<Tie*> dropped;
   for (size_t i = 0; i < seat.config.members.size(); ++i) {
     const Member& member = seat.config.members[i];
     const Incarnation run = member.peer.incarnation;
     if (member.holds() && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
-      Tie& tie = seat.ties[i];
-      tie.withheld_until = tie.promised_until + kProposerGrace;
-      free_at = std::max(free_at, tie.promised_until);
+      dropped.push_back(&seat.ties[i]);
+      free_at = std::max(free_at, seat.ties[i].promised_until);
     }
+  }
+  // All wait for the last of them, or two live holders would renew in turn for ever.
+  for (Tie* tie : dropped) {
+    tie->withheld_until = free_at + kProposerGrace;
   }
   return free_at;
 }

@@ -83,6 +83,26 @@ TEST_F(LeaseRules, DropOfALiveHolderWaitsForTheLastPromiseAndNoLonger) {
   EXPECT_LE(accepted, promised + kLease + 100ms);
 }
 
+TEST_F(LeaseRules, TwoLiveHoldersCannotDelayTheirDropByRenewingInTurn) {
+  const Config current = config(1, kAsWitness);
+  Config next = successor_without(successor_without(current, puppets[0].info), puppets[1].info);
+  next.epoch = current.epoch + 1;
+  announce(current);
+  world.run_for(10s);
+  ASSERT_TRUE(promises(puppets[0], current));
+  world.run_for(kLease / 2);
+  ASSERT_TRUE(promises(puppets[1], current));
+  bool accepted = false;
+  const transport::Rpc::Call drop = puppets[2].rpc.start(
+      node->dht().self().contact(), method::kPropose, proposal(current, 1, next).SerializeAsString(), {.timeout = 20s},
+      [&](const std::optional<transport::Reply>& reply) { accepted = reply.has_value(); });
+  for (const Time end = world.now() + kLease + 100ms; world.now() < end;) {
+    world.run_for(100ms);
+    ASSERT_FALSE(promises(puppets[0], current) || promises(puppets[1], current));
+  }
+  EXPECT_TRUE(accepted);
+}
+
 TEST_F(LeaseRules, LearningOfAnEpochAndStartingUpAreFreshPromises) {
   const Config current = config(1, kAsWitness);
   const Config next = successor_without(current, puppets[0].info);
