@@ -35,6 +35,8 @@ class SearchRun {
 
   // Call it once.
   Task<Outcome<SearchAnswer>> answer(Time deadline);
+  // The query's own included.
+  size_t records_read() const { return records_read_.size(); }
   // Those that the search met.
   std::vector<Leftovers> leftovers() const;
 

@@ -102,6 +102,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
 
   SearchRun run(runtime_.clock, reads_, index_, std::move(*image), query.options);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
+  candidates_read_ += run.records_read() - 1;
   for (Leftovers& leftovers : run.leftovers()) {
     if (erasures_.size() < kMaxErasures) {
       erasures_.spawn(erase(std::move(leftovers)));

@@ -27,6 +27,9 @@ class Searcher {
   // that is not published, `no_features` for a region without descriptors, and `bad_request` for bad options.
   Task<Outcome<SearchAnswer>> search(Query query);
 
+  // By all searches so far, besides each one's own record.
+  uint64_t candidates_read() const { return candidates_read_; }
+
  private:
   Task<Outcome<QueryImage>> read_stored(ImageId id, Time deadline);
   Task<> erase(Leftovers leftovers);
@@ -35,6 +38,7 @@ class Searcher {
   dht::Reads& reads_;
   index::Index& index_;
   RecordReader& records_;
+  uint64_t candidates_read_ = 0;
   TaskScope erasures_;
 };
 

@@ -14,6 +14,12 @@ constexpr size_t kMaxObvious = 4;
 // share of copies and of noise above each.
 constexpr float kLikelyVotes = 0.33F;
 constexpr float kPossibleVotes = 0.16F;
+// Chance gives more votes in some collections and to some pictures than others. Both thresholds rise with the votes of
+// the candidate at this rank, unless those are too many for chance.
+constexpr size_t kChanceRank = 5;
+constexpr float kMostChanceVotes = 0.3F;
+constexpr float kLikelyOverChance = 2.2F;
+constexpr float kPossibleOverChance = 1.6F;
 constexpr size_t kWeakPlaces = 2;
 constexpr size_t kExhaustiveWeakPlaces = 8;
 // Each weak candidate that proves to be a copy earns this many more a reading.
@@ -21,10 +27,10 @@ constexpr size_t kPlacesPerWeakCopy = 8;
 // Votes order candidates only roughly, and an overlay can outvote the original.
 constexpr size_t kSpareCandidates = 10;
 
-// Where copies abound, every lookup returns different ones and none gathers votes. Crowded lookups betray that. Beside
-// a likely candidate it takes this share of them, since common textures crowd lookups too.
-constexpr size_t kFewestCrowded = 3;
-constexpr size_t kCrowdedPercentBesideLikely = 60;
+// Where copies abound, every lookup returns different ones and none gathers votes. The lookups' mean crowding betrays
+// that. Beside a likely candidate it must be higher, since common textures crowd lookups too.
+constexpr float kCrowdingOfCopies = 0.04F;
+constexpr float kCrowdingBesideLikely = 0.12F;
 constexpr size_t kManyImages = 4;
 
 constexpr size_t kMaxWidened = 24;
@@ -76,26 +82,32 @@ bool Shortlist::mark_overlays(std::span<Findings> findings) const {
 }
 
 Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const {
+  const float chance = candidates.size() > kChanceRank ? std::min(candidates[kChanceRank].votes, kMostChanceVotes) : 0;
+  Reach reach{.likely_votes = std::max(kLikelyVotes, kLikelyOverChance * chance),
+              .least_votes = std::max(kPossibleVotes, kPossibleOverChance * chance)};
   bool has_likely = false;
-  size_t earned_places = 0;
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
-    if (candidate.votes >= kLikelyVotes) {
+    if (candidate.votes >= reach.likely_votes) {
       has_likely =
           has_likely || (known == Standing::unread || known == Standing::unreadable || known == Standing::convincing);
     } else if (known == Standing::convincing) {
-      earned_places += kPlacesPerWeakCopy;
+      reach.places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {
       // So a long run of them takes few rounds.
-      ++earned_places;
+      ++reach.places;
     }
   }
-  const size_t crowded = std::ranges::count_if(findings, &Findings::crowded);
-  const bool copies_may_abound =
-      count(Standing::convincing) >= kManyImages ||
-      (crowded >= kFewestCrowded && (!has_likely || crowded * 100 >= findings.size() * kCrowdedPercentBesideLikely));
+  float crowding = 0;
+  for (const Findings& found : findings) {
+    crowding += found.crowding() / static_cast<float>(findings.size());
+  }
+  const bool copies_may_abound = count(Standing::convincing) >= kManyImages ||
+                                 crowding >= (has_likely ? kCrowdingBesideLikely : kCrowdingOfCopies);
 
-  Reach reach{.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes, .places = earned_places};
+  if (copies_may_abound || exhaustive_) {
+    reach.least_votes = copies_may_abound ? kFaintVotes : kPossibleVotes;
+  }
   if (exhaustive_) {
     reach.places += kExhaustiveWeakPlaces;
   } else if (copies_may_abound || !has_likely) {
@@ -112,7 +124,7 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   size_t refunds = count(Standing::convincing);
   std::vector<dht::Key> images;
   for (const Candidate& candidate : candidates) {
-    const bool likely = candidate.votes >= kLikelyVotes;
+    const bool likely = candidate.votes >= weak.likely_votes;
     if (places == 0 || (!likely && (weak.places == 0 || candidate.votes < weak.least_votes))) {
       break;
     }

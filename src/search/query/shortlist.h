@@ -42,8 +42,9 @@ class Shortlist {
     uint8_t clear_hits = 0;
   };
 
-  // How far below the likely candidates to read.
+  // Every candidate with `likely_votes` is read, and `places` more that have `least_votes`.
   struct Reach {
+    float likely_votes = 0;
     float least_votes = 0;
     size_t places = 0;
   };

@@ -19,11 +19,12 @@ constexpr uint32_t kSimilarInliers = 6;
 // In summed weights of code matches. journal/scores.md has their distribution for copies and for unrelated images.
 constexpr double kSimilarWeight = 1.2;
 constexpr double kCopyWeight = 5;
-// An image with these votes stands out in the index, and needs less weight to be similar.
-constexpr float kDistinctVotes = 0.33F;
+// An image with these votes needs less weight to be similar.
+constexpr float kVouchingVotes = 0.7F;
 constexpr double kVouchedSimilarWeight = 0.4;
 // In a dense collection unrelated images can reach kCopyWeight. So a copy must also stand out in the index, or else
 // match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
+constexpr float kCopyDistinctVotes = 0.4F;
 constexpr double kCopyShare = 0.05;
 // Images too small to reach those weights are alike if they match this share.
 constexpr double kTinyImageShare = 0.45;
@@ -129,14 +130,14 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
   const auto query_size = static_cast<double>(query_.body.codes.size());
   const double stored_size = std::max(compared.record.descriptor_count, 1U);
   const double share = weight / std::min(query_size, stored_size);
-  const bool vouched_for = weight >= kVouchedSimilarWeight && compared.distinct_votes >= kDistinctVotes;
+  const bool vouched_for = weight >= kVouchedSimilarWeight && compared.distinct_votes >= kVouchingVotes;
   if (weight < kSimilarWeight && share < kTinyImageShare && !vouched_for) {
     return std::nullopt;
   }
   SearchResult result{
       .matched_descriptors = static_cast<uint32_t>(std::ranges::count_if(
           compared.matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; }))};
-  if (weight >= kCopyWeight && (compared.distinct_votes >= kDistinctVotes || share >= kCopyShare)) {
+  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare)) {
     result.match = Match::copy;
     result.score =
         std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));

@@ -16,6 +16,8 @@ constexpr float kLastShareOfBackground = 0.7F;
 constexpr float kCloseShareOfBackground = 0.4F;
 // So is one nearer than this: among thousands of copies, the background itself is made of copies.
 constexpr float kAlwaysClose = 120;
+// In a small collection the background is far, and chance hits must not count.
+constexpr float kNeverClose = 240;
 // Such hits are either many copies or something that unrelated images share. Records tell which.
 constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
@@ -97,12 +99,13 @@ void Findings::add(std::span<const index::Hit> more, uint16_t their_background) 
 
 float Findings::distinction(const index::Hit& hit) const {
   const float last = full() ? static_cast<float>(hits.back().distance)
-                            : std::max(kLastShareOfBackground * static_cast<float>(background), 2 * kAlwaysClose);
+                            : std::max(kLastShareOfBackground * static_cast<float>(background), kNeverClose);
   return nearness(hit.distance, std::min(last, kFarthestMatch));
 }
 
 float Findings::closeness(const index::Hit& hit) const {
-  return nearness(hit.distance, std::max(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose));
+  return nearness(hit.distance,
+                  std::clamp(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose, kNeverClose));
 }
 
 std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,

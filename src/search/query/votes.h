@@ -29,13 +29,13 @@ struct Findings {
   float distinction(const index::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
   float closeness(const index::Hit& hit) const;
-  // Whether even the last hit is close: the descriptor is in many copies, or in many unrelated images.
-  bool crowded() const { return !on_overlay && full() && closeness(hits.back()) > 0; }
+  // The closeness of the last hit. It is high if the descriptor is in many copies, or in many unrelated images.
+  float crowding() const { return full() && !on_overlay ? closeness(hits.back()) : 0; }
 };
 
 struct Candidate {
   dht::Key image{};
-  // The sum of its hits' squared distinction. Noise seldom reaches 0.3.
+  // The sum of its hits' squared distinction. Chance seldom gives 0.7.
   float distinct_votes = 0;
   // Also counts, at a discount, close hits that other images share, and hits whose keypoints agree.
   float votes = 0;

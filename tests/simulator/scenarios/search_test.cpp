@@ -3,7 +3,6 @@
 
 #include <cmath>
 
-#include "dht/routing/reads.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
 
@@ -90,15 +89,11 @@ TEST_F(Searching, AccountsForEveryWord) {
 }
 
 TEST_F(Searching, AQueryThatMatchesNothingReadsNoCandidates) {
-  simulation.require_settling();
-  const uint64_t before = node(2).dht().reads().counters().reads;
-  const Descriptors query = fresh(20);
-  EXPECT_TRUE(ids_for(query).empty());
-  const auto asks_two_words = [&](const vision::Code& code) {
-    return node(2).index().vocabulary().quantize(code).margin < 8;
-  };
-  EXPECT_EQ(node(2).dht().reads().counters().reads - before,
-            1 + query.size() + std::ranges::count_if(vision::codes_of(query), asks_two_words));
+  publish(original);
+  EXPECT_TRUE(ids_for(fresh(300)).empty());
+  EXPECT_EQ(node(2).searcher().candidates_read(), 0);
+  EXPECT_EQ(ids_for(copy_of(original)).size(), 1);
+  EXPECT_EQ(node(2).searcher().candidates_read(), 1);
 }
 
 struct Crowd {
