@@ -20,7 +20,7 @@ constexpr uint32_t kSimilarInliers = 6;
 constexpr double kSimilarWeight = 1.2;
 constexpr double kCopyWeight = 5;
 // An image with these votes needs less weight to be similar.
-constexpr float kVouchingVotes = 0.7F;
+constexpr float kVouchingVotes = 0.55F;
 constexpr double kVouchedSimilarWeight = 0.4;
 // In a dense collection unrelated images can reach kCopyWeight. So a copy must also stand out in the index, or else
 // match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
