@@ -64,6 +64,15 @@ def saved_on_three(record: Record, listings: Listings) -> Verdicts:
             yield _verdict(audit, kept, f"needs {audit.descriptors} postings on {needed} peers")
 
 
+def saved_only_with_three(record: Record, _: Listings) -> Verdicts:
+    """Needs no word of the system's own: a peer that reaches fewer than 3 cannot have saved a publish."""
+    spells = record.events_of("outnumbered")
+    for call in record.calls_of("publish"):
+        alone = any(s.start < call.start and call.end < s.end and call.peer in s.what.split() for s in spells)
+        if alone or call.status == 200:
+            yield _verdict(call, not (alone and call.status == 200), "acknowledged with fewer than 3 peers in reach")
+
+
 def identical_is_top(record: Record, listings: Listings) -> Verdicts:
     for call in _answered(record, "search"):
         if not call.one_changed and listings.must_exist(call.image, call):
@@ -203,6 +212,18 @@ def copies_are_restored(record: Record, _: Listings) -> Verdicts:
             yield _verdict(call, kept, f"needs {copies} copies on {machines} machines")
 
 
+def stores_hold_every_copy(record: Record, listings: Listings) -> Verdicts:
+    """A cross-check of the audits: at rest, the peers' counts of postings add up to all the copies, or more."""
+    descriptors = {call.image: call.descriptors for call in _answered(record, "publish")}
+    for rest in record.events_of("rest"):
+        statuses = [call for call in _answered(record, "status") if call.end <= rest.start][-rest.peers :]
+        if statuses:
+            stored = sum(call.answer["stored"]["postings"] for call in statuses)
+            saved = sum(count for image, count in descriptors.items() if listings.must_exist(image, statuses[0]))
+            needed = saved * min(REPAIRED_COPIES, rest.peers)
+            yield _verdict(rest, stored >= needed, f"the peers store {stored} postings, and need {needed}")
+
+
 def expectations_are_met(record: Record, _: Listings) -> Verdicts:
     for event in record.events_of("expectation"):
         yield _verdict(event, event.met, f"not met: {event.what}")
@@ -210,6 +231,7 @@ def expectations_are_met(record: Record, _: Listings) -> Verdicts:
 
 CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
     saved_on_three,
+    saved_only_with_three,
     saved_is_known,
     identical_is_top,
     found_through_postings,
@@ -223,6 +245,7 @@ CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
     searches_account_for_words,
     refusals_are_explicit,
     copies_are_restored,
+    stores_hold_every_copy,
     expectations_are_met,
 ]
 

@@ -74,6 +74,15 @@ class Client:
         self.recorder.add(call)
         return call
 
+    def members_of_ranges(self, at: Endpoint) -> set[str] | None:
+        """The addresses that hold or vote in this peer's ranges. The long answer is not recorded."""
+        call = self._exchange(
+            Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {"detail": "true"}, None, 5
+        )
+        if call.status != 200:
+            return None
+        return {peer for r in call.answer["ranges"] for peer in r["serving"] + r["filling"] + r["witnesses"]}
+
     def catalogue(self, at: Endpoint) -> Call:
         """Reads all the pages, and records them as one call."""
         start, listings, query = self.recorder.now(), [], {"limit": "100"}

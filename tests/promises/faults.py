@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager
 
@@ -36,6 +36,8 @@ class Faults:
             self.empty_folders,
             self.damaged_files,
             self.kill_all,
+            self.kill_all_but_two,
+            self.kill_for_good,
             self.join_and_leave,
             self.overload,
             self.flurry,
@@ -101,9 +103,26 @@ class Faults:
                 peer.empty_folder()
         self._restart(self._some(len(peers)))
 
+    def kill_all_but_two(self) -> None:
+        survivors = self._some(2)
+        victims = [peer for peer in self._network.peers if peer not in survivors]
+        self._kill("kill all but two", victims)
+        with self._outnumbered([survivors]):
+            self._workload.publish_at(self._endpoints(survivors))
+            time.sleep(LEASE_S * 2)
+        self._restart(victims)
+
+    def kill_for_good(self) -> None:
+        victims = self._some(min(2, self._crashes_tolerated()))
+        self._kill("kill for good", victims)
+        self._expect_service_without(victims)
+        newcomers = [self._network.join(peer.machine) for peer in victims]
+        self._observer.admit([peer.address for peer in newcomers])
+        self._forget(victims)
+        self._observer.expect_replaced({peer.address for peer in victims})
+
     def lose_machine(self) -> None:
-        machine = self._chance.randrange(self._network.machines)
-        victims = [peer for peer in self._network.peers if peer.machine == machine]
+        victims = self._peers_of([self._chance.randrange(self._network.machines)])
         self._kill("lose a machine", victims)
         self._expect_service_without(victims)
         for peer in victims[: self._bad_disks_allowed()]:
@@ -144,44 +163,67 @@ class Faults:
             left = self._network.command(leaver, "leave")
         self._recorder.mark("expectation", what=f"leave succeeds {left.stdout.split()}", met=left.returncode == 0)
         if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
-            self._network.peers.remove(leaver)
-            self._workload.endpoints = self._endpoints(self._network.peers)
-            self._network.renew_invite(newcomer)
+            self._forget([leaver])
 
     def partition(self) -> None:
         few, many = self._two_sides()
-        self._cut("partition", [(few, many), (many, few)], few)
+        with self._cut("partition", [(few, many), (many, few)]), self._outnumbered(map(self._peers_of, (few, many))):
+            self._endure_cut(few)
 
     def one_way_partition(self) -> None:
         few, many = self._two_sides()
-        self._cut("one-way partition", [self._chance.choice([(few, many), (many, few)])], few)
+        with self._cut("one-way partition", [self._chance.choice([(few, many), (many, few)])]):
+            self._endure_cut(few)
 
     def partition_with_go_between(self) -> None:
         few, (_, *many) = self._two_sides()
-        self._cut("partition with a go-between", [(few, many), (many, few)], few)
+        with self._cut("partition with a go-between", [(few, many), (many, few)]):
+            self._endure_cut(few)
 
     def _two_sides(self) -> tuple[list[int], list[int]]:
         machines = self._chance.sample(range(self._network.machines), self._network.machines)
         few = self._chance.randint(1, len(machines) // 2)
         return machines[:few], machines[few:]
 
-    def _cut(self, what: str, deaf_to: list[tuple[list[int], list[int]]], few: list[int]) -> None:
+    @contextmanager
+    def _cut(self, what: str, deaf_to: list[tuple[list[int], list[int]]]) -> Iterator[None]:
         hosts = self._network.hosts
         assert isinstance(hosts, Namespaces)
         # Whichever side an audit is made from, it cannot count the other side's copies while this lasts.
         with self._strike(f"{what}: (machines, deaf to) {deaf_to}", len(self._network.peers)):
             for machines, senders in deaf_to:
                 hosts.deafen(machines, senders)
-            time.sleep(LEASE_S * self._chance.choice([1.5, 3, 5, 13]))  # The longest outlasts a voter's seat.
-            self._workload.question(self._endpoints([peer for peer in self._network.peers if peer.machine == few[0]]))
-            time.sleep(0.5)
+            yield
             hosts.heal()
+
+    def _endure_cut(self, few: list[int]) -> None:
+        time.sleep(LEASE_S * self._chance.choice([1.5, 3, 5, 13]))  # The longest outlasts a voter's seat.
+        self._workload.question(self._endpoints(self._peers_of(few[:1])))
+        time.sleep(0.5)
+
+    @contextmanager
+    def _outnumbered(self, sides: Iterable[list[Process]]) -> Iterator[None]:
+        start = self._recorder.now()
+        yield
+        if addresses := [peer.address for side in sides if len(side) < SMALLEST_NETWORK for peer in side]:
+            self._recorder.add(Event("outnumbered", start, self._recorder.now(), " ".join(addresses)))
 
     def _some(self, count: int) -> list[Process]:
         return self._chance.sample(self._network.peers, count)
 
     def _endpoints(self, peers: Sequence[Process]) -> list[Endpoint]:
         return [at for at in self._workload.endpoints if at.address in {peer.address for peer in peers}]
+
+    def _peers_of(self, machines: Sequence[int]) -> list[Process]:
+        return [peer for peer in self._network.peers if peer.machine in machines]
+
+    def _forget(self, gone: Sequence[Process]) -> None:
+        self._network.peers = [peer for peer in self._network.peers if peer not in gone]
+        self._workload.endpoints = self._endpoints(self._network.peers)
+        self._network.renew_invite(self._network.peers[0])
+
+    def _crashes_tolerated(self) -> int:
+        return min(3, (len(self._network.peers) - 1) // 2)
 
     def _bad_disks_allowed(self) -> int:
         return 1 if len(self._network.peers) == SMALLEST_NETWORK else 2
@@ -190,12 +232,10 @@ class Faults:
         time.sleep(LEASE_S * self._chance.choice([0, 0.5, 1, 2]))
 
     def _expect_service_without(self, victims: Sequence[Process]) -> None:
-        size = len(self._network.peers)
-        tolerated = min(3, (size - 1) // 2)
         survivors = self._endpoints([peer for peer in self._network.peers if peer not in victims])
-        if len(victims) <= tolerated:
+        if len(victims) <= self._crashes_tolerated():
             self._observer.expect_searches(survivors)
-            if size > SMALLEST_NETWORK:
+            if len(self._network.peers) > SMALLEST_NETWORK:
                 self._observer.expect_writes(survivors)
 
     @contextmanager

@@ -12,6 +12,7 @@ DIMENSIONS = 128
 IMAGES_PER_ERA = 160
 CLUSTERS_PER_ERA = 24
 HOT_CLUSTERS = 3
+TEXTURE_REPEATS = 24
 SIZES = (24, 40, 40, 64, 64, 64, 100, 300)
 
 # Maps uniform bytes to SIFT's long-tailed values. Two of them add up without a carry.
@@ -58,7 +59,7 @@ def twin_of(number: int) -> int | None:
 def image(seed: int, number: int) -> Image:
     """Most descriptors lie in the clusters of the image's era, so that words fill and empty as eras pass.
 
-    A fifth lie in a few clusters that are always hot, and every third image has four that many others have too.
+    A fifth lie in a few clusters that are always hot, and the larger images repeat one texture, which no split can divide.
     """
     chance = random.Random(f"{seed} image {number}")
     era = number // IMAGES_PER_ERA
@@ -72,6 +73,6 @@ def image(seed: int, number: int) -> Image:
         first = image(seed, number - 1).descriptors
         return Image(number, tuple(draw() if place % 4 == 0 else kept for place, kept in enumerate(first)))
     descriptors = [draw() for _ in range(chance.choice(SIZES))]
-    if number % 3 == 0:
-        descriptors[:4] = [_near(f"{seed} texture", random.Random(place)) for place in range(4)]
+    if len(descriptors) >= 4 * TEXTURE_REPEATS:
+        descriptors[:TEXTURE_REPEATS] = [_near(f"{seed} texture", random.Random(0))] * TEXTURE_REPEATS
     return Image(number, tuple(descriptors))

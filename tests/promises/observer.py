@@ -62,6 +62,13 @@ class Observer:
 
         self.expect("searches are complete meanwhile", lambda: all(map(complete, endpoints)))
 
+    def expect_replaced(self, addresses: set[str]) -> None:
+        def replaced_at(at: Endpoint) -> bool:
+            members = self._client.members_of_ranges(at)
+            return members is not None and not members & addresses
+
+        self.expect("the dead are replaced in every range", lambda: all(map(replaced_at, self._workload.endpoints)))
+
     def expect_recovery(self) -> bool:
         """Each peer has been seen ready and with no repair. Under load, ranges are always moving somewhere."""
         waiting = set(self._workload.endpoints)

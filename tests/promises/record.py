@@ -46,6 +46,7 @@ class Event:
     """Something that the driver did or saw.
 
     strike:      a fault began, which may take `peers` peers' copies out of reach.
+    outnumbered: all this while, the peers whose addresses are in `what` could reach fewer than 3 live peers.
     recovered:   every earlier fault is over and repaired.
     expectation: the driver waited for `what`, and `met` says whether it came.
     rest:        faults and load have ended on `peers` peers and `machines` machines. The final sweep follows.

@@ -52,6 +52,10 @@ def catalogue(at, *titles):
     return call("catalogue", at, {"listings": [{"id": "x", "name": "a", "title": title} for title in titles]})
 
 
+def status(at, postings):
+    return call("status", at, {"stored": {"postings": postings}})
+
+
 def record_of(history):
     return Record([i for i in history if isinstance(i, Call)], [i for i in history if isinstance(i, Event)])
 
@@ -63,6 +67,7 @@ def failing_checks(history):
 SAVED = [publish(0)]
 REMOVED = [publish(0), remove(2)]
 TWO_KILLED = Event("strike", 2, 2, peers=2)
+ALONE = Event("outnumbered", 0, 9, "p q")
 REST = Event("rest", 2, 2, peers=5, machines=5)
 COPY = hit(match="copy", score=0.9)
 TWIN = hit(image="y", match="copy", score=0.8)
@@ -74,6 +79,9 @@ CASES = [
     ("saved_on_three", [*SAVED, TWO_KILLED], audit(5, copies=1), audit(5, copies=0)),
     ("saved_on_three", [TWO_KILLED, publish(3)], audit(5, copies=3), audit(5, copies=2)),
     ("saved_on_three", [*SAVED, TWO_KILLED, Event("recovered", 4, 4)], audit(5, copies=3), audit(5, copies=2)),
+    ("saved_only_with_three", [ALONE], publish(1, peer="p", status=503), publish(1, peer="p")),
+    ("saved_only_with_three", [ALONE], publish(8.5, peer="p"), publish(7.5, peer="q")),
+    ("stores_hold_every_copy", [*SAVED, Event("rest", 9, 9, peers=5)], status(5, 40), status(5, 39)),
     ("saved_is_known", SAVED, get(5, listing()), get(5)),
     ("saved_is_known", SAVED, get(0.5), get(1.5)),
     ("saved_is_known", [remove(0, removed=0, status=503), publish(2)], get(5, listing()), get(5)),

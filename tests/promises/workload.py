@@ -74,6 +74,12 @@ class Workload:
             for number in set(self._lately_written.copy()):
                 self._spawn(self.client.search, endpoint, number, self._chance.random() < 0.5)
 
+    def publish_at(self, endpoints: Iterable[Endpoint]) -> None:
+        """Sends each peer new images, without waiting."""
+        for endpoint in endpoints:
+            for number in (self.new_number() for _ in range(4)):
+                self._spawn(self.client.publish, endpoint, number, listing_names(number)[0])
+
     def flood(self, endpoint: Endpoint) -> list[Future[Any]]:
         return [self._spawn(self._publish_and_search_at, endpoint) for _ in range(FLOOD_CALLS)]
 
