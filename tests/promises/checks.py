@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .listings import Listings
-from .record import Call, Event, Record
+from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, PATIENCE_S, Call, Event, Record
 
 SAVED_COPIES = 3
 REPAIRED_COPIES = 4
@@ -37,6 +37,10 @@ def _answered(record: Record, *kinds: str) -> list[Call]:
 
 def _complete_searches(record: Record) -> list[Call]:
     return [call for call in _answered(record, "search") if not call.answer["partial"]]
+
+
+def _is_by_name(call: Call) -> bool:
+    return call.request.startswith("DELETE /v1/listings")
 
 
 def _ids(search: Call) -> list[str]:
@@ -134,28 +138,21 @@ def catalogue_is_current(record: Record, listings: Listings) -> Verdicts:
             yield _compare_listings(call, image, its_listings, listings, call.publisher)
 
 
-def abandoned_write_never_overrides(record: Record, listings: Listings) -> Verdicts:
-    """What is wrong only if a write counts as over once its client has stopped waiting."""
-    strict = Listings(record, abandoned_writes_end=True)
-    for lenient, verdict in zip(
-        listings_are_current(record, listings), listings_are_current(record, strict), strict=True
-    ):
-        if not lenient.fault:
-            yield verdict
-
-
 def removals_count_right(record: Record, listings: Listings) -> Verdicts:
-    for call in _answered(record, "remove"):
+    for call in record.calls_of("remove"):
+        if call.status not in (200, 404):
+            continue
+        counts = call.answer if call.status == 200 else {"removed": 0}
         allowed = listings.allowed(call.image, call)
         own = {key for key in allowed if key[0] == call.publisher and call.name in ("", key[1])}
         counted = {"removed": own}
-        if call.request.startswith("DELETE /v1/images"):
+        if not _is_by_name(call):
             counted["other_listings"] = allowed.keys() - own
         for field, keys in counted.items():
             least = sum(None not in allowed[key] for key in keys)
             # A write that overlaps this removal may add a listing back before the rest are counted.
             most = sum(bool(allowed[key] - {None}) for key in (keys if field == "removed" else allowed))
-            yield _verdict(call, least <= call.answer[field] <= most, f"{field} should be from {least} to {most}")
+            yield _verdict(call, least <= counts.get(field, -1) <= most, f"{field} should be from {least} to {most}")
 
 
 def id_depends_on_descriptors(record: Record, _: Listings) -> Verdicts:
@@ -193,13 +190,26 @@ def searches_account_for_words(record: Record, _: Listings) -> Verdicts:
 def refusals_are_explicit(record: Record, _: Listings) -> Verdicts:
     for call in record.calls:
         if call.status > 0 and (call.status != 200 or not call.authorized):
-            codes = {503: "busy"} | ({404: "not_found"} if call.kind in ("get", "audit") else {})
+            codes = {503: "busy"} | ({404: "not_found"} if call.kind in ("get", "audit") or _is_by_name(call) else {})
             code = (codes if call.authorized else {401: "unauthorized"}).get(call.status)
             explained = (
                 isinstance(call.answer, dict) and call.answer.get("error") == code and call.answer.get("message")
             )
             kept = code and explained and (call.status != 503 or call.retry_after)
             yield _verdict(call, kept, "not a documented refusal of this request")
+
+
+def requests_are_answered(record: Record, _: Listings) -> Verdicts:
+    """Only a peer that is being stopped drops a connection, and only a lost machine leaves one hanging."""
+    strikes = record.events_of("strike")
+    for call in record.calls:
+        overlapping = (strike for strike in strikes if strike.start <= call.end and call.start <= strike.end)
+        if call.status == BROKEN:
+            yield _verdict(call, any(overlapping), "the connection was dropped")
+        elif call.status == ABANDONED and call.end - call.start >= PATIENCE_S:
+            yield _verdict(call, any(strike.what == OUTSIDE_FAULTS for strike in overlapping), "no answer came")
+        elif call.status > 0:
+            yield Verdict(call)
 
 
 def copies_are_restored(record: Record, _: Listings) -> Verdicts:
@@ -239,11 +249,11 @@ CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
     removed_is_gone,
     listings_are_current,
     catalogue_is_current,
-    abandoned_write_never_overrides,
     removals_count_right,
     id_depends_on_descriptors,
     searches_account_for_words,
     refusals_are_explicit,
+    requests_are_answered,
     copies_are_restored,
     stores_hold_every_copy,
     expectations_are_met,

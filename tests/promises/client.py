@@ -10,9 +10,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from .images import image, twin_of
-from .record import ABANDONED, BROKEN, NOT_SENT, Call, Recorder
-
-PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
+from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, Call, Recorder
 
 
 @dataclass(frozen=True)

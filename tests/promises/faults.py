@@ -161,9 +161,10 @@ class Faults:
             return
         with self._strike(f"{newcomer.name} has joined, {leaver.name} leaves", 0):
             left = self._network.command(leaver, "leave")
-        self._recorder.mark("expectation", what=f"leave succeeds {left.stdout.split()}", met=left.returncode == 0)
-        if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
-            self._forget([leaver])
+            answer = " ".join(left.stdout.split())
+            self._recorder.mark("expectation", what=f"leave succeeds: {answer}", met=left.returncode == 0)
+            if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
+                self._forget([leaver])
 
     def partition(self) -> None:
         few, many = self._two_sides()

@@ -59,7 +59,7 @@ def twin_of(number: int) -> int | None:
 def image(seed: int, number: int) -> Image:
     """Most descriptors lie in the clusters of the image's era, so that words fill and empty as eras pass.
 
-    A fifth lie in a few clusters that are always hot, and the larger images repeat one texture, which no split can divide.
+    A fifth lie in a few clusters that are always hot, and the larger images repeat one texture.
     """
     chance = random.Random(f"{seed} image {number}")
     era = number // IMAGES_PER_ERA

@@ -22,7 +22,11 @@ Allowed = dict[Key, set[str | None]]  # None stands for no listing.
 @dataclass(frozen=True)
 class _Write:
     call: Call
-    end: float
+
+    @property
+    def end(self) -> float:
+        """A write whose client stopped waiting counts as still running."""
+        return math.inf if self.call.status == ABANDONED else self.call.end
 
     @property
     def title(self) -> str | None:
@@ -44,13 +48,11 @@ class _Register:
 
 
 class Listings:
-    def __init__(self, record: Record, abandoned_writes_end: bool = False) -> None:
-        """Unless `abandoned_writes_end`, a write whose client stopped waiting counts as running for ever."""
+    def __init__(self, record: Record) -> None:
         writes: dict[str, list[_Write]] = defaultdict(list)
         for call in record.calls_of("publish", "remove"):
             if call.authorized and call.status in (200, 503, BROKEN, ABANDONED):
-                endless = call.status == ABANDONED and not abandoned_writes_end
-                writes[call.image].append(_Write(call, math.inf if endless else call.end))
+                writes[call.image].append(_Write(call))
         self._registers = {image: self._registers_of(its_writes) for image, its_writes in writes.items()}
 
     @staticmethod

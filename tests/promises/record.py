@@ -19,6 +19,9 @@ NOT_SENT = 0
 BROKEN = -1  # The peer's end of the connection closed.
 ABANDONED = -2  # The client stopped waiting.
 
+PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
+OUTSIDE_FAULTS = "faults from outside"
+
 
 @dataclass(frozen=True)
 class Call:

@@ -12,7 +12,7 @@ from .client import Client
 from .faults import Faults
 from .observer import Observer
 from .processes import Processes
-from .record import Event, Recorder
+from .record import OUTSIDE_FAULTS, Event, Recorder
 from .workload import Workload
 
 RECORD_FILE = "record.jsonl"
@@ -60,5 +60,5 @@ def record_network(path: Path, addresses: Sequence[str], token: str, seed: int, 
         workload.start()
         time.sleep(seconds)
         workload.stop()
-        recorder.add(Event("strike", start, recorder.now(), "faults from outside", len(addresses)))
+        recorder.add(Event("strike", start, recorder.now(), OUTSIDE_FAULTS, len(addresses)))
         observer.finish()

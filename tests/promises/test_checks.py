@@ -26,6 +26,10 @@ def remove(at, removed=1, others=0, **fields):
     return call("remove", at, answer, **{"request": "DELETE /v1/images/x"} | fields)
 
 
+def unmatched_name(at):
+    return call("remove", at, NOT_FOUND, 404, name="a", request="DELETE /v1/listings?name=a")
+
+
 def listing(title="t1", publisher="ann"):
     return {"name": "a", "title": title, "publisher": publisher}
 
@@ -104,7 +108,7 @@ CASES = [
     ("removed_is_gone", REMOVED, call("audit", 5, NOT_FOUND, 404), audit(5)),
     ("removed_is_gone", SAVED, search(5, hit()), search(5, hit(), TWIN)),
     ("removed_is_gone", [publish(0, status=503), remove(2)], search(5), search(5, hit())),
-    ("removed_is_gone", [publish(0, status=BROKEN), remove(2)], search(5), search(5, hit())),
+    ("removed_is_gone", [publish(1.5, status=BROKEN), TWO_KILLED, remove(3)], search(5), search(5, hit())),
     ("removed_is_gone", [publish(3, status=503)], search(5, hit()), search(1, hit())),
     ("listings_are_current", [*SAVED, publish(2, "t2")], get(5, listing("t2")), get(5, listing("t1"))),
     ("listings_are_current", [*SAVED, publish(0.5, "t2")], get(5, listing("t1")), get(5, listing("t3"))),
@@ -123,7 +127,8 @@ CASES = [
     ),
     ("catalogue_is_current", SAVED, catalogue(5, "t1"), catalogue(5)),
     ("catalogue_is_current", REMOVED, catalogue(5), catalogue(5, "t1")),
-    ("abandoned_write_never_overrides", [publish(0, status=ABANDONED), remove(2)], search(5), search(5, hit())),
+    ("removed_is_gone", [publish(2, status=ABANDONED), remove(4)], search(6, hit()), search(0, hit())),
+    ("removals_count_right", SAVED, unmatched_name(0.5), unmatched_name(2)),
     ("removals_count_right", SAVED, remove(2), remove(2, removed=0)),
     ("removals_count_right", REMOVED, remove(5, removed=0), remove(5)),
     ("removals_count_right", [publish(0, publisher="bob")], remove(2, 0, others=1), remove(2, 0)),
@@ -145,6 +150,8 @@ CASES = [
         call("publish", 0, {"error": "unauthorized", "message": "wrong token"}, 401, authorized=False),
         publish(0, authorized=False),
     ),
+    ("requests_are_answered", [TWO_KILLED], publish(1.5, status=BROKEN), publish(3, status=BROKEN)),
+    ("requests_are_answered", [TWO_KILLED], publish(0, status=ABANDONED), publish(0, status=ABANDONED, took=41)),
     ("copies_are_restored", [*SAVED, REST, audit(3, copies=3)], audit(5), audit(5, copies=3)),
     ("copies_are_restored", [*SAVED, REST], audit(5), audit(5, machines=3)),
     ("expectations_are_met", [], Event("expectation", 0, 1), Event("expectation", 0, 1, met=False)),
