@@ -86,6 +86,7 @@ def test_a_rescan_replaces_and_a_name_removes(api, descriptors):
     assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan")["listings"]] == [new["id"]]
     assert api.call("DELETE", "/v1/listings", "name=scan")["removed"] == 1
     api.call("GET", "/v1/images/{id}", image_id=new["id"], status=404)
+    assert api.call("DELETE", "/v1/listings", "name=scan", status=404)["error"] == "not_found"
 
 
 GOOD = np.full((3, 128), 7, np.uint8)

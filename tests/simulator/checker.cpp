@@ -124,6 +124,8 @@ Checker::Leftovers Checker::count_leftovers(Moment now) {
         if (const auto posting = index::Posting::parse(entry);
             posting && posting->value && removed.contains(posting->id.image)) {
           left.insert(posting->id);
+          cluster_.note(fmt::format("word {} keeps posting {} of the removed image {}", text_of(entry.key),
+                                    posting->id.ordinal, text_of(posting->id.image)));
         }
         return true;
       });

@@ -54,7 +54,9 @@ void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& bac
 
 RunTotals totals_of(Simulation& simulation) {
   const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
-  const Checker::Leftovers leftovers = simulation.checker.count_leftovers(simulation.users.next_moment());
+  const Checker::Leftovers leftovers = simulation.cluster.why_unsettled()
+                                           ? Checker::Leftovers()
+                                           : simulation.checker.count_leftovers(simulation.users.next_moment());
   return {.simulated_seconds = static_cast<uint64_t>(simulation.world.now().time_since_epoch() / 1s),
           .datagrams = simulation.world.fabric().datagrams_sent(),
           .writes_acknowledged = simulation.users.writes().complete,

@@ -25,7 +25,8 @@ struct RunTotals {
   uint64_t splits = 0;
   uint64_t merges = 0;
   uint64_t stripes = 0;
-  // Of removed images, and those of them that some store still has at the end. No promise covers the latter.
+  // For runs that end settled: those of removed images, and those of them that are still stored. No promise covers
+  // that.
   uint64_t postings_removed = 0;
   uint64_t postings_left_behind = 0;
 

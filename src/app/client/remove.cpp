@@ -39,8 +39,19 @@ Json remove_at(PeerClient& peer, const std::string& target, const std::string& i
 }
 
 Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
-  return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}),
-                   if_none + "; `mosaic list` shows your names");
+  const std::string hint = if_none + "; `mosaic list` shows your names";
+  try {
+    return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}), hint);
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    if (!peer.was_repeated()) {
+      throw Rejected("not_found", "nothing was removed: " + hint);
+    }
+    // An earlier try, whose answer was lost or busy, may have removed it.
+    return {{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
+  }
 }
 
 }  // namespace

@@ -232,7 +232,14 @@ Reply remove_listings(Call call) {
   if (!name) {
     co_return bad_request("give the name of the listings to remove");
   }
-  co_return respond(co_await call.site.node.publisher().remove_named(*name, std::nullopt, call.deadline()));
+  const auto removal = co_await call.site.node.publisher().remove_named(*name, std::nullopt, call.deadline());
+  // Success would promise that the name stays gone, but a publish that was answered busy may yet bring it.
+  if (removal && removal->removed == 0) {
+    co_return search::Failure{
+        search::Failure::Kind::not_found,
+        "your catalogue has no listing of that name; if its publish was answered busy, remove it by its id"};
+  }
+  co_return respond(removal);
 }
 
 }  // namespace mosaic::app

@@ -164,19 +164,19 @@ Task<bool> Janitor::settle_listings(StoredRecord record) {
   if (listings.empty()) {
     co_return true;
   }
-  if (std::ranges::any_of(listings, &StoredListing::live)) {
-    // At the body's own version: finishing another's publish must not outrank a removal that came after it.
-    const std::optional<Body> body = record.read_body(store_);
-    if (!body) {
-      // Nothing to finish it from. The write was torn, so it was never acknowledged.
-      co_return true;
-    }
-    if (!co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
-      co_return false;
-    }
+  const bool any_live = std::ranges::any_of(listings, &StoredListing::live);
+  const std::optional<Body> body = any_live ? record.read_body(store_) : std::nullopt;
+  if (any_live && !body) {
+    // Nothing to finish it from. The write was torn, so it was never acknowledged.
+    co_return true;
   }
-  // This holder may be the only one that has them. If they died with it, nobody would correct the catalogue.
+  // This holder may be the only one that has them. If they died with it, nobody would ever delete the postings or
+  // correct the catalogue.
   if (!co_await save_as_they_stand(id, listings)) {
+    co_return false;
+  }
+  // At the body's own version: finishing another's publish must not outrank a removal that came after it.
+  if (body && !co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
     co_return false;
   }
   dht::Batch catalogue_entries;

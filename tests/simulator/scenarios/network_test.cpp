@@ -111,7 +111,7 @@ TEST(Network, HandoverResumesFromWhatWasSavedAndNotFromWhatWasSent) {
   EXPECT_EQ(cluster.running().front()->node->index().status().stripes, 1);
 }
 
-TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntry) {
+TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntryOrPosting) {
   Simulation simulation(1, {.peers = 8});
   Cluster& cluster = simulation.cluster;
   Users& users = simulation.users;
@@ -133,6 +133,7 @@ TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntry) {
     ASSERT_EQ(simulation.world.run(users.remove(publisher, *image)), Answer::complete);
   }
   expect_recovery(simulation);
+  EXPECT_EQ(simulation.checker.count_leftovers(users.next_moment()).left, 0);
 }
 
 // The checks must be able to fail. These go beyond what the network tolerates.
