@@ -23,7 +23,8 @@ using Parser = http::request_parser<http::string_body>;
 
 // Beast reads 512 bytes at a time into a buffer with no room reserved.
 constexpr size_t kHeaderReadBytes = 2048;
-constexpr size_t kBodyReadBytes = size_t{64} * 1024;
+// Also the buffer's limit, which alone bounds a chunk's first line and the trailer. Beast throws on a field of 64 KiB.
+constexpr size_t kBodyReadBytes = size_t{60} * 1024;
 constexpr size_t kSmallBodyBytes = size_t{1} << 20;
 constexpr Duration kAcceptPause = 100ms;
 
@@ -195,11 +196,16 @@ class Connection {
       co_await send("HTTP/1.1 100 Continue\r\n\r\n");
     }
     parser_->eager(true);
+    // One read may take in any number of chunks.
+    parser_->body_limit(limit.bytes);
     buffer_.reserve(kBodyReadBytes);
     while (!failure && !parser_->is_done()) {
       allow(shared_.limits.stall_time);
       if (const ErrorCode error =
               co_await Io([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
+        if (error == http::error::body_limit) {
+          co_return too_large(limit);
+        }
         co_return bad_request(fmt::format("the body was cut off or malformed after {} bytes; send it again",
                                           parser_->get().body().size()));
       }
@@ -225,7 +231,7 @@ class Connection {
 
   Shared& shared_;
   tcp::socket socket_;
-  boost::beast::flat_buffer buffer_;
+  boost::beast::flat_buffer buffer_{kBodyReadBytes};
   std::optional<Parser> parser_;
   size_t body_bytes_held_ = 0;
   Time deadline_ = Time::max();

@@ -32,13 +32,17 @@ class Server : public testing::Test, private HttpService {
     std::filesystem::remove_all(folder_);
   }
 
-  // Announces a body on a connection that stays open, and returns the status that the server first sends.
-  std::string announce(size_t bytes) {
+  // Sends on a new connection that stays open, and returns the status that the server first sends.
+  std::string status_for(const std::string& request) {
     asio::ip::tcp::socket& socket = clients.emplace_back(client_io_);
     socket.connect({asio::ip::address_v4::loopback(), server_.address().port});
-    asio::write(socket, asio::buffer("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " +
-                                     std::to_string(bytes) + "\r\n\r\n"));
+    asio::write(socket, asio::buffer(request));
     return next_status(socket);
+  }
+
+  std::string announce(size_t bytes) {
+    return status_for("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " + std::to_string(bytes) +
+                      "\r\n\r\n");
   }
 
   static std::string next_status(asio::ip::tcp::socket& socket) {
@@ -79,6 +83,22 @@ TEST_F(Server, LargeUploadsLeaveRoomForSmallOnesAndGiveTheirsBack) {
   clients[0].shutdown(asio::socket_base::shutdown_send);
   EXPECT_EQ(next_status(clients[0]), "400");
   EXPECT_EQ(announce(2 * kMiB), "100");
+}
+
+// Beast's own limits cover neither a chunk's first line nor the trailer.
+TEST_F(Server, TheFramingOfAChunkedBodyIsBounded) {
+  const std::string head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string padding(kMiB, 'x');
+  EXPECT_EQ(status_for(head + "1;note=x\r\na\r\n0\r\nNote: x\r\n\r\n"), "200");
+  EXPECT_EQ(status_for(head + "1;note=" + padding + "\r\na\r\n0\r\n\r\n"), "400");
+  EXPECT_EQ(status_for(head + "1\r\na\r\n0\r\nNote: " + padding + "\r\n\r\n"), "400");
+  EXPECT_EQ(status_for(head + "800001\r\n"), "413");
+}
+
+// Beast stores a field's name and value with 16-bit lengths, and throws beyond them.
+TEST_F(Server, ATrailerTooLongForBeastIsRefused) {
+  const std::string head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  EXPECT_EQ(status_for(head + "0\r\nNote: " + std::string(70'000, 'x') + "\r\n\r\n"), "400");
 }
 
 }  // namespace
