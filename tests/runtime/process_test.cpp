@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
+#include <fstream>
 #include <thread>
 
 namespace mosaic::real {
@@ -100,6 +102,13 @@ TEST_F(RealProcess, MappingOutlivesItsFile) {
   EXPECT_EQ(runtime().disk.map("list")->bytes(), "");
   runtime().disk.remove("list");
   EXPECT_EQ(mapping->bytes(), "kept");
+}
+
+TEST_F(RealProcess, NamesAMappedFileThatCannotBeRead) {
+  std::ofstream(folder / "data/list") << "lost";
+  const auto mapping = runtime().disk.map("list");
+  std::filesystem::resize_file(folder / "data/list", 0);
+  EXPECT_EXIT(std::exit(mapping->bytes().front()), testing::KilledBySignal(SIGBUS), "cannot read /.*/data/list: ");
 }
 
 TEST_F(RealProcess, WorksOffThePeersThread) {

@@ -8,6 +8,7 @@
 
 #include "runtime/check.h"
 #include "runtime/real/folder_disk.h"
+#include "runtime/real/mapping_faults.h"
 #include "runtime/real/udp_socket.h"
 
 namespace mosaic::real {
@@ -94,6 +95,7 @@ Process::Process(const Options& options) : parts_(std::make_unique<Parts>(option
   // Left to adapt, glibc raises these limits to 32 MiB and more, and keeps the buffers of every merge for good.
   mallopt(M_MMAP_THRESHOLD, 512 << 10);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  explain_mapping_faults();
 }
 
 Process::~Process() = default;
