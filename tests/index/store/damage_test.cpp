@@ -228,5 +228,21 @@ TEST(StoreDamage, AMergeDoesNotCarryDamageIntoANewFile) {
   EXPECT_EQ(rig.losses.size(), 1);
 }
 
+// A power cut may lose a frame and keep a later one, if neither was synced.
+TEST(StoreDamage, AListIsKeptUntilTheEntryThatEndsItIsDurable) {
+  StoreRig rig;
+  fill(rig);
+  const std::string log = rig.files(".log").back();
+  const size_t durable_bytes = rig.host.disk().map(log)->bytes().size();
+
+  rig.host.disk().set_latency(1h, 1h);
+  ASSERT_TRUE(rig.store->apply(batch_of(kWord, kFateName, static_cast<uint64_t>(dht::Version::final), "plan")));
+  rig.settle();
+  rig.crash();
+  rig.host.disk().damage(log, durable_bytes);
+  rig.open();
+  EXPECT_TRUE(rig.contents() == rig.model);
+}
+
 }  // namespace
 }  // namespace mosaic::index::testing
