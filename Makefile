@@ -16,7 +16,7 @@ TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -
   $(shell find tests/promises -name '*.py' -not -name 'test_*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test lint format demo bench deb clean
+.PHONY: programs configure test sanitize lint format demo bench deb clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -31,9 +31,20 @@ test: configure
 	ctest --test-dir build -j $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest
 
+# The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
+sanitize: sanitize-address sanitize-thread
+
+sanitize-%:
+	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES) libclang-rt-19-dev
+	@test -f build-$*/build.ninja || cmake --preset $*
+	ninja -C build-$* -j $(JOBS)
+	ctest --test-dir build-$* -j $(JOBS) --output-on-failure --exclude-regex '^model_'
+	MOSAIC_PROGRAM=$(CURDIR)/build-$*/bin/mosaic $(PYTHON) -m pytest --ignore tests/end_to_end/test_package.py
+
 lint: programs $(RUFF)
 	@scripts/install-packages $(LINT_PACKAGES)
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) scripts/check_layers.py
 	$(RUFF) check
 	$(RUFF) format --check
 	$(PYTHON) -m mypy $(TYPED_PYTHON)

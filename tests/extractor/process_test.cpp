@@ -8,6 +8,7 @@
 #include <latch>
 
 #include "app/extraction/extraction_queue.h"
+#include "runtime/sanitizers.h"
 #include "tests/extractor/pictures.h"
 
 namespace mosaic::extractor {
@@ -51,6 +52,9 @@ TEST(Extractor, ReadsAFileAsItReadsItsBytes) {
 }
 
 TEST(Extractor, NamesTheMemoryLimitAndCarriesOn) {
+  if (kHasShadowMemory) {
+    GTEST_SKIP() << "a sanitized extractor has no memory limit";
+  }
   app::Extractor extractor({.memory_limit_mib = 400});
   // A progressive JPEG is decoded whole, at two bytes for each sample.
   std::string jpeg = saved_as(discs(1), ".jpg[interlace,strip]");

@@ -17,6 +17,7 @@
 #include <system_error>
 #include <utility>
 
+#include "runtime/sanitizers.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app {
@@ -60,7 +61,9 @@ class Extractor::Process {
     spawn(options.program, OwnedDescriptor(ends[1]));
     const rlimit memory{options.memory_limit_mib << 20, options.memory_limit_mib << 20};
     const rlimit none{0, 0};
-    prlimit(pid_, RLIMIT_DATA, &memory, nullptr);
+    if (!kHasShadowMemory) {
+      prlimit(pid_, RLIMIT_DATA, &memory, nullptr);
+    }
     prlimit(pid_, RLIMIT_CORE, &none, nullptr);
   }
 
