@@ -39,7 +39,7 @@ lookups on seed 1:
 | a fit of those, every level and every squared level (268 weights) | 0.968 |
 
 Our reading is that such a descriptor belongs to a blob that dominates its surroundings, so it is detected again, and
-that a crop or a tilt disturbs the outer patches first. Four features do as well as 268, so `promise` in
+that a crop or a tilt disturbs the outer patches first. Four features do as well as 268, so the promise in
 `search/query/pruning.cpp` is 12 x inner levels - 4 x outer levels - 250 x blank patches + 3 x margin. Fitting again on
 seed 2 gives 12, -3.9, -280 and 3.8. With 33,000 words the margin's fitted weight is 18, but on seed 1 weights of 3, 6
 and 12 gave the same recall there, and 12 lost a point with 64 words.

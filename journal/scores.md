@@ -31,7 +31,11 @@ threshold that 3% of noise passes, 96.2% of originals pass instead of 94.3%. On 
 | 0.33 | 0.962 | 0.050 | always worth a read |
 | 1 | 0.896 | 0.002 | |
 
-So 63% of the searches that match nothing read no candidate. Making it 95% would cost a point of hard recall.
+From this we concluded that most searches that match nothing would read no candidate. **That was wrong.** The copy set's
+synthetic distractors are smooth, and understate chance. Through a network of 3,200 real photographs, 1,000 other
+photographs read 3.6 records each. We first blamed the rule for many copies, and tightening it changed nothing: the
+votes were simply twice as high, in a smooth tail. So both thresholds now rise with the votes of the sixth candidate,
+which brought the reads down to 1.3 (median 1) and left hard recall on the copy set within its noise.
 
 ## Scores
 
@@ -52,6 +56,19 @@ nearer of the two second neighbours, or 500. With 160 lookups and 8 candidates:
 1.2 and `copy` at 5. A collection of tight clusters could lift noise above 5, so a weak `copy` must also have stood out
 in the index.
 
+A few originals are weaker than 1.2 but stand out in the index, so enough votes vouch for a weight of 0.4. That buys
+recall with faint results for queries that match nothing:
+
+| votes that vouch | hard recall among 3,200 photographs (534 queries) | other photographs that get any result |
+| --- | --- | --- |
+| 0.7 | 0.981 | 15% |
+| **0.55** | 0.985 | 20% |
+| 0.4 | 0.989 | 33% |
+
+Four in five of those results score below 0.2. Such a result is dropped whenever there is a better one. 0.7% of 3,200
+unpublished photographs get a false `copy` from bare descriptors. The same few published pictures recur in them with 10
+to 65 matches, as a shared credit line would; we did not look at the pictures.
+
 The first comparison took 370 to 600 us a candidate on the busy test machine, with one pass over packed codes for each
 query code. Unpacking both images once and multiplying in 4 x 32 tiles takes 80.
 
@@ -61,7 +78,7 @@ When all four hits are copies none is distinct. A hit that is close on an absolu
 of the weight. That was not enough, for three reasons that the tests in `scenarios/search_test.cpp` and the simulator
 cover:
 
-- Among hundreds of copies each lookup returns different ones, and none passes a threshold. So when lookups are crowded
+- Among hundreds of copies each lookup returns different ones, and none passes a threshold. So when the last hits are close
   the search reads two weak candidates, and each that proves to be a copy earns eight more a reading.
 - Among copies of falling quality every lookup returns the same four. So while results are lacking, up to 24 lookups
   whose hits are all accounted for are asked again for more than `k`. The same uncovers a live image behind removed ones.
