@@ -53,8 +53,8 @@ def main() -> None:
             rates = ("--searches", searches, "--publishes", publishes, "--removals", 0)
             return network.load("--images", images, "--duration", seconds, *rates)
 
-        preload = network.load("preload", "--images", images)
-        time.sleep(20)
+        preload = network.load("preload", "--images", images, "--concurrency", peers // 4)
+        time.sleep(40)  # for the splits and moves that follow
         words = network.peers[0].status()["vocabulary"]["words"]
         print(f"{images} images took {preload['seconds']:.1f} s; {words} words", flush=True)
 
