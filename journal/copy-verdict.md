@@ -16,15 +16,30 @@ A grid is laid over the part where the two pictures overlap under the placement 
 | 2. A cell agrees by the share of its keypoints that are inliers. The grid's size follows the keypoints | 1 of 10,920 | 84 |
 | 3. The same, after features were spread better, and two harder overlays were added | wide frame 106 of 1,560, central badge 7 | 55 of 4,200 |
 | 4. The less of two means: the whole grid, and a narrow window on its middle | 0 of 14,040; but 10 of 118,040 once edited queries were paired with the strangers too | 137 |
-| **5. The worst of five windows, and few inliers need more spread** | **0 of 118,040** | **125** |
+| 5. The worst of five windows, and few inliers need more spread | 0 of 118,040 | 125 |
+| **6. Keypoints weigh by size, blank parts count, one window follows the inliers** | **1 of 118,040** | **161** |
 
 Rule 1 was the obvious one and failed badly: few inliers gave a coarse grid, which a frame fills. Each later rule looked
-finished until the test got harder, so trust rule 5 only for overlays like those in `edits.py`.
+finished until the test got harder, so trust rule 6 only for overlays like those in `edits.py`.
 
-Of rule 5's misses, 48 have an opaque badge over the middle and 22 a watermark tiled all over. "Everything matches but
-the middle" describes both a badge on a copy and two paintings in one wide frame. We chose against false copies: the
-badged picture is then `similar`, and its score still puts it first. The strangers' greatest spread is about 0.35
-against a threshold of 0.37, so the margin is thin; the true copies' median is 0.8.
+Rule 5 looks better here, but only on the photographs that made it. On 300 new ones it called 98.7% of easy edits copies,
+short of the 99% wanted, and gave 41 false copies among pairs with a shared overlay. Nearly all were pictures with little
+detail, for opposite reasons:
+
+- Their small keypoints are JPEG noise, never match, and were taken as evidence against a true copy. Now a keypoint under
+  2% of the picture counts by its area.
+- A picture ended where its keypoints ended, so a badge on a black picture passed for a crop of any picture with that
+  badge. Now the picture's real size is used. That moved the overlap's middle off the frame on a wall (45 false copies),
+  so one window follows the inliers instead. Following them with all five let colour charts through (40).
+
+On that second set rule 6 gave 4 false copies and missed 1 easy edit in 300. Its price is fewer `copy` verdicts for small
+paintings on a wall (92.5% against 96%).
+
+Of rule 6's misses, 70 have an opaque badge over the middle and 23 a watermark tiled all over. "Everything matches but the
+middle" describes both a badge on a copy and two paintings in one wide frame. We chose against false copies: the badged
+picture is then `similar`, and its score still puts it first. The strangers' tail crosses the threshold of 0.37, while
+the true copies' median is about 0.8. Comparing a few hundred grey levels under the placement would see blank areas
+properly, and is the next thing to try.
 
 What did not help: weighing a cell by the keypoints that both pictures have there (a sky against a texture then says
 nothing: 83 false copies against 1); a finer grid when inliers are many; subtracting a coarse grid's blur.
@@ -47,3 +62,8 @@ distance. A second placement is tried if the first gives no copy, because the fi
 
 The first run found every edit first for 96% or more, except two paintings on a wall: 73%. With `k=60` it was 97%, so
 pruning was not the cause. The 40 published photographs of the same wall outvoted the paintings and filled the shortlist.
+Descriptors that match a verified overlay now stop voting (`Shortlist::mark_overlays`), which gave 96.5%.
+
+On a third set it was 89.3% again, whatever `k` or `exhaustive`. The second painting had just missed the verdict, scored
+about 0.15, and was dropped as faint. Scores below a copy's now measure how nearly the spread sufficed, which gave 96.0%.
+Since that set had then shaped the score, docs/matching.md reports a fourth, run once.
