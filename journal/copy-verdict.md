@@ -17,7 +17,7 @@ A grid is laid over the part where the two pictures overlap under the placement 
 | 3. The same, after features were spread better, and two harder overlays were added | wide frame 106 of 1,560, central badge 7 | 55 of 4,200 |
 | 4. The less of two means: the whole grid, and a narrow window on its middle | 0 of 14,040; but 10 of 118,040 once edited queries were paired with the strangers too | 137 |
 | 5. The worst of five windows, and few inliers need more spread | 0 of 118,040 | 125 |
-| **6. Keypoints weigh by size, blank parts count, one window follows the inliers** | **1 of 118,040** | **161** |
+| **6. Keypoints weigh by size, blank parts count, one window follows the inliers** | **1 of 118,040** | **166** |
 
 Rule 1 was the obvious one and failed badly: few inliers gave a coarse grid, which a frame fills. Each later rule looked
 finished until the test got harder, so trust rule 6 only for overlays like those in `edits.py`.
