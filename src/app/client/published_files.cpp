@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <cstdlib>
 #include <sstream>
 
+#include "app/user_folders.h"
 #include "runtime/hash.h"
 
 namespace mosaic::app::client {
@@ -16,18 +16,10 @@ namespace fs = std::filesystem;
 // About five million files. A larger cache is begun again.
 constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
 
-fs::path cache_folder() {
-  if (const char* cache = std::getenv("XDG_CACHE_HOME")) {
-    return fs::path(cache) / "mosaic";
-  }
-  const char* home = std::getenv("HOME");
-  return home == nullptr ? fs::path() : fs::path(home) / ".cache/mosaic";
-}
-
 }  // namespace
 
 PublishedFiles::PublishedFiles() {
-  const fs::path folder = cache_folder();
+  const fs::path folder = user_cache_folder();
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) {

@@ -1,7 +1,6 @@
 #include "app/peer/secret_files.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 #include <sodium.h>
 #include <unistd.h>
 
@@ -56,19 +55,6 @@ void sync_folder_of(const fs::path& file) {
 }
 
 }  // namespace
-
-fs::path user_config_folder() {
-  if (const char* config = std::getenv("XDG_CONFIG_HOME"); config != nullptr && *config != '\0') {
-    return fs::path(config) / "mosaic";
-  }
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
-    return fs::path(home) / ".config" / "mosaic";
-  }
-  if (const passwd* user = getpwuid(getuid())) {
-    return fs::path(user->pw_dir) / ".config" / "mosaic";
-  }
-  throw std::runtime_error("HOME is not set, so there is no default place for the token and the publisher key");
-}
 
 std::optional<std::string> read_secret(const fs::path& file) {
   if (!fs::exists(file)) {

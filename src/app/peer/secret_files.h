@@ -6,11 +6,11 @@
 #include <string>
 #include <string_view>
 
+#include "app/user_folders.h"
+
 namespace mosaic::app {
 
-// $XDG_CONFIG_HOME/mosaic or ~/.config/mosaic. The token and the publisher key live here unless a peer is told
-// otherwise, so that commands find the token, and the key outlives a lost data folder.
-std::filesystem::path user_config_folder();
+// Outside the data folder, so that commands find the token, and the key outlives a lost data folder.
 inline std::filesystem::path default_token_file() { return user_config_folder() / "token"; }
 inline std::filesystem::path default_publisher_key_file() { return user_config_folder() / "publisher.key"; }
 
