@@ -121,24 +121,12 @@ void Directory::report_staying() { parts_->peers.report_staying(); }
 size_t Directory::peer_count() const { return peers().count(); }
 std::vector<PeerInfo> Directory::peers_near(Key key, size_t count) const { return peers().near(key, count); }
 std::vector<PeerInfo> Directory::random_peers(size_t count) const { return peers().sample(count); }
-size_t Directory::peers_on_this_machine() const { return std::max<size_t>(1, peers().count_on_this_machine()); }
 
 std::vector<Directory::ListedPeer> Directory::list_peers(PeerId from, size_t count) const {
   std::vector<ListedPeer> listed;
   peers().rows().ascend({static_cast<uint64_t>(from), 0}, [&](const PeerRow& row) {
     if (listed.size() < count) {
       listed.push_back({row.info, row.gone()});
-    }
-    return listed.size() < count;
-  });
-  return listed;
-}
-
-std::vector<Route> Directory::list_routes(Key from, size_t count) const {
-  std::vector<Route> listed;
-  routes().rows().ascend({static_cast<uint64_t>(from), 0}, [&](const RouteRow& row) {
-    if (listed.size() < count) {
-      listed.push_back(parts_->expand(row));
     }
     return listed.size() < count;
   });

@@ -65,13 +65,9 @@ class Directory {
   std::vector<PeerInfo> peers_near(Key key, size_t count) const;
   // Up to `count` distinct peers.
   std::vector<PeerInfo> random_peers(size_t count) const;
-  // At least 1.
-  size_t peers_on_this_machine() const;
 
   // For the network view: up to `count` peers in ring order, starting at `from`.
   std::vector<ListedPeer> list_peers(PeerId from, size_t count) const;
-  // Up to `count` routes in ring order, starting at `from`.
-  std::vector<Route> list_routes(Key from, size_t count) const;
 
   // For readers that cannot afford the copies that `route` makes.
   const PeerTable& peers() const;

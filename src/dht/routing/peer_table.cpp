@@ -98,23 +98,18 @@ void PeerTable::answer_claim_about_self(PeerRow claim) {
 void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && !old->gone()) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
-    tally(*old, -1);
+    --alive_;
   }
   if (row.gone()) {
     gossip_.announce(TopicId::peers, row.fact());
   } else {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
-    tally(row, 1);
+    ++alive_;
   }
   rows_.put(row);
   if (on_change_) {
     on_change_();
   }
-}
-
-void PeerTable::tally(const PeerRow& row, int change) {
-  alive_ += change;
-  on_this_machine_ += row.info.machine == self_.machine ? change : 0;
 }
 
 void PeerTable::scan(Range places, const Visitor& visit) const {

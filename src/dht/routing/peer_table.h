@@ -47,7 +47,6 @@ class PeerTable : public Topic {
 
   // These leave out peers that are gone.
   size_t count() const { return alive_; }
-  size_t count_on_this_machine() const { return on_this_machine_; }
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
   // Takes a pass over the table.
@@ -61,7 +60,6 @@ class PeerTable : public Topic {
   void consider(PeerRow claim);
   void answer_claim_about_self(PeerRow claim);
   void store(const PeerRow& row);
-  void tally(const PeerRow& row, int change);
 
   Runtime& runtime_;
   Gossip& gossip_;
@@ -71,7 +69,6 @@ class PeerTable : public Topic {
   std::function<void()> on_change_;
   RingTable<PeerRow> rows_;
   size_t alive_ = 0;
-  size_t on_this_machine_ = 0;
 };
 
 }  // namespace mosaic::dht

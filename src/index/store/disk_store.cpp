@@ -220,10 +220,6 @@ void DiskStore::scan_prefix(dht::Key key, std::string_view prefix, const Visitor
   }
 }
 
-void DiskStore::scan_kind(char kind, dht::Key first, dht::Key last, const Visitor& visit) {
-  parts_->contents.values().scan({.kind = static_cast<ValueTable::Kind>(kind), .key = first, .last = last}, visit);
-}
-
 void DiskStore::scan_names(char kind, dht::Key first, dht::Key last, const Visitor& visit) {
   parts_->contents.values().scan(
       {.kind = static_cast<ValueTable::Kind>(kind), .key = first, .last = last, .with_values = false}, visit);

@@ -73,9 +73,7 @@ class DiskStore final : public dht::Store {
   // Visits the key's entries whose names start with `prefix`, in order.
   void scan_prefix(dht::Key key, std::string_view prefix, const Visitor& visit);
   // Visits the entries of one kind other than postings, in order, from key `first` to key `last` inclusive. It costs
-  // nothing for entries of other kinds.
-  void scan_kind(char kind, dht::Key first, dht::Key last, const Visitor& visit);
-  // Like `scan_kind`, but from memory alone: every value is given as empty.
+  // nothing for entries of other kinds, and reads only memory: every value is given as empty.
   void scan_names(char kind, dht::Key first, dht::Key last, const Visitor& visit);
   // Entries of a kind other than postings, without those whose value is empty.
   uint64_t count_of_kind(char kind) const;

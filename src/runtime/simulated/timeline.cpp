@@ -26,7 +26,6 @@ bool Timeline::step(Time limit) {
     now_ = std::max(now_, limit);
     return false;
   }
-  ++events_run_;
   event();
   return true;
 }

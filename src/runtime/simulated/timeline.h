@@ -18,13 +18,11 @@ class Timeline final : public Clock {
 
   // Runs the next event that is due by `limit`. If there is none, moves time to `limit` and returns false.
   bool step(Time limit);
-  uint64_t events_run() const { return events_run_; }
 
  private:
   Time now_;
   TimerQueue timers_;
   std::deque<std::function<void()>> posted_;
-  uint64_t events_run_ = 0;
 };
 
 }  // namespace mosaic::simulated

@@ -174,17 +174,5 @@ TEST(Directory, ARestartedNetworkNeedsNoContacts) {
   EXPECT_TRUE(network.await_all(counts(11), 20s));
 }
 
-TEST(Directory, CountsThePeersOfThisMachine) {
-  RoutingNetwork network(9);
-  for (const uint32_t machine : {1, 1, 1, 2}) {
-    network.add({.machine = machine});
-  }
-  ASSERT_TRUE(network.await_all(counts(4), 2s));
-  EXPECT_EQ(network[0].directory.peers_on_this_machine(), 3);
-  EXPECT_EQ(network[3].directory.peers_on_this_machine(), 1);
-  network[0].directory.report_gone(network.info(1));
-  EXPECT_EQ(network[0].directory.peers_on_this_machine(), 2);
-}
-
 }  // namespace
 }  // namespace mosaic::dht::testing
