@@ -191,6 +191,34 @@ TEST_F(Searching, ARegionPicksOneOfTwoPicturesSideBySide) {
   EXPECT_EQ(ask(original, {.region = right}).failure().kind, Kind::bad_request);
 }
 
+TEST_F(Searching, PicturesThatShareACaptionDoNotCrowdOutTheOriginal) {
+  const auto add = [&](vision::Features picture, size_t count, uint32_t top, uint32_t height) {
+    for (const vision::Descriptor& descriptor : fresh(count)) {
+      picture.descriptors.push_back(descriptor);
+      picture.keypoints.push_back(
+          {static_cast<uint16_t>(random()), static_cast<uint16_t>(top + (random() % height)), 160, 0});
+    }
+    return picture;
+  };
+  const vision::Features caption = add({.width = 400, .height = 400}, 160, 62000, 3000);
+  for (int i = 0; i < 14; ++i) {
+    publish(add(caption, 60, 0, 60000));
+  }
+  const vision::Features query = add(caption, 20, 0, 60000);
+  const ImageId id = publish(vision::Features{.descriptors = {query.descriptors.begin() + 160, query.descriptors.end()},
+                                              .keypoints = {query.keypoints.begin() + 160, query.keypoints.end()},
+                                              .width = 400,
+                                              .height = 400});
+  // Too blurred to be obvious from any one lookup.
+  vision::Features blurred = query;
+  const Descriptors painting =
+      vision::edited({query.descriptors.begin() + 160, query.descriptors.end()}, 24, 0, random);
+  std::ranges::copy(painting, blurred.descriptors.begin() + 160);
+
+  const SearchAnswer answer = *ask({.image = blurred, .options = {.k = 1}});
+  EXPECT_EQ(answer.results.at(0).record.id, id);
+}
+
 TEST_F(Searching, RefusesOptionsOutOfRange) {
   for (const SearchOptions& options :
        std::vector<SearchOptions>{{.k = 0},
