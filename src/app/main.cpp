@@ -1,5 +1,7 @@
 // The `mosaic` program. A command fails by throwing: an exception's text is printed and the exit code is 1, while
 // CLI::RuntimeError exits with its code and prints nothing.
+#include <sodium.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdio>
@@ -9,10 +11,12 @@
 #include "app/cluster/commands.h"
 #include "app/load/commands.h"
 #include "app/peer/commands.h"
+#include "runtime/check.h"
 
 namespace {
 
 int run(int argc, char** argv) {
+  mosaic::check(sodium_init() >= 0, "libsodium starts");
   CLI::App program("Search by image on a network of peers.", "mosaic");
   program.set_version_flag("--version", MOSAIC_VERSION);
   program.require_subcommand(1);
