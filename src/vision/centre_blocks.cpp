@@ -8,6 +8,8 @@
 #include <immintrin.h>
 #endif
 
+#include "vision/instruction_sets.h"
+
 namespace mosaic::vision {
 namespace {
 
@@ -128,9 +130,6 @@ size_t pick_portable(std::span<const Rank> ranks, std::span<Rank> least) { retur
 
 #ifdef __x86_64__
 
-#define MOSAIC_AVX2 [[gnu::target("avx2")]]
-#define MOSAIC_AVX512 [[gnu::target("avx512f,avx512bw,avx512vl,avx512vnni")]]
-
 MOSAIC_AVX2 inline void products_avx2(const Query& query, const CentreBlock& block, Lanes& products) {
   const __m256i low_half = _mm256_set1_epi8(kLowHalf);
   for (size_t offset = 0; offset < sizeof products; offset += sizeof(__m256i)) {
@@ -207,11 +206,10 @@ void CentreBlock::append(std::vector<CentreBlock>& blocks, std::span<const Code>
 std::vector<BlockKernels> supported_block_kernels() {
   std::vector<BlockKernels> kernels;
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
-      __builtin_cpu_supports("avx512vnni")) {
+  if (has_avx512()) {
     kernels.push_back({"avx512_vnni", rank_avx512, nearest_avx512, pick_avx512});
   }
-  if (__builtin_cpu_supports("avx2")) {
+  if (has_avx2()) {
     kernels.push_back({"avx2", rank_avx2, nearest_avx2, pick_avx2});
   }
 #endif

@@ -8,6 +8,8 @@
 #include <immintrin.h>
 #endif
 
+#include "vision/instruction_sets.h"
+
 namespace mosaic::vision {
 namespace {
 
@@ -83,9 +85,6 @@ void fill_tile_portable(const UnpackedCode* rows, const ColumnBlock& columns, in
 }
 
 #ifdef __x86_64__
-
-#define MOSAIC_AVX2 [[gnu::target("avx2")]]
-#define MOSAIC_AVX512 [[gnu::target("avx512f,avx512bw,avx512vl,avx512vnni")]]
 
 MOSAIC_AVX2 Code encode_avx2(const Descriptor& descriptor) { return encode_by_thresholds(descriptor); }
 
@@ -258,11 +257,10 @@ void ColumnBlock::set(size_t column, const UnpackedCode& code) {
 std::vector<Kernels> supported_kernels() {
   std::vector<Kernels> kernels;
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
-      __builtin_cpu_supports("avx512vnni")) {
+  if (has_avx512()) {
     kernels.push_back({"avx512_vnni", encode_avx512, distance_avx512, distances_avx512, fill_tile_avx512});
   }
-  if (__builtin_cpu_supports("avx2")) {
+  if (has_avx2()) {
     kernels.push_back({"avx2", encode_avx2, distance_avx2, distances_avx2, fill_tile_avx2});
   }
 #endif

@@ -15,6 +15,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "app/asio_completion.h"
 #include "app/peer/addresses.h"
 
 namespace mosaic::app {
@@ -29,24 +30,6 @@ using Connection = beast::basic_stream<tcp, asio::io_context::executor_type>;
 constexpr size_t kMaxIdleConnections = 4096;
 constexpr size_t kMaxResponseBytes = size_t{256} << 20;
 constexpr size_t kFirstReadBytes = 8192;
-
-// Awaits the Asio operation that `start` begins when given a handler.
-template <typename Start>
-struct Completion {
-  explicit Completion(Start starter) : start(std::move(starter)) {}
-
-  bool await_ready() const { return false; }
-  void await_suspend(std::coroutine_handle<> waiter) {
-    start([this, waiter](beast::error_code result, auto... /*bytes*/) {
-      error = result;
-      waiter.resume();
-    });
-  }
-  beast::error_code await_resume() const { return error; }
-
-  Start start;
-  beast::error_code error;
-};
 
 std::string head_of(Address peer, const ClientRequest& request, const std::string& token) {
   std::string head = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", request.method, request.target,

@@ -9,6 +9,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <list>
 
+#include "app/asio_completion.h"
 #include "runtime/future.h"
 
 namespace mosaic::app {
@@ -27,26 +28,6 @@ constexpr size_t kHeaderReadBytes = 2048;
 constexpr size_t kBodyReadBytes = size_t{60} * 1024;
 constexpr size_t kSmallBodyBytes = size_t{1} << 20;
 constexpr Duration kAcceptPause = 100ms;
-
-// `co_await Io([&](auto done) { socket.async_x(..., done); })` yields the operation's error.
-template <typename Start>
-class [[nodiscard]] Io {
- public:
-  explicit Io(Start start) : start_(std::move(start)) {}
-
-  bool await_ready() const { return false; }
-  void await_suspend(std::coroutine_handle<> waiter) {
-    start_([this, waiter](ErrorCode error, auto... /*bytes*/) {
-      error_ = error;
-      waiter.resume();
-    });
-  }
-  ErrorCode await_resume() const { return error_; }
-
- private:
-  Start start_;
-  ErrorCode error_;
-};
 
 HttpRequest head_of(const Parser& parser) {
   const auto& message = parser.get();
@@ -105,7 +86,7 @@ class Connection {
     buffer_.clear();
     allow(shared_.limits.stall_time);
     while (!error && shared_.clock.now() < deadline_) {
-      error = co_await Io([&](auto done) { socket_.async_read_some(buffer_.prepare(kBodyReadBytes), done); });
+      error = co_await Completion([&](auto done) { socket_.async_read_some(buffer_.prepare(kBodyReadBytes), done); });
     }
   }
 
@@ -129,7 +110,7 @@ class Connection {
     buffer_.reserve(kHeaderReadBytes);
     allow(shared_.limits.idle_time);
     if (const ErrorCode error =
-            co_await Io([&](auto done) { http::async_read_header(socket_, buffer_, *parser_, done); })) {
+            co_await Completion([&](auto done) { http::async_read_header(socket_, buffer_, *parser_, done); })) {
       if (error == http::error::header_limit) {
         co_await refuse_and_close(
             {Failure::Kind::too_large,
@@ -202,7 +183,7 @@ class Connection {
     while (!failure && !parser_->is_done()) {
       allow(shared_.limits.stall_time);
       if (const ErrorCode error =
-              co_await Io([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
+              co_await Completion([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
         if (error == http::error::body_limit) {
           co_return too_large(limit);
         }
@@ -220,7 +201,7 @@ class Connection {
       rest.remove_prefix(socket_.write_some(asio::buffer(rest), error));
       if (error == asio::error::would_block) {
         allow(shared_.limits.stall_time);
-        error = co_await Io([&](auto done) { socket_.async_wait(tcp::socket::wait_write, done); });
+        error = co_await Completion([&](auto done) { socket_.async_wait(tcp::socket::wait_write, done); });
       }
       if (error) {
         co_return false;
@@ -303,7 +284,7 @@ Task<> HttpServer::serve(HttpService* service) {
   Connections connections({listener_->clock, *service, listener_->limits});
   for (;;) {
     tcp::socket socket(listener_->acceptor.get_executor());
-    if (connections.full() || co_await Io([&](auto done) { listener_->acceptor.async_accept(socket, done); })) {
+    if (connections.full() || co_await Completion([&](auto done) { listener_->acceptor.async_accept(socket, done); })) {
       co_await Sleep(listener_->clock, kAcceptPause);
     } else {
       connections.add(std::move(socket));

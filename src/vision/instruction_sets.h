@@ -1,0 +1,20 @@
+// The x86 extensions that this layer's kernels are compiled for, each beside the test of whether the processor has it.
+#pragma once
+
+#ifdef __x86_64__
+
+#define MOSAIC_AVX2 [[gnu::target("avx2")]]
+#define MOSAIC_AVX512 [[gnu::target("avx512f,avx512bw,avx512vl,avx512vnni")]]
+
+namespace mosaic::vision {
+
+inline bool has_avx2() { return __builtin_cpu_supports("avx2"); }
+
+inline bool has_avx512() {
+  return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+         __builtin_cpu_supports("avx512vnni");
+}
+
+}  // namespace mosaic::vision
+
+#endif
