@@ -35,7 +35,7 @@ test: configure
 sanitize: sanitize-address sanitize-thread
 
 sanitize-%:
-	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES) libclang-rt-19-dev
+	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES) libclang-rt-19-dev llvm-19
 	@test -f build-$*/build.ninja || cmake --preset $*
 	ninja -C build-$* -j $(JOBS)
 	ctest --test-dir build-$* -j $(JOBS) --output-on-failure --exclude-regex '^model_'
