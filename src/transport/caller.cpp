@@ -106,6 +106,10 @@ void Caller::on_silence(Call& call) {
   }
   if (!call.request.has_due()) {
     call.patience = std::min(call.patience * 2, call.options.timeout);
+    if (!resends_[index_of(call.method.priority)].take(runtime_.clock.now())) {
+      wait(call);
+      return;
+    }
     if (call.reply.started()) {
       send_receipt(call, kEveryBurst);
     } else {
@@ -176,6 +180,7 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
       send_receipt(call, kEveryBurst);  // Lets the callee free a large reply.
     }
     ++channel_.counters().received[index_of(call.method.priority)].messages;
+    resends_[index_of(call.method.priority)].earn(ResendBudget::kForEachReply * frame.fragments);
     finish(call.id, Reply{.from = call.to.incarnation, .body = call.reply.take(), .queue_delay = Duration(frame.wait)});
     return;
   }

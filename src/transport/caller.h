@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "runtime/token_bucket.h"
 #include "transport/fragments.h"
 #include "transport/request_queue.h"
 
@@ -39,6 +40,12 @@ class Caller {
     Timer timer;
   };
 
+  // Silence more often means an overloaded peer than a loss, and then each resend makes it worse.
+  struct ResendBudget : TokenBucket {
+    static constexpr double kForEachReply = 0.3;
+    ResendBudget() : TokenBucket(4, 64) {}
+  };
+
   void call_self(Call& call, std::string body);
   void send_due(Call& call);
   void wait(Call& call);
@@ -55,6 +62,7 @@ class Caller {
   Channel& channel_;
   RequestQueue& queue_;
   std::unordered_map<uint32_t, Call> calls_;
+  std::array<ResendBudget, kPriorities> resends_;
   uint32_t last_id_ = 0;
   // Posted callbacks cannot be cancelled, so they hold this weakly.
   std::shared_ptr<Caller*> alive_ = std::make_shared<Caller*>(this);

@@ -45,6 +45,12 @@ Time Leases::last_heard(const Seat& seat, size_t member) const {
       {awake_since_, seat.ties[member].known_since, found == neighbours_.end() ? Time{} : found->second.heard});
 }
 
+Duration Leases::unanswered_for(const Member& member) const {
+  const auto found = neighbours_.find(member.peer.incarnation);
+  const Time now = context_.now();
+  return found == neighbours_.end() ? 0s : now - std::max(awake_since_, found->second.unanswered_since.value_or(now));
+}
+
 void Leases::beat() {
   const Time now = context_.now();
   if (now - last_beat_ > 2 * kHeartbeatInterval) {
@@ -69,7 +75,8 @@ void Leases::add_routine_claims(Round& round, Seat& seat) {
   if (seat.holds() && !seat.outdated) {
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
-      const bool check_witness = seat.leads() && now - last_heard(seat, i) > kWitnessCheckInterval;
+      const bool check_witness =
+          seat.leads() && (now - last_heard(seat, i) > kWitnessCheckInterval || unanswered_for(member) > 0s);
       if (member.holds() ? member.votes : check_witness) {
         claim(round, seat, member.peer.contact());
       }
@@ -125,6 +132,11 @@ void Leases::renew_short_leases() {
   last_hurried_ = context_.now();
   retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
   retry_.set(last_hurried_ + retry_after_, [this] { renew_short_leases(); });
+  // Asking a slow voter again would only make it slower.
+  std::erase_if(round, [this](const auto& entry) {
+    const auto voter = neighbours_.find(entry.second.to.incarnation);
+    return voter != neighbours_.end() && last_hurried_ < voter->second.awaited_until;
+  });
   send(std::move(round));
 }
 
@@ -138,6 +150,7 @@ Task<> Leases::exchange(Message message) {
   const Time asked_at = context_.now();
   Neighbour& neighbour = neighbours_[message.to.incarnation];
   neighbour.last_used = asked_at;
+  neighbour.awaited_until = asked_at + kReplyTimeout;
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
   wire::Heartbeat heartbeat;
   heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);

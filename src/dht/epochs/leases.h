@@ -30,6 +30,8 @@ class Leases {
 
   // When the member was last known to be there. Time that this peer spent stalled does not count as silence.
   Time last_heard(const Seat& seat, size_t member) const;
+  // How long heartbeats to the member have gone unanswered. Only the first holder sends them to every witness.
+  Duration unanswered_for(const Member& member) const;
 
  private:
   struct Claim {
@@ -45,6 +47,7 @@ class Leases {
     Time heard{};
     Time last_used{};
     std::optional<Time> unanswered_since;
+    Time awaited_until{};
   };
 
   void add_routine_claims(Round& round, Seat& seat);

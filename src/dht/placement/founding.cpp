@@ -97,8 +97,8 @@ std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
   const uint64_t ranges = uint64_t{1} << depth;
   // Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to groups
   // of four. A small network that does not divide by four has each peer in several groups, to keep the load even.
-  const size_t groups = roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders)
-                                                : roster.size() / kHolders;
+  const size_t groups =
+      roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
   std::map<PeerId, double> held;
   std::vector<Config> configs;
   for (size_t group = 0; group < groups; ++group) {

@@ -13,10 +13,13 @@ namespace {
 constexpr Duration kTurn = 300ms;
 constexpr Duration kRest = 150ms;
 constexpr Duration kRestWhenStuck = 700ms;
-// Witnesses are checked every ten seconds.
-constexpr Duration kWitnessDeadAfter = 15s;
+// Efforts that keep failing slow down, because their usual cause is an overload that they add to.
+constexpr int kFailingTimeForEachRest = 4;
+constexpr Duration kLongestRest = 5s;
+// Witnesses are checked every ten seconds, and these count from the first check that gets no answer.
+constexpr Duration kWitnessDeadAfter = 5s;
 // While a dead voter that nobody can replace keeps its seat, a restart of the others may have to wait for it.
-constexpr Duration kSeatForfeitAfter = 30s;
+constexpr Duration kSeatForfeitAfter = 20s;
 constexpr Duration kDeadVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
 
@@ -125,12 +128,8 @@ bool Steward::has_own_business(const Seat& seat) const {
 }
 
 bool Steward::has_dead_voter(const Seat& seat) const {
-  for (size_t member = 0; member < seat.config.members.size(); ++member) {
-    if (silence(seat, member) > kWitnessDeadAfter || context_.directory.is_gone(seat.config.members[member].peer.id)) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(
+      seat.config.members, [this](const Member& member) { return leases_.unanswered_for(member) > kWitnessDeadAfter; });
 }
 
 void Steward::wish(const Seat& seat, const Wish& wish) {
@@ -142,7 +141,9 @@ void Steward::wish(const Seat& seat, const Wish& wish) {
 Task<> Steward::attend(Config config, Wish wish) {
   Efforts& efforts = efforts_[{config.range, config.epoch}];
   efforts.under_way = true;
-  efforts.rest_until = {};
+  if (context_.now() > efforts.rest_until + (2 * kHeartbeatInterval)) {
+    efforts.trying_since = context_.now();
+  }
   std::vector<PeerInfo> dead;
   const std::optional<wire::Successors> value = co_await plan(config, wish, dead);
   const Seat* seat = seats_.at(config);
@@ -155,7 +156,9 @@ Task<> Steward::attend(Config config, Wish wish) {
     efforts.next_routine = context_.now() + efforts.routine_pause;
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;
-  efforts.rest_until = context_.now() + context_.runtime.random.jitter(is_stuck ? kRestWhenStuck : kRest);
+  const Duration rest = std::clamp((context_.now() - efforts.trying_since) / kFailingTimeForEachRest,
+                                   is_stuck ? kRestWhenStuck : kRest, kLongestRest);
+  efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
   efforts.under_way = false;
   review_soon();
 }
@@ -235,8 +238,8 @@ bool Steward::apply_findings(Draft& draft, const Seat& seat, const Survey& surve
       }
     } else if (!reply) {
       // Only the first holder listens for witnesses.
-      const Duration silent_for = seat.leads() ? silence(seat, place) : Duration(0);
-      if (silent_for > kWitnessDeadAfter || context_.directory.is_gone(member.peer.id)) {
+      const Duration silent_for = seat.leads() ? leases_.unanswered_for(member) : 0s;
+      if (silent_for > kWitnessDeadAfter) {
         draft.dismiss(place, silent_for > kSeatForfeitAfter);
       }
     } else if (const PeerInfo run = from_wire(reply->peer()); run != member.peer) {

@@ -38,6 +38,7 @@ class Steward {
   // For one range in one epoch.
   struct Efforts {
     bool under_way = false;
+    Time trying_since{};
     Time rest_until{};
     // Improvements that found nobody to recruit are tried less and less often.
     Time next_routine{};

@@ -41,7 +41,12 @@ void RouteFinder::find(Key key, const Promise<>& done) {
   place->second.waiters.push_back(done);
   if (is_new) {
     place->second.key = key;
-    start(range, place->second);
+    if (budget_.take(clock_.now())) {
+      start(range, place->second);
+    } else {
+      place->second.route_before = directory_.describe_route(key);
+      place->second.give_up.set(clock_.now() + kShortestSearch, [this, range] { end(range); });
+    }
   }
 }
 
@@ -68,8 +73,8 @@ void RouteFinder::start(Range range, Search& search) {
   };
   search.unanswered = peers.size();
   for (const PeerInfo& peer : peers) {
-    search.calls.push_back(
-        rpc_.start(peer.contact(), kFindRouteMethod, std::string(bytes_of(search.key)), {kLongestSearch}, on_reply));
+    search.calls.push_back(rpc_.start(peer.contact(), kFindRouteMethod, std::string(bytes_of(search.key)),
+                                      {.timeout = kLongestSearch, .resend = false}, on_reply));
   }
   search.give_up.set(started + kLongestSearch, [this, range] { end(range); });
 }
@@ -82,6 +87,7 @@ void RouteFinder::check_soon() {
     for (auto next = searches_.begin(); next != searches_.end();) {
       const auto& [range, search] = *next++;
       if (directory_.describe_route(search.key) != search.route_before) {
+        budget_.earn(search.calls.empty() ? 0 : 1);
         end(range);
       }
     }

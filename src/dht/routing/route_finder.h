@@ -6,6 +6,7 @@
 
 #include "dht/routing/directory.h"
 #include "runtime/runtime.h"
+#include "runtime/token_bucket.h"
 #include "transport/rpc.h"
 
 namespace mosaic::dht {
@@ -39,6 +40,8 @@ class RouteFinder {
   transport::Rpc& rpc_;
   Directory& directory_;
   std::map<Range, Search> searches_;
+  // Only searches that find nothing use it up. Under overload every holder seems lost, and no route is wrong.
+  TokenBucket budget_{2, 32};
   Timer check_timer_;
 };
 
