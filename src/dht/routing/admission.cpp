@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace mosaic::dht {
 namespace {
@@ -16,10 +17,14 @@ constexpr Duration kWriteRetry = 100ms;
 constexpr size_t kSearchesForEachProbe = 8;
 
 // One stalled holder must not count for more than several busy ones.
-constexpr Duration kLongestSample = 200ms;
+constexpr Duration kLongestSample = 250ms;
+constexpr double kLeastWeight = 0.125;
 constexpr Duration kHalfLife = 100ms;
-// A queue must stand this long before anything is refused, and a break of this length ends it.
+// A queue must stand this long, and be seen this often, before anything is refused.
 constexpr Duration kStanding = 250ms;
+constexpr size_t kStandingSamples = 8;
+// It ends after this long without a sample, or with only short ones.
+constexpr Duration kLongestSilence = 500ms;
 constexpr Duration kBreak = 150ms;
 constexpr Duration kOverloadMemory = 500ms;
 
@@ -32,21 +37,25 @@ Admission::Ticket Admission::count(size_t& counter) {
 
 Duration Admission::delay() const {
   // With much work outstanding, silence is no sign of calm.
-  if (searches_.running > kFewSearches) {
-    return smoothed_delay_;
-  }
-  const double half_lives = std::chrono::duration<double>(clock_.now() - observed_at_) / kHalfLife;
-  return std::chrono::duration_cast<Duration>(smoothed_delay_ * std::exp2(-half_lives));
+  const bool stale = clock_.now() > observed_at_ + kLongestSilence && searches_.running <= kFewSearches;
+  return stale ? 0us : smoothed_delay_;
 }
 
 void Admission::observe(Duration queue_delay) {
   const Time now = clock_.now();
-  const Duration before = delay();
-  smoothed_delay_ = before + ((std::min(queue_delay, kLongestSample) - before) / 8);
-  observed_at_ = now;
+  const Duration silence = now - std::exchange(observed_at_, now);
+  // In a large network samples are few, and each must count for all the time since the last.
+  const double weight = std::max(kLeastWeight, 1 - std::exp2(-std::chrono::duration<double>(silence) / kHalfLife));
+  smoothed_delay_ +=
+      std::chrono::duration_cast<Duration>(weight * (std::min(queue_delay, kLongestSample) - smoothed_delay_));
   searches_unobserved_ = 0;
-  if (std::min(queue_delay, smoothed_delay_) > writes_.crowded) {
-    queue_since_ = now > queue_seen_at_ + kBreak ? now : queue_since_;
+
+  const bool queued = std::min(queue_delay, smoothed_delay_) > writes_.crowded;
+  if (silence > kLongestSilence || (!queued && now > queue_seen_at_ + kBreak)) {
+    queued_samples_ = 0;
+  }
+  if (queued) {
+    queue_since_ = queued_samples_++ == 0 ? now : queue_since_;
     queue_seen_at_ = now;
   }
 }
@@ -63,7 +72,7 @@ bool Admission::take_turn_to_probe() {
 
 // The share refused rises from none at the lane's threshold to all at three times that.
 bool Admission::refuses(const Lane& lane) {
-  if (queue_seen_at_ < queue_since_ + kStanding) {
+  if (queued_samples_ < kStandingSamples || queue_seen_at_ < queue_since_ + kStanding) {
     return false;
   }
   const Duration threshold = std::max(lane.crowded, lane.alone / static_cast<int64_t>(lane.running + 1));

@@ -52,6 +52,7 @@ class Admission {
   Time observed_at_;
   // Since when there has been a queue worth the name.
   Time queue_since_;
+  size_t queued_samples_ = 0;
   Time queue_seen_at_ = Time::min();
   Time search_refused_at_ = Time::min();
 };

@@ -47,6 +47,21 @@ TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
   EXPECT_LT(searches_admitted_of_100(), 50);
 }
 
+TEST_F(AdmissionTest, AFewLookupsASecondAreEnoughToCloseAndOpenIt) {
+  const auto serve_lookups = [&](Duration delay, int count) {
+    for (int lookup = 0; lookup < count; ++lookup) {
+      admission.observe(delay);
+      world.run_for(200ms);
+    }
+  };
+  serve_lookups(300ms, 3);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+  serve_lookups(300ms, 7);
+  EXPECT_LT(searches_admitted_of_100(), 20);
+  serve_lookups(100us, 2);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+}
+
 TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
   queue_stands(70ms, 1s);
   std::optional<bool> admitted;
