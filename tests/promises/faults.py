@@ -198,8 +198,9 @@ class Faults:
             hosts.heal()
 
     def _endure_cut(self, few: list[int]) -> None:
-        time.sleep(LEASE_S * self._chance.choice([1.5, 3, 5, 13]))  # The longest outlasts a voter's seat.
-        self._workload.question(self._endpoints(self._peers_of(few[:1])))
+        for _ in range(self._chance.choice([2, 3, 5, 13])):  # The longest outlasts a voter's seat.
+            time.sleep(LEASE_S)
+            self._workload.question(self._endpoints(self._peers_of(few[:1])))
         time.sleep(0.5)
 
     @contextmanager

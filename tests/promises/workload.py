@@ -16,8 +16,10 @@ from .images import IMAGES_PER_ERA
 from .record import Call
 
 CONTESTED_IMAGES = 12
-MOST_STORIES_AT_ONCE = 192
-MOST_CALLS_AT_ONE_PEER = 24  # So that a paused peer does not absorb every thread.
+# Both limits count each kind apart, so that stalled writes never keep reads from a peer that is cut off.
+MOST_STORIES_OF_A_KIND = 48
+MOST_CALLS_AT_ONE_PEER = 8
+THREADS = 640
 FLOOD_CALLS = 300  # Over twice the documented 128 writes in flight.
 
 
@@ -41,10 +43,9 @@ class Workload:
         self._numbers = itertools.count(CONTESTED_IMAGES)
         self._lately_written: deque[int] = deque([0], maxlen=48)
         self._to_remove: deque[int] = deque()
-        self._calls_at: Counter[Endpoint] = Counter()
+        self._calls_at: Counter[tuple[Endpoint, Callable[..., Call]]] = Counter()
         self._lock = threading.Lock()
-        self._room = threading.Semaphore(MOST_STORIES_AT_ONCE)
-        self._pool = ThreadPoolExecutor(MOST_STORIES_AT_ONCE + FLOOD_CALLS)
+        self._pool = ThreadPoolExecutor(THREADS)
         self._stopping = threading.Event()
         self._errors: list[BaseException] = []
         self._pacer = threading.Thread(target=self._pace, daemon=True)
@@ -106,6 +107,7 @@ class Workload:
             self._write_without_token: 1,
             self._read_any: 56,
         }
+        running: dict[Callable[[], None], list[Future[Any]]] = {}
         due = time.monotonic()
         while not self._stopping.wait(max(0, due - time.monotonic())):
             due = max(due, time.monotonic() - 1) + self._chance.expovariate(self._stories_per_s)
@@ -113,17 +115,20 @@ class Workload:
             if self._to_remove:
                 stories.append(self._remove_past)
             for story in stories:
-                if self._room.acquire(blocking=False):
-                    self._spawn(story).add_done_callback(lambda _: self._room.release())
+                running[story] = [future for future in running.get(story, []) if not future.done()]
+                if len(running[story]) < MOST_STORIES_OF_A_KIND:
+                    running[story].append(self._spawn(story))
 
     def _anywhere(self, send: Callable[..., Call], *arguments: object, publisher: str = "", **query: object) -> Call:
         with self._lock:
             suitable = [at for at in self.endpoints if publisher in ("", at.publisher)] or self.endpoints
-            at = self._chance.choice([at for at in suitable if self._calls_at[at] < MOST_CALLS_AT_ONE_PEER] or suitable)
-            self._calls_at[at] += 1
+            at = self._chance.choice(
+                [at for at in suitable if self._calls_at[at, send] < MOST_CALLS_AT_ONE_PEER] or suitable
+            )
+            self._calls_at[at, send] += 1
         call = send(at, *arguments, **query)
         with self._lock:
-            self._calls_at[at] -= 1
+            self._calls_at[at, send] -= 1
         if call.kind in ("publish", "remove") and call.status == 200:
             self._lately_written.append(call.number)
         return call
