@@ -12,7 +12,7 @@ namespace {
 constexpr int kRoundSharePercent = 70;
 
 constexpr uint8_t kFirstHits = 4;
-constexpr uint8_t kEffort = 6;
+constexpr uint8_t kEffort = 8;
 constexpr uint8_t kExhaustiveEffort = 12;
 // A descriptor this near a border also asks the word beyond it: one in eight with 64 words, and half with 30,000.
 constexpr uint32_t kSecondWordMargin = 8;
