@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "dht/epochs/config.h"
 #include "index/fate.h"
 #include "index/index.pb.h"
 #include "index/services.h"
@@ -11,7 +12,6 @@
 namespace mosaic::index {
 namespace {
 
-constexpr int kPromisedCopies = 3;
 constexpr Duration kPatience = 5s;
 constexpr Duration kPause = 50ms;
 
@@ -38,7 +38,7 @@ Task<std::vector<dht::HolderAnswer>> ask_holders(Clock* clock, dht::Reads* reads
   while (true) {
     std::vector<dht::HolderAnswer> answers = co_await reads->read_all(kAuditService, word, question, deadline);
     const auto answered = std::ranges::count_if(answers, [](const auto& one) { return one.answer.has_value(); });
-    if (answered >= kPromisedCopies || clock->now() + kPause >= patience) {
+    if (std::cmp_greater_equal(answered, dht::kMinCopies) || clock->now() + kPause >= patience) {
       co_return answers;
     }
     co_await Sleep(*clock, kPause);

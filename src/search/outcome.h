@@ -25,6 +25,8 @@ struct Failure {
   std::string message;
 };
 
+inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }
+
 // A value, or the failure in its place.
 template <typename T>
 class Outcome {

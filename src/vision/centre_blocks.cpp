@@ -19,7 +19,6 @@ namespace {
 constexpr size_t kLanes = CentreBlock::kCentres;
 constexpr size_t kGroupBytes = CentreBlock::kGroupBytes;
 constexpr uint8_t kLowHalf = 0x0f;
-constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
 
 using Lanes = uint32_t __attribute__((vector_size(kLanes * sizeof(uint32_t))));
 

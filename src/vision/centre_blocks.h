@@ -28,6 +28,7 @@ struct alignas(64) CentreBlock {
 
 // A squared distance above a 16-bit index, so that the least rank is the nearest centre, and the lower index in a tie.
 using Rank = uint32_t;
+inline constexpr Rank kNoRank = UINT32_MAX;
 
 inline uint32_t index_of(Rank rank) { return rank & 0xffffU; }
 inline uint32_t distance_of(Rank rank) { return rank >> 16; }

@@ -20,8 +20,6 @@ constexpr size_t kBlock = 256;
 // Training stops when a round moves no more than one code in this many.
 constexpr size_t kSettledShare = 100;
 
-constexpr Rank kNoRank = std::numeric_limits<Rank>::max();
-
 Neighbour neighbour_of(Rank rank) { return {.index = index_of(rank), .distance = distance_of(rank)}; }
 
 template <typename Visit>

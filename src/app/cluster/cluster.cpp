@@ -20,6 +20,7 @@
 #include "app/peer/addresses.h"
 #include "app/peer/invite.h"
 #include "app/peer/secret_files.h"
+#include "dht/epochs/config.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -27,7 +28,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kFewestPeers = 3;
+constexpr size_t kFewestPeers = dht::kMinCopies;
 constexpr size_t kShortestSecret = 16;
 constexpr size_t kLogLinesShown = 5;
 constexpr const char* kSecretFile = "secret";

@@ -14,14 +14,13 @@ namespace mosaic::app {
 
 namespace {
 
+using search::bad_request;
 using search::Failure;
 using vision::kDimensions;
 
 constexpr std::string_view kNpyMagic = "\x93NUMPY";
 // RootSIFT's or a unit vector's values would all round to 0 or 1, and then every image would look the same.
 constexpr float kLargestUnitValue = 1.0F;
-
-Failure bad(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }
 
 enum class Element : uint8_t { byte, little_float, big_float };
 
@@ -68,7 +67,7 @@ ParsedDescriptors read_matrix(const Matrix& matrix) {
     for (size_t column = 0; column < kDimensions; ++column) {
       const float value = matrix.at(row, column);
       if (std::isnan(value) || value < 0 || value > 255) {
-        return bad(fmt::format("descriptor {} holds {}; SIFT values run from 0 to 255", row, value));
+        return bad_request(fmt::format("descriptor {} holds {}; SIFT values run from 0 to 255", row, value));
       }
       descriptors[row][column] = static_cast<uint8_t>(std::lround(value));
       largest = std::max(largest, value);
@@ -76,7 +75,8 @@ ParsedDescriptors read_matrix(const Matrix& matrix) {
     }
   }
   if (fractions && largest <= kLargestUnitValue) {
-    return bad("all values lie between 0 and 1; send SIFT's own range of 0 to 255 (multiply unit vectors by 512)");
+    return bad_request(
+        "all values lie between 0 and 1; send SIFT's own range of 0 to 255 (multiply unit vectors by 512)");
   }
   return descriptors;
 }
@@ -172,11 +172,12 @@ ParsedDescriptors parse_vecs(std::string_view bytes, Element element) {
   const size_t row_bytes = sizeof(uint32_t) + (kDimensions * size_of(element));
   for (size_t offset = 0; offset < bytes.size(); offset += row_bytes) {
     if (const auto dimensions = ByteReader(bytes.substr(offset)).read<uint32_t>(); dimensions != kDimensions) {
-      return bad(fmt::format("vector {} has {} dimensions, not {}", offset / row_bytes, dimensions, kDimensions));
+      return bad_request(
+          fmt::format("vector {} has {} dimensions, not {}", offset / row_bytes, dimensions, kDimensions));
     }
   }
   if (bytes.size() % row_bytes != 0) {
-    return bad("the last vector is cut short");
+    return bad_request("the last vector is cut short");
   }
   return read_matrix({bytes.substr(bytes.empty() ? 0 : sizeof(uint32_t)), element, bytes.size() / row_bytes, row_bytes,
                       size_of(element)});
@@ -186,7 +187,8 @@ ParsedDescriptors parse_vecs(std::string_view bytes, Element element) {
 
 ParsedDescriptors parse_raw_descriptors(std::string_view bytes) {
   if (bytes.size() % kDimensions != 0) {
-    return bad(fmt::format("{} bytes are not a whole number of {}-byte descriptors", bytes.size(), kDimensions));
+    return bad_request(
+        fmt::format("{} bytes are not a whole number of {}-byte descriptors", bytes.size(), kDimensions));
   }
   if (std::optional<Failure> failure = check_count(bytes.size() / kDimensions)) {
     return *failure;
@@ -200,27 +202,27 @@ bool looks_like_npy(std::string_view bytes) { return bytes.starts_with(kNpyMagic
 
 ParsedDescriptors parse_npy(std::string_view bytes) {
   if (!looks_like_npy(bytes)) {
-    return bad("this is not a .npy file; write it with numpy.save");
+    return bad_request("this is not a .npy file; write it with numpy.save");
   }
   ByteReader reader(bytes.substr(kNpyMagic.size()));
   const auto major = reader.read<uint8_t>();
   reader.take(1);
   if (major < 1 || major > 3) {
-    return bad(fmt::format(".npy version {} is not known; versions 1 to 3 are", major));
+    return bad_request(fmt::format(".npy version {} is not known; versions 1 to 3 are", major));
   }
   const std::optional<NpyHeader> header =
       NpyHeader::parse(reader.take(major == 1 ? reader.read<uint16_t>() : reader.read<uint32_t>()));
   if (!header || !header->shape || !header->fortran_order || header->type.empty()) {
-    return bad("the .npy header is damaged or cut short, or does not describe a plain array");
+    return bad_request("the .npy header is damaged or cut short, or does not describe a plain array");
   }
   const std::optional<Element> element = npy_element(header->type);
   if (!element) {
-    return bad(fmt::format("the array's type is '{:.16}'; convert it to uint8 or float32", header->type));
+    return bad_request(fmt::format("the array's type is '{:.16}'; convert it to uint8 or float32", header->type));
   }
   const std::vector<size_t>& shape = *header->shape;
   if (shape.size() != 2 || shape[1] != kDimensions) {
-    return bad(fmt::format("the array's shape is ({:.80}); it must be (n, {})",
-                           fmt::format("{}", fmt::join(shape, ", ")), kDimensions));
+    return bad_request(fmt::format("the array's shape is ({:.80}); it must be (n, {})",
+                                   fmt::format("{}", fmt::join(shape, ", ")), kDimensions));
   }
   const size_t rows = shape[0];
   if (std::optional<Failure> failure = check_count(rows)) {
@@ -228,7 +230,7 @@ ParsedDescriptors parse_npy(std::string_view bytes) {
   }
   const size_t step = size_of(*element);
   if (const size_t expected = rows * kDimensions * step; reader.rest().size() != expected) {
-    return bad(
+    return bad_request(
         fmt::format("the array's shape needs {} bytes of data, but there are {}", expected, reader.rest().size()));
   }
   return read_matrix(*header->fortran_order ? Matrix{reader.rest(), *element, rows, step, rows * step}

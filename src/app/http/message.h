@@ -10,6 +10,7 @@
 
 namespace mosaic::app {
 
+using search::bad_request;
 using search::Failure;
 using search::Outcome;
 
@@ -48,7 +49,5 @@ struct BodyLimit {
 
 // As in an error's JSON.
 std::string_view error_code(Failure::Kind kind);
-
-inline Failure bad_request(std::string message) { return {Failure::Kind::bad_request, std::move(message)}; }
 
 }  // namespace mosaic::app

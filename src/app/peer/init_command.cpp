@@ -7,12 +7,13 @@
 #include "app/peer/commands.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
+#include "dht/epochs/config.h"
 
 namespace mosaic::app {
 
 namespace {
 
-constexpr size_t kFewestPeers = 3;
+constexpr size_t kFewestPeers = dht::kMinCopies;
 constexpr size_t kMostFoundingPeers = 100'000;
 
 struct InitSettings {

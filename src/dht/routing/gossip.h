@@ -38,7 +38,6 @@ class Gossip {
     uint64_t calls = 0;
     uint64_t bytes_sent = 0;
     uint64_t facts_received = 0;
-    uint64_t reconciliations = 0;
   };
 
   // Nobody calls a client: it asks for its news.

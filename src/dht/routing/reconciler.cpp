@@ -32,7 +32,6 @@ Reconciler::Reconciler(transport::Rpc& rpc, FactStore& facts) : rpc_(rpc), facts
 bool Reconciler::in_bulk() const { return pulled_bytes_ > kBulkBytes; }
 
 Task<bool> Reconciler::pull(transport::Contact source) {
-  ++facts_.counters.reconciliations;
   const bool complete = co_await descend(source);
   pulled_bytes_ = 0;
   co_return complete;

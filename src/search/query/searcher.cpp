@@ -15,8 +15,6 @@ namespace {
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
 
-Failure bad_request(std::string message) { return {.kind = Failure::Kind::bad_request, .message = std::move(message)}; }
-
 // Each comparison is false for NaN.
 bool lies_within_picture(const Region& region) {
   constexpr double kEdge = 1.001;
