@@ -95,7 +95,8 @@ class TestNetwork {
   // The serving holders as the first live peer knows them, in order.
   std::vector<TestPeer*> holders(Key key) {
     std::vector<TestPeer*> found;
-    for (const PeerInfo& holder : live().front()->dht().directory().route(key)->holders) {
+    const Route route = live().front()->dht().directory().route(key).value();
+    for (const PeerInfo& holder : route.holders) {
       found.push_back(
           &*std::ranges::find(peers, holder.address, [](const TestPeer& peer) { return peer.host.address(); }));
     }
