@@ -12,6 +12,9 @@ namespace {
 
 // Storing this much keeps the holder's thread from searches for about a third of a millisecond.
 constexpr size_t kParcelBytes = size_t{64} * 1024;
+// In a large network a publish goes to hundreds of peers. Sent at once, it would hold up every search on this machine.
+constexpr size_t kParcelsInAWave = 16;
+constexpr Duration kWaveGap = 20ms;
 constexpr Duration kCallTimeout = 8s;
 constexpr Duration kWatchInterval = 200ms;
 // A healthy holder may take a second to answer, because it gathers batches.
@@ -71,7 +74,8 @@ Task<WriteResult> Writer::write(Batch batch, WriteOptions options) { return deli
 Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
   std::vector<Task<WriteResult>> deliveries;
   for (Parcel& parcel : pack(batch)) {
-    deliveries.push_back(deliver(std::move(parcel), options, attempt));
+    const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
+    deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
   }
   WriteResult total{WriteResult::Status::saved, {}};
   for (WriteResult& part : co_await when_all(context_.clock(), std::move(deliveries))) {
@@ -80,7 +84,10 @@ Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int att
   co_return total;
 }
 
-Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attempt) {
+Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attempt, Duration wait) {
+  if (wait > 0s) {
+    co_await Sleep(context_.clock(), wait);
+  }
   WriteResult result{WriteResult::Status::saved, {}};
   while (context_.now() < options.deadline) {
     std::optional<std::string> body;

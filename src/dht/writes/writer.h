@@ -26,7 +26,7 @@ class Writer {
 
   std::optional<PeerInfo> first_holder(Key key) const;
   std::vector<Parcel> pack(const Batch& batch) const;
-  Task<WriteResult> deliver(Parcel parcel, WriteOptions options, int attempt);
+  Task<WriteResult> deliver(Parcel parcel, WriteOptions options, int attempt, Duration wait);
   Task<WriteResult> deliver_all(Batch batch, WriteOptions options, int attempt);
   // Gives up early if the key gets another first holder, since this one is then probably dead.
   Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
