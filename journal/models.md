@@ -16,6 +16,7 @@ require a counterexample when it is.
 | --- | --- | --- | --- |
 | voting | 3 voters, 1 forgets | 87,649 | holds |
 | voting | 4 voters, 2 forget | 3,751,049 | holds |
+| voting | 5 voters, 2 forget | 91,060,893 | holds (13 minutes) |
 | leases | 3 voters, 2 epochs | 989,005 | holds |
 | filling | 3 peers, 3 epoch changes | 4,486,124 | holds |
 
@@ -33,4 +34,4 @@ require a counterexample when it is.
 
 ## What they do not cover
 
-Seven voters, range splits, clock drift, stand-ins at old addresses and the code itself. The simulator has those.
+Filling with four epoch changes did not finish in 15 minutes. Nor do they cover seven voters, range splits, clock drift, stand-ins at old addresses and the code itself. The simulator has those.

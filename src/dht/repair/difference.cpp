@@ -15,6 +15,7 @@ constexpr size_t kStretchBytes = size_t{512} * 1024;
 constexpr size_t kPageBytes = size_t{64} * 1024;
 constexpr size_t kMaxStretches = 64;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
+constexpr size_t kCostOfMoving = 4;
 constexpr Duration kPageTimeout = 4s;
 
 uint64_t hash_of(const Entry& entry) {
@@ -209,9 +210,12 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
   reply.set_verdict(may_supply(request));
 
+  // A range that has all its copies is only being moved, and searches should not notice that.
+  const Seat* seat = seats_.containing(from_wire(request.at().range()).first);
+  const size_t cost = reply.entries().size() * (seat->config.count(Role::serving) >= kHolders ? kCostOfMoving : 1);
   const Time now = context_.now();
   const Time send_at = std::max(paid_until_, now);
-  paid_until_ = send_at + (Duration(1s) * reply.entries().size() / context_.options.repair_bytes_per_second);
+  paid_until_ = send_at + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
   co_await Sleep(context_.clock(), send_at - now);
   co_return reply;
 }

@@ -135,6 +135,25 @@ TEST(Crashes, AStallOfEveryPeerEvictsNobody) {
   EXPECT_EQ(network.holders(kKey), holders);
 }
 
+TEST(Crashes, SilenceDoesNotMakeAPeerFloodTheNetwork) {
+  constexpr size_t kWrites = 300;
+  TestNetwork network(32);
+  TestPeer& peer = network.peers[0];
+  size_t sent = 0;
+  network.world.fabric().set_filter([&](Address from, Address, std::string_view) {
+    sent += from == peer.host.address() ? 1 : 0;
+    return from != peer.host.address();
+  });
+  std::vector<Task<WriteResult>> writes;
+  while (writes.size() < kWrites) {
+    Batch batch;
+    batch.add({Key{network.world.random()()}, "v", Version{1}, "x"});
+    writes.push_back(peer.dht().write(batch, {.deadline = peer.host.clock().now() + 15s}));
+  }
+  network.world.run(when_all(peer.host.clock(), std::move(writes)));
+  EXPECT_LT(sent, 8 * kWrites);
+}
+
 TEST(Crashes, EveryPeerMayComeBackAtANewAddress) {
   TestNetwork network(7);
   network.put_many(50);
