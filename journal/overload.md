@@ -55,8 +55,23 @@ The calm runs began just after the preload, while ranges were still moving for l
 with fewer moves, 1,519 searches a second had a p99 of 8.4 ms. An earlier version, with about 30,000 images, had 16.7 ms at half
 of its peak and 24.7 ms with loss.
 
+## 1,000 peers: wrong twice more
+
+These runs are of 1,000 real peers on 8 shared cores, with searches alone. The results above came before both changes.
+
+| door | offered | complete | partial | busy | p50 | at 85 a second, just after |
+| --- | --- | --- | --- | --- | --- | --- |
+| as above | 821/s | 99.98% | | | 702 ms | |
+| each sample weighs as much as the time since the last | 2,505/s | 48% | 5.1% | 47% | 951 ms | 5.3% partial, p99 1.5 s |
+| and refusals begin at 27 ms instead of 80 | 2,497/s | 46% | 0.5% | 53% | 610 ms | all complete, p99 66 ms |
+
+We had chosen a share over a limit for the sake of large networks, and then it did not close there. With a few samples a second, the
+mean decayed between them to a fraction of the truth. Next, the lenient threshold for a peer that runs nothing turned out to apply to
+every peer of a large network. One run each. Some answers are still partial, and the burst set off about 2,400 epochs in the next
+16 s, probably of ranges moving for load.
+
 ## Open
 
 At 3,280 searches a second the door refused 0.35% while p99 was only 33 ms, so it is the door that sets the peak. We tried a threshold
 of 20 ms instead of 12, twice each on a busy machine. Under overload it gave a p50 of 74 and 76 ms against 52 and 85, and near the peak
-the noise hid any difference. It stays at 12 until a quiet machine decides. The door has not been tried on a large network.
+the noise hid any difference. It stays at 12 until a quiet machine decides.

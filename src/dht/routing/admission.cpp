@@ -11,6 +11,9 @@ constexpr size_t kMaxSearches = 512;
 // Bounds the backlog that builds up before a queue has stood long enough to count.
 constexpr size_t kMaxSearchesInQueue = 64;
 constexpr size_t kFewSearches = 8;
+// In a large network no peer runs many searches even under overload, so others' searches are taken into account.
+constexpr size_t kPeersForEachSearchElsewhere = 200;
+constexpr size_t kMaxSearchesElsewhere = 2;
 constexpr size_t kMaxWaitingWrites = 128;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
@@ -71,19 +74,21 @@ bool Admission::take_turn_to_probe() {
 }
 
 // The share refused rises from none at the lane's threshold to all at three times that.
-bool Admission::refuses(const Lane& lane) {
+bool Admission::refuses(const Lane& lane, size_t running_elsewhere) {
   if (queued_samples_ < kStandingSamples || queue_seen_at_ < queue_since_ + kStanding) {
     return false;
   }
-  const Duration threshold = std::max(lane.crowded, lane.alone / static_cast<int64_t>(lane.running + 1));
+  const Duration threshold =
+      std::max(lane.crowded, lane.alone / static_cast<int64_t>(lane.running + running_elsewhere + 1));
   const Duration excess = delay() - threshold;
   return excess > 0us && Duration(random_.below(2 * threshold.count())) < excess;
 }
 
-Admission::Ticket Admission::admit_search() {
+Admission::Ticket Admission::admit_search(size_t network_size) {
   ++searches_unobserved_;
   const size_t limit = delay() > searches_.crowded ? kMaxSearchesInQueue : kMaxSearches;
-  if (searches_.running >= limit || refuses(searches_)) {
+  const size_t elsewhere = std::min(kMaxSearchesElsewhere, network_size / kPeersForEachSearchElsewhere);
+  if (searches_.running >= limit || refuses(searches_, elsewhere)) {
     search_refused_at_ = clock_.now();
     return nullptr;
   }
@@ -93,7 +98,7 @@ Admission::Ticket Admission::admit_search() {
 Task<Admission::Ticket> Admission::admit_write(Time deadline) {
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = count(waiting_writes_);
-  while (refuses(writes_)) {
+  while (refuses(writes_, 0)) {
     const bool out_of_time = clock_.now() >= give_up;
     // One write at a time always gets through in the end, since the queues may have another cause.
     if (out_of_time && writes_.running == 0) {

@@ -16,7 +16,7 @@ class Admission {
 
   Admission(Clock& clock, Random& random) : clock_(clock), random_(random) {}
 
-  Ticket admit_search();
+  Ticket admit_search(size_t network_size);
   // Waits a while for queues to shorten, unless searches are being refused too.
   Task<Ticket> admit_write(Time deadline);
 
@@ -39,7 +39,7 @@ class Admission {
   };
 
   static Ticket count(size_t& counter);
-  bool refuses(const Lane& lane);
+  bool refuses(const Lane& lane, size_t running_elsewhere);
 
   Clock& clock_;
   Random& random_;

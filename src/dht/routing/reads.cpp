@@ -60,7 +60,7 @@ void Reads::serve(ServiceId id, ReadService service) { parts_->server.serve(id, 
 const ReadCounters& Reads::counters() const { return parts_->counters; }
 
 Reads::Ticket Reads::admit() {
-  Ticket ticket = parts_->admission.admit_search();
+  Ticket ticket = parts_->admission.admit_search(parts_->directory.peer_count());
   ++(ticket ? parts_->counters.searches_admitted : parts_->counters.searches_refused);
   if (parts_->admission.take_turn_to_probe()) {
     parts_->probe_own_queue();

@@ -15,10 +15,10 @@ class AdmissionTest : public ::testing::Test {
     }
   }
 
-  int searches_admitted_of_100() {
+  int searches_admitted_of_100(size_t network_size = 16) {
     int admitted = 0;
     for (int search = 0; search < 100; ++search) {
-      admitted += admission.admit_search() ? 1 : 0;
+      admitted += admission.admit_search(network_size) ? 1 : 0;
     }
     return admitted;
   }
@@ -42,7 +42,7 @@ TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
 TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
   queue_stands(50ms, 2s);
   EXPECT_EQ(searches_admitted_of_100(), 100);
-  // In a large network no peer ever runs many searches, so a long enough queue must close the door even so.
+  EXPECT_LT(searches_admitted_of_100(1000), 80);
   queue_stands(200ms, 1s);
   EXPECT_LT(searches_admitted_of_100(), 50);
 }
