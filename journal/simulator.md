@@ -34,6 +34,9 @@ No seed has given a wrong answer. That says less than it seems to, as the next t
   stored. When it was dropped, the catalogue entry and the postings stayed, with no record to lead a removal to them.
   The simulator checked no catalogue, and even with that check 187 seeds did not reach it: it needs a partition of over
   20 s, and storms are shorter. A scripted scenario does. The janitor now saves the record at every holder first.
+  Real processes then showed the mirror case: the cut-off holder came back after the others had compared their copies, so it
+  alone had the listing and nobody finished the publish. Holders now compare again when it returns, and the janitor sweeps
+  after a repair.
 - **A collapse under load** on 540 real peers. Work takes no simulated time in these runs, so they cannot overload.
 
 ## Mutations: whole networks are poor at single rules

@@ -52,11 +52,10 @@ void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& bac
   }
 }
 
-RunTotals totals_of(Simulation& simulation) {
+RunTotals totals_of(Simulation& simulation, bool recovered) {
   const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
-  const Checker::Leftovers leftovers = simulation.cluster.why_unsettled()
-                                           ? Checker::Leftovers()
-                                           : simulation.checker.count_leftovers(simulation.users.next_moment());
+  const Checker::Leftovers leftovers =
+      recovered ? simulation.checker.count_leftovers(simulation.users.next_moment()) : Checker::Leftovers();
   return {.simulated_seconds = static_cast<uint64_t>(simulation.world.now().time_since_epoch() / 1s),
           .datagrams = simulation.world.fabric().datagrams_sent(),
           .writes_acknowledged = simulation.users.writes().complete,
@@ -89,16 +88,19 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
   Storm::Backups backups;
+  bool ruined = false;
   for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);
     constexpr std::array kKinds = {"restarts", "deaths", "ruin"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
+    ruined = kind == Storm::Kind::ruin;
     weather_storm(simulation, kind, backups, scale);
   }
   if (simulation.failed()) {
     simulation.cluster.note_ranges();
   }
-  return {.violation = simulation.checker.violation(), .totals = totals_of(simulation)};
+  return {.violation = simulation.checker.violation(),
+          .totals = totals_of(simulation, !ruined && !simulation.failed())};
 }
 
 }  // namespace mosaic::simulator

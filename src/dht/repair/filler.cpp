@@ -25,6 +25,14 @@ void Filler::epoch_changed(const Seat& seat, const std::optional<Config>& earlie
   const Member* first = seat.config.first_holder();
   if (seat.is_whole() && former != nullptr && !former->retiring && former->peer != first->peer) {
     compare_at_[range] = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
+    lost_first_holders_[range] = former->peer.id;
+  }
+  // It may come back long after that comparison, and bring writes that it never passed on.
+  if (const auto lost = lost_first_holders_.find(range);
+      lost != lost_first_holders_.end() &&
+      std::ranges::count(seat.config.peers(Role::serving), lost->second, &PeerInfo::id) > 0) {
+    compare_at_[range] = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
+    lost_first_holders_.erase(lost);
   }
 }
 
@@ -105,10 +113,12 @@ Task<std::optional<PeerInfo>> Filler::pull_all(Config config, transport::Contact
 
 void Filler::tick() {
   const Time now = context_.now();
-  std::erase_if(compare_at_, [this](const auto& entry) {
+  const auto is_not_served = [this](const auto& entry) {
     const Seat* seat = seats_.containing(entry.first.first);
     return seat->config.range != entry.first || !seat->is_whole();
-  });
+  };
+  std::erase_if(compare_at_, is_not_served);
+  std::erase_if(lost_first_holders_, is_not_served);
   for (const auto& [first, seat] : seats_.all()) {
     if (!seat.is_whole() || seat.outdated) {
       continue;

@@ -36,6 +36,7 @@ class Filler {
   Difference difference_;
   std::set<std::pair<Range, Epoch>> fills_;
   std::map<Range, Time> compare_at_;
+  std::map<Range, PeerId> lost_first_holders_;
   bool comparing_ = false;
   TaskScope tasks_;
 };

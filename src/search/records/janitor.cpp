@@ -63,10 +63,18 @@ void Janitor::check_later(ImageId id, Duration wait) {
 
 Task<> Janitor::watch_ranges() {
   std::map<dht::Range, dht::Epoch> swept;
+  uint64_t repair_bytes = 0;
+  bool repairing = false;
   for (;;) {
     co_await Sleep(runtime_.clock, kTick);
     if (overflowed_ && due_.size() < kMaxQueued / 2) {
       overflowed_ = false;
+      swept.clear();
+    }
+    // What a repair brings does not pass the guard, so a sweep follows each.
+    const uint64_t received = dht_.status().repair_bytes_received;
+    const bool was_repairing = std::exchange(repairing, std::exchange(repair_bytes, received) != received);
+    if (was_repairing && !repairing) {
       swept.clear();
     }
     std::map<dht::Range, dht::Epoch> led;

@@ -14,7 +14,7 @@
 namespace mosaic::search {
 
 // It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
-// lead that range in an epoch. Every step may be repeated, by this peer or the next first holder.
+// lead that range in an epoch, or after a repair. Every step may be repeated, by this peer or the next first holder.
 class Janitor {
  public:
   // Registers the records' write guard.

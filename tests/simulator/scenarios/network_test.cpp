@@ -136,6 +136,25 @@ TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntryOrPosting) 
   EXPECT_EQ(simulation.checker.count_leftovers(users.next_moment()).left, 0);
 }
 
+TEST(Network, PublishThatOnlyAReturningHolderStoredIsFinished) {
+  Simulation simulation(1, {.peers = 3});
+  Cluster& cluster = simulation.cluster;
+  Users& users = simulation.users;
+  simulation.require_settling();
+  Image& image = users.new_image();
+  Peer& cut_off = *cluster.holders_of(image.picture.id.key).front();
+  simulation.world.fabric().isolate(cut_off.host.address());
+  ASSERT_EQ(simulation.world.run(users.publish(cut_off, image)), Answer::busy);
+  simulation.run_for(60s);
+  simulation.world.fabric().heal();
+  simulation.run_for(90s);
+  for (Peer* peer : cluster.running()) {
+    const auto audit = simulation.world.run(peer->node->audit(image.picture.id, peer->host.clock().now() + 2s));
+    ASSERT_TRUE(audit);
+    EXPECT_EQ(audit->min_copies, 3);
+  }
+}
+
 // The checks must be able to fail. These go beyond what the network tolerates.
 TEST(Checks, NoticeWhenEveryDiskGoesBackInTime) {
   for (const bool removal : {false, true}) {
