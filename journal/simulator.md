@@ -24,6 +24,9 @@ of the kinds of fault so that the others pile up.
 | 1 of about 800 | a range never left its epoch | One proposal dropped two live holders. The voter withheld each lease only until that one's promise ended, so they renewed in turn. |
 | 1 of about 2,700 | a range waits for an operator | Two live holders were dropped as unheard, and then the other two died. Three disks of that set never come. It stays a limit. |
 
+Postings of removed images are counted, not required to be gone: 28 of 38,380 remained in seeds 1 to 60. All three images
+concerned were removed within seconds of a split, which drops tombstones. We did not trace them further.
+
 No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
 
 ## What it missed

@@ -1,6 +1,8 @@
 // Whole networks through fixed sequences of faults. The checkers of the random runs judge them.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "dht/context.h"
 #include "tests/simulator/simulation.h"
 
@@ -91,6 +93,27 @@ TEST(Network, SixPeersStayBusyAfterAPowerCutUntilTheLastReturns) {
   simulation.run_for(60s);
   EXPECT_EQ(simulation.world.run(simulation.users.search(cluster.peer(0), simulation.images.front())), Answer::busy);
   cluster.start(cluster.peer(5));
+  expect_recovery(simulation);
+}
+
+TEST(Network, RepairNeverPutsTwoCopiesOnOneMachine) {
+  Simulation simulation(1, {.peers = 12, .machines = 4});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  cluster.kill_for_good(cluster.peer(0));
+  for (int poll = 0; poll < 200; ++poll) {
+    simulation.run_for(50ms);
+    for (Peer* peer : cluster.running()) {
+      for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+        std::set<uint32_t> machines;
+        for (const dht::PeerInfo& holder : range.serving) {
+          machines.insert(holder.machine);
+        }
+        // A range that is moving has a fifth holder for a moment.
+        ASSERT_EQ(machines.size(), std::min<size_t>(range.serving.size(), 4));
+      }
+    }
+  }
   expect_recovery(simulation);
 }
 
