@@ -1,12 +1,12 @@
 # What a search costs, beside Faiss
 
 The target was half of Faiss's CPU at the same hard recall, at 0.96 and at 0.98, summed over 8 peers with HTTP and
-encryption. **It is missed, narrowly: we take 0.58 of Faiss at 0.96, and between 0.48 and 0.64 near 0.98.**
+encryption. **It is missed, narrowly: we take 0.60 of Faiss at 0.96, and 0.55 at 0.98.**
 
 ## Method
 
 Both sides searched copy set 2 (100,000 images, 30 million descriptors, 1,079 easy and 1,079 hard queries) at the same
-time, on a shared 32-core AMD EPYC virtual machine whose load average was 70 to 80. All times are CPU times, and are
+time, on a shared 32-core AMD EPYC virtual machine whose load average was 70 to 130. All times are CPU times, and are
 inflated by that crowding.
 
 **Ours.** `mosaic cluster up --peers 8` on ext4, `mosaic load preload --copy-set`, a restart with `--no-adapt` so that
@@ -26,22 +26,26 @@ Medians and ranges of 9 runs of ours and 3 of Faiss.
 
 | | hard recall@1 | CPU, ms | datagrams | KB |
 | --- | --- | --- | --- | --- |
-| Mosaic, `max_words=40` | 0.963 to 0.968 | 1.52 (1.40 to 1.64) | 11 | 12 |
-| Mosaic, default | 0.973 to 0.981, mean 0.977 | 2.18 (2.07 to 2.35) | 15 | 17 |
-| Mosaic, `exhaustive` (one run) | 0.990 | 9.4 | 72 | 94 |
-| Mosaic, default, a tenth of the images | 0.980 to 0.983 | 1.94 (1.80 to 2.12) | 19 | 23 |
-| Faiss C(32,4), 1 list, k 6, 192 descriptors | 0.961 | 2.60 (2.40 to 2.68) | | |
-| Faiss C(32,4), 2 lists, k 6, 192 descriptors | 0.976 | 3.42 (3.23 to 3.89) | | |
-| Faiss C(64,4), 2 lists, k 8, 224 descriptors | 0.980 | 4.58 (4.56 to 4.63) | | |
-| Faiss C(64,6), 3 lists, k 8, 192 descriptors | 0.985 | 5.23 (4.19 to 5.49) | | |
+| Mosaic, `max_words=36` | 0.953 to 0.968, mean 0.958 | 1.23 (1.03 to 1.32) | 10 | 12 |
+| Mosaic, default | 0.975 to 0.983, mean 0.979 | 1.97 (1.61 to 2.03) | 14 | 17 |
+| Mosaic, `exhaustive` (one run) | 0.987 | 7.0 | 69 | 92 |
+| Mosaic, default, a tenth of the images | 0.986 to 0.990 | 1.55 (1.47 to 1.70) | 20 | 23 |
+| Faiss C(32,4), 1 list, k 6, 192 descriptors | 0.961 | 2.04 (1.95 to 2.69) | | |
+| Faiss C(32,4), 2 lists, k 6, 192 descriptors | 0.976 | 2.74 (2.62 to 3.00) | | |
+| Faiss C(64,4), 2 lists, k 8, 224 descriptors | 0.980 | 3.58 (3.46 to 4.12) | | |
+| Faiss C(64,6), 3 lists, k 8, 192 descriptors | 0.985 | 4.33 (3.89 to 4.55) | | |
 
-- Easy recall was 1.000 by default, and lost one query of 1,079 in most runs with 40 words. Our recall varies between runs
-  because each holder has cells of its own.
-- With 24 searches in flight instead of 4, ours took 1.40 and 1.94 ms, beside Faiss's 2.87, 3.57 and 4.91 (one run).
-- Ten times the images cost 1.12 times the CPU, against a target of 1.5. The smaller network reads more records for its
-  queries that match nothing; the signatures compared rise by 6%.
-- Loading cost us 7.3 to 7.7 ms an image for four durable copies. Faiss adds one copy in memory in 2.4 to 3.6 ms through
-  C(32,4), or 6 to 12 through HNSW. So the target for publishing, no more than the former, is missed by a factor of 2.5.
+- Easy recall by default was 1.000 in seven runs, and lost one query of 1,079 in two. With 36 words it lost up to three.
+  Our recall varies between runs, probably because each holder has cells of its own.
+- Straight after loading, with no restart and no options, one run gave 0.980 for 2.4 ms.
+- An earlier series at effort 6, on another load of the same set, gave 0.965 for 1.52 ms with 40 words and 0.977 for
+  2.18 ms with 80, beside Faiss's 2.60, 3.42 and 4.58. With 24 searches in flight instead of 4 it took a tenth less.
+- Ten times the images cost 1.27 times the CPU, against a target of 1.5. The smaller network reads more records for its
+  queries that match nothing, which flatters the ratio: the signatures compared rise by 61%, as cells fill up between
+  trainings.
+- Loading cost us 6.0 ms an image for four durable copies (7.1 to 7.7 in earlier loads). Faiss adds one copy in memory
+  in 2.2 to 2.5 ms through C(32,4), or 6.4 to 6.9 through HNSW. So the target for publishing, no more than the former,
+  is missed by a factor of 2.5.
 - The choice of descriptors and the effort were tuned on copy set 1. The votes that vouch for a faint match
   ([scores.md](scores.md)) were chosen with both sets in view; they move recall by up to 0.005.
 
@@ -57,11 +61,20 @@ On copy set 1 through 8 peers, with an earlier rule for faint matches that lost 
 | 24 | 0.962 | | 0.968 | 0.975 | | |
 
 The idealised index suggested few and deep lookups. The real one gains little beyond effort 8, probably because it ranks
-only ten postings by their codes however many it scans. The default is 80 words at effort 6, and `exhaustive` uses 12.
+only ten postings by their codes however many it scans. We first chose 80 words at effort 6. Set 2 gave 0.977 with
+that, but a later check on set 1 gave 0.968 to 0.972, with no margin over the target of 0.97. Three runs each, on set 1:
+
+| words, effort | 80, 6 | **80, 8** | 96, 6 | 96, 8 | 128, 4 | 128, 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| hard recall | 0.969 | 0.974 | 0.972 | 0.973 | 0.972 | 0.976 |
+| CPU, ms | 1.9 | 2.1 | 2.1 | 2.3 | 2.1 | 2.6 |
+
+So the default is 80 words at effort 8, which also sends the fewest messages. `exhaustive` uses 12, and gives 0.987 on
+set 1 too.
 
 ## Where the time goes
 
-The two settings imply about 17 us a lookup and 0.85 ms a search whatever it asks. With 40 words, by `perf`:
+The two settings imply about 17 us a lookup and 0.6 ms a search whatever it asks. With 40 words at effort 6, by `perf`:
 
 | part | share |
 | --- | --- |
