@@ -11,11 +11,6 @@ namespace {
 // Bounds the answers that wait in memory, at up to 8 KB each.
 constexpr size_t kMaxPrepared = 128;
 
-bool same(const Lookup& one, const Lookup& other) {
-  return one.word == other.word && one.code == other.code && one.wanted_hits == other.wanted_hits &&
-         one.effort == other.effort;
-}
-
 }  // namespace
 
 LookupService::LookupService(dht::Reads& reads, DiskStore& store, TrafficMeter& traffic)
@@ -47,7 +42,7 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
   const auto reply = [&](const Nearest& nearest) {
     append_answer(out, nearest, lookup->code, stored_fate(store_, word));
   };
-  if (next_prepared_ < prepared_.size() && same(prepared_[next_prepared_], *lookup)) {
+  if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
     reply(answers_[next_prepared_++]);
   } else {
     reply(store_.look_up(*lookup));

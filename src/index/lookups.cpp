@@ -44,7 +44,17 @@ Lookups::Lookups(Index& index, dht::ReadSession& session, Handler on_end)
 uint32_t Lookups::add(const Lookup& lookup) {
   const auto number = static_cast<uint32_t>(open_.size());
   open_.push_back({.lookup = lookup});
+  // A code is striped because pictures repeat it, and the query may repeat it too.
+  const auto twin = std::ranges::find_if(
+      striped_, [&](uint32_t earlier) { return open_[earlier].reads_waiting > 0 && open_[earlier].lookup == lookup; });
+  if (twin != striped_.end()) {
+    open_[*twin].twins.push_back(number);
+    return number;
+  }
   ask(number, lookup.word);
+  if (open_[number].reads_sent > 1) {
+    striped_.push_back(number);
+  }
   return number;
 }
 
@@ -89,7 +99,13 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   if (--open.reads_waiting == 0) {
     const std::unique_ptr<Nearest> gathered = std::move(open.gathered);
     const Nearest* whole = gathered ? gathered.get() : &nearest;
-    on_end_(number, open.failed ? nullptr : whole);
+    whole = open.failed ? nullptr : whole;
+    // The handler may add lookups, which moves `open`.
+    const std::vector<uint32_t> twins = std::move(open.twins);
+    on_end_(number, whole);
+    for (const uint32_t twin : twins) {
+      on_end_(twin, whole);
+    }
   }
 }
 

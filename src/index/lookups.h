@@ -43,6 +43,8 @@ class Lookups {
     bool failed = false;
     // Only for a lookup that takes several reads.
     std::unique_ptr<Nearest> gathered;
+    // Later lookups that are the same as this one, and share its answer.
+    std::vector<uint32_t> twins;
   };
 
   // Asks the words that stand for `word` now.
@@ -52,6 +54,8 @@ class Lookups {
   dht::ReadSession& session_;
   Handler on_end_;
   std::vector<Open> open_;
+  // The lookups that went to several stripes.
+  std::vector<uint32_t> striped_;
   std::vector<dht::Key> words_;
 };
 

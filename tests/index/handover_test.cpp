@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "dht/routing/directory.h"
+#include "dht/routing/reads.h"
 #include "index/fate.h"
 #include "index/vocabulary_file.h"
 #include "runtime/hash.h"
@@ -208,13 +209,18 @@ TEST(Audit, CountsWhatHoldersReallyStore) {
   EXPECT_EQ(audit().min_copies, 0);
 }
 
-TEST(Stripes, ALookupFailsIfOneStripeCannotBeRead) {
+TEST(Stripes, EachIsAskedOnceAndALookupFailsIfOneCannotBeRead) {
   IndexNetwork network(4, 16, kManual);
   const Plan stripes = Plan::stripe(kFirstWord, 8, Cause::length, 0);
   network.begin_proposal(0, {stripes});
   network.publish(random_codes(200, network.world.random()), 5);
   network.settle();
   network.expect_found(0);
+
+  const uint64_t reads_before = network.peer(0).dht.reads().counters().reads;
+  const auto repeated = network.world.run(network.peer(0).look_up(std::vector(20, vision::Code{})));
+  EXPECT_EQ(std::ranges::count(repeated, true, &std::optional<Nearest>::has_value), 20);
+  EXPECT_EQ(network.peer(0).dht.reads().counters().reads - reads_before, stripes.fanout());
 
   const std::vector<dht::PeerInfo> holders = network.peer(0).dht.directory().route(stripes.successor(5))->holders;
   for (const size_t number : network.running()) {

@@ -22,6 +22,8 @@ struct Lookup {
   // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
   // it too, or its cell is swamped by hundreds of copies of one code.
   uint8_t effort = kDefaultEffort;
+
+  bool operator==(const Lookup&) const = default;
 };
 
 struct Nearest {
