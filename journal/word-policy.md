@@ -34,8 +34,12 @@ times the moves, and a deeper descent. We kept eight.
 I first reasoned that a huge list needs no wider split: the copy runs in hash order, so successors would split while
 still filling and most postings would move once. A real 20-million list showed otherwise. The frozen list and its copy both
 count towards the mean, so the limit rose during the move, and the successors stood at 2.1 million unsplit, all due to move
-again. A list now splits into as many parts as put each at 0.4 of the limit, from 8 to 64. That also takes a new network
-to about the right number of words in one step: 120 instead of 175 at 64 peers.
+again. A list now splits into as many parts as put each at 0.4 of the limit, from 8 to 64.
+
+The same rule fits a new network's first split to its size, if it ignores the floor of 4,000. Before that, 16 peers ended with
+15 to 72 words by chance, and recall differed by 1.5 points; since then they have had 30 in 13 runs of 13. At 64 peers, one split
+into 64 left words so near the limit that 27 split again (253 words), so a wish for over 64 parts is divided by eight. That gives
+about 180, but still anything from 105 to 311, since a poll of 24 peers is noisy while only four hold data.
 
 ## Who decides a merge
 
