@@ -62,6 +62,10 @@ it stalls every write. It says so itself, in a flag.
   not yet known to be dead (1 of 1,000).
 - *"Listed peers delete nothing"* is not enough for the reader: by the time it asks, a newer history may have let the
   source delete. The request names the history, and the source refuses any other.
+- *"Fill from 3 disks of each set"* strands a range whose data is in plain sight: two holders are dropped during a
+  partition, and then the other two die. We first wrote it down as a limit, at 1 seed in 2,700, until it turned up among
+  the fixed seeds. Three disks are needed only because two may be old, and a peer that has neither restarted nor met
+  damage since it was listed cannot be. One such peer now suffices.
 - A network id does not stop a second founding from answering "nothing found". The right to found is instead deleted
   from disk at the first start.
 

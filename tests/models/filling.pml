@@ -32,7 +32,7 @@ bool has[PEERS];
 byte old_disks;
 
 /* One filler at a time reads listed disks. */
-byte reader = NEVER, reading_in, disks_read;
+byte reader = NEVER, reading_in, disks_read, sets_vouched_for;
 
 /* The write. */
 byte write_epoch = NEVER, stored_by;
@@ -42,8 +42,10 @@ bool acknowledged;
 #define WHOLE(peer) (NAMED(peer, known[peer]) && (serving[known[peer]] & BIT(peer)))
 #define FILLING(peer) (NAMED(peer, known[peer]) && (holders[known[peer]] & ~serving[known[peer]] & BIT(peer)))
 /* The sets that contain peer 0, 1 or 2. */
-#define LISTED(peer, epoch) (history[epoch] & (peer == 0 -> 170 : (peer == 1 -> 204 : 240)))
-#define READ_ENOUGH(set) (!(history[reading_in] & (1 << set)) || SIZE(set & disks_read) >= DISKS_TO_READ)
+#define SETS_WITH(peer) (peer == 0 -> 170 : (peer == 1 -> 204 : 240))
+#define LISTED(peer, epoch) (history[epoch] & SETS_WITH(peer))
+#define READ_ENOUGH(set) (!(history[reading_in] & ~sets_vouched_for & (1 << set)) || \
+                          SIZE(set & disks_read) >= DISKS_TO_READ)
 
 #define DISKS_TO_READ (BROKEN == READ_SEVERAL_DISKS -> 1 : COPIES)
 
@@ -87,7 +89,7 @@ inline restart() {
   named_since[peer] = (BROKEN == DISTRUST_RESTARTS -> named_since[peer] : NEVER);
   filled_for[peer] = NEVER;
   if
-  :: reader == peer -> reader = NEVER; disks_read = 0; reading_in = 0
+  :: reader == peer -> reader = NEVER; disks_read = 0; sets_vouched_for = 0; reading_in = 0
   :: else
   fi;
   if
@@ -110,16 +112,27 @@ inline store() {
   fi
 }
 
+/* One disk is enough for the sets that were listed during its peer's present run. */
+inline read_disk(source) {
+  disks_read = disks_read | BIT(source);
+  if
+  :: named_since[source] <= history_since[reading_in] -> sets_vouched_for = sets_vouched_for | SETS_WITH(source)
+  :: named_since[source] > history_since[reading_in] && named_since[source] <= reading_in ->
+     sets_vouched_for = sets_vouched_for | (SETS_WITH(source) & ~history[named_since[source] - 1])
+  :: else
+  fi
+}
+
 inline fill() {
   select (other : 0 .. PEERS - 1);
   if
   :: WHOLE(other) && other != peer && (known[other] >= known[peer] || BROKEN == SOURCE_KNOWS_EPOCH) ->
      has[peer] = has[peer] || has[other]; filled_for[peer] = known[peer]
   :: serving[known[peer]] == 0 && (reader != peer || reading_in != known[peer]) ->
-     reader = peer; reading_in = known[peer]; disks_read = BIT(peer)
+     reader = peer; reading_in = known[peer]; disks_read = 0; sets_vouched_for = 0; read_disk(peer)
   :: reader == peer && known[other] >= reading_in && history_since[known[other]] == history_since[reading_in] &&
      LISTED(other, known[other]) && reading_in == known[peer] ->
-     has[peer] = has[peer] || has[other]; disks_read = disks_read | BIT(other)
+     has[peer] = has[peer] || has[other]; read_disk(other)
   :: reader == peer && reading_in == known[peer] && READ_ENOUGH(3) && READ_ENOUGH(5) && READ_ENOUGH(6) &&
      READ_ENOUGH(7) -> filled_for[peer] = known[peer]
   :: else

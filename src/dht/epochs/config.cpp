@@ -86,11 +86,14 @@ bool Config::is_quorum(std::span<const PeerInfo> answered) const {
          (of_any_kind.size() >= recovery_quorum && on_own_disk.size() + wiped_allowed >= recovery_quorum);
 }
 
-bool Config::is_recovered_by(std::span<const PeerInfo> read) const {
+bool Config::is_recovered_by(std::span<const DiskRead> read) const {
   return std::ranges::all_of(history, [&](const DiskSet& set) {
     std::set<size_t> disks;
     bool any_unwiped = false;
-    for (const PeerInfo& peer : read) {
+    for (const auto& [peer, intact] : read) {
+      if (intact && std::ranges::count(set, peer.incarnation, &PeerInfo::incarnation) > 0) {
+        return true;
+      }
       if (const std::optional<size_t> disk = answers_for(peer, set, std::identity())) {
         disks.insert(*disk);
         any_unwiped |= set[*disk].id == peer.id;

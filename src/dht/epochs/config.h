@@ -33,6 +33,12 @@ struct Member {
 // Peers that all synced some of the range's writes.
 using DiskSet = std::vector<PeerInfo>;
 
+struct DiskRead {
+  PeerInfo peer;
+  // Its store has lost nothing in this run.
+  bool intact = false;
+};
+
 struct Config {
   Range range;
   Epoch epoch = 0;
@@ -61,8 +67,9 @@ struct Config {
 
   // Whether these peers' votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
   bool is_quorum(std::span<const PeerInfo> answered) const;
-  // Whether these peers' disks together hold every acknowledged write, even if two of each set are old.
-  bool is_recovered_by(std::span<const PeerInfo> read) const;
+  // Whether these disks together hold every acknowledged write. Each set needs one that has been intact and running
+  // since it was listed, or else three, of which two may be old.
+  bool is_recovered_by(std::span<const DiskRead> read) const;
   // Brings `history` up to date after the members have changed.
   void record_holders();
 

@@ -24,6 +24,7 @@ Seats::Seats(Context& context, std::function<void(Seat&, const std::optional<Con
       method::kLearn, tasks_,
       [this](transport::Contact /*from*/, wire::Configs configs) { return learn(std::move(configs)); });
   context_.store.on_loss([this](Range lost) {
+    context_.store_lost_data = true;
     for (auto& [first, seat] : seats_) {
       seat.holding.damaged |= seat.holds() && seat.config.range.overlaps(lost);
     }

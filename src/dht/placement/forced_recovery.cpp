@@ -30,8 +30,15 @@ Task<bool> force_if_stuck(Context& context, Seats& seats, Surveyor& surveyor, Co
   if (seats.at(config) == nullptr) {
     co_return false;
   }
-  const std::vector<PeerInfo> survivors = (co_await surveyor.survey(config, true)).answered();
-  const bool has_data = config.first_holder() != nullptr || config.is_recovered_by(survivors);
+  const Survey survey = co_await surveyor.survey(config, true);
+  const std::vector<PeerInfo> survivors = survey.answered();
+  std::vector<DiskRead> disks;
+  for (const std::optional<wire::SurveyReply>& reply : survey.replies) {
+    if (reply) {
+      disks.push_back({from_wire(reply->peer()), reply->intact()});
+    }
+  }
+  const bool has_data = config.first_holder() != nullptr || config.is_recovered_by(disks);
   if (seats.at(config) == nullptr || (config.is_quorum(survivors) && has_data)) {
     co_return false;
   }

@@ -46,6 +46,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   wire::SurveyReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
   reply.set_leaving(context_.leaving || context_.options.client_only);
+  reply.set_intact(context_.store_is_intact());
   seats_.adopt(config);
   const Seat* seat = seats_.at(config);
   if (seat == nullptr) {

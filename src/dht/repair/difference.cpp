@@ -99,7 +99,7 @@ Task<std::optional<Difference::Cursor>> Difference::describe(Range range, Cursor
   co_return until;
 }
 
-Task<std::optional<PeerInfo>> Difference::pull(Config config, transport::Contact from, Source source, Cursor& cursor) {
+Task<std::optional<DiskRead>> Difference::pull(Config config, transport::Contact from, Source source, Cursor& cursor) {
   const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
   wire::DifferenceRequest request;
   *request.mutable_at() = range_epoch(config);
@@ -139,7 +139,7 @@ Task<std::optional<PeerInfo>> Difference::pull(Config config, transport::Contact
     } else if (!reply->differs() && until) {
       cursor = *until;
     } else if (!reply->differs()) {
-      co_return supplier;
+      co_return DiskRead{answering, reply->intact()};
     }
     // Syncing as we go keeps the store's memory, and the next writer's sync, small.
     if (unsynced_bytes >= kBytesBetweenSyncs) {
@@ -209,6 +209,7 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   }
   // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
   reply.set_verdict(may_supply(request));
+  reply.set_intact(context_.store_is_intact());
 
   // A range that has all its copies is only being moved, and searches should not notice that.
   const Seat* seat = seats_.containing(from_wire(request.at().range()).first);

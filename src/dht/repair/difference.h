@@ -27,8 +27,8 @@ class Difference {
   Difference(Context& context, Seats& seats);
 
   // Pulls the rest of the range from `cursor` on, for as long as this peer's admission as a holder lasts. Returns the
-  // peer that was read if it reached the end. What it stores is not synced.
-  Task<std::optional<PeerInfo>> pull(Config config, transport::Contact from, Source source, Cursor& cursor);
+  // disk that was read if it reached the end. What it stores is not synced.
+  Task<std::optional<DiskRead>> pull(Config config, transport::Contact from, Source source, Cursor& cursor);
 
   uint64_t bytes_received() const { return bytes_received_; }
 

@@ -46,7 +46,7 @@ Seat* Filler::filling(Range range, Epoch admitted) {
 Task<> Filler::fill(Range range, Epoch admitted) {
   co_await Sleep(context_.clock(), 0s);
   Difference::Cursor cursor{range.first, {}};
-  std::vector<PeerInfo> disks_read;
+  std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
   while (const Seat* seat = filling(range, admitted)) {
     const Config config = seat->config;
@@ -74,27 +74,28 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   fills_.erase({range, admitted});
 }
 
-Task<bool> Filler::read_history(Config config, std::vector<PeerInfo>& read) {
+Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
   std::vector<PeerInfo> listed;
   for (const DiskSet& set : config.history) {
     std::ranges::copy(set, std::back_inserter(listed));
   }
   if (read.empty()) {
-    read.push_back(context_.self);
+    read.push_back({context_.self, context_.store_is_intact()});
   }
   // Holders have just shown that they are there, so all of them are read, for slack. The others may well be dead, and
   // are tried only if that was not enough.
   for (const bool holders : {true, false}) {
-    std::vector<Task<std::optional<PeerInfo>>> pulls;
+    std::vector<Task<std::optional<DiskRead>>> pulls;
     for (const transport::Contact& contact : seats_.contacts(listed)) {
       const bool is_holder = std::ranges::any_of(config.members, [&](const Member& member) {
         return member.holds() && member.peer.address == contact.address;
       });
-      if (is_holder == holders && std::ranges::count(read, contact.address, &PeerInfo::address) == 0) {
+      if (is_holder == holders &&
+          std::ranges::none_of(read, [&](const DiskRead& disk) { return disk.peer.address == contact.address; })) {
         pulls.push_back(pull_all(config, contact, Difference::Source::listed_disk));
       }
     }
-    for (const std::optional<PeerInfo>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
+    for (const std::optional<DiskRead>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
       if (disk) {
         read.push_back(*disk);
       }
@@ -106,7 +107,7 @@ Task<bool> Filler::read_history(Config config, std::vector<PeerInfo>& read) {
   co_return false;
 }
 
-Task<std::optional<PeerInfo>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
+Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
   Difference::Cursor cursor{config.range.first, {}};
   co_return co_await difference_.pull(std::move(config), from, source, cursor);
 }

@@ -25,9 +25,9 @@ class Filler {
   // The seat, while this peer is still filling it for that admission.
   Seat* filling(Range range, Epoch admitted);
   Task<> fill(Range range, Epoch admitted);
-  // With no holder serving, no single disk can be trusted, so this merges several. `read` carries over between tries.
-  Task<bool> read_history(Config config, std::vector<PeerInfo>& read);
-  Task<std::optional<PeerInfo>> pull_all(Config config, transport::Contact from, Difference::Source source);
+  // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.
+  Task<bool> read_history(Config config, std::vector<DiskRead>& read);
+  Task<std::optional<DiskRead>> pull_all(Config config, transport::Contact from, Difference::Source source);
   Task<> compare_with_holders(Config config);
 
   Context& context_;

@@ -10,7 +10,7 @@ namespace mosaic::dht {
 // publish one of them gets, and the longer a batch takes to gather.
 inline Duration flush_interval(const Context& context) {
   constexpr Duration kForEachPeer = 500us;
-  return std::clamp<Duration>(kForEachPeer * static_cast<int64_t>(context.directory.peer_count()), 40ms, 500ms);
+  return std::clamp<Duration>(kForEachPeer * static_cast<int64_t>(context.directory.peer_count()), 40ms, 270ms);
 }
 
 }  // namespace mosaic::dht

@@ -30,6 +30,7 @@ Config founded(uint32_t size) {
 }
 
 using Peers = std::vector<PeerInfo>;
+using Disks = std::vector<DiskRead>;
 
 TEST(Quorum, NeedsAMajorityOfUnrestartedVoters) {
   EXPECT_TRUE(founded(7).is_quorum(Peers{peer(1), peer(2), peer(6), peer(7)}));
@@ -55,9 +56,12 @@ TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
   replacing.recruit(std::vector<Candidate>{{peer(5)}, {peer(6)}});
   const Config short_of_copies = *replacing.finish();
   EXPECT_TRUE(short_of_copies.lists(peer(1)));
-  EXPECT_FALSE(short_of_copies.is_recovered_by(Peers{peer(3), peer(4), peer(5), peer(6)}));
-  EXPECT_FALSE(short_of_copies.is_recovered_by(Peers{peer(1), peer(2), peer(3), peer(4)}));
-  EXPECT_TRUE(short_of_copies.is_recovered_by(Peers{peer(1), peer(3), peer(4), peer(5)}));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{peer(3)}, {peer(4)}, {peer(5)}, {peer(6)}}));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{peer(1)}, {peer(2)}, {peer(3)}, {peer(4)}}));
+  EXPECT_TRUE(short_of_copies.is_recovered_by(Disks{{peer(1)}, {peer(3)}, {peer(4)}, {peer(5)}}));
+  EXPECT_TRUE(short_of_copies.is_recovered_by(Disks{{peer(1), true}, {peer(5), true}}));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{peer(1), true}}));
+  EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{restarted(1), true}, {peer(5), true}}));
 
   Draft promoting(short_of_copies);
   promoting.promote(*short_of_copies.seat_of(peer(5)));
