@@ -18,7 +18,7 @@ require a counterexample when it is.
 | voting | 4 voters, 2 forget | 3,751,049 | holds |
 | voting | 5 voters, 2 forget | 91,060,893 | holds (13 minutes) |
 | leases | 3 voters, 2 epochs | 989,005 | holds |
-| filling | 3 peers, 3 epoch changes | 4,486,124 | holds |
+| filling | 3 peers, 3 epoch changes | 4,954,049 | holds |
 
 | rule left out | states searched before the counterexample |
 | --- | --- |
@@ -28,9 +28,9 @@ require a counterexample when it is.
 | count a lease from the asking | 2,403 |
 | restarted voters grant nothing | 230,730 |
 | distrust restarts | 1,031 |
-| read several disks; list every set; listed peers keep data | 460,511; 2,492,211; 971,795 |
-| acknowledge in one epoch; the source knows the filler's epoch | 623,668; 760,106 |
-| a fill counts for one admission | 46,544,940 (6 minutes, so not in the test suite) |
+| read several disks; list every set; listed peers keep data | 491,079; 2,846,652; 1,128,472 |
+| acknowledge in one epoch; the source knows the filler's epoch | 717,582; 860,231 |
+| a fill counts for one admission | 46,544,940 (6 minutes, so not in the test suite; before one unrestarted disk could suffice) |
 
 ## What they do not cover
 
