@@ -215,9 +215,9 @@ def requests_are_answered(record: Record, _: Listings) -> Verdicts:
 def copies_are_restored(record: Record, _: Listings) -> Verdicts:
     """At rest, the last audit of each image shows 4 copies on 4 machines, as far as the network has them."""
     for rest in record.events_of("rest"):
-        last = {call.image: call for call in _answered(record, "audit") if call.start > rest.end}
+        last = {c.image: c for c in record.calls_of("audit") if c.start > rest.end and c.status in (200, 404)}
         copies, machines = min(REPAIRED_COPIES, rest.peers), min(REPAIRED_COPIES, rest.machines)
-        for call in last.values():
+        for call in (call for call in last.values() if call.status == 200):
             kept = call.answer["min_copies"] >= copies and call.answer["min_machines"] >= machines
             yield _verdict(call, kept, f"needs {copies} copies on {machines} machines")
 

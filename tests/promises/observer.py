@@ -132,7 +132,8 @@ class Observer:
 
     def _read_back(self, number: int, machines: int) -> bool:
         endpoints = self._workload.endpoints
-        audit = self._client.audit(random.choice(endpoints), number)
+        # Always the same peer, or another that has not heard of a half-saved publish would end the wait.
+        audit = self._client.audit(endpoints[number % len(endpoints)], number)
         if audit.status == 200 and (
             audit.answer["min_copies"] < min(COPIES, len(endpoints))
             or audit.answer["min_machines"] < min(COPIES, machines)
