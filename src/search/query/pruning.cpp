@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <tuple>
 
 #include "vision/centres.h"
@@ -10,6 +11,9 @@ namespace mosaic::search {
 namespace {
 
 constexpr size_t kWordBudget = 80;
+// Each border loses some descriptors, so a larger vocabulary needs more of them asked for the same recall.
+constexpr size_t kSmallVocabulary = 4096;
+constexpr size_t kExtraForEachDoubling = 16;
 // A picture may show the original in a small part, beside a wall, a frame or a caption.
 constexpr size_t kWordBudgetWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
@@ -96,8 +100,9 @@ std::vector<Considered> consider(std::span<const vision::Code> codes, size_t wan
 
 }  // namespace
 
-size_t default_word_budget(const Body& query) {
-  return std::max(query.keypoints.empty() ? kWordBudget : kWordBudgetWithKeypoints,
+size_t default_word_budget(const Body& query, size_t vocabulary_words) {
+  const size_t extra = kExtraForEachDoubling * std::bit_width(vocabulary_words / (2 * kSmallVocabulary));
+  return std::max((query.keypoints.empty() ? kWordBudget : kWordBudgetWithKeypoints) + extra,
                   query.codes.size() / kLeastShareAsked);
 }
 

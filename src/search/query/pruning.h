@@ -13,7 +13,7 @@
 namespace mosaic::search {
 
 // How many descriptors of this query a search looks up unless told otherwise.
-size_t default_word_budget(const Body& query);
+size_t default_word_budget(const Body& query, size_t vocabulary_words);
 
 struct PlacedDescriptor {
   // In the query.

@@ -56,7 +56,8 @@ SearchRun::Round SearchRun::first_round() {
       chosen.push_back({.position = static_cast<uint16_t>(chosen.size()), .place = quantize(code)});
     }
   } else {
-    chosen = choose_descriptors(body.codes, options_.max_words.value_or(default_word_budget(body)), quantize);
+    chosen = choose_descriptors(
+        body.codes, options_.max_words.value_or(default_word_budget(body, index_.vocabulary().word_count())), quantize);
   }
 
   Round round{.records = {query_.id.key}};

@@ -22,6 +22,11 @@ class PruningTest : public testing::Test {
   }
 };
 
+TEST_F(PruningTest, TheBudgetGrowsWithTheVocabulary) {
+  EXPECT_EQ(default_word_budget(query, 1), default_word_budget(query, 4096));
+  EXPECT_EQ(default_word_budget(query, 250'000), default_word_budget(query, 1) + 80);
+}
+
 TEST_F(PruningTest, SpendsTheBudgetOrTakesAll) {
   EXPECT_EQ(choose(1).size(), 1);
   EXPECT_EQ(choose(80).size(), 80);
