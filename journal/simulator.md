@@ -22,12 +22,15 @@ of the kinds of fault so that the others pile up.
 | 1 of 60, then 1 of 1,000 | the same, for good | A wiped peer got a second seat beside the one at its address, so nobody answered for the first. It took two fixes. |
 | 2 of 1,700 | `partial` in a healthy, idle network | The search ran out of rounds among removed images, and called the rest failed. |
 | 1 of about 800 | a range never left its epoch | One proposal dropped two live holders. The voter withheld each lease only until that one's promise ended, so they renewed in turn. |
-| 1 of about 2,700 | a range waits for an operator | Two live holders were dropped as unheard, and then the other two died. Three disks of that set never come. One that has not restarted now suffices. |
+| 2 of about 5,700 | a range waits for an operator | Two live holders were dropped as unheard, and then the other two died. Three disks of that set never come. One that has not restarted now suffices. |
 
 Postings of removed images are counted, not required to be gone: 28 of 38,380 remained in seeds 1 to 60. All three images
 concerned were removed within seconds of a split, which drops tombstones. We did not trace them further.
+In 888 other seeds, 3 of 420,556 remained.
 
-No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
+About 5,700 seeds have run, on successive builds, 120 of them with 40 peers, and another 40 under the sanitizers. That is far
+from the 100,000 that we aimed for. The last campaign was 888 seeds: 190,561 acknowledged writes, 391,137 complete reads,
+and one range that waited for an operator. No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
 
 ## What it missed
 
