@@ -66,6 +66,10 @@ it stalls every write. It says so itself, in a flag.
   partition, and then the other two die. We first wrote it down as a limit, at 1 seed in 2,700, until it turned up among
   the fixed seeds. Three disks are needed only because two may be old, and a peer that has neither restarted nor met
   damage since it was listed cannot be. One such peer now suffices.
+- *"`leave` gives up its seats by an epoch before it exits"* had two gaps, each 1 seed in about 4,000. The leaver could be
+  the only one to know of that epoch, and it could be named by a proposal that was still waiting out a lease. Either left
+  a small network with a dead voter just before a restart. It now waits for a majority to have the epoch on disk, and for
+  two leases after its last offer.
 - A network id does not stop a second founding from answering "nothing found". The right to found is instead deleted
   from disk at the first start.
 

@@ -1,13 +1,12 @@
 #include "dht/dht.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "dht/epochs/acceptor.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/forced_recovery.h"
 #include "dht/placement/founding.h"
+#include "dht/placement/leaving.h"
 #include "dht/repair/filler.h"
 #include "dht/routing/gossip.h"
 #include "dht/routing/reads.h"
@@ -19,7 +18,6 @@ namespace mosaic::dht {
 namespace {
 
 constexpr std::string_view kIdNote = "peer-id";
-constexpr Duration kLeavePollInterval = 100ms;
 
 PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
   if (!store.notes().contains(kIdNote)) {
@@ -80,10 +78,6 @@ struct Dht::Parts {
       steward.review_soon();
       co_await Sleep(context.clock(), kHeartbeatInterval);
     }
-  }
-
-  bool has_part_in(const Seat& seat) const {
-    return seat.config.seat_of(context.self) || seat.config.lists(context.self);
   }
 
   bool has_caught_up(const Seat& seat) const {
@@ -185,31 +179,7 @@ Status Dht::status() const {
 }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
-  Context& context = parts_->context;
-  const auto parts_left = [this] {
-    return std::ranges::count_if(parts_->seats.all(),
-                                 [this](const auto& entry) { return parts_->has_part_in(entry.second); });
-  };
-  if (context.leaving) {
-    co_return "this peer is already leaving";
-  }
-  if (parts_left() > 0 && context.directory.peer_count() <= kMinCopies) {
-    co_return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
-  }
-  context.leaving = true;
-  context.directory.report_gone(context.self);
-  parts_->steward.review_soon();
-  // The last pause lets the final decisions reach the other members.
-  for (bool done = false; context.now() < deadline;) {
-    co_await Sleep(context.clock(), kLeavePollInterval);
-    if (std::exchange(done, parts_left() == 0) && done) {
-      co_return std::nullopt;
-    }
-  }
-  context.leaving = false;
-  context.directory.report_staying();
-  co_return fmt::format("{} of this peer's ranges could not be handed over in time; it stays in the network",
-                        parts_left());
+  return dht::leave(parts_->context, parts_->seats, parts_->loads, parts_->steward, deadline);
 }
 
 Task<std::vector<Range>> Dht::force_recovery() {
