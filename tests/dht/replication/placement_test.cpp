@@ -90,6 +90,22 @@ TEST(Placement, PeersLeaveDownToThreeAndTheRestCanRestart) {
   network.expect_nothing_lost();
 }
 
+TEST(Placement, ANewcomerThatLeavesAtOnceLeavesNoSeatBehind) {
+  TestNetwork network(5);
+  // Readmitting a restarted holder waits out a lease, and the same proposals recruit the newcomer.
+  network.peers[1].kill();
+  TestPeer& newcomer = network.add();
+  network.world.run_for(300ms);
+  network.peers[1].start();
+  network.world.run_for(700ms);
+  const PeerInfo gone = newcomer.dht().self();
+  ASSERT_EQ(leave(network, newcomer), std::nullopt);
+  network.world.run_for(3s);
+  for (const RangeStatus& range : network.peers[0].dht().status().ranges) {
+    EXPECT_EQ(std::ranges::count(range.witnesses, gone), 0);
+  }
+}
+
 TEST(Placement, AFullPeerShedsItsRangesAndWritesGoOn) {
   TestNetwork network(8);
   network.put_many(50);
