@@ -28,9 +28,9 @@ Postings of removed images are counted, not required to be gone: 28 of 38,380 re
 concerned were removed within seconds of a split, which drops tombstones. We did not trace them further.
 In 888 other seeds, 3 of 420,556 remained.
 
-About 5,700 seeds have run, on successive builds, 120 of them with 40 peers, and another 40 under the sanitizers. That is far
-from the 100,000 that we aimed for. The last campaign was 888 seeds: 190,561 acknowledged writes, 391,137 complete reads,
-and one range that waited for an operator. No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
+About 7,000 seeds have run, on successive builds, 120 of them with 40 peers, and another 40 under the sanitizers. That is far
+from the 100,000 that we aimed for. The last campaign was 1,343 seeds: 292,646 acknowledged writes, 591,689 complete
+reads and no failure. No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
 
 ## What it missed
 
