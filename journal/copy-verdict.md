@@ -66,4 +66,6 @@ Descriptors that match a verified overlay now stop voting (`Shortlist::mark_over
 
 On a third set it was 89.3% again, whatever `k` or `exhaustive`. The second painting had just missed the verdict, scored
 about 0.15, and was dropped as faint. Scores below a copy's now measure how nearly the spread sufficed, which gave 96.0%.
-Since that set had then shaped the score, docs/matching.md reports a fourth, run once.
+Since that set had then shaped the score, we ran a fourth once, on photographs never edited in tuning: every edit
+was found first for 96% or more, 99.7% of easy ones were called copies, and 1 of 6,000 gave a false copy. After later
+changes to the shortlist's thresholds a fifth set, which docs/matching.md reports, gave 95.3%, 99.3% and 6 of 6,000.
