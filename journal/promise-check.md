@@ -1,0 +1,65 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator and `mosaic load` were written with the system, and share its authors' idea of what can go wrong.
+[tests/promises](../tests/promises/README.md) was written by a model that read only the promises, the manual and
+`--help`, and never `src/`. It judges what clients of real processes send and get back.
+
+## Choices
+
+| question | choice | why, and what lost |
+| --- | --- | --- |
+| What may a read see? | Each listing is a regular register, and each publish has its own title | The documents promise nothing about reads that overlap a write, so a linearizability search would reject allowed histories. With unique titles one rule covers acknowledged, `busy` and cut-off writes |
+| How to get `busy` writes | `deadline_ms` of 1 to 50, then the opposite write at once | Faults make them only while they last. This found the first violation 2.5 s into the first run, before any fault |
+| How to catch a stale peer | Searches for the latest writes are put in its sockets just before it wakes | What it received early in the pause began before those writes, so a stale answer would be allowed |
+| How to keep words merging | Images come in eras with their own clusters, and six in seven are removed after theirs | A long run then has 65 to 121 splits and 54 to 380 merges before its last removals |
+| Whether to trust the audit | Yes, with two cross-checks | No request shows one posting. But a peer that reaches fewer than 3 must not acknowledge, and the stores' counts must add up |
+
+## What it found
+
+No run lost an acknowledged image, or called an answer complete that lacked one. All five findings are about writes that
+were **not** acknowledged, or about clean-up.
+
+| | what the record showed | how often | outcome |
+| --- | --- | --- | --- |
+| 1 | A publish is answered `busy`. `DELETE /v1/listings?name` then answers `200 {"removed": 0}`, and searches go on showing the listing | from the first run on, with no fault | That removal now answers 404, so it acknowledges nothing, and the manual says that it removes what the catalogue shows. It still misses such a publish until a holder finishes it |
+| 2 | A client gives up on a publish to a paused peer, and a removal is acknowledged elsewhere. The peer wakes, reads the request and publishes | the first run | No server can prevent it. The guarantees had promised otherwise, and now count such a write as still running. The check follows them |
+| 3 | After a `busy` publish and an acknowledged removal, the catalogue lists the image for good | 3 of 12 long runs before the fix and a short one, with 1 to 9 listings each | fixed |
+| 4 | With every image removed, up to 210 postings a peer remain after 120 s | 5 of 12 long runs before the fix, all on 12 or 32 peers, and one short run; 0 of 12 after | fixed for the path found. The simulator still counted 28 left of 38,380 after that fix |
+| 5 | A publish answered `busy` during a 40 s partition is returned by `GET`, but has no posting 120 s after all is at rest | 2 of 5 long runs on 3 peers before the fix | fixed. The seed that showed it passes, once |
+
+## What ran
+
+A long run is one network of 3, 5, 12 or 32 peers through every fault, in 4 to 7 minutes, on a shared 32-core machine.
+
+| where | commit | seed | requests | result |
+| --- | --- | --- | --- | --- |
+| four networks | before the fixes | 1, 2, 3 | 432,081 | findings 1 to 5 |
+| four networks | 197f137 | 4 | 156,836 | finding 5 on 3 peers |
+| four networks | 1a0bf0b | 5 | 131,168 | one failure on 5 peers, the last mistake below |
+| four networks | dd3345d | 4 | 171,083 | every promise kept |
+| 10 machines | 1c532fd | 1 | 57,729 | every promise kept |
+
+The 10 virtual machines had one core and two peers each, and an eleventh recorded. In 470 s of load, with 138 splits,
+445 merges and 9 stripes, they went through:
+
+- a power loss that drops unsynced writes, at one machine, and twice at all ten;
+- a pause of one machine for 10 s, and of all for 6 s;
+- a split into two sides of five for 38 s, and a one-way split for 15 s;
+- one machine returning on an old disk, one on an empty disk, and one destroyed and replaced two minutes later.
+
+Of its 22,401 searches, 2,400 were partial, 112 `busy`, and 457 found no peer to connect to. No delay was added between
+the sides. That build preceded the fix of finding 5, which did not occur there.
+
+## Mistakes of the check
+
+- The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each
+  large image does.
+- The first long run was called recovered while two of its four networks were still waiting on their last step, which
+  then failed. The verdict is the run's last line, and not a reading of a record that is still growing.
+- At first every killed peer came back, so nothing required that a dead peer be replaced. `kill_for_good` does.
+- Writes that stall for 10 s used up the load's room at a peer that was cut off, so it got almost no searches during
+  a partition. A test that the partition is felt showed it. Each kind of request now has its own room, from seed 5 on.
+- The final sweep audited at a random peer. For a half-saved publish, one peer's 404 ended the wait, and another's
+  earlier audit was judged as final. It now waits at one peer, and judges the last answer of either kind.
