@@ -59,3 +59,21 @@ Two more wrong guesses:
   times found no move worth making.
 - Giving any hot range more holders. One with a list of 20 million postings was copied twice more, at 2 GB each, just
   before its word split. A range larger than the mean peer's data now gets none.
+
+## Sending a wide write in waves
+
+In a large network a publish goes to hundreds of peers, and sent at once it holds up the searches of every peer on the
+machine. The writer now sends 16 parcels every 20 ms. We timed `db65530` (at once) and `e9caab6` (waves) in turn, three
+times each, on a quiet 32-core machine: `bench/many_peers.py --peers 1920 --images-each 2`, with the pause after the
+preload cut to 25 s and only the mixed phase run. Every answer was complete. Medians and ranges:
+
+| | at once | in waves |
+| --- | --- | --- |
+| search p99, ms | 29.1 (24.5 to 30.4) | 17.9 (16.7 to 19.7) |
+| search p99.9, ms | 67 (61 to 76) | 75 (64 to 95) |
+| publish p50, s | 2.9 (2.8 to 3.1) | 3.3 (3.2 to 3.3) |
+| publish p99, s | 4.6 (4.3 to 4.9) | 5.5 (5.0 to 7.4) |
+| most private memory, MiB | 7 (7 to 9) | 24 (9 to 33) |
+
+Waves take over a third off the search p99, and push the publish p99 past its target of 5 s. Search comes first. The two
+commits also differ in how admission weighs its samples, which refused no search in these runs.
