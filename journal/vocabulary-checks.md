@@ -95,4 +95,5 @@ images of the reporting set (whose photographs the tuning set shares):
 | 30 | 0.988 | 0.994 |
 | 246,037 | **0.943** | 0.978 |
 
-So at full size the default number of lookups misses 0.96, even in this small collection. It should grow with the vocabulary.
+So at full size the default number of lookups misses 0.96, even in this small collection. It now grows with the
+vocabulary: with 160 words asked, the same run gave **0.965** pruned and 0.977 exhaustive.
