@@ -45,3 +45,9 @@ keys means the same at every holder. The price is a second round trip for lookup
   routing, batching and retries.
 
 `tests/index/handover_test.cpp` cuts a holder's power after every step at which any peer stores something, for each rule.
+
+## A plan that only some holders have
+
+In 2 of about 15,000 seeds a peer reported a handover in progress for ever. A proposal had reached it, but not the holder
+that led the range next, so nobody took the plan up. Answers stayed right. Every 30 s a holder now offers such plans to the
+first holder again, and both seeds pass with that change alone.

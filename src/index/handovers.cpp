@@ -19,6 +19,7 @@ constexpr Duration kPacingSlack = 3ms;
 constexpr Duration kChunkTimeout = 10s;
 // What a change of first holder makes the next one copy again, at most.
 constexpr Duration kCheckpointPeriod = 1s;
+constexpr Duration kReminderPeriod = 30s;
 
 }  // namespace
 
@@ -188,13 +189,21 @@ Task<> Handovers::save_chunk(Word word, std::vector<RoutedPosting> postings, Pro
   saved.set(done);
 }
 
+Task<> Handovers::remind(Plan plan) {
+  co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kChunkTimeout);
+}
+
 void Handovers::review() {
+  const bool reminds = runtime_.clock.now() >= next_reminder_;
+  next_reminder_ = reminds ? runtime_.clock.now() + kReminderPeriod : next_reminder_;
   for (const Word word : ending_words(store_)) {
     if (const Plan* retirement = vocabulary_.known().retirement_of(word)) {
       // If the disk refuses, the next review tries again.
       std::ignore = store_.apply(Fate{*retirement, Phase::retired}.as_entry());
     } else if (std::optional<Fate> fate = dht_.leads(word) ? stored_fate(store_, word) : std::nullopt) {
       begin(std::move(fate->plan));
+    } else if (std::optional<Fate> orphan = reminds ? stored_fate(store_, word) : std::nullopt) {
+      scope_.spawn(remind(std::move(orphan->plan)));
     }
   }
   for (const Word word : retired_words(store_)) {

@@ -41,6 +41,8 @@ class Handovers {
 
   std::optional<std::string> guard(const dht::Entry& entry);
   Task<> run(Word word);
+  // Offers a stored plan to the first holder, which lacks it if the proposal reached only some holders.
+  Task<> remind(Plan plan);
   Task<bool> hand_over(Fate& fate);
   Future<bool> record(const Fate& fate);
   Task<bool> copy_list(Fate& fate);
@@ -58,6 +60,7 @@ class Handovers {
   std::map<Word, Fate> running_;
   size_t chunks_in_flight_ = 0;
   Time next_turn_{};
+  Time next_reminder_{};
   uint64_t postings_copied_ = 0;
   TaskScope scope_;
 };

@@ -23,6 +23,23 @@ std::vector<Range> ranges_needing(const PeerInfo& peer, const Seats& seats) {
   return ranges;
 }
 
+// Whether some range, as far as gossip tells, still names the peer that was at this address before the disk was wiped.
+bool answers_for_a_predecessor(const Context& context) {
+  Key key{};
+  while (const std::optional<Route> route = context.directory.route(key)) {
+    if (std::ranges::any_of(route->holders, [&](const PeerInfo& holder) {
+          return holder.address == context.self.address && holder.id != context.self.id;
+        })) {
+      return true;
+    }
+    key = Key{static_cast<uint64_t>(route->range.last()) + 1};
+    if (key == Key{}) {
+      break;
+    }
+  }
+  return false;
+}
+
 // Whether a majority of the voters has the configuration on disk. Until then they may need the leaver's vote.
 Task<bool> confirm(Context& context, Seats& seats, Config config) {
   wire::Configs configs;
@@ -65,8 +82,8 @@ Task<std::optional<std::string>> leave(Context& context, Seats& seats, Loads& lo
   while (context.now() < deadline) {
     const std::vector<Range> needed = ranges_needing(context.self, seats);
     had_a_part_in.insert(needed.begin(), needed.end());
-    if (needed.empty() && !loads.may_be_recruited() && co_await confirm_all(context, seats, had_a_part_in) &&
-        ranges_needing(context.self, seats).empty()) {
+    if (needed.empty() && !loads.may_be_recruited() && !answers_for_a_predecessor(context) &&
+        co_await confirm_all(context, seats, had_a_part_in) && ranges_needing(context.self, seats).empty()) {
       co_return std::nullopt;
     }
     co_await Sleep(context.clock(), kPollInterval);

@@ -24,7 +24,7 @@ constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 500ms;
 // From an offer to the decision that names its peer, which may first have to wait out a lease.
-constexpr Duration kLongestRecruiting = 2 * kLease;
+constexpr Duration kLongestRecruiting = 3 * kLease;
 constexpr Duration kReservation = 1s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
 constexpr size_t kNeighbourhood = 48;
@@ -34,6 +34,8 @@ constexpr size_t kCandidatesAsked = 12;
 }  // namespace
 
 Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
+  // A peer on an empty disk has yet to hear of the seats that it answers for.
+  recruitable_until_ = context.now() + kLongestRecruiting;
   own_.set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
     if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {

@@ -107,7 +107,11 @@ Task<> Janitor::sweep(dht::Range range) {
       });
       for (const ImageId id : ids) {
         if (!is_settled(store_, id)) {
-          check_later(id, StoredRecord::read(store_, id).has_live_listing() ? kPublishGrace : kRemovalGrace);
+          // A removed listing leaves the catalogue at once, even if the image has others.
+          const StoredRecord record = StoredRecord::read(store_, id);
+          const bool may_be_publishing =
+              record.has_live_listing() && std::ranges::all_of(unsettled_listings(record), &StoredListing::live);
+          check_later(id, may_be_publishing ? kPublishGrace : kRemovalGrace);
         }
       }
       co_await Sleep(runtime_.clock, 1ms);
