@@ -36,6 +36,12 @@ The same bulk publish, on the same machines, as counted by one of them:
 
 We changed all five at once, so we do not know how much each gave.
 
+## What it left
+
+At 1% of the full load those nine machines then gave a search p99 of 202 ms, against 32 ms without publishes. Sending
+wide writes in waves had cut p99 by a third on one large machine ([placement](placement.md)), but ten machines with it gave
+308 ms. One run each, with cores 70 to 98% taken, cannot rank the two. Pacing does not help a core that has no slack.
+
 ## Wrong guess
 
 We thought that priorities made heartbeats safe from overload. They only order one process's queue. When 60 processes

@@ -40,6 +40,9 @@ A long run is one network of 3, 5, 12 or 32 peers through every fault, in 4 to 7
 | four networks | 1a0bf0b | 5 | 131,168 | one failure on 5 peers, the last mistake below |
 | four networks | dd3345d | 4 | 171,083 | every promise kept |
 | 10 machines | 1c532fd | 1 | 57,729 | every promise kept |
+| four networks | 8e1059c | 6 | | on 5 peers, one removed listing was still in the catalogue 18 s after all was at rest |
+| 10 machines | 8e1059c | 1 | 56,260 | every promise kept |
+| four networks | 8fbc6db | 6 | 138,665 | every promise kept |
 
 The 10 virtual machines had one core and two peers each, and an eleventh recorded. In 470 s of load, with 138 splits,
 445 merges and 9 stripes, they went through:
@@ -51,6 +54,10 @@ The 10 virtual machines had one core and two peers each, and an eleventh recorde
 
 Of its 22,401 searches, 2,400 were partial, 112 `busy`, and 457 found no peer to connect to. No delay was added between
 the sides. That build preceded the fix of finding 5, which did not occur there.
+
+For the late catalogue entry we found one cause by reading: a new first holder gave a removed listing a publish's grace
+of 20 s if the image had other listings. That is fixed. A seed does not repeat the timing, so the passing run does not
+prove that it was the cause.
 
 ## Mistakes of the check
 
