@@ -36,6 +36,9 @@ the next thing to try.
 The roster window mattered too. With 12 candidates the busiest peer got 18 ranges against a mean of 6.8, because a
 window can hold just one peer of a region. With 48, 584 of 600 peers get 6 or 7.
 
+The longest batch wait was 500 ms, and publishes among 1,000 peers took 8 s at p99. We cut it to 270 ms, which is what 540
+peers had when their p99 was 2.0 s. The one large run since then was spoilt by a burst, so the cut's benefit is unproven.
+
 ## Load is asked for, not gossiped
 
 Gossiping 60,000 changing loads would cost more than all other gossip. A peer averages its neighbours' heartbeat replies

@@ -43,6 +43,7 @@ A long run is one network of 3, 5, 12 or 32 peers through every fault, in 4 to 7
 | four networks | 8e1059c | 6 | | on 5 peers, one removed listing was still in the catalogue 18 s after all was at rest |
 | 10 machines | 8e1059c | 1 | 56,260 | every promise kept |
 | four networks | 8fbc6db | 6 | 138,665 | every promise kept |
+| 10 machines | 8fbc6db | 1 | 38,355 | **incomplete.** No replacement could be had for the destroyed machine, so "every peer is ready" failed and the three checks at rest never ran. The other 13 were kept, and the 18 survivors were ready, with no repairs |
 
 The 10 virtual machines had one core and two peers each, and an eleventh recorded. In 470 s of load, with 138 splits,
 445 merges and 9 stripes, they went through:

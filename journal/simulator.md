@@ -32,10 +32,10 @@ About 7,000 seeds have run, on successive builds, 120 of them with 40 peers, and
 from the 100,000 that we aimed for. The last campaign was 1,343 seeds: 292,646 acknowledged writes, 591,689 complete
 reads and no failure. No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
 
-Three campaigns of 10 to 15 minutes, on 22 to 30 cores, then found five more stuck recoveries in leaving
+Campaigns of 8 and 15 minutes, on 22 to 30 cores, then found five more stuck recoveries in leaving
 ([replication](replication.md)) and two in handovers ([handover](handover.md)). All seven seeds pass now.
 
-They also show a fault of the checker, about once in 10,000 seeds (213144 and 218615 at `ccee761`'s protocol, 309243 at
+They also show a fault of the checker, about once in 10,000 seeds (213144 and 218615 at `47c1b2a`, 309243 at
 `8fbc6db`). Injected damage lies unnoticed on one holder until the checker's own read of that store finds it. The holder
 then reports it, as it should, but the checker has already counted the postings as missing. The checker is unchanged, so a
 long campaign can end in that failure. It should wait for the repair and look again.
