@@ -40,6 +40,12 @@ They also show a fault of the checker, about once in 10,000 seeds (213144 and 21
 then reports it, as it should, but the checker has already counted the postings as missing. The checker is unchanged, so a
 long campaign can end in that failure. It should wait for the repair and look again.
 
+The last campaign, at `8fbc6db`, ran 19,560 seeds in 15 minutes on 30 cores, with 8.6 million complete reads and no wrong
+answer. Besides that fault of the checker, **two seeds still fail** (319298 and 319397). In each a newcomer leaves while
+faults hold up the proposal that recruits it for longer than it waits, and restarts then leave a range of 6 voters without a
+quorum. A fixed wait cannot close this. The newcomer should be told of the proposal, and stay until it is settled.
+Of 8.7 million postings of removed images, 1,879 were still stored.
+
 ## What it missed
 
 - **A peer that spun at 100%.** One reading of the clock was compared with a later one, and simulated time stood still
