@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 namespace mosaic::simulator {
 namespace {
@@ -70,12 +69,12 @@ void Checker::acknowledged_postings_have_three_copies(const Image& image, Span p
   }
 }
 
-void Checker::holders_store_every_posting(Moment now) {
+bool Checker::holders_store_every_posting(Moment now) {
   const index::Vocabulary& vocabulary = cluster_.running().front()->node->index().vocabulary();
-  std::map<index::Word, std::vector<Peer*>> holders;
+  Inspection inspection{.vocabulary = vocabulary};
   for (const Image& image : images_) {
     if (const Span read{.began = now, .ended = now}; image.history.of_image(read) == Expected::present) {
-      holders_store(image, read, vocabulary, holders);
+      holders_store(image, read, inspection);
     }
   }
   for (Peer* peer : cluster_.running()) {
@@ -86,19 +85,29 @@ void Checker::holders_store_every_posting(Moment now) {
       }
     }
   }
+  if (inspection.awaiting_repair.empty()) {
+    excused_.clear();
+  }
+  return inspection.awaiting_repair.empty();
 }
 
-void Checker::holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
-                            std::map<index::Word, std::vector<Peer*>>& holders) {
+void Checker::holders_store(const Image& image, Span now, Inspection& inspection) {
   const Picture& picture = image.picture;
   for (size_t ordinal = 0; ordinal < picture.codes.size(); ++ordinal) {
-    const index::Word word = vocabulary.word_for(picture.codes[ordinal], picture.id.key);
-    if (!holders.contains(word)) {
-      holders[word] = cluster_.holders_of(word);
+    const index::Word word = inspection.vocabulary.word_for(picture.codes[ordinal], picture.id.key);
+    if (!inspection.holders.contains(word)) {
+      inspection.holders[word] = cluster_.holders_of(word);
     }
-    for (Peer* holder : holders[word]) {
-      const auto posting = holder->node->store().find_posting(word, {picture.id.key, static_cast<uint16_t>(ordinal)});
-      if (!posting || !posting->value || posting->value->code != picture.codes[ordinal]) {
+    for (Peer* holder : inspection.holders[word]) {
+      if (inspection.awaiting_repair.contains({holder->number, word})) {
+        continue;
+      }
+      index::DiskStore& store = holder->node->store();
+      const uint64_t damage_found = holder->may_hide_damage ? store.totals().damage_found : 0;
+      const auto posting = store.find_posting(word, {picture.id.key, static_cast<uint16_t>(ordinal)});
+      if (excuses_loss(*holder, word, damage_found)) {
+        inspection.awaiting_repair.emplace(holder->number, word);
+      } else if (!posting || !posting->value || posting->value->code != picture.codes[ordinal]) {
         report("promise 1", image, now,
                fmt::format("holder {} of word {} {} posting {}", holder->name(), text_of(word),
                            posting ? "has deleted" : "lacks", ordinal));
@@ -106,6 +115,11 @@ void Checker::holders_store(const Image& image, Span now, const index::Vocabular
       }
     }
   }
+}
+
+bool Checker::excuses_loss(Peer& holder, index::Word word, uint64_t damage_found_before) {
+  return holder.may_hide_damage && holder.node->store().totals().damage_found > damage_found_before &&
+         !holder.answers_for(word) && excused_.emplace(holder.number, word).second;
 }
 
 Checker::Leftovers Checker::count_leftovers(Moment now) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "index/store/lookup.h"
 #include "tests/simulator/cluster.h"
@@ -28,7 +29,9 @@ class Checker {
   // Promise 1, for a publish that began at `began` and is being acknowledged.
   void acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began);
   // Promise 1 in a settled network: each holder of a posting's word stores it, and no retired word keeps a list.
-  void holders_store_every_posting(Moment now);
+  // A read of this check may be the first to meet injected damage. That holder must then stop answering for the word at
+  // once, and the result is false: let the network settle, and check again. No holder is excused twice for one word.
+  [[nodiscard]] bool holders_store_every_posting(Moment now);
   // Promise 2. A copy is found through the postings alone.
   void published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer, bool identical);
   void published_image_has_record(const Image& image, Span read, const search::Record* record);
@@ -49,13 +52,23 @@ class Checker {
   Leftovers count_leftovers(Moment now);
 
  private:
-  void holders_store(const Image& image, Span now, const index::Vocabulary& vocabulary,
-                     std::map<index::Word, std::vector<Peer*>>& holders);
+  // A holder's number, and a word.
+  using Copy = std::pair<size_t, index::Word>;
+  struct Inspection {
+    const index::Vocabulary& vocabulary;
+    std::map<index::Word, std::vector<Peer*>> holders;
+    std::set<Copy> awaiting_repair;
+  };
+
+  void holders_store(const Image& image, Span now, Inspection& inspection);
+  bool excuses_loss(Peer& holder, index::Word word, uint64_t damage_found_before);
 
   simulated::World& world_;
   Cluster& cluster_;
   const std::deque<Image>& images_;
   std::vector<search::PublisherId> publishers_;
+  // Until a check of every posting is complete.
+  std::set<Copy> excused_;
   std::optional<std::string> violation_;
 };
 

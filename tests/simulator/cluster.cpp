@@ -16,6 +16,12 @@ constexpr Duration kTimeToLeave = 60s;
 
 }  // namespace
 
+bool Peer::answers_for(dht::Key key) {
+  return std::ranges::any_of(node->dht().status().ranges, [key](const dht::RangeStatus& status) {
+    return status.answers_reads && status.range.contains(key);
+  });
+}
+
 Cluster::Cluster(simulated::World& world, const ClusterOptions& options) : world_(world), options_(options) {
   for (size_t number = 0; number < options.peers; ++number) {
     peers_.emplace_back(world.add_host(), number);

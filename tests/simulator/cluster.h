@@ -24,6 +24,8 @@ struct Peer {
   Peer(simulated::Host& on, size_t numbered) : host(on), number(numbered) {}
 
   bool up() const { return node.has_value(); }
+  // Whether it would answer a read of the key now. REQUIRES: up().
+  bool answers_for(dht::Key key);
   std::string name() const { return host.address().text(); }
 
   simulated::Host& host;
@@ -32,6 +34,8 @@ struct Peer {
   bool gone = false;
   // When it last stopped or had its disk damaged.
   std::optional<Time> harmed_at;
+  // A byte of its disk was changed at some time, and no read need have met it yet.
+  bool may_hide_damage = false;
   std::optional<search::Node> node;
   // Requests to this run, which end with it.
   TaskScope requests;

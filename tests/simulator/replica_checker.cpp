@@ -7,15 +7,6 @@
 #include "search/records/stored_record.h"
 
 namespace mosaic::simulator {
-namespace {
-
-bool answers_for(Peer& peer, dht::Key key) {
-  return std::ranges::any_of(peer.node->dht().status().ranges, [key](const dht::RangeStatus& status) {
-    return status.answers_reads && status.range.contains(key);
-  });
-}
-
-}  // namespace
 
 void ReplicaChecker::check_ranges(Moment now) {
   std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
@@ -78,7 +69,7 @@ void ReplicaChecker::check_record(Peer& peer, const Image& image, Moment now) {
   const Expected expected = image.history.of_image(read);
   const bool live = search::StoredRecord::read(peer.node->store(), image.picture.id).has_live_listing();
   // The lease comes last, since reading may reveal damage.
-  if (expected == (live ? Expected::absent : Expected::present) && answers_for(peer, image.picture.id.key)) {
+  if (expected == (live ? Expected::absent : Expected::present) && peer.answers_for(image.picture.id.key)) {
     checker_.report(live ? "promise 3" : "promise 2", image, read,
                     fmt::format("{} would answer that it is {}", peer.name(), live ? "listed" : "not listed"));
   }

@@ -103,12 +103,18 @@ void Simulation::require_current_catalogue(size_t publisher) {
   checker.catalogue_is_current(publisher, items, users.next_moment());
 }
 
+void Simulation::require_every_posting() {
+  while (!failed() && !checker.holders_store_every_posting(users.next_moment())) {
+    require_settling();
+  }
+}
+
 void Simulation::require_full_recovery() {
   require_settling();
   if (failed()) {
     return;
   }
-  checker.holders_store_every_posting(users.next_moment());
+  require_every_posting();
   for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
     require_current_catalogue(publisher);
   }

@@ -17,6 +17,8 @@ class Simulation {
 
   // Reports a violation unless the network settles in time.
   void require_settling();
+  // In a settled network. It waits for the repair of any damage that its own reads bring to light.
+  void require_every_posting();
   // After the faults have ended: the network settles, its holders store everything, and every request succeeds.
   void require_full_recovery();
 

@@ -311,6 +311,7 @@ void Storm::damage_disk() {
   if (Peer& peer = victim(); may_forget(peer)) {
     note(peer, "has damage in " + peer.host.disk().damage_any().value_or("no file"));
     peer.harmed_at = simulation_.world.now();
+    peer.may_hide_damage = true;
     failed_disks_.insert(peer.number);
   }
 }
