@@ -1,0 +1,68 @@
+"""What each release stored opens whole in this build."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from fixture import DESCRIPTORS, IN_LOG, REMOVED_IN_FILES, REMOVED_IN_LOG, features_of, label_of, thumbnail_of
+
+from local_network import Network, mosaic, running_network
+from mosaic_client import Client
+
+REMOVED = {*REMOVED_IN_FILES, *REMOVED_IN_LOG}
+
+
+@pytest.fixture(params=["0.1.0"])
+def network(request, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as packed:
+        packed.extractall(tmp_path)
+    cluster = json.loads((tmp_path / "cluster.json").read_text())
+    # The ports of that day may be taken, so the peers move to some that a new network finds free.
+    with running_network(len(cluster["peers"])) as other:
+        for peer, free in zip(cluster["peers"], other.peers, strict=True):
+            peer.update(address=free.address, http=free.url)
+    (tmp_path / "cluster.json").write_text(json.dumps(cluster))
+    try:
+        Network(tmp_path).cluster("up")
+        yield Network(tmp_path)
+    finally:
+        mosaic("cluster", "down", "--dir", tmp_path, check=False)
+
+
+def assert_whole(network, ids):
+    network.settle()
+    for image, image_id in enumerate(ids):
+        peer = network.peers[image % len(network.peers)]
+        client = Client(peer.url, peer.token)
+        # The edited copy has another id, and so can be found only through postings.
+        answers = [client.search(features_of(image, edited)) for edited in (False, True)]
+        assert not any(answer.partial for answer in answers)
+        if image in REMOVED:
+            assert image_id not in [result.id for answer in answers for result in answer.results]
+            assert peer.request("GET", f"/v1/images/{image_id}").status == 404
+            continue
+        assert [answer.results[0].id for answer in answers] == [image_id, image_id]
+        (listing,) = client.get(image_id)
+        assert label_of(image).items() <= vars(listing).items()
+        assert peer.request("GET", f"/v1/images/{image_id}/thumbnail").body == thumbnail_of(image)
+        audit = peer.request("GET", f"/v1/images/{image_id}/audit").json()
+        assert (audit["postings"], audit["min_copies"]) == (DESCRIPTORS, 3)
+    assert {listing.id for listing in client.listings()} == {ids[n] for n in range(len(ids)) if n not in REMOVED}
+    for peer in network.peers:
+        assert b"\nmosaic_disk_damage_total 0\n" in peer.request("GET", "/metrics").body
+
+
+def test_released_folders_open_whole_and_take_more(network):
+    facts = json.loads((network.folder / "facts.json").read_text())
+    ids = facts["ids"]
+    assert len(ids) == IN_LOG.stop
+    assert_whole(network, ids)
+    assert {peer.status()["vocabulary"]["digest"] for peer in network.peers} == {facts["digest"]}
+
+    # Old files now merge with new ones, and must open again.
+    client = Client(network.peers[0].url, network.peers[0].token)
+    ids += [client.publish(features_of(image), **label_of(image)) for image in range(len(ids), 2 * len(ids))]
+    network.cluster("down")
+    network.cluster("up")
+    assert_whole(network, ids)
