@@ -42,6 +42,7 @@ inline constexpr Method kWrite{7, Priority::write};
 inline constexpr Method kBackgroundWrite{8, Priority::background};
 inline constexpr Method kForward{9, Priority::write};
 inline constexpr Method kDifference{10, Priority::background};
+inline constexpr Method kRollCall{11, Priority::control};
 
 }  // namespace method
 

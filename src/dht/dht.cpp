@@ -47,6 +47,7 @@ struct Dht::Parts {
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
         acceptor(context, seats),
         surveyor(context, seats, leases),
+        roll_call(context, seats),
         steward(context, seats, leases, loads, surveyor),
         balancer(context, seats, loads, steward),
         filler(context, seats, [this] { steward.review_soon(); }),
@@ -98,6 +99,7 @@ struct Dht::Parts {
   Leases leases;
   Acceptor acceptor;
   Surveyor surveyor;
+  RollCall roll_call;
   Steward steward;
   Balancer balancer;
   Filler filler;
@@ -179,7 +181,7 @@ Status Dht::status() const {
 }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
-  return dht::leave(parts_->context, parts_->seats, parts_->loads, parts_->steward, deadline);
+  return dht::leave(parts_->context, parts_->seats, parts_->roll_call, parts_->steward, deadline);
 }
 
 Task<std::vector<Range>> Dht::force_recovery() {

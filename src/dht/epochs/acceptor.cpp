@@ -73,6 +73,12 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     co_await Sleep(context_.clock(), free_at - now);
   }
 
+  if (std::ranges::count(proposal.recruits(), static_cast<uint64_t>(context_.self.id)) > 0) {
+    if (context_.leaving) {
+      co_return vote;
+    }
+    seat->consented = true;
+  }
   seat->promised = ballot;
   if (proposal.has_value()) {
     seat->accepted_ballot = ballot;

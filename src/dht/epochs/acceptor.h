@@ -5,7 +5,8 @@
 namespace mosaic::dht {
 
 // The voter's half of the one round of Paxos by which the voters of an epoch decide the next. It votes whether or not
-// it has restarted: the proposer decides what that vote is worth.
+// it has restarted: the proposer decides what that vote is worth. A recruit's vote counts towards no quorum: it
+// is the recruit's consent to be named, which binds it until it learns of a later epoch.
 class Acceptor {
  public:
   Acceptor(Context& context, Seats& seats);

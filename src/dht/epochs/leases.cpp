@@ -85,9 +85,8 @@ void Leases::add_routine_claims(Round& round, Seat& seat) {
       return;
     }
   }
-  const bool seated = config.seat_of(context_.self).has_value();
-  const bool unsure = seated && (seat.outdated || !seat.place);
-  if ((seated || config.lists(context_.self)) && now - seat.last_contact >= (unsure ? kLease : kOrphanedAfter)) {
+  const bool unsure = config.seat_of(context_.self) ? seat.outdated || !seat.place : context_.leaving;
+  if (seat.binds(context_.self) && now - seat.last_contact >= (unsure ? kLease : kOrphanedAfter)) {
     seat.last_contact = now;
     for (const transport::Contact& contact : seats_.contacts(config)) {
       claim(round, seat, contact);

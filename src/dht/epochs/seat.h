@@ -47,6 +47,8 @@ struct Seat {
   Ballot promised;
   Ballot accepted_ballot;
   std::optional<wire::Successors> accepted;
+  // This peer is no member, but has agreed that the next epoch may name it.
+  bool consented = false;
 
   // For this epoch.
   std::optional<size_t> place;  // Of this run among the members.
@@ -72,6 +74,8 @@ struct Seat {
   bool holds() const { return place && me()->holds(); }
   // Has every write that was acknowledged in this epoch or before.
   bool is_whole() const { return place && me()->role == Role::serving && !holding.damaged; }
+  // Whether the range may miss this peer, which is `self`, if it goes.
+  bool binds(const PeerInfo& self) const { return consented || config.seat_of(self) || config.lists(self); }
   bool leads() const { return is_whole() && !outdated && config.first_holder() == me(); }
 };
 

@@ -20,9 +20,7 @@ std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, 
 Seats::Seats(Context& context, std::function<void(Seat&, const std::optional<Config>&)> on_change)
     : context_(context), on_change_(std::move(on_change)) {
   load_notes();
-  context_.rpc.answer<wire::Configs>(
-      method::kLearn, tasks_,
-      [this](transport::Contact /*from*/, wire::Configs configs) { return learn(std::move(configs)); });
+  context_.rpc.serve(method::kLearn, [this](transport::Request request) { tasks_.spawn(learn(std::move(request))); });
   context_.store.on_loss([this](Range lost) {
     context_.store_lost_data = true;
     for (auto& [first, seat] : seats_) {
@@ -47,6 +45,7 @@ void Seats::load_notes() {
     carve(config.range);
     Seat& seat = install(std::move(config), std::nullopt);
     seat.outdated = note.outdated();
+    seat.consented = note.consented();
     seat.promised = from_wire(note.promised());
     seat.accepted_ballot = from_wire(note.accepted_ballot());
     if (note.has_accepted()) {
@@ -96,10 +95,15 @@ void Seats::adopt(const wire::Configs& configs) {
   }
 }
 
-Task<wire::Empty> Seats::learn(wire::Configs configs) {
+Task<> Seats::learn(transport::Request request) {
+  wire::Configs configs;
+  if (!configs.ParseFromString(request.body)) {
+    co_return;
+  }
   adopt(configs);
-  co_await context_.store.sync();
-  co_return wire::Empty();
+  if (co_await context_.store.sync()) {
+    request.reply({});
+  }
 }
 
 void Seats::adopt(const Config& config) {
@@ -165,6 +169,7 @@ void Seats::save(const Seat& seat) {
   wire::SeatNote note;
   *note.mutable_config() = to_wire(seat.config);
   note.set_outdated(seat.outdated);
+  note.set_consented(seat.consented);
   *note.mutable_promised() = to_wire(seat.promised);
   *note.mutable_accepted_ballot() = to_wire(seat.accepted_ballot);
   if (seat.accepted) {

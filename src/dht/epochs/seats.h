@@ -56,7 +56,8 @@ class Seats : public ReplicaView {
   void load_notes();
   void publish_route(const Seat& seat);
   void drop_unneeded_data(const Seat& seat);
-  Task<wire::Empty> learn(wire::Configs configs);
+  // Replies only if the configurations are on disk.
+  Task<> learn(transport::Request request);
   Task<> tell(transport::Contact contact, std::string configs);
 
   Context& context_;

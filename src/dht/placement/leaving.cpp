@@ -16,28 +16,11 @@ constexpr Duration kConfirmTimeout = 2s;
 std::vector<Range> ranges_needing(const PeerInfo& peer, const Seats& seats) {
   std::vector<Range> ranges;
   for (const auto& [first, seat] : seats.all()) {
-    if (seat.config.seat_of(peer) || seat.config.lists(peer)) {
+    if (seat.binds(peer)) {
       ranges.push_back(seat.config.range);
     }
   }
   return ranges;
-}
-
-// Whether some range, as far as gossip tells, still names the peer that was at this address before the disk was wiped.
-bool answers_for_a_predecessor(const Context& context) {
-  Key key{};
-  while (const std::optional<Route> route = context.directory.route(key)) {
-    if (std::ranges::any_of(route->holders, [&](const PeerInfo& holder) {
-          return holder.address == context.self.address && holder.id != context.self.id;
-        })) {
-      return true;
-    }
-    key = Key{static_cast<uint64_t>(route->range.last()) + 1};
-    if (key == Key{}) {
-      break;
-    }
-  }
-  return false;
 }
 
 // Whether a majority of the voters has the configuration on disk. Until then they may need the leaver's vote.
@@ -68,7 +51,8 @@ Task<bool> confirm_all(Context& context, Seats& seats, std::set<Range> ranges) {
 
 }  // namespace
 
-Task<std::optional<std::string>> leave(Context& context, Seats& seats, Loads& loads, Steward& steward, Time deadline) {
+Task<std::optional<std::string>> leave(Context& context, Seats& seats, RollCall& roll_call, Steward& steward,
+                                       Time deadline) {
   if (context.leaving) {
     co_return "this peer is already leaving";
   }
@@ -82,14 +66,17 @@ Task<std::optional<std::string>> leave(Context& context, Seats& seats, Loads& lo
   while (context.now() < deadline) {
     const std::vector<Range> needed = ranges_needing(context.self, seats);
     had_a_part_in.insert(needed.begin(), needed.end());
-    if (needed.empty() && !loads.may_be_recruited() && !answers_for_a_predecessor(context) &&
-        co_await confirm_all(context, seats, had_a_part_in) && ranges_needing(context.self, seats).empty()) {
+    if (needed.empty() && co_await roll_call.recall_seats() && co_await confirm_all(context, seats, had_a_part_in) &&
+        ranges_needing(context.self, seats).empty()) {
       co_return std::nullopt;
     }
     co_await Sleep(context.clock(), kPollInterval);
   }
   context.leaving = false;
   context.directory.report_staying();
+  if (!context.directory.covers_ring()) {
+    co_return "this peer has not heard from a founded network, so it cannot tell what it must hand over";
+  }
   co_return "this peer's ranges could not all be handed over in time; it stays in the network";
 }
 

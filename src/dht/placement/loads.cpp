@@ -23,8 +23,6 @@ constexpr Seconds kShortestReadMemory = 6s;
 constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 500ms;
-// From an offer to the decision that names its peer, which may first have to wait out a lease.
-constexpr Duration kLongestRecruiting = 3 * kLease;
 constexpr Duration kReservation = 1s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
 constexpr size_t kNeighbourhood = 48;
@@ -34,14 +32,9 @@ constexpr size_t kCandidatesAsked = 12;
 }  // namespace
 
 Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
-  // A peer on an empty disk has yet to hear of the seats that it answers for.
-  recruitable_until_ = context.now() + kLongestRecruiting;
   own_.set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
     if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {
-      if (asked.recruiting() && !context_.leaving) {
-        recruitable_until_ = context_.now() + kLongestRecruiting;
-      }
       request.reply(offer(asked.reserve()).SerializeAsString());
     }
   });
@@ -200,12 +193,10 @@ std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::
 Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId> excluded) {
   std::vector<transport::Contact> contacts;
   std::ranges::transform(choose_candidates(config, excluded), std::back_inserter(contacts), &PeerInfo::contact);
-  wire::OfferRequest request;
-  request.set_recruiting(true);
   // Dead peers are likely among them, so a large sample does not wait for its last few.
   const size_t enough = contacts.size() - (contacts.size() / 6);
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
-      context_, contacts, method::kOffer, request.SerializeAsString(), kOfferTimeout,
+      context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(), kOfferTimeout,
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });
   std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
   for (const wire::Offer& offer : offers) {

@@ -41,8 +41,6 @@ class Loads {
   Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded);
   // Claims a peer for one balancing move, so that several busy peers do not all choose it.
   Task<bool> reserve(PeerInfo peer);
-  // Whether a decision that names this peer may still be on its way.
-  bool may_be_recruited() const { return context_.now() < recruitable_until_; }
 
  private:
   struct Sample {
@@ -68,7 +66,6 @@ class Loads {
   Time last_tick_;
   Time next_sample_{};
   Time settling_until_{};
-  Time recruitable_until_{};
   TaskScope tasks_;
 };
 

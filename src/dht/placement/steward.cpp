@@ -62,7 +62,7 @@ void Steward::review() {
   Time next_review = Time::max();
   std::vector<Config> to_attend;
   for (const auto& [first, seat] : seats_.all()) {
-    if (seat.outdated || !seat.config.seat_of(context_.self)) {
+    if (seat.outdated || !(seat.config.seat_of(context_.self) || must_end_epoch(seat))) {
       continue;
     }
     Efforts& efforts = efforts_[{seat.config.range, seat.config.epoch}];
@@ -126,6 +126,10 @@ bool Steward::has_own_business(const Seat& seat) const {
   const bool nobody_fills = seat.config.count(Role::filling) == 0;
   return (me->role == Role::filling && seat.holding.filled) || (me->retiring && nobody_fills);
 }
+
+// A holder that has resigned serves nothing until the epoch ends. A consent binds until then too, even if its proposal
+// was abandoned, because any voter that accepted that proposal may yet revive it.
+bool Steward::must_end_epoch(const Seat& seat) const { return seat.resigned || (seat.consented && context_.leaving); }
 
 bool Steward::has_dead_voter(const Seat& seat) const {
   return std::ranges::any_of(
@@ -214,8 +218,7 @@ Task<std::optional<wire::Successors>> Steward::plan(Config config, Wish wish, st
     draft.retire(*seat->place, false);
   }
   const std::optional<Config> next = draft.finish();
-  // A holder that has resigned serves nothing until this epoch ends, so it must end even if nothing changes.
-  if (!next && !seat->resigned) {
+  if (!next && !must_end_epoch(*seat)) {
     co_return std::nullopt;
   }
   *value.add_configs() = to_wire(next.value_or(config));
@@ -280,6 +283,9 @@ Task<std::vector<Candidate>> Steward::find_candidates(Config config, Survey surv
   const uint64_t bytes = context_.store.bytes_in(config.range);
   std::vector<Candidate> candidates;
   for (const wire::Offer& offer : co_await loads_.ask_near(config, silent)) {
+    if (proposer_.is_unwilling(from_wire(offer.peer()).id)) {
+      continue;
+    }
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     const double load = loads_.share(offer.load()).largest() / offer.load().capacity();

@@ -51,6 +51,8 @@ class Steward {
   // When this peer should next act for the seat, if nothing changes.
   std::optional<Time> due(const Seat& seat, const Efforts& efforts) const;
   bool has_own_business(const Seat& seat) const;
+  // Even if nothing changes.
+  bool must_end_epoch(const Seat& seat) const;
   Duration silence(const Seat& seat, size_t member) const;
 
   Task<> attend(Config config, Wish wish);
