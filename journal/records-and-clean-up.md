@@ -82,6 +82,34 @@ One key for each publisher would put a museum's whole ingest on one range. There
 that removing or replacing by name is one read. Unnamed listings would all share one, and go by id instead. Listing reads
 1, 2, 4 and up to 32 shards at a time: a page of 1,000 out of 2,000 listings took 18 ms on 8 real peers.
 
+## Removing by name what was never entered
+
+A listing is live as soon as its record is stored, but its catalogue entry came a step later. A publish that ended `busy`
+between the two was invisible to a removal by name until a holder finished it, 20 s on. The user heard 404, or that the
+rest was removed or replaced, and the image stayed. The first answer was to document this, which was wrong: a `busy` write
+must never override a later acknowledged one.
+
+The remover knows only the name, and the record's holder knows nothing of the removal. So either the catalogue hears of a
+listing before it can be live, or every reader asks the catalogue.
+
+| option | why not |
+| --- | --- |
+| the coordinator remembers its unfinished publishes | lost in a crash, and unknown to another peer with the same key |
+| write the catalogue's entry beside the record | either may arrive alone |
+| write the entry first | `list` would show images that were never saved, and resuming a bulk publish would skip them |
+| a tombstone for the name, which readers of unfinished listings check | a further round trip in searches for fresh images |
+| one mark at the lowest version, and a removal writes to every image that ever had the name | replacing `latest.jpg` would cost more each time |
+| an intent beside the body, and the listing beside the postings | hides the step, but a publish refused with 413 would already have replaced the thumbnail and keypoints |
+| **an intent, saved before the record** | one more small write in a row, for named publishes only |
+
+An intent carries the publish's version and is open until the catalogue's entry reaches that version, so it needs no
+write to close it and no clean-up. A removal's tombstone has a higher version than any publish that has ended, so it works
+whether the listing has arrived or not. Finding nothing is final too: a publish that ended without its intent never sent
+its listing. The test ends a publish at every 5 ms of its life, and requires that all three cases occur.
+
+A publish whose client has gone away but which is still running is covered once its intent is saved. Before that it is
+concurrent with the removal, as it is for a removal by id.
+
 ## Measured on real peers
 
 Eight processes on a 32-core machine at a load average of about 55, 2,000 images, `--split-at 20000`. 1,800 removals from 32

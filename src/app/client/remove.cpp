@@ -24,10 +24,15 @@ std::string describe(const Json& result) {
   return line + "\n";
 }
 
-// `if_none` is the failure to report when nothing was listed.
-Json remove_at(PeerClient& peer, const std::string& target, const std::string& if_none) {
+Json remove_at(PeerClient& peer, const std::string& target) {
   Json result{{"status", "removed"}};
   result.update(peer.call({.method = "DELETE", .target = target}));
+  return result;
+}
+
+// `if_none` is the failure to report when nothing was listed.
+Json remove_image(PeerClient& peer, search::ImageId id, const std::string& if_none) {
+  Json result = remove_at(peer, "/v1/images/" + id.text());
   if (result["removed"] == 0 && !peer.was_repeated()) {
     const size_t others = result["other_listings"];
     throw Rejected("not_found", "nothing was removed: " + if_none +
@@ -39,15 +44,14 @@ Json remove_at(PeerClient& peer, const std::string& target, const std::string& i
 }
 
 Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
-  const std::string hint = if_none + "; `mosaic list` shows your names";
   try {
-    return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}), hint);
+    return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}));
   } catch (const Rejected& rejected) {
     if (rejected.code != "not_found") {
       throw;
     }
     if (!peer.was_repeated()) {
-      throw Rejected("not_found", "nothing was removed: " + hint);
+      throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
     }
     // An earlier try, whose answer was lost or busy, may have removed it.
     return {{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
@@ -83,7 +87,7 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
       return Json{{"status", "duplicate"}};
     }
     const std::string hint = id_in_place_of(file) ? "" : ". If the file has changed since, remove it by --name";
-    return remove_at(worker.peer, "/v1/images/" + id.text(), "you have no listing of this image" + hint);
+    return remove_image(worker.peer, id, "you have no listing of this image" + hint);
   });
   return batch.finish();
 }

@@ -233,11 +233,8 @@ Reply remove_listings(Call call) {
     co_return bad_request("give the name of the listings to remove");
   }
   const auto removal = co_await call.site.node.publisher().remove_named(*name, std::nullopt, call.deadline());
-  // Success would promise that the name stays gone, but a publish that was answered busy may yet bring it.
-  if (removal && removal->removed == 0) {
-    co_return search::Failure{
-        search::Failure::Kind::not_found,
-        "your catalogue has no listing of that name; if its publish was answered busy, remove it by its id"};
+  if (removal && !removal->wrote) {
+    co_return Failure{Failure::Kind::not_found, "you have no listing of that name; GET /v1/listings shows your names"};
   }
   co_return respond(removal);
 }

@@ -33,6 +33,15 @@ struct Cursor {
 };
 static_assert(layout::kCatalogueShards == 256);
 
+// Nothing for a listing that was removed, or an intent that is closed.
+std::optional<std::string_view> label_to_show(index::DiskStore& store, const dht::Entry& entry) {
+  if (!entry.name.starts_with(layout::kIntentKind)) {
+    return layout::catalogue_label(entry.value);
+  }
+  const bool open = store.version_of(entry.key, layout::catalogue_name_of_intent(entry.name)) < entry.version;
+  return open ? std::optional(std::string_view()) : std::nullopt;
+}
+
 wire::CatalogueAnswer read_shard(index::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
   wire::CatalogueAnswer answer;
   size_t bytes = 0;
@@ -41,7 +50,7 @@ wire::CatalogueAnswer read_shard(index::DiskStore& store, dht::Key key, const wi
     if (!entry.name.starts_with(question.prefix())) {
       return false;
     }
-    if (const std::optional<std::string_view> label = layout::catalogue_label(entry.value)) {
+    if (const std::optional<std::string_view> label = label_to_show(store, entry)) {
       wire::CatalogueAnswer::Item& item = *answer.add_items();
       item.set_entry_name(std::string(entry.name));
       item.set_label(std::string(*label));
@@ -62,7 +71,7 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
   for (const wire::CatalogueAnswer::Item& item : answer.items()) {
     const std::optional<ImageId> id = layout::catalogue_image(item.entry_name());
     std::optional<Label> label = layout::parse_label(item.label());
-    if (id && label && (!query.name || *query.name == label->name)) {
+    if (id && label && (!query.name || query.open_intents || *query.name == label->name)) {
       page.items.push_back({*id, std::move(*label)});
     }
     if (page.items.size() == query.limit) {
@@ -102,7 +111,8 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   const size_t first_shard = query.name ? layout::catalogue_shard(slot.name) : cursor->shard;
   const size_t end_shard = query.name ? first_shard + 1 : layout::kCatalogueShards;
   wire::CatalogueQuestion question;
-  question.set_prefix(query.name ? layout::catalogue_prefix(slot.name) : std::string(1, layout::kCatalogueKind));
+  const char kind = query.open_intents ? layout::kIntentKind : layout::kCatalogueKind;
+  question.set_prefix(query.name ? layout::catalogue_prefix(kind, slot.name) : std::string(1, kind));
   question.set_after(cursor->entry_name.data(), cursor->entry_name.size());
 
   std::vector<std::optional<wire::CatalogueAnswer>> answers;

@@ -21,6 +21,14 @@ std::vector<T> unpack_all(std::string_view bytes) {
   return values;
 }
 
+void add_to_catalogue(dht::Batch& batch, char kind, ImageId id, Slot slot, dht::Version version,
+                      std::string_view value) {
+  static const Tag kUnnamed = tag_of("");
+  const size_t shard = catalogue_shard(slot.name == kUnnamed ? Tag{id.tail} : slot.name);
+  batch.add(
+      {catalogue_key(slot.publisher, shard), catalogue_prefix(kind, slot.name).append(bytes_of(id)), version, value});
+}
+
 }  // namespace
 
 Tag tag_of(std::string_view bytes) {
@@ -101,14 +109,20 @@ dht::Key catalogue_key(Tag publisher, size_t shard) { return dht::Key{hash64(byt
 
 size_t catalogue_shard(Tag name) { return static_cast<uint64_t>(name) % kCatalogueShards; }
 
-std::string catalogue_prefix(Tag name) { return std::string(1, kCatalogueKind).append(bytes_of(name)); }
+std::string catalogue_prefix(char kind, Tag name) { return std::string(1, kind).append(bytes_of(name)); }
 
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label) {
-  static const Tag kUnnamed = tag_of("");
-  const size_t shard = catalogue_shard(slot.name == kUnnamed ? Tag{id.tail} : slot.name);
-  batch.add({catalogue_key(slot.publisher, shard), catalogue_prefix(slot.name).append(bytes_of(id)), version,
-             encoded_label ? std::string(1, kListedMark).append(*encoded_label) : std::string()});
+  add_to_catalogue(batch, kCatalogueKind, id, slot, version,
+                   encoded_label ? std::string(1, kListedMark).append(*encoded_label) : std::string());
+}
+
+void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version) {
+  add_to_catalogue(batch, kIntentKind, id, slot, version, {});
+}
+
+std::string catalogue_name_of_intent(std::string_view intent_name) {
+  return std::string(1, kCatalogueKind).append(intent_name.substr(1));
 }
 
 std::optional<ImageId> catalogue_image(std::string_view entry_name) {

@@ -16,6 +16,7 @@ inline constexpr char kBodyKind = 'b';
 inline constexpr char kCatalogueKind = 'c';
 inline constexpr char kDoneKind = 'd';
 inline constexpr char kFenceKind = 'f';
+inline constexpr char kIntentKind = 'i';
 inline constexpr char kListingKind = 'l';
 inline constexpr char kSummaryKind = 's';
 inline constexpr char kThumbnailKind = 't';
@@ -68,10 +69,15 @@ inline constexpr size_t kCatalogueShards = 256;
 dht::Key catalogue_key(Tag publisher, size_t shard);
 // All listings of one name share a shard and a prefix. Unnamed ones, which may be most, are spread by id.
 size_t catalogue_shard(Tag name);
-std::string catalogue_prefix(Tag name);
+// `kind` is that of catalogue entries, or of intents.
+std::string catalogue_prefix(char kind, Tag name);
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);
+// Says that a listing of this version may exist. It is open until its catalogue entry reaches that version.
+void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version);
+std::string catalogue_name_of_intent(std::string_view intent_name);
+// Of a catalogue entry or an intent.
 std::optional<ImageId> catalogue_image(std::string_view entry_name);
 std::optional<std::string_view> catalogue_label(std::string_view entry_value);
 

@@ -128,6 +128,14 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
 
 Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Time deadline) {
   while (const std::optional<dht::Version> version = co_await dht_.take_version(draft->id.key, deadline)) {
+    // A removal by name must be able to find every listing, however this publish ends.
+    if (!label.name.empty()) {
+      dht::Batch intent;
+      layout::add_intent(intent, draft->id, layout::Slot::of(id(), label.name), *version);
+      if (!co_await save(std::move(intent), deadline)) {
+        break;
+      }
+    }
     dht::Batch batch;
     draft->add_to(batch, *version);
     add_listing(batch, key_, draft->id, *version, label);
@@ -200,26 +208,30 @@ Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<I
   if (in_flight.over_limit()) {
     co_return overloaded();
   }
-  Removal total;
-  CatalogueQuery query{.publisher = id(), .name = name};
-  do {
-    const Outcome<CataloguePage> page = co_await catalogues_.list(query, deadline);
-    if (!page) {
-      co_return page.failure();
-    }
-    for (const CatalogueItem& item : page->items) {
-      if (item.id == keep) {
-        continue;
+  Removal total{.wrote = false};
+  // In this order, a publish that enters the catalogue between the two reads cannot escape both.
+  for (const bool open_intents : {true, false}) {
+    CatalogueQuery query{.publisher = id(), .name = name, .open_intents = open_intents};
+    do {
+      const Outcome<CataloguePage> page = co_await catalogues_.list(query, deadline);
+      if (!page) {
+        co_return page.failure();
       }
-      const Outcome<Removal> removal = co_await remove_listings(item.id, name, deadline);
-      if (!removal) {
-        co_return removal;
+      for (const CatalogueItem& item : page->items) {
+        if (item.id == keep) {
+          continue;
+        }
+        const Outcome<Removal> removal = co_await remove_listings(item.id, name, deadline);
+        if (!removal) {
+          co_return removal;
+        }
+        total.removed += removal->removed;
+        total.other_listings += removal->other_listings;
+        total.wrote = true;
       }
-      total.removed += removal->removed;
-      total.other_listings += removal->other_listings;
-    }
-    query.after = page->next;
-  } while (!query.after.empty());
+      query.after = page->next;
+    } while (!query.after.empty());
+  }
   co_return total;
 }
 

@@ -19,6 +19,8 @@ struct Removal {
   size_t removed = 0;
   // The image's listings that are left.
   size_t other_listings = 0;
+  // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
+  bool wrote = true;
 };
 
 // A call that fails with `busy` may still take effect, but never overrides a later one that succeeded. Any other
@@ -40,8 +42,8 @@ class Publisher {
   Task<Outcome<ImageId>> publish(vision::Features features, Label label, Time deadline);
   // Removes this publisher's listing of that name, or without a name all of them.
   Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, Time deadline);
-  // Removes this publisher's listings of that name from every image but `keep`. After a publish, this replaces
-  // earlier scans.
+  // Removes this publisher's listings of that name from every image but `keep`, also those that an earlier publish
+  // which failed with `busy` may yet bring. After a publish, this replaces earlier scans.
   Task<Outcome<Removal>> remove_named(std::string name, std::optional<ImageId> keep, Time deadline);
 
  private:

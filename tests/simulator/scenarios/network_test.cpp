@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dht/context.h"
+#include "search/records/stored_record.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -147,6 +148,7 @@ TEST(Network, ListingThatOnlyAFirstHolderStoredLeavesNoCatalogueEntryOrPosting) 
     if (Image& image = users.new_image(); cluster.holders_of(image.picture.id.key).front() == &first_holder) {
       stranded.push_back(&image);
       ASSERT_EQ(simulation.world.run(users.publish(publisher, image, "a", 100ms)), Answer::busy);
+      ASSERT_TRUE(search::StoredRecord::read(first_holder.node->store(), image.picture.id).has_live_listing());
     }
   }
   // Long enough for it to take the publishes for abandoned, and to finish them.
@@ -167,7 +169,8 @@ TEST(Network, PublishThatOnlyAReturningHolderStoredIsFinished) {
   Image& image = users.new_image();
   Peer& cut_off = *cluster.holders_of(image.picture.id.key).front();
   simulation.world.fabric().isolate(cut_off.host.address());
-  ASSERT_EQ(simulation.world.run(users.publish(cut_off, image)), Answer::busy);
+  // With a name it would stop at its intent, and store no listing.
+  ASSERT_EQ(simulation.world.run(users.publish(cut_off, image, "")), Answer::busy);
   simulation.run_for(60s);
   simulation.world.fabric().heal();
   simulation.run_for(90s);

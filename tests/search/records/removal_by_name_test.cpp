@@ -1,0 +1,113 @@
+// A removal by name has only the catalogue to go by, and must still cover the publishes that never got that far.
+#include "search/records/layout.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+// It has the same publisher key, and knows nothing of the publish.
+constexpr size_t kRemover = 0;
+constexpr Duration kDelay = 10ms;
+
+class RemovalByName : public testing::Test {
+ protected:
+  Removal remove_named(const std::string& name, std::optional<ImageId> keep = {}) {
+    const Outcome<Removal> removal =
+        world.run(network.node(kRemover).publisher().remove_named(name, keep, network.in(10s, kRemover)));
+    EXPECT_TRUE(removal);
+    return removal ? *removal : Removal{};
+  }
+
+  // Publishes images with longer and longer limits, so that one ends at each step, until one is acknowledged.
+  // `afterwards` gets each name and image.
+  void at_every_step(const std::function<void(const std::string&, ImageId)>& afterwards) {
+    world.fabric().set_all_links({.delay = kDelay});
+    bool acknowledged = false;
+    for (uint32_t step = 1; !acknowledged; ++step) {
+      const vision::Features image = made_up_image(step);
+      const std::string name = std::to_string(step);
+      acknowledged = static_cast<bool>(network.publish(kOurs, image, {.name = name}, step * kDelay / 2));
+      afterwards(name, id_of(image));
+    }
+    world.run_for(RecordNetwork::kTidyTime);
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+};
+
+TEST_F(RemovalByName, CoversAPublishThatWasBusyAtAnyStep) {
+  size_t never_begun = 0;
+  size_t only_intended = 0;
+  size_t live_but_not_entered = 0;
+  at_every_step([&](const std::string& name, ImageId id) {
+    const bool entered = !network.list(kOurs).empty();
+    const Removal removal = remove_named(name);
+    never_begun += removal.wrote ? 0 : 1;
+    only_intended += removal.wrote && removal.removed == 0 ? 1 : 0;
+    live_but_not_entered += removal.removed == 1 && !entered ? 1 : 0;
+    EXPECT_FALSE(network.read(id).live()) << name;
+  });
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_TRUE(network.list(kOurs).empty());
+  EXPECT_GT(never_begun, 0);
+  EXPECT_GT(only_intended, 0);
+  EXPECT_GT(live_but_not_entered, 0);
+}
+
+TEST_F(RemovalByName, AReplacementCoversItToo) {
+  std::set<ImageId> rescans;
+  at_every_step([&](const std::string& name, ImageId /*id*/) {
+    const ImageId rescan = *network.publish(kRemover, made_up_image(1000 + rescans.size()), {.name = name});
+    rescans.insert(rescan);
+    remove_named(name, rescan);
+  });
+  std::set<ImageId> listed;
+  for (const CatalogueItem& item : network.list(kOurs)) {
+    listed.insert(item.id);
+  }
+  EXPECT_EQ(listed, rescans);
+  EXPECT_EQ(network.images_stored(), 4 * rescans.size());
+}
+
+TEST_F(RemovalByName, CoversABusyPublishOfAnImageThatWasRemovedBefore) {
+  world.fabric().set_all_links({.delay = kDelay});
+  const vision::Features image = made_up_image(1);
+  for (Duration limit = kDelay; !network.publish(kOurs, image, {.name = "a"}, limit); limit += kDelay / 2) {
+    remove_named("a");
+    world.run_for(200ms);
+    ASSERT_FALSE(network.read(id_of(image)).live());
+  }
+}
+
+TEST_F(RemovalByName, NoListingIsSentWhileTheCatalogueCannotBeWritten) {
+  const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
+  const size_t keeper =
+      network.holders_of({.key = layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name))}).front();
+  uint32_t number = 0;
+  while (network.holders_of(id_of(made_up_image(number))).front() == keeper) {
+    ++number;
+  }
+  world.fabric().block(world.host(kOurs).address(), world.host(keeper).address());
+  ASSERT_FALSE(network.publish(kOurs, made_up_image(number), {.name = "a"}, 1s));
+  EXPECT_FALSE(remove_named("a").wrote);
+
+  world.fabric().heal();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_FALSE(network.read(id_of(made_up_image(number))).live());
+}
+
+TEST_F(RemovalByName, LeavesNothingForTheNextAndSparesALaterPublish) {
+  const ImageId id = *network.publish(kOurs, made_up_image(1), {.name = "a"});
+  EXPECT_EQ(remove_named("a").removed, 1);
+  EXPECT_FALSE(remove_named("a").wrote);
+
+  ASSERT_TRUE(network.publish(kOurs, made_up_image(1), {.name = "a"}));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.read(id).live());
+}
+
+}  // namespace
+}  // namespace mosaic::search
