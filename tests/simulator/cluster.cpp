@@ -11,6 +11,7 @@ namespace mosaic::simulator {
 namespace {
 
 constexpr size_t kCopies = 4;
+constexpr size_t kVoters = 7;
 constexpr size_t kContacts = 9;
 constexpr Duration kTimeToLeave = 60s;
 
@@ -203,6 +204,9 @@ std::optional<std::string> Cluster::why_ranges_unsettled() {
     if (seen.serving < std::min(kCopies, members().size()) || seen.serving != seen.status.serving.size()) {
       return fmt::format("{} is served by {} of the {} holders of epoch {}", range.text(), seen.serving,
                          seen.status.serving.size(), seen.status.epoch);
+    }
+    if (const size_t seats = seen.serving + seen.status.witnesses.size(); seats < std::min(kVoters, members().size())) {
+      return fmt::format("{} has only {} voters", range.text(), seats);
     }
     for (const dht::PeerInfo& witness : seen.status.witnesses) {
       if (Peer* peer = peer_at(witness.address);

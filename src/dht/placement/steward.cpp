@@ -21,6 +21,8 @@ constexpr Duration kWitnessDeadAfter = 5s;
 // While a dead voter that nobody can replace keeps its seat, a restart of the others may have to wait for it.
 constexpr Duration kSeatForfeitAfter = 20s;
 constexpr Duration kDeadVoterPause = 4s;
+// A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
+constexpr Duration kMissingVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
 
 wire::Successors halves_of(Config config) {
@@ -156,7 +158,9 @@ Task<> Steward::attend(Config config, Wish wish) {
       report(config, *value, dead);
     }
   } else if (!value) {
-    efforts.routine_pause = std::clamp<Duration>(efforts.routine_pause * 2, 1s, kLongestRoutinePause);
+    const bool could_gain_voter = config.voter_count() < std::min(kVoters, context_.directory.peer_count());
+    efforts.routine_pause = std::clamp<Duration>(efforts.routine_pause * 2, 1s,
+                                                 could_gain_voter ? kMissingVoterPause : kLongestRoutinePause);
     efforts.next_routine = context_.now() + efforts.routine_pause;
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;

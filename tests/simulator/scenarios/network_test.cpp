@@ -75,6 +75,20 @@ TEST(Network, DeadPeersLoseTheirSeatsSoThatTheRestCanRestart) {
   expect_recovery(simulation);
 }
 
+TEST(Network, NewcomerThatMissedItsFirstInvitationSoonCountsAsAVoter) {
+  Simulation simulation(1, {.peers = 4});
+  Cluster& cluster = simulation.cluster;
+  // Long enough for every range to have given up finding more voters.
+  simulation.run_for(3min);
+  simulation.censor.forbid({.method = dht::method::kOffer, .to = cluster.join().host.address()});
+  simulation.run_for(10s);
+  simulation.censor.allow_all();
+  simulation.run_for(10s);
+  cluster.kill_for_good(cluster.peer(0));
+  cluster.kill_for_good(cluster.peer(1));
+  expect_recovery(simulation);
+}
+
 TEST(Network, SevenPeersRecoverFromAPowerCutThatOneDoesNotSurvive) {
   Simulation simulation(1, {.peers = 7});
   simulation.require_settling();
