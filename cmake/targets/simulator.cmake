@@ -8,6 +8,11 @@ target_link_libraries(mosaic_simulator PUBLIC mosaic_search)
 add_executable(mosaic-simulate tests/simulator/main.cpp)
 target_link_libraries(mosaic-simulate PRIVATE mosaic_simulator)
 
+# The same program for long campaigns, which tests/simulator/campaign/build compiles with a profile.
+file(GLOB campaign_sources CONFIGURE_DEPENDS tests/simulator/campaign/*.cpp)
+add_executable(mosaic-campaign EXCLUDE_FROM_ALL tests/simulator/main.cpp ${campaign_sources})
+target_link_libraries(mosaic-campaign PRIVATE mosaic_simulator -static)
+
 find_package(GTest REQUIRED)
 file(GLOB scenario_sources CONFIGURE_DEPENDS tests/simulator/scenarios/*.cpp)
 add_executable(scenario_tests ${scenario_sources})
