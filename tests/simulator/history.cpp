@@ -57,7 +57,7 @@ Expected History::of_image(Span read) const {
 }
 
 std::string History::text() const {
-  constexpr std::array kKinds = {"publish", "remove", "remove all"};
+  constexpr std::array kKinds = {"publish", "remove", "remove all", "remove by name"};
   std::string text;
   for (const Write& write : writes_) {
     text += fmt::format("[{} {}/{} #{}..{} {}]", kKinds.at(static_cast<size_t>(write.kind)), write.listing.publisher,

@@ -26,7 +26,7 @@ struct ListingId {
 };
 
 struct Write {
-  enum class Kind { publish, remove_one, remove_all };
+  enum class Kind { publish, remove_one, remove_all, remove_by_name };
 
   Kind kind = Kind::publish;
   ListingId listing;

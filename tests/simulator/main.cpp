@@ -44,6 +44,10 @@ void print_totals(uint64_t seeds, size_t failures, const RunTotals& totals) {
       seeds, failures, totals.simulated_seconds, totals.datagrams, totals.writes_acknowledged, totals.writes_busy,
       totals.reads_complete, totals.reads_partial, totals.reads_busy, totals.splits, totals.merges, totals.stripes,
       totals.postings_removed, totals.postings_left_behind);
+  for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
+    fmt::print("{}{} {}", kind == 0 ? "faults: " : ", ", totals.faults.by_kind[kind], kFaultNames[kind]);
+  }
+  fmt::print("\n");
 }
 
 bool run_seed(uint64_t seed, const RunOptions& run, RunTotals& totals) {

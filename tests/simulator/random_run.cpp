@@ -52,6 +52,18 @@ void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& bac
   }
 }
 
+FaultCounts faults_of(Simulation& simulation) {
+  FaultCounts faults = simulation.faults;
+  const simulated::Fabric::Mishaps& mishaps = simulation.world.fabric().mishaps();
+  faults.add(Fault::lost_datagram, mishaps.lost);
+  faults.add(Fault::duplicated_datagram, mishaps.duplicated);
+  faults.add(Fault::late_datagram, mishaps.late);
+  for (Peer& peer : simulation.cluster.peers()) {
+    faults.add(Fault::torn_file, peer.host.disk().files_torn());
+  }
+  return faults;
+}
+
 RunTotals totals_of(Simulation& simulation, bool recovered) {
   const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
   const Checker::Leftovers leftovers =
@@ -67,7 +79,8 @@ RunTotals totals_of(Simulation& simulation, bool recovered) {
           .merges = index.merges,
           .stripes = index.stripes,
           .postings_removed = leftovers.removed,
-          .postings_left_behind = leftovers.left};
+          .postings_left_behind = leftovers.left,
+          .faults = faults_of(simulation)};
 }
 
 }  // namespace
@@ -78,6 +91,9 @@ void RunTotals::add(const RunTotals& other) {
         &RunTotals::reads_complete, &RunTotals::reads_partial, &RunTotals::reads_busy, &RunTotals::splits,
         &RunTotals::merges, &RunTotals::stripes, &RunTotals::postings_removed, &RunTotals::postings_left_behind}) {
     this->*field += other.*field;
+  }
+  for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
+    faults.by_kind[kind] += other.faults.by_kind[kind];
   }
 }
 

@@ -4,6 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "tests/simulator/faults.h"
+
 namespace mosaic::simulator {
 
 struct RunOptions {
@@ -29,6 +31,7 @@ struct RunTotals {
   // that.
   uint64_t postings_removed = 0;
   uint64_t postings_left_behind = 0;
+  FaultCounts faults;
 
   void add(const RunTotals& other);
   bool operator==(const RunTotals&) const = default;

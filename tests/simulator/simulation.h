@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tests/simulator/censor.h"
+#include "tests/simulator/faults.h"
 #include "tests/simulator/users.h"
 
 namespace mosaic::simulator {
@@ -32,6 +33,7 @@ class Simulation {
   ReplicaChecker replicas;
   Users users;
   Censor censor;
+  FaultCounts faults;
 
  private:
   void watch_epochs();

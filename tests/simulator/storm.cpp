@@ -31,19 +31,19 @@ Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
       backups_(backups),
       focus_(random_.chance(0.3) ? index::kFirstWord : dht::Key{random_()}),
       peers_at_start_(cluster_.members().size()) {
-  std::vector<Fault> allowed = {&Storm::spoil_links, &Storm::partition, &Storm::cut_off_one, &Storm::pause,
-                                &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave,
-                                &Storm::censor,      &Storm::censor};
+  std::vector<Strike> allowed = {&Storm::spoil_links, &Storm::partition, &Storm::cut_off_one, &Storm::pause,
+                                 &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave,
+                                 &Storm::censor,      &Storm::censor};
   if (kind != Kind::deaths) {
     allowed.insert(allowed.end(), {&Storm::restart, &Storm::restart_several, &Storm::cut_power_everywhere,
                                    &Storm::restart_on_old_disk, &Storm::restart_on_empty_disk, &Storm::damage_disk,
                                    &Storm::restart_at_new_address, &Storm::fill_disk, &Storm::fail_syncs});
   }
   // Each storm leaves out about half of the faults, so that the others get the chance to pile up.
-  faults_ = {&Storm::heal, &Storm::back_up, kind == Kind::restarts ? &Storm::restart : &Storm::kill};
-  for (const Fault fault : allowed) {
+  strikes_ = {&Storm::heal, &Storm::back_up, kind == Kind::restarts ? &Storm::restart : &Storm::kill};
+  for (const Strike strike : allowed) {
     if (random_.chance(0.5)) {
-      faults_.insert(faults_.end(), 1 + random_.below(2), fault);
+      strikes_.insert(strikes_.end(), 1 + random_.below(2), strike);
     }
   }
 }
@@ -52,7 +52,7 @@ void Storm::rage(Duration length) {
   const Time end = simulation_.world.now() + length;
   while (simulation_.world.now() < end && !simulation_.failed()) {
     await_moment();
-    (this->*faults_[random_.below(faults_.size())])();
+    (this->*strikes_[random_.below(strikes_.size())])();
   }
 }
 
@@ -110,7 +110,13 @@ void Storm::note(const Peer& peer, std::string_view what) const {
   cluster_.note(fmt::format("{} {}", peer.name(), what));
 }
 
-void Storm::stop(Peer& peer) { random_.chance(0.5) ? cluster_.crash(peer) : cluster_.cut_power(peer); }
+void Storm::stop(Peer& peer) {
+  const bool keeps_power = random_.chance(0.5);
+  if (peer.up()) {
+    count(keeps_power ? Fault::crash : Fault::power_cut);
+  }
+  keeps_power ? cluster_.crash(peer) : cluster_.cut_power(peer);
+}
 
 void Storm::start_soon(Peer& peer) {
   later(10s, [this, &peer] {
@@ -147,6 +153,9 @@ void Storm::spoil_links() {
 void Storm::partition() {
   const std::vector<Address> side = addresses_of(some_members());
   const bool one_way = random_.chance(0.3);
+  if (!side.empty() && side.size() < cluster_.members().size()) {
+    count(one_way ? Fault::one_way_partition : Fault::partition);
+  }
   for (const Address other : addresses_of(cluster_.members())) {
     if (std::ranges::count(side, other) > 0) {
       cluster_.note(fmt::format("{} is on the {} side of a partition", other.text(), one_way ? "mute" : "far"));
@@ -164,6 +173,7 @@ void Storm::cut_off_one() {
   const bool mute = random_.chance(0.6);
   const bool deaf = !mute || random_.chance(0.5);
   const bool from_all = random_.chance(0.7);
+  count(mute && deaf ? Fault::partition : Fault::one_way_partition);
   note(peer, fmt::format("is {}{}to {} peers", mute ? "mute " : "", deaf ? "deaf " : "", from_all ? "all" : "some"));
   for (const Address other : addresses_of(from_all ? cluster_.members() : some_members())) {
     if (mute) {
@@ -178,13 +188,14 @@ void Storm::cut_off_one() {
 
 void Storm::censor() {
   using namespace dht::method;
-  constexpr std::array kMethods = {kLearn,  kLearn,   kHeartbeat,       kHeartbeat,  kPropose,
-                                   kSurvey, kForward, kBackgroundWrite, kDifference, kDifference};
+  constexpr std::array kMethods = {kLearn,   kLearn,           kHeartbeat,  kHeartbeat,  kPropose,  kSurvey,
+                                   kForward, kBackgroundWrite, kDifference, kDifference, kRollCall, kOffer};
   const Peer& peer = victim();
   const bool incoming = random_.chance(0.5);
   const bool everyone = random_.chance(0.2);
   const std::optional<Address> address = everyone ? std::nullopt : std::optional(peer.host.address());
-  for (size_t count = 1 + random_.below(3); count > 0; --count) {
+  for (size_t left = 1 + random_.below(3); left > 0; --left) {
+    count(Fault::lost_method);
     const transport::Method method = kMethods[random_.below(kMethods.size())];
     cluster_.note(fmt::format("requests of method {} {} {} are lost", method.id, incoming ? "to" : "from",
                               everyone ? "anyone" : peer.name()));
@@ -205,6 +216,7 @@ void Storm::pause() {
   if (!peer.up()) {
     return;
   }
+  count(Fault::pause);
   note(peer, "is paused");
   peer.host.clock().pause();
   later(12s, [this, &peer] {
@@ -218,12 +230,14 @@ void Storm::skew_clock() {
     peer->host.clock().set_drift(random_.chance(0.5) ? kMostDrift : -kMostDrift);
   }
   Peer& peer = victim();
+  count(Fault::drift);
   note(peer, "has a wrong calendar, and all clocks drift");
   peer.host.clock().set_calendar_error(std::chrono::seconds(random_.below(200'000)) - 100'000s);
 }
 
 void Storm::slow_disk() {
   Peer& peer = victim();
+  count(Fault::slow_disk);
   note(peer, "has a slow disk");
   peer.host.disk().set_latency(1ms, random_.between(10ms, 2s));
 }
@@ -234,12 +248,16 @@ void Storm::back_up() {
   }
 }
 
-void Storm::join() { cluster_.join(); }
+void Storm::join() {
+  count(Fault::join);
+  cluster_.join();
+}
 
 void Storm::leave() {
   const size_t must_stay = kSmallestNetwork + (forgetful_.size() > 1 ? 1 : 0);
   if (Peer& peer = victim(); peer.up() && departing_.size() < kMostDepartures &&
                              peers_at_start_ - departing_.size() > must_stay && departing_.insert(peer.number).second) {
+    count(Fault::leave);
     cluster_.begin_leaving(peer);
   }
 }
@@ -248,6 +266,7 @@ void Storm::kill() {
   const bool tolerated = departing_.size() < kMostDepartures && peers_at_start_ - departing_.size() > kSmallestNetwork;
   if (Peer& peer = victim(); tolerated || (kind_ == Kind::ruin && cluster_.members().size() > 2)) {
     departing_.insert(peer.number);
+    count(Fault::death);
     cluster_.kill_for_good(peer);
   }
 }
@@ -266,6 +285,7 @@ void Storm::restart_several() {
 }
 
 void Storm::cut_power_everywhere() {
+  count(Fault::power_cut_everywhere);
   for (Peer* peer : cluster_.members()) {
     cluster_.cut_power(*peer);
     start_soon(*peer);
@@ -281,6 +301,7 @@ void Storm::restart_on_old_disk() {
   stop(peer);
   const size_t backup = random_.chance(0.5) ? backups.size() - 1 : random_.below(backups.size());
   note(peer, fmt::format("gets backup {} of {} as its disk", backup + 1, backups.size()));
+  count(Fault::old_disk);
   peer.host.disk().restore(backups[backup]);
   start_soon(peer);
 }
@@ -289,6 +310,7 @@ void Storm::restart_on_empty_disk() {
   if (Peer& peer = victim(); may_forget(peer)) {
     stop(peer);
     note(peer, "is wiped");
+    count(Fault::empty_disk);
     peer.host.disk().wipe();
     start_soon(peer);
   }
@@ -303,6 +325,7 @@ void Storm::restart_at_new_address() {
   stop(peer);
   const Address address = simulation_.world.new_address();
   note(peer, "moves to " + address.text());
+  count(Fault::new_address);
   peer.host.move_to(address);
   start_soon(peer);
 }
@@ -311,6 +334,7 @@ void Storm::damage_disk() {
   if (Peer& peer = victim(); may_forget(peer)) {
     note(peer, "has damage in " + peer.host.disk().damage_any().value_or("no file"));
     peer.harmed_at = simulation_.world.now();
+    count(Fault::damaged_disk);
     peer.may_hide_damage = true;
     failed_disks_.insert(peer.number);
   }
@@ -318,6 +342,7 @@ void Storm::damage_disk() {
 
 void Storm::fill_disk() {
   Peer& peer = victim();
+  count(Fault::full_disk);
   note(peer, "has a full disk");
   simulated::MemoryDisk& disk = peer.host.disk();
   disk.set_capacity(disk.used_bytes() + random_.below(8000));
@@ -329,6 +354,7 @@ void Storm::fill_disk() {
 
 void Storm::fail_syncs() {
   Peer& peer = victim();
+  count(Fault::failing_syncs);
   note(peer, "fails its syncs");
   peer.host.disk().set_failing(true);
   failed_disks_.insert(peer.number);

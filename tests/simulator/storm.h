@@ -28,7 +28,7 @@ class Storm {
   void clear();
 
  private:
-  using Fault = void (Storm::*)();
+  using Strike = void (Storm::*)();
 
   void await_moment();
   Peer& victim();
@@ -37,6 +37,7 @@ class Storm {
   void stop(Peer& peer);
   void start_soon(Peer& peer);
   void later(Duration longest, std::function<void()> action);
+  void count(Fault fault) { simulation_.faults.add(fault); }
   void note(const Peer& peer, std::string_view what) const;
 
   void spoil_links();
@@ -67,7 +68,7 @@ class Storm {
   simulated::SeededRandom& random_;
   Kind kind_;
   Backups& backups_;
-  std::vector<Fault> faults_;
+  std::vector<Strike> strikes_;
   // Victims are mostly this key's holders, so that faults meet in large networks too.
   dht::Key focus_;
   Peer* suspect_ = nullptr;

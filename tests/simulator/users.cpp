@@ -114,6 +114,13 @@ Future<Answer> Users::remove(Peer& peer, Image& image, std::optional<std::string
                 [this, &peer, &image, write](Time deadline) { return run_write(&peer, &image, write, deadline); });
 }
 
+Future<Answer> Users::remove_by_name(Peer& peer, Image& image, Duration time_limit) {
+  const Write write{.kind = Write::Kind::remove_by_name,
+                    .listing = {.publisher = peer.number % Cluster::kPublishers, .name = own_name_of(image)}};
+  return submit(peer, describe("remove by name", image, write.listing.name), writes_, time_limit,
+                [this, &peer, &image, write](Time deadline) { return run_write(&peer, &image, write, deadline); });
+}
+
 Future<Answer> Users::search(Peer& peer, const Image& image) {
   return submit(peer, describe("search", image), reads_, kReadTime,
                 [this, &peer, &image](Time) { return run_search(&peer, &image, true); });
@@ -142,6 +149,9 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
   std::optional<search::Failure> failure;
   if (write.kind == Write::Kind::publish) {
     const auto outcome = co_await publisher.publish(image->picture.features, {.name = write.listing.name}, deadline);
+    failure = outcome ? std::nullopt : std::optional(outcome.failure());
+  } else if (write.kind == Write::Kind::remove_by_name) {
+    const auto outcome = co_await publisher.remove_named(write.listing.name, std::nullopt, deadline);
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
   } else {
     const auto name = write.kind == Write::Kind::remove_one ? std::optional(write.listing.name) : std::nullopt;

@@ -9,6 +9,9 @@ enum class Answer { complete, partial, busy };
 inline constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 inline constexpr size_t kSmallPicture = 16;
 
+// A listing's name that no other image has.
+inline std::string own_name_of(const Image& image) { return image.picture.id.text().substr(0, 12); }
+
 struct Tally {
   uint64_t complete = 0;
   uint64_t partial = 0;
@@ -28,6 +31,8 @@ class Users {
   // Without a name, all listings of the peer's publisher.
   Future<Answer> remove(Peer& peer, Image& image, std::optional<std::string> name = {},
                         Duration time_limit = kWriteTime);
+  // Through the catalogue, and without saying which image it is: the listing named `own_name_of(image)`.
+  Future<Answer> remove_by_name(Peer& peer, Image& image, Duration time_limit = kWriteTime);
   Future<Answer> search(Peer& peer, const Image& image);
   Future<Answer> search_for_copy(Peer& peer, const Image& image);
   Future<Answer> get(Peer& peer, const Image& image);

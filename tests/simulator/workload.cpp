@@ -39,10 +39,13 @@ void Workload::write(Peer& peer) {
   const bool new_image = simulation_.images.empty() || (!removal && random_.chance(0.6));
   Image& image =
       new_image ? users.new_image(options_.descriptors) : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
-  const std::string name = random_.chance(0.8) ? "a" : "b";
+  const std::array<std::string, 8> names = {"a", "a", "a", "b", "", "", own_name_of(image), own_name_of(image)};
+  const std::string& name = names[random_.below(names.size())];
   // A short limit leaves the write half done.
   const Duration limit = random_.chance(kShareInHaste) ? random_.between(100us, 10ms) : kWriteTime;
-  if (removal) {
+  if (removal && name == own_name_of(image)) {
+    (void)users.remove_by_name(peer, image, limit);
+  } else if (removal) {
     (void)users.remove(peer, image, random_.chance(0.3) ? std::optional(name) : std::nullopt, limit);
   } else {
     (void)users.publish(peer, image, name, limit);

@@ -43,11 +43,18 @@ void Fabric::send(Address from, Address to, std::string_view datagrams, Duration
     const std::string_view datagram = datagrams.substr(offset, kMaxDatagramBytes);
     ++datagrams_sent_;
     bytes_sent_ += datagram.size();
-    if ((filter_ && !filter_(from, to, datagram)) || !connected(from, to) || random_.chance(link.loss)) {
+    if ((filter_ && !filter_(from, to, datagram)) || !connected(from, to)) {
       continue;
     }
-    launch(from, to, datagram, random_.chance(link.stragglers) ? late() : arrival);
+    if (random_.chance(link.loss)) {
+      ++mishaps_.lost;
+      continue;
+    }
+    const bool straggles = random_.chance(link.stragglers);
+    mishaps_.late += straggles ? 1 : 0;
+    launch(from, to, datagram, straggles ? late() : arrival);
     if (random_.chance(link.duplication)) {
+      ++mishaps_.duplicated;
       launch(from, to, datagram, late());
     }
   }

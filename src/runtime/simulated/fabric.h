@@ -49,6 +49,13 @@ class Fabric {
 
   uint64_t datagrams_sent() const { return datagrams_sent_; }
   uint64_t bytes_sent() const { return bytes_sent_; }
+  // Datagrams that their links spoiled. Blocked and filtered ones are not among them.
+  struct Mishaps {
+    uint64_t lost = 0;
+    uint64_t duplicated = 0;
+    uint64_t late = 0;
+  };
+  const Mishaps& mishaps() const { return mishaps_; }
 
  private:
   struct InFlight {
@@ -75,6 +82,7 @@ class Fabric {
   InFlight landing_;
   uint64_t datagrams_sent_ = 0;
   uint64_t bytes_sent_ = 0;
+  Mishaps mishaps_;
 };
 
 }  // namespace mosaic::simulated

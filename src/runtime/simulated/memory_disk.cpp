@@ -188,6 +188,7 @@ void MemoryDisk::tear(File& file) {
     return;
   }
   const size_t kept = random_.chance(0.4) ? 0 : random_.below(unsynced + 1);
+  files_torn_ += kept < unsynced ? 1 : 0;
   std::string& bytes = file.edit();
   bytes.resize(file.synced + kept);
   if (kept > 0 && random_.chance(0.3)) {

@@ -43,6 +43,8 @@ class MemoryDisk final : public Disk {
 
   uint64_t used_bytes() const;
   uint64_t syncs() const { return syncs_; }
+  // Files that were cut short, because a power cut or a failed sync found unsynced bytes in them.
+  uint64_t files_torn() const { return files_torn_; }
   uint64_t bytes_written() const { return bytes_written_; }
 
   static constexpr uint64_t kDefaultCapacity = uint64_t{1} << 40;
@@ -88,6 +90,7 @@ class MemoryDisk final : public Disk {
   // Set while a crashed peer's objects are destroyed, so that their destructors save nothing.
   bool frozen_ = false;
   uint64_t syncs_ = 0;
+  uint64_t files_torn_ = 0;
   uint64_t bytes_written_ = 0;
 };
 

@@ -1,0 +1,66 @@
+// The kinds of fault that took effect in a run, so that a campaign can show what it has tested.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace mosaic::simulator {
+
+enum class Fault : uint8_t {
+  lost_datagram,
+  duplicated_datagram,
+  late_datagram,
+  partition,
+  one_way_partition,
+  lost_method,
+  pause,
+  drift,
+  crash,
+  power_cut,
+  power_cut_everywhere,
+  join,
+  leave,
+  death,
+  new_address,
+  torn_file,
+  old_disk,
+  empty_disk,
+  damaged_disk,
+  full_disk,
+  slow_disk,
+  failing_syncs,
+};
+
+inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datagrams",
+                                                                     "duplicated datagrams",
+                                                                     "late datagrams",
+                                                                     "partitions",
+                                                                     "one-way partitions",
+                                                                     "lost methods",
+                                                                     "pauses",
+                                                                     "drifts",
+                                                                     "crashes",
+                                                                     "power cuts",
+                                                                     "power cuts everywhere",
+                                                                     "joins",
+                                                                     "leaves",
+                                                                     "deaths",
+                                                                     "new addresses",
+                                                                     "torn files",
+                                                                     "old disks",
+                                                                     "empty disks",
+                                                                     "damaged disks",
+                                                                     "full disks",
+                                                                     "slow disks",
+                                                                     "failing syncs"});
+static_assert(kFaultNames.size() == static_cast<size_t>(Fault::failing_syncs) + 1);
+
+struct FaultCounts {
+  void add(Fault fault, uint64_t count = 1) { by_kind.at(static_cast<size_t>(fault)) += count; }
+  bool operator==(const FaultCounts&) const = default;
+
+  std::array<uint64_t, kFaultNames.size()> by_kind{};
+};
+
+}  // namespace mosaic::simulator
