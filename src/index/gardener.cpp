@@ -1,6 +1,7 @@
 #include "index/gardener.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "dht/routing/directory.h"
@@ -9,8 +10,9 @@ namespace mosaic::index {
 namespace {
 
 constexpr Duration kIdlePeriod = 2s;
-// While lists grow or move.
+// While lists move, or grow by this share of their limit from one look to the next.
 constexpr Duration kBusyPeriod = 250ms;
+constexpr double kBriskGrowth = 1.0 / 16;
 constexpr size_t kMaxHandoversBegun = 4;
 constexpr size_t kLeastSample = 2048;
 constexpr size_t kSamplePerCentre = 128;
@@ -67,7 +69,8 @@ bool Gardener::is_live(Word word) const { return !tools_.store.version_of(word, 
 Task<> Gardener::tend_lists() {
   uint64_t postings = 0;
   while (true) {
-    const bool changed = std::exchange(postings, tools_.store.totals().postings) != tools_.store.totals().postings;
+    const auto before = static_cast<double>(std::exchange(postings, tools_.store.totals().postings));
+    const bool changed = std::abs(static_cast<double>(postings) - before) > kBriskGrowth * limits().most.postings;
     co_await Sleep(runtime_.clock,
                    runtime_.random.jitter(changed || tools_.handovers.running() > 0 ? kBusyPeriod : kIdlePeriod));
     tools_.traffic.update(runtime_.clock.now());

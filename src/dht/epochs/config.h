@@ -14,6 +14,8 @@ inline constexpr size_t kHolders = 4;
 inline constexpr size_t kVoters = 7;
 // Fewer holders than this never acknowledge a write, and a range never has fewer voters by choice.
 inline constexpr size_t kMinCopies = 3;
+// From this size on, ranges stay with teams of four peers that share all their ranges and have one first holder.
+inline constexpr size_t kLeastPeersForTeams = 96;
 
 enum class Role : uint8_t { witness, filling, serving };
 

@@ -118,8 +118,10 @@ std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
     while (configs.size() < (group + 1) * ranges / groups) {
       config.range = {Key{uint64_t{configs.size()} << (64 - depth)}, depth};
       configs.push_back(config);
-      // Each takes its turn as first holder.
-      std::ranges::rotate(holders, holders.begin() + 1);
+      // With one first holder a team passes on one batch instead of four. A small network needs all four's processors.
+      if (roster.size() < kLeastPeersForTeams) {
+        std::ranges::rotate(holders, holders.begin() + 1);
+      }
       for (const Member& holder : holders) {
         ++held[holder.peer.id];
       }

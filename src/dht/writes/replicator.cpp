@@ -4,7 +4,6 @@
 #include <set>
 
 #include "dht/common_wire.h"
-#include "dht/writes/flush_interval.h"
 
 namespace mosaic::dht {
 namespace {
@@ -15,8 +14,6 @@ constexpr size_t kForwardBytes = size_t{96} * 1024;
 // Beyond this, writers are told to retry. It fills up while a dead holder has not been dropped yet.
 constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
 constexpr Duration kForwardTimeout = 6s;
-// Lets a lone publish through without any wait.
-constexpr int kFlushBurst = 12;
 
 }  // namespace
 
@@ -33,7 +30,7 @@ void Replicator::Round::count_holder(bool synced) {
 }
 
 Replicator::Replicator(Context& context, Seats& seats)
-    : context_(context), seats_(seats), flush_timer_(context.clock()) {
+    : context_(context), seats_(seats), pace_(context), flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   rpc.serve(method::kVersion, [this](const transport::Request& request) {
     if (wire::VersionRequest asked; asked.ParseFromString(request.body)) {
@@ -116,7 +113,8 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
   std::vector<Future<bool>> outcomes;
   outcomes.reserve(by_range.size());
   for (const auto& [first, entries] : by_range) {
-    outcomes.push_back(write_as_first_holder(*seats_.containing(first), entries));
+    outcomes.push_back(
+        write_as_first_holder(*seats_.containing(first), entries, request.patient() ? Haste::patient : Haste::prompt));
   }
   auto outcome = outcomes.begin();
   for (const auto& [first, entries] : by_range) {
@@ -141,7 +139,7 @@ bool Replicator::apply(Seat& seat, const Batch& batch) {
   return true;
 }
 
-Future<bool> Replicator::write_as_first_holder(Seat& seat, const Batch& batch) {
+Future<bool> Replicator::write_as_first_holder(Seat& seat, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
   if (!seat.leads() || seat.config.holder_count() < kMinCopies || bytes_in_flight_ > kMaxBytesInFlight ||
@@ -161,7 +159,8 @@ Future<bool> Replicator::write_as_first_holder(Seat& seat, const Batch& batch) {
   }
   (*open)->entries.add(batch);
   (*open)->waiters.push_back(saved);
-  schedule_flush();
+  (*open)->patient &= haste == Haste::patient;
+  schedule_flush(haste);
   return saved.future();
 }
 
@@ -188,7 +187,7 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   if (std::ranges::count(reply.verdicts(), wire::GRANTED) > 0) {
     const Promise<bool> synced(context_.clock());
     awaiting_sync_.push_back(synced);
-    schedule_flush();
+    schedule_flush(forward.patient() ? Haste::passed_on : Haste::prompt);
     if (!co_await synced.future()) {
       std::ranges::fill(*reply.mutable_verdicts(), wire::REFUSED);
     }
@@ -196,19 +195,16 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   co_return reply;
 }
 
-void Replicator::schedule_flush() {
-  const bool full = bytes_since_flush_ >= kFullFlushBytes;
-  if (full || !flush_timer_.pending()) {
-    const Time now = context_.now();
-    flush_timer_.set(full ? now : std::max(now, flush_debt_until_ - (kFlushBurst * flush_interval(context_))),
-                     [this] { flush(); });
+void Replicator::schedule_flush(Haste haste) {
+  const Time wanted = bytes_since_flush_ >= kFullFlushBytes ? context_.now() : pace_.next_for(haste);
+  if (!flush_timer_.pending() || wanted < flush_at_) {
+    flush_at_ = wanted;
+    flush_timer_.set(wanted, [this] { flush(); });
   }
 }
 
 void Replicator::flush() {
-  const Time now = context_.now();
-  const Duration interval = flush_interval(context_);
-  flush_debt_until_ = std::min(std::max(flush_debt_until_, now), now + (kFlushBurst * interval)) + interval;
+  pace_.count_flush();
   bytes_since_flush_ = 0;
 
   struct Outgoing {
@@ -257,9 +253,11 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
 }
 
 Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
+  const bool patient = std::ranges::all_of(rounds, &Round::patient);
   std::string body;
   {
     wire::Forward forward;
+    forward.set_patient(patient);
     for (const std::shared_ptr<Round>& round : rounds) {
       wire::Forward::Part& part = *forward.add_parts();
       *part.mutable_at() = range_epoch(round->config);
@@ -269,9 +267,9 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
   }
   const size_t bytes = body.size();
   bytes_in_flight_ += bytes;
-  const std::optional<transport::Reply> reply =
-      co_await context_.rpc.call(holder.contact(), method::kForward, std::move(body),
-                                 {.timeout = kForwardTimeout, .expected_hold = flush_interval(context_)});
+  const std::optional<transport::Reply> reply = co_await context_.rpc.call(
+      holder.contact(), method::kForward, std::move(body),
+      {.timeout = kForwardTimeout, .expected_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)});
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;

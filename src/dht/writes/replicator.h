@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/epochs/seats.h"
+#include "dht/writes/flush_pace.h"
 
 namespace mosaic::dht {
 
@@ -19,7 +20,7 @@ class Replicator {
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
   Version next_version(const Seat& seat);
-  Future<bool> write_as_first_holder(Seat& seat, const Batch& batch);
+  Future<bool> write_as_first_holder(Seat& seat, const Batch& batch, Haste haste = Haste::prompt);
 
   // Fails the writes that were waiting on an epoch that has ended, so that they are retried in the new one.
   void epoch_changed(Range range);
@@ -31,6 +32,7 @@ class Replicator {
     Batch entries;
     std::vector<Promise<bool>> waiters;
     size_t holders_waiting = 0;
+    bool patient = true;
 
     void finish(bool saved);
     void count_holder(bool synced);
@@ -44,7 +46,7 @@ class Replicator {
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
   bool apply(Seat& seat, const Batch& batch);
 
-  void schedule_flush();
+  void schedule_flush(Haste haste);
   void flush();
   Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers);
   Task<> pass_on(PeerInfo holder, Rounds rounds);
@@ -59,8 +61,8 @@ class Replicator {
   std::list<std::weak_ptr<Round>> unfinished_;
   size_t bytes_since_flush_ = 0;
   size_t bytes_in_flight_ = 0;
-  // Each flush moves this on by one interval. Flushes wait while it is more than a burst ahead of the clock.
-  Time flush_debt_until_{};
+  FlushPace pace_;
+  Time flush_at_{};
   Timer flush_timer_;
   TaskScope tasks_;
 };

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "dht/replication.pb.h"
-#include "dht/writes/flush_interval.h"
+#include "dht/writes/flush_pace.h"
 
 namespace mosaic::dht {
 namespace {
@@ -73,7 +73,9 @@ Task<WriteResult> Writer::write(Batch batch, WriteOptions options) { return deli
 
 Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
   std::vector<Task<WriteResult>> deliveries;
-  for (Parcel& parcel : pack(batch)) {
+  std::vector<Parcel> parcels = pack(batch);
+  for (Parcel& parcel : parcels) {
+    parcel.patient = attempt == 0 && parcels.size() > kParcelsInAWave;
     const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
     deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
   }
@@ -95,9 +97,13 @@ Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attem
       wire::WriteRequest request;
       request.set_entries(parcel.batch.bytes());
       request.set_only_in_epoch(options.only_in_epoch.value_or(0));
+      request.set_patient(parcel.patient);
+      // A write waits for one flush at the first holder, and for another at each of the rest.
+      const Duration hold = parcel.patient ? flush_gap(context_, Haste::patient) + flush_gap(context_, Haste::passed_on)
+                                           : 2 * flush_gap(context_, Haste::prompt);
       body = co_await call(*parcel.to, (*parcel.batch.begin()).key,
                            options.background ? method::kBackgroundWrite : method::kWrite, request.SerializeAsString(),
-                           options.deadline);
+                           hold, options.deadline);
     }
     if (wire::WriteReply reply; body && reply.ParseFromString(*body)) {
       for (const std::string& route : reply.routes()) {
@@ -134,7 +140,7 @@ Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
   request.set_key(static_cast<uint64_t>(key));
   for (int attempt = 0; context_.now() < deadline; ++attempt) {
     if (const std::optional<PeerInfo> holder = first_holder(key)) {
-      const auto body = co_await call(*holder, key, method::kVersion, request.SerializeAsString(), deadline);
+      const auto body = co_await call(*holder, key, method::kVersion, request.SerializeAsString(), 0s, deadline);
       if (wire::VersionReply reply; body && reply.ParseFromString(*body)) {
         if (reply.version() != 0) {
           co_return Version{reply.version()};
@@ -148,12 +154,10 @@ Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
 }
 
 Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transport::Method method, std::string body,
-                                              Time deadline) {
+                                              Duration expected_hold, Time deadline) {
   const Promise<std::optional<std::string>> outcome(context_.clock());
-  // A write waits for one flush at the first holder, and for another at each of the rest.
-  const transport::CallOptions options{
-      .timeout = std::min(kCallTimeout, deadline - context_.now()),
-      .expected_hold = method.id == method::kVersion.id ? 0s : 2 * flush_interval(context_)};
+  const transport::CallOptions options{.timeout = std::min(kCallTimeout, deadline - context_.now()),
+                                       .expected_hold = expected_hold};
   const transport::Rpc::Call pending = context_.rpc.start(
       holder.contact(), method, std::move(body), options, [outcome](std::optional<transport::Reply> reply) {
         outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);

@@ -22,6 +22,7 @@ class Writer {
   struct Parcel {
     std::optional<PeerInfo> to;
     Batch batch;
+    bool patient = false;
   };
 
   std::optional<PeerInfo> first_holder(Key key) const;
@@ -30,7 +31,7 @@ class Writer {
   Task<WriteResult> deliver_all(Batch batch, WriteOptions options, int attempt);
   // Gives up early if the key gets another first holder, since this one is then probably dead.
   Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
-                                        Time deadline);
+                                        Duration expected_hold, Time deadline);
   Task<> watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome);
   Task<> back_off(Key key, int attempt, Time deadline);
 
