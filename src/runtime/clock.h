@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 namespace mosaic {
 
@@ -41,16 +42,17 @@ class Timer {
   // Replaces any earlier setting. The callback may destroy the timer.
   void set(Time when, std::function<void()> callback) {
     cancel();
-    id_ = clock_.schedule(when, [this, callback = std::move(callback)] {
+    callback_ = std::move(callback);
+    id_ = clock_.schedule(when, [this] {
       id_ = Clock::TimerId::none;
-      callback();
+      std::exchange(callback_, nullptr)();
     });
   }
 
   void cancel() {
     if (pending()) {
-      clock_.cancel(id_);
-      id_ = Clock::TimerId::none;
+      clock_.cancel(std::exchange(id_, Clock::TimerId::none));
+      callback_ = nullptr;
     }
   }
 
@@ -59,6 +61,8 @@ class Timer {
  private:
   Clock& clock_;
   Clock::TimerId id_ = Clock::TimerId::none;
+  // Kept here, so that what the clock is given is small enough to need no allocation.
+  std::function<void()> callback_;
 };
 
 }  // namespace mosaic
