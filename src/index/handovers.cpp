@@ -11,6 +11,8 @@ namespace {
 
 // A chunk is read and routed in one turn of the event loop, so searches wait for no more than that.
 constexpr size_t kChunkPostings = 1024;
+// By their sizes in a message.
+constexpr size_t kTombstonesForAPosting = 3;
 // Over all of a peer's handovers. Each takes about 400 KB until it is saved.
 constexpr size_t kMaxChunksInFlight = 24;
 constexpr Duration kTurnPoll = 2ms;
@@ -129,7 +131,7 @@ Task<bool> Handovers::copy_list(Fate& fate) {
       next = chunk.next;
       const Promise<bool> saved(runtime_.clock);
       sent.push_back({saved.future(), next});
-      scope_.spawn(save_chunk(word, std::move(chunk.postings), saved));
+      scope_.spawn(save_chunk(fate.plan, std::move(chunk), saved));
       continue;
     }
     if (!co_await sent.front().saved) {
@@ -167,9 +169,11 @@ Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
       return false;
     }
     image = posting->id.image;
-    // Tombstones stay behind: they have no code to find their successor by, and their postings are not copied.
     if (posting->value) {
       chunk.postings.push_back({*posting, posting->value->code, plan.successor_for(posting->value->code, image)});
+    } else {
+      chunk.tombstones.push_back(*posting);
+      seen += plan.fanout() / kTombstonesForAPosting;
     }
     return true;
   });
@@ -178,14 +182,15 @@ Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
   return chunk;
 }
 
-Task<> Handovers::save_chunk(Word word, std::vector<RoutedPosting> postings, Promise<bool> saved) {
+Task<> Handovers::save_chunk(Plan plan, Chunk chunk, Promise<bool> saved) {
   ++chunks_in_flight_;
   bool done = false;
-  while (!done && dht_.leads(word)) {
-    done = co_await writer_.write(postings, {.deadline = runtime_.clock.now() + kChunkTimeout, .background = true});
+  while (!done && dht_.leads(plan.word())) {
+    const dht::WriteOptions options{.deadline = runtime_.clock.now() + kChunkTimeout, .background = true};
+    done = co_await writer_.write(chunk.postings, options) && co_await writer_.spread(chunk.tombstones, plan, options);
   }
   --chunks_in_flight_;
-  postings_copied_ += done ? postings.size() : 0;
+  postings_copied_ += done ? chunk.postings.size() : 0;
   saved.set(done);
 }
 

@@ -35,6 +35,8 @@ class Handovers {
  private:
   struct Chunk {
     std::vector<RoutedPosting> postings;
+    // They go on too, because a delayed write or another handover may yet bring their postings to a successor.
+    std::vector<Posting> tombstones;
     // The first image of the next chunk.
     std::optional<dht::Key> next;
   };
@@ -48,7 +50,7 @@ class Handovers {
   Task<bool> copy_list(Fate& fate);
   Chunk read_chunk(const Plan& plan, dht::Key from);
   Task<> wait_for_turn();
-  Task<> save_chunk(Word word, std::vector<RoutedPosting> postings, Promise<bool> saved);
+  Task<> save_chunk(Plan plan, Chunk chunk, Promise<bool> saved);
 
   Runtime& runtime_;
   dht::Dht& dht_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxFrozenPlans = 1024;
 constexpr size_t kMaxPlansOffered = 512;
+constexpr size_t kTombstonesInABatch = 4096;
 // About the time that saving a plan takes.
 constexpr Duration kUndecidedWait = 20ms;
 
@@ -38,10 +39,46 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
   co_return true;
 }
 
+Task<bool> PostingWriter::spread(std::vector<Posting> tombstones, Plan plan, dht::WriteOptions options) {
+  std::set<Word> reached;
+  std::vector<Word> waiting;
+  const auto follow = [&](const Plan& ending) {
+    // An imported vocabulary would multiply each tombstone by all of its words.
+    for (size_t i = 0; i < ending.fanout() && ending.cause() != Cause::imported; ++i) {
+      if (reached.insert(ending.successor(i)).second) {
+        waiting.push_back(ending.successor(i));
+      }
+    }
+  };
+  follow(plan);
+  while (!waiting.empty() && !tombstones.empty()) {
+    dht::Batch batch;
+    for (size_t added = 0; added < kTombstonesInABatch && !waiting.empty();) {
+      const Word word = waiting.back();
+      waiting.pop_back();
+      if (const Plan* ending = ending_of(word)) {
+        follow(*ending);
+        continue;
+      }
+      for (const Posting& tombstone : tombstones) {
+        tombstone.add_to(batch, word);
+      }
+      added += tombstones.size();
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), options);
+    std::ranges::transform(result.refusals, std::back_inserter(waiting), &dht::Refusal::key);
+    if (result.status != dht::WriteResult::Status::saved ||
+        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options.deadline))) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
   // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
   while (true) {
-    std::erase_if(plans, [this](const Plan& plan) { return has_ended(plan.word()); });
+    std::erase_if(plans, [this](const Plan& plan) { return ending_of(plan.word()) != nullptr; });
     if (plans.empty()) {
       co_return true;
     }
@@ -70,8 +107,9 @@ Word PostingWriter::word_for(const RoutedPosting& routed) const {
   return word;
 }
 
-bool PostingWriter::has_ended(Word word) const {
-  return frozen_.contains(word) || vocabulary_.known().retirement_of(word) != nullptr;
+const Plan* PostingWriter::ending_of(Word word) const {
+  const auto frozen = frozen_.find(word);
+  return frozen != frozen_.end() ? &frozen->second : vocabulary_.known().retirement_of(word);
 }
 
 Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline) {

@@ -25,12 +25,15 @@ class PostingWriter {
 
   // True once all are saved, false if the deadline passed.
   Task<bool> write(std::vector<RoutedPosting> postings, dht::WriteOptions options);
+  // Saves tombstones, whose codes are not known, at every word that now takes postings of the plan's word.
+  Task<bool> spread(std::vector<Posting> tombstones, Plan plan, dht::WriteOptions options);
   // See Index::propose.
   Task<bool> propose(std::vector<Plan> plans, Time deadline);
 
  private:
   Word word_for(const RoutedPosting& routed) const;
-  bool has_ended(Word word) const;
+  // Null unless the word is known to be frozen or retired.
+  const Plan* ending_of(Word word) const;
   // Learns the plans, and waits a little if some word's plan is not decided yet. False if the deadline has passed.
   Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline);
 

@@ -158,6 +158,21 @@ TEST_F(HandoverTest, WritesAndLookupsCarryOnWhileTheListMoves) {
   network.expect_stored_exactly();
 }
 
+TEST_F(HandoverTest, TombstonesOutrunTheCopierThroughTheSuccessorsOwnHandovers) {
+  network.publish(random_codes(12'000, random), 200);
+  const Plan top = plan_by(Rule::split, kFirstWord, random);
+  network.begin_proposal(0, {top});
+  wait_until_frozen(kFirstWord);
+  // The last image is copied last, long after the words that took its tombstones have ended.
+  network.remove(network.images.rbegin()->first);
+  const Plan split = plan_by(Rule::split, top.successor(0), random);
+  network.begin_proposal(
+      1, {split, plan_by(Rule::stripe, top.successor(1), random), plan_by(Rule::merge, top.successor(2), random),
+          plan_by(Rule::split, split.successor(0), random)});
+  network.settle();
+  network.expect_stored_exactly();
+}
+
 TEST_F(HandoverTest, ALaterFirstHolderGoesOnFromTheCheckpoint) {
   network.publish(random_codes(8000, random), 200);
   network.begin_proposal((*network.first_holder(kFirstWord) + 1) % kPeers, {plan_by(Rule::split, kFirstWord, random)});
