@@ -22,6 +22,8 @@ constexpr uint8_t kLowHalf = 0x0f;
 
 using Lanes = uint32_t __attribute__((vector_size(kLanes * sizeof(uint32_t))));
 
+constexpr Lanes kLaneNumbers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+
 // A code with a byte for each dimension.
 struct Query {
   MOSAIC_GENERIC explicit Query(const Code& code) {
@@ -50,7 +52,6 @@ using Products = void(const Query& query, const CentreBlock& block, Lanes& produ
 
 template <Products products_of>
 MOSAIC_GENERIC void rank_block(const Query& query, const CentreBlock& block, uint32_t first_index, Lanes& ranks) {
-  constexpr Lanes kLaneNumbers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   Lanes products;
   products_of(query, block, products);
   Lanes lengths;
@@ -79,6 +80,22 @@ MOSAIC_GENERIC Rank nearest_generic(const Code& code, std::span<const CentreBloc
     least = __builtin_elementwise_min(least, lanes);
   }
   return __builtin_reduce_min(least);
+}
+
+// Fetches the codes that are to be read a little after `codes[at]`.
+MOSAIC_GENERIC void prefetch_after(std::span<const Code* const> codes, size_t at) {
+  constexpr size_t kCodesAhead = 16;
+  const Code& coming = *codes[std::min(at + kCodesAhead, codes.size() - 1)];
+  __builtin_prefetch(&coming.front());
+  __builtin_prefetch(&coming.back());
+}
+
+template <Rank nearest(const Code&, std::span<const CentreBlock>)>
+void nearest_in_turn(std::span<const Code* const> codes, std::span<const CentreBlock> blocks, uint16_t* indexes) {
+  for (size_t i = 0; i < codes.size(); ++i) {
+    prefetch_after(codes, i);
+    indexes[i] = static_cast<uint16_t>(index_of(nearest(*codes[i], blocks)));
+  }
 }
 
 MOSAIC_GENERIC size_t pick_generic(std::span<const Rank> ranks, std::span<Rank> least) {
@@ -181,6 +198,65 @@ MOSAIC_AVX512 Rank nearest_avx512(const Code& code, std::span<const CentreBlock>
   return nearest_generic<products_avx512>(code, blocks);
 }
 
+// Enough sums under way to keep the multipliers busy.
+constexpr size_t kAbreast = 8;
+
+// A code's own length is the same for all centres, so it is left out, and what remains is signed.
+MOSAIC_AVX512 inline void nearest_abreast(const Code* const* codes, std::span<const CentreBlock> blocks,
+                                          uint16_t* indexes) {
+  using SignedLanes = int32_t __attribute__((vector_size(sizeof(Lanes))));
+  const __m512i low_half = _mm512_set1_epi8(kLowHalf);
+  // Each dimension times -2.
+  alignas(64) std::array<Code, kAbreast> low;
+  alignas(64) std::array<Code, kAbreast> high;
+  std::array<SignedLanes, kAbreast> least;
+#pragma unroll
+  for (size_t i = 0; i < kAbreast; ++i) {
+    const __m512i pairs = _mm512_loadu_si512(codes[i]->data());
+    const __m512i doubled_half = _mm512_set1_epi8(2 * kLowHalf);
+    _mm512_store_si512(low[i].data(), _mm512_sub_epi8(__m512i{}, _mm512_slli_epi16(pairs, 1) & doubled_half));
+    _mm512_store_si512(high[i].data(), _mm512_sub_epi8(__m512i{}, _mm512_srli_epi16(pairs, 3) & doubled_half));
+    least[i] = SignedLanes{} + std::numeric_limits<int32_t>::max();
+  }
+  Lanes numbers = kLaneNumbers;
+  for (const CentreBlock& block : blocks) {
+    std::array<Lanes, kAbreast> sums;
+    sums.fill(_mm512_load_si512(block.lengths.data()));
+#pragma nounroll
+    for (size_t group = 0; group < CentreBlock::kGroups; ++group) {
+      const __m512i pairs = _mm512_load_si512(block.groups[group].data());
+      const __m512i lows = pairs & low_half;
+      const __m512i highs = _mm512_srli_epi16(pairs, 4) & low_half;
+#pragma unroll
+      for (size_t i = 0; i < kAbreast; ++i) {
+        sums[i] = _mm512_dpbusd_epi32(sums[i], lows, _mm512_set1_epi32(group_of(low[i], group)));
+        sums[i] = _mm512_dpbusd_epi32(sums[i], highs, _mm512_set1_epi32(group_of(high[i], group)));
+      }
+    }
+#pragma unroll
+    for (size_t i = 0; i < kAbreast; ++i) {
+      least[i] = __builtin_elementwise_min(least[i], reinterpret_cast<SignedLanes>((sums[i] << 16) | numbers));
+    }
+    numbers += kLanes;
+  }
+#pragma unroll
+  for (size_t i = 0; i < kAbreast; ++i) {
+    indexes[i] = static_cast<uint16_t>(__builtin_reduce_min(least[i]));
+  }
+}
+
+MOSAIC_AVX512 void nearest_each_avx512(std::span<const Code* const> codes, std::span<const CentreBlock> blocks,
+                                       uint16_t* indexes) {
+  size_t done = 0;
+  for (; done + kAbreast <= codes.size(); done += kAbreast) {
+    for (size_t i = 0; i < kAbreast; ++i) {
+      prefetch_after(codes, done + i);
+    }
+    nearest_abreast(&codes[done], blocks, indexes + done);
+  }
+  nearest_in_turn<nearest_avx512>(codes.subspan(done), blocks, indexes + done);
+}
+
 MOSAIC_AVX512 size_t pick_avx512(std::span<const Rank> ranks, std::span<Rank> least) {
   return pick_generic(ranks, least);
 }
@@ -206,13 +282,13 @@ std::vector<BlockKernels> supported_block_kernels() {
   std::vector<BlockKernels> kernels;
 #ifdef __x86_64__
   if (has_avx512()) {
-    kernels.push_back({"avx512_vnni", rank_avx512, nearest_avx512, pick_avx512});
+    kernels.push_back({"avx512_vnni", rank_avx512, nearest_avx512, nearest_each_avx512, pick_avx512});
   }
   if (has_avx2()) {
-    kernels.push_back({"avx2", rank_avx2, nearest_avx2, pick_avx2});
+    kernels.push_back({"avx2", rank_avx2, nearest_avx2, nearest_in_turn<nearest_avx2>, pick_avx2});
   }
 #endif
-  kernels.push_back({"portable", rank_portable, nearest_portable, pick_portable});
+  kernels.push_back({"portable", rank_portable, nearest_portable, nearest_in_turn<nearest_portable>, pick_portable});
   return kernels;
 }
 

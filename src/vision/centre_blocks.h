@@ -41,6 +41,8 @@ struct BlockKernels {
   void (*rank)(const Code& code, std::span<const CentreBlock> blocks, uint32_t first_index, Rank* ranks);
   // The least of what `rank` would write from index 0.
   Rank (*nearest)(const Code& code, std::span<const CentreBlock> blocks);
+  // Writes the index of each code's `nearest`. Many codes share each read of a centre, and wait for memory together.
+  void (*nearest_each)(std::span<const Code* const> codes, std::span<const CentreBlock> blocks, uint16_t* indexes);
   // Fills `least` with the least of the ranks, in order, and returns how many of them belong to centres.
   // REQUIRES: the ranks are those of whole blocks, and differ from each other.
   size_t (*pick)(std::span<const Rank> ranks, std::span<Rank> least);

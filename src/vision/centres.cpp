@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <limits>
 #include <numeric>
@@ -19,6 +20,9 @@ constexpr size_t kBlock = 256;
 
 // Training stops when a round moves no more than one code in this many.
 constexpr size_t kSettledShare = 100;
+constexpr int kMaxRounds = 12;
+// Cells are then as good as after k-means++ and six rounds. Four lose one true neighbour in 150.
+constexpr int kRoughRounds = 5;
 
 Neighbour neighbour_of(Rank rank) { return {.index = index_of(rank), .distance = distance_of(rank)}; }
 
@@ -59,36 +63,88 @@ std::vector<Code> first_centres(std::span<const Code> sample, size_t count, uint
 
 class Mean {
  public:
-  void add(Code code) {
-    for (size_t i = 0; i < code.size(); ++i) {
-      sums_[i] += code[i] & 0x0fU;
-      sums_[i + code.size()] += code[i] >> 4;
-    }
-    ++count_;
-  }
-
-  void remove(Code code) {
-    for (size_t i = 0; i < code.size(); ++i) {
-      sums_[i] -= code[i] & 0x0fU;
-      sums_[i + code.size()] -= code[i] >> 4;
-    }
-    --count_;
+  // `sign` is 1 to add the code, and -1 to take it out again.
+  template <int sign>
+  void count(const Code& code) {
+    Bytes pairs;
+    std::memcpy(&pairs, code.data(), sizeof pairs);
+    low_ += sign * __builtin_convertvector(pairs & 0x0f, Sums);
+    high_ += sign * __builtin_convertvector(pairs >> 4, Sums);
+    count_ += sign;
   }
 
   bool empty() const { return count_ == 0; }
 
   Code rounded() const {
-    const auto level = [this](size_t dimension) { return (sums_[dimension] + (count_ / 2)) / count_; };
-    Code code;
-    for (size_t i = 0; i < code.size(); ++i) {
-      code[i] = static_cast<uint8_t>(level(i) | (level(i + code.size()) << 4));
-    }
-    return code;
+    // The quotients are small, so single precision truncates them as integers would.
+    const auto divisor = static_cast<float>(count_);
+    const Sums low = __builtin_convertvector(__builtin_convertvector(low_ + (count_ / 2), Reals) / divisor, Sums);
+    const Sums high = __builtin_convertvector(__builtin_convertvector(high_ + (count_ / 2), Reals) / divisor, Sums);
+    return std::bit_cast<Code>(__builtin_convertvector(low | (high << 4), Bytes));
   }
 
  private:
-  std::array<uint32_t, kDimensions> sums_{};
-  uint32_t count_ = 0;
+  using Bytes = uint8_t __attribute__((vector_size(sizeof(Code))));
+  using Sums = int32_t __attribute__((vector_size(sizeof(Code) * sizeof(int32_t)), aligned(16)));
+  using Reals = float __attribute__((vector_size(sizeof(Sums))));
+
+  Sums low_{};
+  Sums high_{};
+  int32_t count_ = 0;
+};
+
+// The two steps of k-means.
+class Clustering {
+ public:
+  Clustering(std::span<const Code* const> sample, std::vector<Code> centres)
+      : sample_(sample), centres_(std::move(centres)), means_(centres_.size()) {}
+
+  // Gives each code to its nearest centre, and returns how many that moved.
+  size_t assign() {
+    blocks_.clear();
+    CentreBlock::append(blocks_, centres_);
+    assigned_.swap(before_);
+    assigned_.resize(sample_.size());
+    block_kernels().nearest_each(sample_, blocks_, assigned_.data());
+    size_t moved = 0;
+    for (size_t i = 0; i < sample_.size(); ++i) {
+      if (before_.empty() || assigned_[i] != before_[i]) {
+        ++moved;
+        means_[assigned_[i]].count<1>(*sample_[i]);
+        if (!before_.empty()) {
+          means_[before_[i]].count<-1>(*sample_[i]);
+        }
+      }
+    }
+    return moved;
+  }
+
+  void move_centres() {
+    for (size_t centre = 0; centre < centres_.size(); ++centre) {
+      if (!means_[centre].empty()) {
+        centres_[centre] = means_[centre].rounded();
+      }
+    }
+  }
+
+  Centres used_centres() const {
+    std::vector<Code> used;
+    used.reserve(centres_.size());
+    for (size_t centre = 0; centre < centres_.size(); ++centre) {
+      if (!means_[centre].empty()) {
+        used.push_back(centres_[centre]);
+      }
+    }
+    return Centres(std::move(used));
+  }
+
+ private:
+  std::span<const Code* const> sample_;
+  std::vector<Code> centres_;
+  std::vector<Mean> means_;
+  std::vector<CentreBlock> blocks_;
+  std::vector<uint16_t> assigned_;
+  std::vector<uint16_t> before_;
 };
 
 }  // namespace
@@ -134,44 +190,27 @@ Centres::Centres(std::vector<Code> codes) : codes_(std::move(codes)) {
   check(codes_.size() <= kMaxCentres, "there are at most kMaxCentres centres");
 }
 
-Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed, int max_rounds) {
+Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed) {
   check(!sample.empty() && count > 0 && count <= kMaxCentres, "k-means has a sample and a possible count");
-  std::vector<Code> centres = first_centres(sample, count, seed);
-  std::vector<uint32_t> assigned(sample.size(), kMaxCentres);
-  std::vector<Mean> means(centres.size());
-  std::vector<CentreBlock> blocks;
-  for (int round = 1;; ++round) {
-    blocks.clear();
-    CentreBlock::append(blocks, centres);
-    size_t moved = 0;
-    for (size_t i = 0; i < sample.size(); ++i) {
-      const uint32_t centre = index_of(block_kernels().nearest(sample[i], blocks));
-      if (const uint32_t before = std::exchange(assigned[i], centre); before != centre) {
-        ++moved;
-        means[centre].add(sample[i]);
-        if (round > 1) {
-          means[before].remove(sample[i]);
-        }
-      }
-    }
-    if (round >= max_rounds || moved <= sample.size() / kSettledShare) {
-      break;
-    }
-    for (size_t centre = 0; centre < centres.size(); ++centre) {
-      if (!means[centre].empty()) {
-        centres[centre] = means[centre].rounded();
-      }
-    }
+  std::vector<const Code*> addresses(sample.size());
+  std::iota(addresses.begin(), addresses.end(), sample.data());
+  Clustering clustering(addresses, first_centres(sample, count, seed));
+  for (int round = 1; clustering.assign() > sample.size() / kSettledShare && round < kMaxRounds; ++round) {
+    clustering.move_centres();
   }
+  return clustering.used_centres();
+}
 
-  std::vector<Code> used;
-  used.reserve(centres.size());
-  for (size_t centre = 0; centre < centres.size(); ++centre) {
-    if (!means[centre].empty()) {
-      used.push_back(centres[centre]);
-    }
+Centres Centres::train_roughly(std::span<const Code* const> sample, size_t count) {
+  check(count > 0 && count <= std::min(sample.size(), kMaxCentres), "k-means has a possible count");
+  std::vector<Code> centres(count);
+  std::ranges::transform(sample.first(count), centres.begin(), [](const Code* code) { return *code; });
+  Clustering clustering(sample, std::move(centres));
+  for (int round = 0; round < kRoughRounds; ++round) {
+    clustering.assign();
+    clustering.move_centres();
   }
-  return Centres(std::move(used));
+  return clustering.used_centres();
 }
 
 std::optional<Centres> Centres::parse(std::string_view bytes) {

@@ -47,7 +47,11 @@ class Centres {
   // the sample. So it has fewer than `count` if the sample has too few distinct codes: one, if they are all the same.
   // Takes about 5 ns for each pair of code and centre; 50 to 200 codes a centre are enough.
   // REQUIRES: a sample that is not empty, and a count from 1 to kMaxCentres.
-  static Centres train(std::span<const Code> sample, size_t count, uint64_t seed, int max_rounds = 12);
+  static Centres train(std::span<const Code> sample, size_t count, uint64_t seed);
+  // k-means at less than half the cost, for when there are many centres and none matters much. It starts from the
+  // sample's first codes, so those should be in no particular order, and may leave a centre that is the nearest of
+  // none. REQUIRES: a count from 1 to the sample's size and to kMaxCentres.
+  static Centres train_roughly(std::span<const Code* const> sample, size_t count);
 
   // Nothing unless `bytes` holds 1 to kMaxCentres whole codes.
   static std::optional<Centres> parse(std::string_view bytes);

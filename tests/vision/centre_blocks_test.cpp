@@ -23,12 +23,17 @@ TEST(CentreBlocks, EveryKernelAgreesWithPlainDistances) {
     const std::vector<Code> centres = random_codes(count, random);
     std::vector<CentreBlock> blocks;
     CentreBlock::append(blocks, centres);
-    for (const Code& code : random_codes(30, random)) {
+    const std::vector<Code> codes = random_codes(30, random);
+    std::vector<const Code*> addresses;
+    std::vector<uint16_t> nearest;
+    for (const Code& code : codes) {
       std::vector<Rank> expected;
       for (uint32_t i = 0; i < count; ++i) {
         expected.push_back((distance(code, centres[i]) << 16) | i);
       }
       std::ranges::sort(expected);
+      addresses.push_back(&code);
+      nearest.push_back(static_cast<uint16_t>(index_of(expected.front())));
 
       for (const BlockKernels& kernels : supported_block_kernels()) {
         SCOPED_TRACE(kernels.name);
@@ -38,6 +43,9 @@ TEST(CentreBlocks, EveryKernelAgreesWithPlainDistances) {
         std::vector<Rank> least(count + 3);
         least.resize(kernels.pick(ranks, least));
         EXPECT_EQ(least, expected);
+        std::vector<uint16_t> indexes(addresses.size());
+        kernels.nearest_each(addresses, blocks, indexes.data());
+        EXPECT_EQ(indexes, nearest);
       }
     }
   }

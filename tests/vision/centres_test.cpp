@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -52,6 +53,19 @@ TEST(Centres, TrainingSeparatesClustersAndRepeatsFromItsSeed) {
   const Centres centres = Centres::train(sample, 8, 7);
   EXPECT_EQ(std::set(centres.codes().begin(), centres.codes().end()), std::set(origins.begin(), origins.end()));
   EXPECT_EQ(Centres::train(sample, 8, 7), centres);
+}
+
+TEST(Centres, RoughTrainingFindsTheMeansAndDropsRepeatedCentres) {
+  std::mt19937 random(5);
+  const std::vector<Code> origins = random_codes(3, random);
+  std::vector<Code> sample{origins[0], origins[0]};
+  for (size_t i = 1; i < 300; ++i) {
+    sample.push_back(origins[i % 3]);
+    sample.back()[random() % sizeof(Code)] ^= 0x11;
+  }
+  std::vector<const Code*> addresses(sample.size());
+  std::iota(addresses.begin(), addresses.end(), sample.data());
+  EXPECT_EQ(Centres::train_roughly(addresses, 4), Centres(origins));
 }
 
 TEST(Centres, IdenticalCodesGiveOneCentreWithNoBorder) {

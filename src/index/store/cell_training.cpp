@@ -1,9 +1,11 @@
 #include "index/store/cell_training.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <random>
 
 #include "runtime/check.h"
 #include "vision/centres.h"
@@ -20,12 +22,11 @@ constexpr uint64_t kMaxLeaves = 44'000;
 // With fewer, the leaves come out so uneven that a lookup scans a third more for the same recall.
 constexpr size_t kSamplesPerLeaf = 32;
 constexpr size_t kSamplesPerInnerCentre = 64;
-// Twice as many keep 1.5 more of every 100 true neighbours in reach, and double the cost of training.
-constexpr int kRounds = 6;
 constexpr size_t kMaxLeavesOfOneLevel = 48;
 constexpr size_t kMaxLeavesOfTwoLevels = 20'000;
 // The root is read by every lookup and so stays in the cache, which makes its centres cheaper than the others.
 constexpr double kRootWidening = 2;
+constexpr int kRandomBits = std::bit_width(std::minstd_rand::max());
 
 size_t child_count(size_t samples, size_t levels_left, bool is_root) {
   const double leaves = static_cast<double>(samples) / kSamplesPerLeaf;
@@ -36,27 +37,31 @@ size_t child_count(size_t samples, size_t levels_left, bool is_root) {
   return std::clamp<size_t>(std::lround(std::round(count / unit) * unit), 1, kMaxChildren);
 }
 
-vision::Centres train_children(Sample sample, size_t count, uint64_t seed) {
-  std::vector<Code> codes(std::min(sample.size(), count * kSamplesPerInnerCentre));
-  for (size_t i = 0; i < codes.size(); ++i) {
-    codes[i] = *sample[i * sample.size() / codes.size()];
+// The sample is shuffled, since the rows of one image lie together and are alike.
+vision::Centres train_children(Sample sample, size_t count, std::minstd_rand& random) {
+  const size_t used = std::min(sample.size(), count * kSamplesPerInnerCentre);
+  for (size_t i = 0; i < used; ++i) {
+    std::swap(sample[i], sample[i + ((random() * (sample.size() - i)) >> kRandomBits)]);
   }
-  return vision::Centres::train(codes, count, seed, kRounds);
+  // Side by side, the codes stay in the cache for all rounds.
+  std::vector<Code> codes(used);
+  std::vector<const Code*> addresses(used);
+  for (size_t i = 0; i < used; ++i) {
+    codes[i] = *sample[i];
+    addresses[i] = &codes[i];
+  }
+  return vision::Centres::train_roughly(addresses, std::min(count, used));
 }
 
 // Reorders the sample by nearest centre, and appends each centre's part to `parts`.
 void divide(Sample sample, const vision::Centres& centres, std::vector<Sample>& parts) {
-  constexpr size_t kLookAhead = 8;
   std::vector<CentreBlock> blocks;
   CentreBlock::append(blocks, centres.codes());
-  std::vector<uint8_t> nearest(sample.size());
+  std::vector<uint16_t> nearest(sample.size());
+  vision::block_kernels().nearest_each(sample, blocks, nearest.data());
   std::vector<size_t> starts(centres.size() + 1);
-  for (size_t i = 0; i < sample.size(); ++i) {
-    const Code& coming = *sample[std::min(i + kLookAhead, sample.size() - 1)];
-    __builtin_prefetch(&coming.front());
-    __builtin_prefetch(&coming.back());
-    nearest[i] = static_cast<uint8_t>(vision::index_of(vision::block_kernels().nearest(*sample[i], blocks)));
-    ++starts[nearest[i] + 1];
+  for (const uint16_t centre : nearest) {
+    ++starts[centre + 1];
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   for (size_t centre = 0; centre < centres.size(); ++centre) {
@@ -93,16 +98,17 @@ size_t tree_sample_size(uint64_t list_length) {
 TreeShape train_tree(std::vector<const Code*> sample, uint64_t list_length, uint64_t seed) {
   const size_t leaves = sample.size() / kSamplesPerLeaf;
   size_t levels = 1 + (leaves > kMaxLeavesOfOneLevel ? 1 : 0) + (leaves > kMaxLeavesOfTwoLevels ? 1 : 0);
-  TreeShape shape{.trained_length = list_length, .centres = {train_children(sample, 1, seed)[0]}};
+  std::minstd_rand random(seed);
+  TreeShape shape{.trained_length = list_length, .centres = {train_children(sample, 1, random)[0]}};
   for (std::vector<Sample> level{sample}; levels > 0; --levels) {
     shape.first_twig = static_cast<uint32_t>(shape.first_child.size());
     std::vector<Sample> next_level;
     for (const Sample part : level) {
       const size_t node = shape.first_child.size();
-      // The rows may be damaged while they are read, and only then can a part be empty.
-      const vision::Centres children =
-          part.empty() ? vision::Centres({shape.centres[node]})
-                       : train_children(part, child_count(part.size(), levels, node == 0), seed + node);
+      // A centre may be the nearest of no code.
+      const vision::Centres children = part.empty()
+                                           ? vision::Centres({shape.centres[node]})
+                                           : train_children(part, child_count(part.size(), levels, node == 0), random);
       shape.first_child.push_back(static_cast<uint32_t>(shape.centres.size()));
       shape.centres.insert(shape.centres.end(), children.codes().begin(), children.codes().end());
       if (levels > 1) {

@@ -77,18 +77,28 @@ std::span<const CentreBlock> CellTree::children(uint32_t node) const {
   return std::span(blocks_).subspan(nodes_[node].first_block, nodes_[node + 1].first_block - nodes_[node].first_block);
 }
 
-Cell CellTree::twig_of(const Code& code) const {
-  uint32_t node = 0;
-  while (node < first_twig_) {
-    node = nodes_[node].first_child + vision::index_of(vision::block_kernels().nearest(code, children(node)));
+void CellTree::twigs_of(std::span<const Code* const> codes, std::span<Cell> twigs) const {
+  if (first_twig_ == 0) {
+    std::ranges::fill(twigs, 0);
+    return;
   }
-  return static_cast<Cell>(node - first_twig_);
+  const vision::BlockKernels& kernels = vision::block_kernels();
+  kernels.nearest_each(codes, children(0), twigs.data());
+  for (size_t i = 0; i < codes.size(); ++i) {
+    uint32_t node = nodes_.front().first_child + twigs[i];
+    while (node < first_twig_) {
+      node = nodes_[node].first_child + vision::index_of(kernels.nearest(*codes[i], children(node)));
+    }
+    twigs[i] = static_cast<Cell>(node - first_twig_);
+  }
 }
 
-Cell CellTree::leaf_of(const Code& code, Cell twig) const {
-  const uint32_t node = first_twig_ + twig;
-  const uint32_t child = vision::index_of(vision::block_kernels().nearest(code, children(node)));
-  return static_cast<Cell>(nodes_[node].first_child + child - first_leaf_);
+void CellTree::leaves_of(std::span<const Code* const> codes, Cell twig, std::span<Cell> leaves) const {
+  vision::block_kernels().nearest_each(codes, children(first_twig_ + twig), leaves.data());
+  const Cell first = first_cell(twig, Grain::leaves);
+  for (Cell& leaf : leaves) {
+    leaf += first;
+  }
 }
 
 void CellTree::prefetch_twig(Cell twig) const {

@@ -53,9 +53,9 @@ class CellTree {
 
   CellTree(const TreeShape& shape, std::shared_ptr<const StoredFile> file);
 
-  // Where a posting with this code belongs: its home.
-  Cell twig_of(const vision::Code& code) const;
-  Cell leaf_of(const vision::Code& code, Cell twig) const;
+  // These write where postings with the codes belong: their homes. `leaves_of` is for codes whose twig is `twig`.
+  void twigs_of(std::span<const vision::Code* const> codes, std::span<Cell> twigs) const;
+  void leaves_of(std::span<const vision::Code* const> codes, Cell twig, std::span<Cell> leaves) const;
   // These write the code's home and then other near cells, nearest first, and return the part that they filled.
   // REQUIRES: room for at least one, and for at most kMaxFollowedTwigs twigs and kMaxChildren leaves.
   std::span<Cell> twigs_near(const vision::Code& code, std::span<Cell> twigs) const;
@@ -64,6 +64,10 @@ class CellTree {
 
   size_t cell_count(Grain grain) const { return grain == Grain::twigs ? twigs_.size() : twig_of_leaf_.size(); }
   Cell twig_of(Cell cell, Grain grain) const { return grain == Grain::twigs ? cell : twig_of_leaf_[cell]; }
+  // A twig's cells are those from its first to the next twig's first. The twig may be one past the last.
+  Cell first_cell(Cell twig, Grain grain) const {
+    return grain == Grain::twigs ? twig : static_cast<Cell>(nodes_[first_twig_ + twig].first_child - first_leaf_);
+  }
   // Signatures are relative to this, whatever the grain.
   const vision::Code& centre(Cell twig) const { return twigs_[twig].centre; }
   // The mean squared distance from the code to the twig's postings, as they were when the tree was trained.

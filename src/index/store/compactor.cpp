@@ -6,6 +6,7 @@ namespace mosaic::index {
 namespace {
 
 constexpr Duration kReviewDelay = 2s;
+constexpr Duration kUnsearchedAfter = 5min;
 // Bounds the memory of a merge, and the room that it needs on the disk.
 constexpr uint64_t kMaxSegmentBytes = (uint64_t{2} << 20) * kStoredRowBytes[RowKind::posting];
 constexpr uint64_t kSegmentShareOfLimit = 16;
@@ -50,7 +51,12 @@ void Compactor::start() {
 void Compactor::review() {
   const uint64_t written = saver_.recorded_bytes() - std::exchange(bytes_at_review_, saver_.recorded_bytes());
   const uint64_t lookups = std::exchange(recent_lookups_, 0);
-  eager_ = lookups * kLoggedPostingBytes >= written;
+  searched_until_ = lookups > 0 ? runtime_.clock.now() + kUnsearchedAfter : searched_until_;
+  if (lookups * kLoggedPostingBytes >= written) {
+    activity_ = Activity::searching;
+  } else {
+    activity_ = runtime_.clock.now() < searched_until_ ? Activity::writing : Activity::loading;
+  }
   files_.measure_disk();
 
   const bool tails_slow_lookups = lookups > 0 && std::ranges::any_of(contents_.lists(), [](const auto& listed) {
@@ -83,6 +89,7 @@ Task<> Compactor::merge_short_segments() {
   co_await Sleep(runtime_.clock, Duration::zero());
   const MergeConditions short_only{
       .max_segment_bytes = std::min(kLogsPerShortMerge * options_.log_file_bytes, max_segment_bytes()),
+      .activity = std::min(activity_, Activity::writing),
       .only_by_size = true};
   while (co_await merge_some(short_only) && co_await saver_.commit_files()) {
     // The other lane may have passed over these segments while they were busy.
@@ -93,7 +100,7 @@ Task<> Compactor::merge_short_segments() {
 Task<bool> Compactor::train_lists() {
   std::vector<dht::Key> words;
   co_await contents_.visit_lists([&](const PostingList& list) {
-    if (needs_new_tree(list, eager_)) {
+    if (needs_new_tree(list, activity_)) {
       words.push_back(list.word());
     }
     return words.size() < kMaxTrainedInARow;
@@ -135,7 +142,7 @@ uint64_t Compactor::max_segment_bytes() const {
 
 Task<MergeConditions> Compactor::conditions() {
   MergeConditions conditions{.max_segment_bytes = max_segment_bytes(),
-                             .eager = eager_,
+                             .activity = activity_,
                              .now = contents_.calendar_seconds(),
                              .tombstone_seconds = options_.tombstone_seconds()};
   struct Use {

@@ -49,7 +49,8 @@ class Compactor {
   // Since the last review.
   uint64_t recent_lookups_ = 0;
   uint64_t bytes_at_review_ = 0;
-  bool eager_ = false;
+  Time searched_until_{};
+  Activity activity_ = Activity::writing;
   bool wanted_ = false;
   // Lists take turns, so that a huge one cannot keep the others waiting.
   dht::Key next_turn_{};

@@ -72,9 +72,22 @@ bool Contents::merge(const dht::Entry& entry, uint32_t now) {
   }
   PostingList& list =
       existing != nullptr ? *existing : lists_.try_emplace(entry.key, entry.key, untrained_tree_).first->second;
+  const bool wanted_cells = list.wants_cells();
   const bool won = list.merge(*posting, now);
+  if (!wanted_cells && list.wants_cells()) {
+    wanting_cells_.push_back(entry.key);
+  }
   settle_damage(list);
   return won;
+}
+
+void Contents::fill_cells() {
+  for (const dht::Key word : wanting_cells_) {
+    if (PostingList* wanting = list(word)) {
+      wanting->fill_cells();
+    }
+  }
+  wanting_cells_.clear();
 }
 
 void Contents::drop(dht::Range range) {

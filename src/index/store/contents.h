@@ -33,6 +33,8 @@ class Contents {
 
   // Whether the entry won, and so has to be saved. `now` is `calendar_seconds`.
   bool merge(const dht::Entry& entry, uint32_t now);
+  // Call it after a batch of merges, to spare the next lookups that work.
+  void fill_cells();
   void drop(dht::Range range);
   void put_note(std::string_view name, std::string_view value);
   void clear_notes() { notes_.clear(); }
@@ -72,6 +74,7 @@ class Contents {
   std::function<void(dht::Key)> on_loss_;
   std::shared_ptr<const CellTree> untrained_tree_ = CellTree::untrained();
   Lists lists_;
+  std::vector<dht::Key> wanting_cells_;
   ValueTable values_;
   Notes notes_;
 };

@@ -98,6 +98,7 @@ struct DiskStore::Parts {
         }
       }
     };
+    for_each_search([&](size_t i) { lists[i]->prepare_for_lookup(); });
     for_each_search([&](size_t i) { searches[i].choose_twigs(*lists[i], lookups[i]); });
     for_each_search([&](size_t i) { searches[i].choose_cells(); });
     for_each_search([&](size_t i) { searches[i].locate_cells(); });
@@ -150,6 +151,7 @@ bool DiskStore::apply(const dht::Batch& batch) {
       winners = entries_before(batch, entry);
     }
   }
+  parts_->contents.fill_cells();
   if (const dht::Batch& logged = winners ? *winners : batch; !logged.empty()) {
     parts_->record({FrameKind::entries, logged.bytes()});
   }

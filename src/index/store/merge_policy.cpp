@@ -5,16 +5,32 @@
 namespace mosaic::index {
 namespace {
 
-// Segments merge when the result is this many times the largest, which bounds how often a posting is rewritten.
-constexpr double kLazyGrowth = 6;
-constexpr double kEagerGrowth = 1.5;
-// A segment is rewritten once one part in this many is superseded, or is expired tombstones.
-constexpr uint64_t kLazyWasteShare = 3;
-constexpr uint64_t kEagerWasteShare = 8;
+struct Patience {
+  // Segments merge when the result is this many times the largest, which bounds how often a posting is rewritten.
+  double merge_growth;
+  // A list is trained again when it is this many times as long.
+  uint64_t training_growth;
+  // A segment is rewritten once one part in this many is superseded.
+  uint64_t waste_share;
+};
+
+constexpr Patience patience_when(Activity activity) {
+  switch (activity) {
+    case Activity::loading:
+      return {.merge_growth = 16, .training_growth = 16, .waste_share = 3};
+    case Activity::writing:
+      return {.merge_growth = 6, .training_growth = 4, .waste_share = 3};
+    case Activity::searching:
+      break;
+  }
+  return {.merge_growth = 1.5, .training_growth = 2, .waste_share = 8};
+}
+
+// A merge that nearly fills a segment is the last for its postings, so less growth will do.
+constexpr double kLastGrowth = 1.5;
+// A segment is rewritten once one part in this many is expired tombstones.
 constexpr uint64_t kTombstoneShare = 16;
 
-constexpr uint64_t kLazyGrowthBeforeTraining = 4;
-constexpr uint64_t kEagerGrowthBeforeTraining = 2;
 constexpr uint64_t kShrinkageBeforeTraining = 4;
 // Training a list again costs about as much as comparing this many signatures for each of its postings.
 constexpr uint64_t kSignaturesPerTrainedPosting = 1000;
@@ -29,7 +45,7 @@ bool must_be_rewritten(const Segment& segment, const PostingList& list, const Me
   const uint64_t waste = row_bytes - segment.current_bytes();
   const std::optional<uint64_t> tombstones_due = tombstones_due_at(segment, conditions.tombstone_seconds);
   return segment.tree() != list.tree() || conditions.sparse_files.contains(segment.file().number) ||
-         waste * (conditions.eager ? kEagerWasteShare : kLazyWasteShare) >= row_bytes ||
+         waste * patience_when(conditions.activity).waste_share >= row_bytes ||
          (tombstones_due && *tombstones_due <= conditions.now);
 }
 
@@ -59,14 +75,13 @@ std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, cons
     return chosen;
   }
 
-  const double growth = conditions.eager ? kEagerGrowth : kLazyGrowth;
+  const double growth = patience_when(conditions.activity).merge_growth;
   size_t count = 0;
   uint64_t bytes = 0;
   for (size_t i = 0; i < by_size.size(); ++i) {
     const uint64_t largest = by_size[i]->current_bytes();
     bytes += largest;
-    // A merge that nearly fills a segment is the last for its postings, so less growth will do.
-    const double needed = !conditions.only_by_size && bytes * 2 > conditions.max_segment_bytes ? kEagerGrowth : growth;
+    const double needed = !conditions.only_by_size && bytes * 2 > conditions.max_segment_bytes ? kLastGrowth : growth;
     if (bytes <= conditions.max_segment_bytes && static_cast<double>(bytes) >= needed * static_cast<double>(largest)) {
       count = i + 1;
     }
@@ -91,7 +106,7 @@ uint64_t trainable_length(const PostingList& list) {
   return length;
 }
 
-bool needs_new_tree(const PostingList& list, bool eager) {
+bool needs_new_tree(const PostingList& list, Activity activity) {
   const uint64_t length = trainable_length(list);
   const uint64_t trained = list.tree()->trained_length();
   if (trained == 0) {
@@ -100,8 +115,8 @@ bool needs_new_tree(const PostingList& list, bool eager) {
   const PostingList::Wear& wear = list.wear();
   const bool crowded =
       wear.excess_scanned > kSignaturesPerTrainedPosting * length && wear.rows_added * kNewShareBeforeTraining > length;
-  return length >= (eager ? kEagerGrowthBeforeTraining : kLazyGrowthBeforeTraining) * trained ||
-         length * kShrinkageBeforeTraining <= trained || crowded || wear.tree_file_damaged;
+  return length >= patience_when(activity).training_growth * trained || length * kShrinkageBeforeTraining <= trained ||
+         crowded || wear.tree_file_damaged;
 }
 
 }  // namespace mosaic::index

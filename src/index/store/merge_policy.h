@@ -10,11 +10,19 @@
 
 namespace mosaic::index {
 
+// What the store is mostly doing, and so how much rewriting quicker lookups are worth.
+enum class Activity : uint8_t {
+  // Writes, and no lookup for a while: whatever is tidied now will be rewritten before anyone reads it.
+  loading,
+  writing,
+  // Lookups outnumber writes, or there are neither.
+  searching,
+};
+
 struct MergeConditions {
   // No merge makes a larger segment, unless it has a single input.
   uint64_t max_segment_bytes = 0;
-  // Whether lookups outnumber writes, so that fewer segments are worth more rewriting.
-  bool eager = false;
+  Activity activity = Activity::writing;
   // Only merge segments of like size, and leave all that must be rewritten for other reasons.
   bool only_by_size = false;
   // Calendar time.
@@ -35,6 +43,6 @@ inline constexpr uint64_t kLeastTrainedLength = 1024;
 
 // Live postings in segments, which are all that training can sample.
 uint64_t trainable_length(const PostingList& list);
-bool needs_new_tree(const PostingList& list, bool eager);
+bool needs_new_tree(const PostingList& list, Activity activity);
 
 }  // namespace mosaic::index

@@ -29,7 +29,7 @@ Found find_current(std::span<Run* const> runs, PostingId id) {
   return found;
 }
 
-bool may_hold(std::span<Run* const> runs, dht::Key image) {
+bool may_hold(std::span<Run* const> runs, HashedImage image) {
   for (const Run* run : runs) {
     run->prefetch_image(image);
   }
@@ -57,8 +57,8 @@ void catch_up(const MergePlan::Input& input, Segment& merged) {
 
 bool PostingList::merge(const Posting& posting, uint32_t now) {
   const PostingId id = posting.id;
-  const bool is_new =
-      last_new_ && last_new_->image == id.image ? id.ordinal > last_new_->ordinal : !may_hold(runs_, id.image);
+  const bool is_new = last_new_ && last_new_->image == id.image ? id.ordinal > last_new_->ordinal
+                                                                : !may_hold(runs_, HashedImage(id.image));
   last_new_ = is_new ? std::optional(id) : std::nullopt;
   const Found found = is_new ? Found{} : find_current(runs_, id);
   if (found.run != nullptr) {
@@ -73,8 +73,16 @@ bool PostingList::merge(const Posting& posting, uint32_t now) {
     list_runs();
   }
   growing_->add(posting, found.any_row, now);
+  has_cells_ = false;
   ++wear_.rows_added;
   return true;
+}
+
+void PostingList::fill_cells() {
+  for (const OrderedTail& entry : tails_) {
+    entry.tail->fill_cells();
+  }
+  has_cells_ = true;
 }
 
 std::optional<Posting> PostingList::find(PostingId id) const {
@@ -173,10 +181,11 @@ void PostingList::settle_overrides() {
 std::optional<MergePlan> PostingList::plan_flush() {
   expected_tail_postings_ = growing_ != nullptr ? growing_->row_count(RowKind::posting) * 5 / 4 : 0;
   growing_ = nullptr;
+  searched_before_ = std::exchange(searched_, false);
   std::vector<MergePlan::Input> inputs;
   inputs.reserve(tails_.size());
   for (const OrderedTail& entry : tails_) {
-    inputs.push_back({entry.tail, entry.tail->superseded()});
+    inputs.push_back({entry.tail, entry.tail->superseded(), entry.tail->has_cells()});
   }
   return inputs.empty() ? std::nullopt : std::optional(plan(std::move(inputs)));
 }

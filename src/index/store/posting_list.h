@@ -21,6 +21,16 @@ class PostingList {
 
   // False if the list already has this version or a higher one. `now` is in calendar seconds.
   bool merge(const Posting& posting, uint32_t now);
+  // Call it before each lookup.
+  void prepare_for_lookup() {
+    searched_ = true;
+    if (!has_cells_) {
+      fill_cells();
+    }
+  }
+  // Whether postings wait for `fill_cells`, and a lookup is likely to come before they are flushed.
+  bool wants_cells() const { return !has_cells_ && (searched_ || searched_before_); }
+  void fill_cells();
   std::optional<Posting> find(PostingId id) const;
   // Visits rows in order from `from`, until the visitor returns false or damage turns up. True if it reached the end.
   bool scan(PostingId from, const std::function<bool(const Row&, RowKind)>& visit);
@@ -85,6 +95,11 @@ class PostingList {
   // most of them need no search.
   std::optional<PostingId> last_new_;
   size_t expected_tail_postings_ = 0;
+  // Whether all tails have.
+  bool has_cells_ = true;
+  // Since the last flush, and between the two before.
+  bool searched_ = false;
+  bool searched_before_ = false;
   Wear wear_;
 };
 

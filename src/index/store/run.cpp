@@ -8,7 +8,6 @@ namespace {
 
 // Image keys are hashes, so about five guesses find a row among millions. Other keys fall back on bisection.
 constexpr int kMaxInterpolations = 8;
-constexpr Cell kNoCell = std::numeric_limits<Cell>::max();
 
 }  // namespace
 
@@ -57,23 +56,12 @@ uint32_t Run::rank_of(PostingId id, RowKind kind, const RowOrder* order) const {
   return low;
 }
 
-std::vector<Cell> Run::cells_of_rows() const {
-  std::vector<Cell> cells(row_count(RowKind::posting), kNoCell);
-  for (size_t number = 0; number < tree_->cell_count(grain_); ++number) {
-    const auto home = static_cast<Cell>(number);
-    const CellContents contents = cell(home);
-    check_cell(home, signature_sum(contents.signatures, contents.count));
-    for (const uint32_t index : std::span(contents.row_indexes, contents.count)) {
-      if (index < cells.size()) {
-        cells[index] = home;
-      }
-    }
+void Run::find_twigs(const CellTree& tree, uint32_t first, std::span<Cell> twigs) const {
+  std::array<const vision::Code*, kCodesAtOnce> codes;
+  for (uint32_t i = 0; i < twigs.size(); ++i) {
+    codes.at(i) = &unchecked_code(first + i);
   }
-  // Every row is listed once, so a damaged index leaves some row without a cell.
-  if (std::ranges::find(cells, kNoCell) != cells.end()) {
-    mark_damaged();
-  }
-  return cells;
+  tree.twigs_of(std::span(codes).first(twigs.size()), twigs);
 }
 
 uint64_t Run::current_bytes() const {

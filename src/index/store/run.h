@@ -25,6 +25,14 @@ struct CellContents {
   uint32_t count = 0;
 };
 
+// Hashed once for all the runs that are asked about it.
+struct HashedImage {
+  explicit HashedImage(dht::Key image) : key(image), hash(hash64(bytes_of(image))) {}
+
+  dht::Key key;
+  uint64_t hash;
+};
+
 // The indexes of a run's rows in order of id.
 using RowOrder = ByRowKind<std::vector<uint32_t>>;
 
@@ -32,13 +40,15 @@ using RowOrder = ByRowKind<std::vector<uint32_t>>;
 // called from any thread, except those about superseded rows.
 class Run {
  public:
+  static constexpr size_t kCodesAtOnce = 256;
+
   Run(dht::Key word, std::shared_ptr<const CellTree> tree, Grain grain)
       : word_(word), tree_(std::move(tree)), grain_(grain) {}
   virtual ~Run() = default;
 
   // Seldom true for an image that has no row here.
-  virtual bool may_hold(dht::Key image) const = 0;
-  virtual void prefetch_image(dht::Key image) const = 0;
+  virtual bool may_hold(HashedImage image) const = 0;
+  virtual void prefetch_image(HashedImage image) const = 0;
   // Superseded rows are found too.
   virtual std::optional<Place> find(PostingId id) const = 0;
   // Extends `known`, an earlier result or null, to all rows. Null if the rows themselves are in order.
@@ -48,12 +58,14 @@ class Run {
   // At least as many as the rows have distinct images.
   virtual uint32_t image_count() const = 0;
 
+  // Whether every posting is in a cell yet. Only then may the cells be read.
+  virtual bool has_cells() const { return true; }
   virtual void prefetch_cell(Cell cell) const = 0;
   virtual CellContents cell(Cell cell) const = 0;
   // Marks the run as damaged unless `sum` is the right `signature_sum` for the cell.
   virtual void check_cell(Cell cell, uint64_t sum) const = 0;
-  // The cell of each posting row.
-  std::vector<Cell> cells_of_rows() const;
+  // Writes the twigs that the posting rows from `first` on have in a tree. REQUIRES: at most kCodesAtOnce, which exist.
+  void find_twigs(const CellTree& tree, uint32_t first, std::span<Cell> twigs) const;
 
   uint32_t row_count(RowKind kind) const { return row_counts_[kind]; }
   const Row* row(Place place) const;
@@ -63,6 +75,10 @@ class Run {
   // REQUIRES: the row exists.
   const Row& unchecked_row(Place place) const {
     return *reinterpret_cast<const Row*>(rows_[place.kind()] + (size_t{place.index()} * row_bytes(place.kind())));
+  }
+  // REQUIRES: the row exists.
+  const vision::Code& unchecked_code(uint32_t index) const {
+    return static_cast<const PostingRow&>(unchecked_row({RowKind::posting, index})).value.code;
   }
   // REQUIRES: the row exists.
   void prefetch_row(Place place) const {

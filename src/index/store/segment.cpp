@@ -70,8 +70,8 @@ Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const Seg
 
 uint64_t Segment::stored_bytes() const { return Layout(trailer_).end; }
 
-bool Segment::may_hold(dht::Key image) const {
-  const uint64_t hash = FilterBlock::hash_of(image);
+bool Segment::may_hold(HashedImage image) const {
+  const uint64_t hash = image.hash;
   const FilterBlock& block = filter_[FilterBlock::block_of(hash, filter_.size())];
   if (block.checksum != block.expected_checksum()) {
     mark_damaged();
@@ -84,7 +84,7 @@ bool Segment::may_hold(dht::Key image) const {
 }
 
 std::optional<Place> Segment::find(PostingId id) const {
-  if (!may_hold(id.image)) {
+  if (!may_hold(HashedImage(id.image))) {
     return std::nullopt;
   }
   for (const RowKind kind : kRowKinds) {
@@ -121,13 +121,28 @@ void Segment::check_cell(Cell cell, uint64_t sum) const {
   }
 }
 
+void Segment::verify_cells() const {
+  std::vector<bool> listed(row_count(RowKind::posting));
+  for (size_t number = 0; number < trailer_.cell_count; ++number) {
+    const CellContents contents = cell(static_cast<Cell>(number));
+    check_cell(static_cast<Cell>(number), signature_sum(contents.signatures, contents.count));
+    for (const uint32_t index : std::span(contents.row_indexes, contents.count)) {
+      if (index >= listed.size() || listed[index]) {
+        mark_damaged();
+        return;
+      }
+      listed[index] = true;
+    }
+  }
+}
+
 void Segment::verify() const {
   for (const RowKind kind : kRowKinds) {
     for (uint32_t index = 0; index < row_count(kind); ++index) {
       row({kind, index});
     }
   }
-  cells_of_rows();
+  verify_cells();
   overriding_rows();
   const auto intact = [](const FilterBlock& block) { return block.checksum == block.expected_checksum(); };
   if (!std::ranges::all_of(filter_, intact) || !read_trailer(*file_, end_)) {

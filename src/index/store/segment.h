@@ -22,9 +22,9 @@ class Segment final : public Run {
   Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
           std::shared_ptr<const CellTree> tree);
 
-  bool may_hold(dht::Key image) const override;
-  void prefetch_image(dht::Key image) const override {
-    __builtin_prefetch(&filter_[FilterBlock::block_of(FilterBlock::hash_of(image), filter_.size())]);
+  bool may_hold(HashedImage image) const override;
+  void prefetch_image(HashedImage image) const override {
+    __builtin_prefetch(&filter_[FilterBlock::block_of(image.hash, filter_.size())]);
   }
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> /*known*/) const override { return nullptr; }
@@ -43,6 +43,8 @@ class Segment final : public Run {
   uint32_t last_tombstone_at() const { return trailer_.last_tombstone_at; }
 
  private:
+  void verify_cells() const;
+
   const char* cells_ = nullptr;
   const CellTableEntry* cell_table_ = nullptr;
   std::span<const FilterBlock> filter_;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "index/store/cell_writer.h"
 #include "index/store/row_cursor.h"
 #include "index/store/segment.h"
 
@@ -15,6 +16,8 @@ struct MergePlan {
   struct Input {
     std::shared_ptr<const Run> run;
     RowSet superseded;
+    // If not, the merge leaves its cells alone, since a lookup may be filling them.
+    bool has_cells = true;
   };
 
   dht::Key word{};
@@ -31,7 +34,7 @@ struct MergePlan {
   bool has_damaged_input() const;
 };
 
-// Takes 6 bytes of memory for each posting.
+// Takes 4 to 6 bytes of memory for each posting.
 class SegmentBuilder {
  public:
   SegmentBuilder(const MergePlan& plan, FileNumber file);
@@ -46,18 +49,12 @@ class SegmentBuilder {
   struct Input {
     std::shared_ptr<const RowOrder> order;
     RowSet overriding;
-    // For each posting row: its cell in the new tree, or kLeftOut, and its index in the new segment.
-    std::vector<Cell> cells;
-    std::vector<uint32_t> new_indexes;
   };
 
   void start_rows(RowKind kind);
   void write_postings(std::string& out, size_t step_bytes);
   void write_tombstones(std::string& out, size_t step_bytes);
-  void write_cells(std::string& out);
   void write_end(std::string& out);
-  // `old_cell` is kLeftOut if the run has another tree.
-  Cell new_cell(const Run& run, Cell old_cell, const vision::Code& code) const;
   bool cursor_row_overrides() const;
   void note_cursor_row(Place new_place, bool overrides);
 
@@ -69,9 +66,7 @@ class SegmentBuilder {
   std::optional<RowCursor> cursor_;
   std::optional<dht::Key> last_image_;
   SegmentTrailer trailer_;
-  // Until the postings are written, `first` counts those of the cell before.
-  std::vector<CellTableEntry> cell_table_;
-  size_t next_cell_ = 0;
+  CellWriter cells_;
   std::vector<FilterBlock> filter_;
   std::vector<Place> overriding_;
 };

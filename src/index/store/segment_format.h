@@ -53,7 +53,6 @@ struct FilterBlock {
   uint32_t checksum = 0;
 
   // The low bits of an image's hash choose its bits in the block, and the high bits the block.
-  static uint64_t hash_of(dht::Key image) { return hash64(bytes_of(image)); }
   static size_t block_of(uint64_t hash, size_t blocks) { return ((hash >> 35) * blocks) >> 29; }
   static uint32_t bit_of(uint64_t hash, size_t word) { return 1U << ((hash >> (5 * word)) & 31); }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 namespace mosaic::index {
 namespace {
@@ -19,11 +20,38 @@ uint32_t add_row(std::vector<KindOfRow>& rows, KindOfRow row, dht::Key word) {
   return static_cast<uint32_t>(rows.size() - 1);
 }
 
+// The numbers from `first` to just before `end`. Image keys are hashes and an image's rows arrive in order, so dealing
+// the rows into buckets nearly sorts them.
+template <typename IdOf>
+std::vector<uint32_t> sorted_by_id(uint32_t first, uint32_t end, IdOf id_of) {
+  const int bits = std::max(1, static_cast<int>(std::bit_width(end - first)));
+  const auto bucket_of = [&](uint32_t index) { return static_cast<uint64_t>(id_of(index).image) >> (64 - bits); };
+  std::vector<uint32_t> next((size_t{1} << bits) + 1);
+  for (uint32_t index = first; index < end; ++index) {
+    ++next[bucket_of(index) + 1];
+  }
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  std::vector<uint32_t> sorted(end - first);
+  for (uint32_t index = first; index < end; ++index) {
+    sorted[next[bucket_of(index)]++] = index;
+  }
+  const auto packed_id_of = [&](uint32_t index) { return id_of(index).packed(); };
+  for (auto start = sorted.begin(); start != sorted.end();) {
+    const auto stop = sorted.begin() + next[bucket_of(*start)];
+    if (!std::ranges::is_sorted(start, stop, {}, packed_id_of)) {
+      std::ranges::sort(start, stop, {}, packed_id_of);
+    }
+    start = stop;
+  }
+  return sorted;
+}
+
 }  // namespace
 
 Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree, size_t expected_postings)
     : Run(word, std::move(tree), Grain::twigs), slots_(kFirstSlots), blocks_(this->tree()->cell_count(Grain::twigs)) {
   postings_.reserve(expected_postings);
+  earlier_[RowKind::posting].reserve(expected_postings);
 }
 
 void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
@@ -32,7 +60,6 @@ void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
   if (posting.value) {
     place = {RowKind::posting, add_row(postings_, {head, *posting.value}, word())};
     set_rows(RowKind::posting, postings_.data(), postings_.size());
-    add_to_cell(posting.value->code, place.index());
   } else {
     place = {RowKind::tombstone, add_row(tombstones_, {head, now}, word())};
     set_rows(RowKind::tombstone, tombstones_.data(), tombstones_.size());
@@ -43,8 +70,19 @@ void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
   }
 }
 
-void Tail::add_to_cell(const vision::Code& code, uint32_t row_index) {
-  const Cell home = tree()->twig_of(code);
+void Tail::fill_cells() {
+  std::array<Cell, kCodesAtOnce> twigs;
+  while (!has_cells()) {
+    const std::span<Cell> homes = std::span(twigs).first(std::min(twigs.size(), postings_.size() - postings_in_cells_));
+    find_twigs(*tree(), postings_in_cells_, homes);
+    for (const Cell home : homes) {
+      add_to_cell(home, postings_[postings_in_cells_].value.code, postings_in_cells_);
+      ++postings_in_cells_;
+    }
+  }
+}
+
+void Tail::add_to_cell(Cell home, const vision::Code& code, uint32_t row_index) {
   Block& block = blocks_[home];
   const size_t room = room_for(block.count + 1);
   if (room != room_for(block.count)) {
@@ -67,10 +105,10 @@ CellContents Tail::cell(Cell cell) const {
   return {reinterpret_cast<const Signature*>(start), start + (room_for(block.count) * kWordsPerSignature), block.count};
 }
 
-size_t Tail::slot_of(dht::Key image) const {
+size_t Tail::slot_of(HashedImage image) const {
   const size_t mask = slots_.size() - 1;
   size_t at = first_slot_of(image);
-  while (slots_[at].newest && slots_[at].image != image) {
+  while (slots_[at].newest && slots_[at].image != image.key) {
     at = (at + 1) & mask;
   }
   return at;
@@ -80,18 +118,18 @@ void Tail::add_to_chain(dht::Key image, Place place) {
   if (2 * image_count_ >= slots_.size()) {
     for (const ImageSlot& slot : std::exchange(slots_, std::vector<ImageSlot>(2 * slots_.size()))) {
       if (slot.newest) {
-        slots_[slot_of(slot.image)] = slot;
+        slots_[slot_of(HashedImage(slot.image))] = slot;
       }
     }
   }
-  ImageSlot& slot = slots_[slot_of(image)];
+  ImageSlot& slot = slots_[slot_of(HashedImage(image))];
   image_count_ += slot.newest ? 0 : 1;
   earlier_[place.kind()].push_back(slot.newest.value_or(place));
   slot = {image, place};
 }
 
 std::optional<Place> Tail::find(PostingId id) const {
-  std::optional<Place> place = slots_[slot_of(id.image)].newest;
+  std::optional<Place> place = slots_[slot_of(HashedImage(id.image))].newest;
   while (place && unchecked_row(*place).ordinal != id.ordinal) {
     const Place earlier = earlier_[place->kind()][place->index()];
     place = earlier != *place ? std::optional(earlier) : std::nullopt;
@@ -108,17 +146,12 @@ std::shared_ptr<const RowOrder> Tail::order(std::shared_ptr<const RowOrder> know
   for (const RowKind kind : kRowKinds) {
     const std::span<const uint32_t> old = known ? (*known)[kind] : std::span<const uint32_t>();
     const auto id_of = [&](uint32_t index) { return unchecked_row({kind, index}).id(); };
-    std::vector<std::pair<PostingId, uint32_t>> added;
-    added.reserve(row_count(kind) - old.size());
-    for (auto index = static_cast<uint32_t>(old.size()); index < row_count(kind); ++index) {
-      added.emplace_back(id_of(index), index);
-    }
-    std::ranges::sort(added, [](const auto& a, const auto& b) { return a.first.packed() < b.first.packed(); });
+    const std::vector<uint32_t> added = sorted_by_id(static_cast<uint32_t>(old.size()), row_count(kind), id_of);
     std::vector<uint32_t>& merged = (*order)[kind];
     merged.reserve(row_count(kind));
     auto copied = old.begin();
-    for (const auto& [id, index] : added) {
-      const auto after = std::ranges::upper_bound(copied, old.end(), id, {}, id_of);
+    for (const uint32_t index : added) {
+      const auto after = std::ranges::upper_bound(copied, old.end(), id_of(index), {}, id_of);
       merged.insert(merged.end(), std::exchange(copied, after), after);
       merged.push_back(index);
     }

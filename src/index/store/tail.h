@@ -1,4 +1,5 @@
 // The newest rows of a posting list, in memory and in order of arrival. The log holds them until a segment does.
+// Postings enter cells in a step of their own, which a tail that nobody searches never takes.
 #pragma once
 
 #include "index/store/run.h"
@@ -12,8 +13,12 @@ class Tail final : public Run {
   // `now` is in calendar seconds. REQUIRES: every earlier row with the posting's id has been superseded.
   void add(const Posting& posting, bool overrides, uint32_t now);
 
-  bool may_hold(dht::Key image) const override { return slots_[slot_of(image)].newest.has_value(); }
-  void prefetch_image(dht::Key image) const override { __builtin_prefetch(&slots_[first_slot_of(image)]); }
+  // Puts the postings that have been added into cells. A merge that does not read the cells may be under way.
+  void fill_cells();
+  bool has_cells() const override { return postings_in_cells_ == postings_.size(); }
+
+  bool may_hold(HashedImage image) const override { return slots_[slot_of(image)].newest.has_value(); }
+  void prefetch_image(HashedImage image) const override { __builtin_prefetch(&slots_[first_slot_of(image)]); }
   std::optional<Place> find(PostingId id) const override;
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> known) const override;
   std::span<const Place> overriding_rows() const override { return overriding_; }
@@ -34,10 +39,10 @@ class Tail final : public Run {
     std::optional<Place> newest;
   };
 
-  void add_to_cell(const vision::Code& code, uint32_t row_index);
+  void add_to_cell(Cell home, const vision::Code& code, uint32_t row_index);
   void add_to_chain(dht::Key image, Place place);
-  size_t first_slot_of(dht::Key image) const { return hash64(bytes_of(image)) & (slots_.size() - 1); }
-  size_t slot_of(dht::Key image) const;
+  size_t first_slot_of(HashedImage image) const { return image.hash & (slots_.size() - 1); }
+  size_t slot_of(HashedImage image) const;
 
   std::vector<PostingRow> postings_;
   std::vector<TombstoneRow> tombstones_;
@@ -49,6 +54,7 @@ class Tail final : public Run {
   std::vector<Block> blocks_;
   std::vector<uint32_t> arena_;
 
+  uint32_t postings_in_cells_ = 0;
   uint32_t image_count_ = 0;
 };
 

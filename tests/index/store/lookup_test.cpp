@@ -70,6 +70,26 @@ TEST(StoreLookup, ScansAsLittleOfAListTenTimesAsLongAndStillFindsNearCodes) {
   EXPECT_LT(scanned[1], 1200);
 }
 
+TEST(StoreLookup, PostingsAreFoundWhicheverStageOfAnUnsearchedLoadTheFirstLookupMeets) {
+  for (size_t images = 50; images < 5000; images += images / 2) {
+    StoreRig rig(images, medium_files());
+    rig.save_images(kWord, 1, 1);
+    rig.world.run_for(5s);
+    std::vector<Posting> stored;
+    while (stored.size() < 10 * images) {
+      std::ranges::copy(rig.save_images(kWord, 50, 10), std::back_inserter(stored));
+      rig.world.run_for(images % 2 == 0 ? 0ms : 200ms);
+    }
+    // The second pass reads the segments that a flush has made of tails which the first one met.
+    for (int pass = 0; pass < 2; ++pass, rig.settle()) {
+      for (size_t i = 0; i < stored.size(); i += 23) {
+        const Nearest nearest = rig.store->look_up({.word = kWord, .code = stored[i].value->code, .effort = 0});
+        ASSERT_EQ(nearest.hits()[0].image, stored[i].id.image);
+      }
+    }
+  }
+}
+
 TEST(StoreLookup, TheGreatestEffortOnAShortListMatchesExactSearch) {
   StoreRig rig;
   const std::vector<Posting> stored = rig.save_images(kWord, 200, 1);
