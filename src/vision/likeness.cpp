@@ -1,14 +1,18 @@
 #include "vision/likeness.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "runtime/check.h"
+#include "vision/centres.h"
 #include "vision/near_pairs.h"
 
 namespace mosaic::vision {
 namespace {
 
 constexpr uint16_t kFarthestMatch = 500;
+constexpr size_t kSampledMatches = 24;
 
 // The two nearest codes of the other image, each as a distance above a position.
 class TwoNearest {
@@ -52,6 +56,19 @@ std::vector<CodeMatch> match_codes(std::span<const Code> query, std::span<const 
     }
   }
   return matches;
+}
+
+float uniqueness(std::span<const Code> query, std::span<const CodeMatch> matches) {
+  std::array<CodeMatch, kSampledMatches> best;
+  const auto rank = [](const CodeMatch& match) { return std::pair(-match.weight, match.query); };
+  const auto best_end = std::ranges::partial_sort_copy(matches, best, {}, rank, rank).out;
+  float distances = 0;
+  float weights = 0;
+  for (const CodeMatch& match : std::span(best.begin(), best_end)) {
+    distances += match.weight * static_cast<float>(nearest_two(query[match.query], query).second.distance);
+    weights += match.weight;
+  }
+  return distances / weights;
 }
 
 }  // namespace mosaic::vision

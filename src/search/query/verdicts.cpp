@@ -26,6 +26,10 @@ constexpr double kVouchedSimilarWeight = 0.4;
 // match this share of the smaller image, as it does when its many fellow copies keep it from standing out.
 constexpr float kCopyDistinctVotes = 0.4F;
 constexpr double kCopyShare = 0.05;
+// Unrelated pictures often carry the same credit line or watermark. Its letters resemble each other, so a match of less
+// than this share makes a copy only if its descriptors are unlike the rest of the query.
+constexpr double kMostLetteringShare = 0.15;
+constexpr float kLeastCopyUniqueness = 420;
 // Images too small to reach those weights are alike if they match this share.
 constexpr double kTinyImageShare = 0.45;
 // A match of less weight is not worth reporting.
@@ -137,7 +141,9 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
   SearchResult result{
       .matched_descriptors = static_cast<uint32_t>(std::ranges::count_if(
           compared.matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; }))};
-  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare)) {
+  if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare) &&
+      (share >= kMostLetteringShare ||
+       vision::uniqueness(query_.body.codes, compared.matches) >= kLeastCopyUniqueness)) {
     result.match = Match::copy;
     result.score =
         std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));

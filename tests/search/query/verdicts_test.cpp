@@ -75,6 +75,21 @@ TEST_F(VerdictsTest, AWeakMatchIsACopyOnlyIfItStandsOutInTheIndex) {
   EXPECT_EQ(judge(original, {weak}, 0.2F).at(0).match, Match::similar);
 }
 
+TEST_F(VerdictsTest, SharedLetteringAloneMakesNoCopy) {
+  const auto lettering = [&](size_t shapes) {
+    const Descriptors letters = fresh(shapes);
+    return vision::joined(letters, vision::edited(letters, 12, 0, random));
+  };
+  const auto verdict = [&](const Descriptors& shared) {
+    const size_t rest = 300 - shared.size();
+    return judge(vision::joined(shared, fresh(rest)), {vision::joined(shared, fresh(rest))}).at(0).match;
+  };
+  EXPECT_EQ(verdict(lettering(15)), Match::similar);
+  EXPECT_EQ(verdict(fresh(30)), Match::copy);
+  // A page of text.
+  EXPECT_EQ(verdict(lettering(60)), Match::copy);
+}
+
 TEST_F(VerdictsTest, AFaintLikenessIsReturnedOnlyWhenNothingIsBetter) {
   const Descriptors faint = vision::joined(fresh(299), {original[0]});
   EXPECT_EQ(judge(original, {faint}).size(), 1);
