@@ -4,6 +4,7 @@
 #include <array>
 
 #include "index/store/counted_array.h"
+#include "index/store/prefetch.h"
 #include "index/store/sealed.h"
 
 namespace mosaic::index {
@@ -15,7 +16,6 @@ using vision::Rank;
 
 // Both halves hold the level nearest to the mean of all codes.
 constexpr uint8_t kMeanCodeByte = 0x33;
-constexpr size_t kPrefetchedGroups = 4;
 
 }  // namespace
 
@@ -103,9 +103,7 @@ void CellTree::leaves_of(std::span<const Code* const> codes, Cell twig, std::spa
 
 void CellTree::prefetch_twig(Cell twig) const {
   __builtin_prefetch(&twigs_[twig]);
-  for (const auto& group : std::span(children(first_twig_ + twig).front().groups).first(kPrefetchedGroups)) {
-    __builtin_prefetch(group.data());
-  }
+  prefetch_all(children(first_twig_ + twig));
 }
 
 template <typename Take>
@@ -143,6 +141,9 @@ std::span<Cell> CellTree::twigs_near(const Code& code, std::span<Cell> twigs) co
   size_t count = 1;
   while (nodes.front() < first_twig_) {
     const std::array<uint32_t, kMaxFollowedTwigs> parents = nodes;
+    for (const uint32_t parent : std::span(parents).first(count)) {
+      prefetch_all(children(parent));
+    }
     nearest_children(code, std::span(parents).first(std::exchange(count, 0)), twigs.size(),
                      [&](uint32_t child, uint32_t /*place*/) { nodes[count++] = child; });
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "index/store/cell_training.h"
+#include "index/store/prefetch.h"
 
 namespace mosaic::index {
 namespace {
@@ -24,9 +25,9 @@ constexpr size_t kSpareCandidates = 2;
 constexpr size_t kMaxExamined = 1024;
 // Without a trained tree, the background is the mean distance to this many postings of the longest run.
 constexpr uint32_t kBystanders = 8;
-constexpr size_t kCacheLineBytes = 64;
-// After this many lines of a cell, the processor's own prefetcher has caught on.
-constexpr size_t kPrefetchedLines = 4;
+// Asking for more at once gains nothing: the processor drops the requests that it has no room for.
+constexpr size_t kStretchesAhead = 3;
+constexpr uint32_t kMostPrefetchedSignatures = 512;
 
 // Keeps the nearest `wanted` hits, one for each image.
 void add_hit(Nearest& answer, const Hit& hit, size_t wanted, uint64_t draw) {
@@ -139,23 +140,29 @@ void ListSearch::locate_cells() {
     if (count == 0) {
       stretch.run->check_cell(stretch.cell, 0);
     } else if (stretch.home || compared_ + count <= wanted_leaves_ * kMaxSignaturesPerLeaf) {
-      const char* start = reinterpret_cast<const char*>(stretch.contents.signatures);
-      const size_t bytes = std::min(count * sizeof(Signature), kPrefetchedLines * kCacheLineBytes);
-      for (size_t offset = 0; offset < bytes; offset += kCacheLineBytes) {
-        __builtin_prefetch(start + offset);
-      }
       stretch.position = compared_;
       compared_ += count;
       stretches_[kept++] = stretch;
     }
   }
   stretches_.resize(kept);
+  for (size_t place = 0; place < kStretchesAhead; ++place) {
+    prefetch_stretch(place);
+  }
+}
+
+void ListSearch::prefetch_stretch(size_t place) const {
+  if (place < stretches_.size()) {
+    const CellContents& contents = stretches_[place].contents;
+    prefetch_all(std::span(contents.signatures, std::min(contents.count, kMostPrefetchedSignatures)));
+  }
 }
 
 void ListSearch::compare_signatures() {
   differences_.resize(std::max(differences_.size(), whole_blocks(compared_) + kDifferenceBlock));
   const auto compare = signature_kernels().compare;
-  for (const Stretch& stretch : stretches_) {
+  for (size_t ahead = kStretchesAhead; const Stretch& stretch : stretches_) {
+    prefetch_stretch(ahead++);
     const CellContents& contents = stretch.contents;
     const uint64_t sum = compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]);
     if (!stretch.sampled) {

@@ -48,6 +48,7 @@ class ListSearch {
   };
 
   void choose_cells_of(const Descent& descent);
+  void prefetch_stretch(size_t place) const;
   void pick_candidates(size_t count);
   void rank_candidates(Nearest& answer) const;
   bool needs_more(const Nearest& answer, size_t examined) const;
