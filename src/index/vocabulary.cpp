@@ -53,24 +53,30 @@ Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) c
   return from;
 }
 
-template <typename OnSplit>
-Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_split) const {
+Vocabulary::Fork Vocabulary::next_fork(Word from) const {
   for (size_t step = 0; step < kMaxSteps; ++step) {
     const Plan* plan = retirement_of(from);
     if (plan == nullptr) {
       break;
     }
     if (plan->rule() == Rule::split) {
-      from = plan->successor(on_split(*plan, code));
-    } else if (plan->rule() == Rule::merge) {
-      from = plan->successor(0);
-    } else if (has_reunited(*plan)) {
-      from = plan->pool();
-    } else {
+      return {.word = from, .split = plan};
+    }
+    if (plan->rule() == Rule::stripe && !has_reunited(*plan)) {
       return {.word = from, .striped = true};
     }
+    from = plan->rule() == Rule::merge ? plan->successor(0) : plan->pool();
   }
   return {.word = from};
+}
+
+template <typename OnSplit>
+Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_split) const {
+  Fork fork = next_fork(from);
+  for (size_t step = 0; step < kMaxSteps && fork.split != nullptr; ++step) {
+    fork = next_fork(fork.split->successor(on_split(*fork.split, code)));
+  }
+  return {.word = fork.word, .striped = fork.striped};
 }
 
 void Vocabulary::words_for(const vision::Code& code, Word from, std::vector<Word>& words) const {

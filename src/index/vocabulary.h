@@ -29,6 +29,14 @@ class Vocabulary {
   void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
   Quantized quantize(const vision::Code& code) const;
 
+  // Where merges lead from a word: to a split, to a word whose stripes are still apart, or else to a live word.
+  struct Fork {
+    Word word{};
+    const Plan* split = nullptr;
+    bool striped = false;
+  };
+  Fork next_fork(Word from) const;
+
   // The word that stands for `word` in its family: itself or, if it was divided and its parts have all merged again,
   // their pool. That one is live or has merged. Nothing while the word is divided.
   std::optional<Word> heir_of(Word word) const;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <tuple>
 
+#include "search/query/word_guesses.h"
 #include "vision/centres.h"
 
 namespace mosaic::search {
@@ -13,31 +13,32 @@ namespace {
 constexpr size_t kWordBudget = 80;
 // Each border loses some descriptors, so a larger vocabulary needs more of them asked for the same recall.
 constexpr size_t kSmallVocabulary = 4096;
-constexpr size_t kExtraForEachDoubling = 16;
+constexpr size_t kExtraForEachDoubling = 10;
 // A picture may show the original in a small part, beside a wall, a frame or a caption.
 constexpr size_t kWordBudgetWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
+// Further words for every hundred descriptors, and for each doubling of the vocabulary.
+constexpr size_t kFurtherWordsPercent = 2;
+constexpr size_t kExhaustiveFurtherWordsPercent = 6;
 // Stop words are asked only to make up this many.
 constexpr size_t kFewestWords = 16;
-// Quantizing walks a vocabulary that may not fit the cache, so only this many percent of the budget are considered.
-constexpr size_t kConsideredPercent = 150;
 // A code this near to one already chosen would bring back the same hits.
 constexpr uint32_t kRepeatDistance = 40;
 
-// The weights of a descriptor's promise are a least-squares fit to the votes that descriptors of heavy edits gave their
+// The weights of a descriptor's promise are a logistic fit to whether descriptors of heavy edits voted for their
 // originals. See journal/pruning.md.
-constexpr int kInnerPatchWeight = 12;
-constexpr int kOuterPatchWeight = -4;
-constexpr int kBlankPatchWeight = -250;
-constexpr int kMarginWeight = 3;
-constexpr uint32_t kSafeMargin = 64;
+constexpr float kInnerPatchWeight = 0.029F;
+constexpr float kOuterPatchWeight = -0.008F;
+constexpr float kBlankPatchWeight = -0.79F;
+constexpr float kFaintPatchWeight = -0.09F;
 constexpr int kBlankPatchEnergy = 8;
+constexpr int kFaintPatchEnergy = 40;
 
 // SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
 // patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
 // backdrop, which many pictures share and edits add.
-int promise_of(const vision::Code& code) {
+float promise_of(const vision::Code& code) {
   constexpr size_t kPatches = 16;
   constexpr size_t kDirections = vision::kDimensions / kPatches;
   constexpr uint16_t kInnerPatches = 0b0000'0110'0110'0000;
@@ -47,7 +48,10 @@ int promise_of(const vision::Code& code) {
     levels[i] = code[i] & 0x0fU;
     levels[i + code.size()] = code[i] >> 4;
   }
-  int total = 0;
+  int inner = 0;
+  int outer = 0;
+  int blank = 0;
+  int faint = 0;
   for (size_t patch = 0; patch < kPatches; ++patch) {
     int sum = 0;
     int energy = 0;
@@ -56,49 +60,93 @@ int promise_of(const vision::Code& code) {
       sum += level;
       energy += level * level;
     }
-    total += sum * (((kInnerPatches >> patch) & 1U) != 0 ? kInnerPatchWeight : kOuterPatchWeight);
-    total += energy < kBlankPatchEnergy ? kBlankPatchWeight : 0;
+    (((kInnerPatches >> patch) & 1U) != 0 ? inner : outer) += sum;
+    blank += energy < kBlankPatchEnergy ? 1 : 0;
+    faint += energy < kFaintPatchEnergy ? 1 : 0;
   }
-  return total;
+  return (kInnerPatchWeight * static_cast<float>(inner)) + (kOuterPatchWeight * static_cast<float>(outer)) +
+         (kBlankPatchWeight * static_cast<float>(blank)) + (kFaintPatchWeight * static_cast<float>(faint));
 }
 
-struct Considered {
-  PlacedDescriptor descriptor;
-  int promise = 0;
+// Spends a budget on guesses, which come likeliest first.
+class Choice {
+ public:
+  Choice(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary)
+      : codes_(codes), budget_(budget), vocabulary_(vocabulary), places_(codes.size(), kOpen) {
+    budget_.descriptors = std::min(budget.descriptors, codes.size());
+    budget_.further_words += budget.descriptors - budget_.descriptors;
+    chosen_.reserve(budget_.descriptors);
+    chosen_codes_.reserve(budget_.descriptors);
+  }
+
+  bool is_complete() const { return chosen_.size() == budget_.descriptors && budget_.further_words == 0; }
+
+  bool wants(uint16_t position) const {
+    const uint16_t place = places_[position];
+    if (place == kOpen) {
+      return chosen_.size() < budget_.descriptors;
+    }
+    return place != kRejected && budget_.further_words > 0 &&
+           chosen_[place].words.size() < PlacedDescriptor::Words::capacity();
+  }
+
+  // REQUIRES: it `wants` the guess.
+  void take(const WordGuesses::Guess& guess) {
+    uint16_t& place = places_[guess.position];
+    const vision::Code& code = codes_[guess.position];
+    if (place != kOpen) {
+      if (!guess.striped) {
+        add_further(chosen_[place], guess.word);
+      }
+    } else if (!budget_.exhaustive && guess.striped) {
+      place = kRejected;
+      stop_words_.push_back(guess.position);
+    } else if (!budget_.exhaustive && chosen_.size() >= kFewestWords &&
+               vision::nearest(code, chosen_codes_).distance < kRepeatDistance) {
+      place = kRejected;
+    } else {
+      place = static_cast<uint16_t>(chosen_.size());
+      chosen_codes_.push_back(code);
+      // The likeliest word is not always the code's own.
+      const bool asks_own = budget_.exhaustive || chosen_.size() < kFewestWords;
+      chosen_.push_back({guess.position, {asks_own ? own_word(guess.position) : guess.word}});
+      if (budget_.further_words > 0) {
+        add_further(chosen_.back(), guess.word);
+      }
+    }
+  }
+
+  std::vector<PlacedDescriptor> finish() && {
+    for (const uint16_t position : stop_words_) {
+      if (chosen_.size() < std::min(budget_.descriptors, kFewestWords)) {
+        chosen_.push_back({position, {own_word(position)}});
+      }
+    }
+    return std::move(chosen_);
+  }
+
+ private:
+  static constexpr uint16_t kOpen = UINT16_MAX;
+  static constexpr uint16_t kRejected = kOpen - 1;
+
+  index::Word own_word(uint16_t position) const { return vocabulary_.quantize(codes_[position]).word; }
+
+  void add_further(PlacedDescriptor& descriptor, index::Word word) {
+    if (std::ranges::find(descriptor.words, word) == descriptor.words.end()) {
+      descriptor.words.push_back(word);
+      --budget_.further_words;
+    }
+  }
+
+  std::span<const vision::Code> codes_;
+  LookupBudget budget_;
+  const index::Vocabulary& vocabulary_;
+  // For each code: its place in `chosen_`, kOpen or kRejected.
+  std::vector<uint16_t> places_;
+  std::vector<PlacedDescriptor> chosen_;
+  std::vector<vision::Code> chosen_codes_;
+  std::vector<uint16_t> stop_words_;
 };
-
-// The best by their codes alone, less the repeats. Their promise then gains by their margin, since a descriptor far
-// from its word's border stays in that word.
-std::vector<Considered> consider(std::span<const vision::Code> codes, size_t wanted, const Quantizer& quantize) {
-  std::vector<std::pair<int, uint16_t>> best_first(codes.size());
-  for (size_t i = 0; i < codes.size(); ++i) {
-    best_first[i] = {-promise_of(codes[i]), i};
-  }
-  std::ranges::sort(best_first);
-
-  std::vector<Considered> considered;
-  std::vector<vision::Code> taken;
-  considered.reserve(wanted);
-  taken.reserve(wanted);
-  for (const auto& [negated_promise, position] : best_first) {
-    const vision::Code& code = codes[position];
-    if (taken.size() >= kFewestWords && vision::nearest(code, taken).distance < kRepeatDistance) {
-      continue;
-    }
-    const index::Quantized place = quantize(code);
-    const int margin = static_cast<int>(std::min(place.margin, kSafeMargin));
-    considered.push_back({{position, place}, (kMarginWeight * margin) - negated_promise});
-    if (!place.striped) {
-      taken.push_back(code);
-    }
-    if (taken.size() == wanted) {
-      break;
-    }
-  }
-  return considered;
-}
-
-}  // namespace
 
 size_t default_word_budget(const Body& query, size_t vocabulary_words) {
   const size_t extra = kExtraForEachDoubling * std::bit_width(vocabulary_words / (2 * kSmallVocabulary));
@@ -106,23 +154,31 @@ size_t default_word_budget(const Body& query, size_t vocabulary_words) {
                   query.codes.size() / kLeastShareAsked);
 }
 
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, size_t budget,
-                                                 const Quantizer& quantize) {
-  budget = std::min(budget, codes.size());
-  std::vector<Considered> considered = consider(codes, budget * kConsideredPercent / 100, quantize);
-  std::ranges::sort(considered, {}, [](const Considered& one) {
-    return std::tuple(one.descriptor.place.striped, -one.promise, one.descriptor.position);
-  });
+}  // namespace
 
-  std::vector<PlacedDescriptor> chosen;
-  chosen.reserve(budget);
-  for (const Considered& one : considered) {
-    if (chosen.size() == budget || (one.descriptor.place.striped && chosen.size() >= kFewestWords)) {
+LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
+  const size_t descriptors = options.exhaustive
+                                 ? query.codes.size()
+                                 : options.max_words.value_or(default_word_budget(query, vocabulary_words));
+  const size_t percent =
+      (options.exhaustive ? kExhaustiveFurtherWordsPercent : kFurtherWordsPercent) * std::bit_width(vocabulary_words);
+  return {.descriptors = descriptors, .further_words = descriptors * percent / 100, .exhaustive = options.exhaustive};
+}
+
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
+                                                 const index::Vocabulary& vocabulary) {
+  std::vector<float> promises(codes.size());
+  std::ranges::transform(codes, promises.begin(), promise_of);
+  WordGuesses guesses(vocabulary, codes, promises);
+  Choice choice(codes, budget, vocabulary);
+  while (!choice.is_complete()) {
+    const auto guess = guesses.next([&choice](uint16_t position) { return choice.wants(position); });
+    if (!guess) {
       break;
     }
-    chosen.push_back(one.descriptor);
+    choice.take(*guess);
   }
-  return chosen;
+  return std::move(choice).finish();
 }
 
 }  // namespace mosaic::search

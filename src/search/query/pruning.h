@@ -1,31 +1,41 @@
-// Chooses which of a query's descriptors to look up. It looks only at the query and the vocabulary, never at load.
+// Chooses which of a query's descriptors to look up, and in which words. It looks only at the query and the
+// vocabulary, never at load.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <vector>
 
-#include "index/word.h"
-#include "search/records/record.h"
+#include "index/vocabulary.h"
+#include "search/query/query.h"
 
 namespace mosaic::search {
 
-// How many descriptors of this query a search looks up unless told otherwise.
-size_t default_word_budget(const Body& query, size_t vocabulary_words);
-
-struct PlacedDescriptor {
-  // In the query.
-  uint16_t position = 0;
-  index::Quantized place;
+struct LookupBudget {
+  size_t descriptors = 0;
+  // Lookups besides the one that each descriptor gets. What a small query leaves of `descriptors` adds to them.
+  size_t further_words = 0;
+  // Repeats and stop words are asked too.
+  bool exhaustive = false;
 };
 
-using Quantizer = std::function<index::Quantized(const vision::Code&)>;
+LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words);
 
-// At most `budget` descriptors, and at least one: those likeliest to be found again in an edited copy, without repeats
-// and, if the query has enough others, without stop words.
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, size_t budget,
-                                                 const Quantizer& quantize);
+struct PlacedDescriptor {
+  using Words = boost::container::static_vector<index::Word, 4>;
+
+  // In the query.
+  uint16_t position = 0;
+  // At least one.
+  Words words;
+};
+
+// The descriptors and words likeliest to find an original from its edited copy, without repeats and, if the query has
+// enough others, without stop words. An unedited descriptor is certain to be found if it is among the first 16, or if
+// the budget is exhaustive.
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
+                                                 const index::Vocabulary& vocabulary);
 
 }  // namespace mosaic::search

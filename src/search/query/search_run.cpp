@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "search/query/pruning.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
@@ -14,9 +13,6 @@ constexpr int kRoundSharePercent = 70;
 constexpr uint8_t kFirstHits = 4;
 constexpr uint8_t kEffort = 8;
 constexpr uint8_t kExhaustiveEffort = 12;
-// A descriptor this near a border also asks the word beyond it: one in eight with 64 words, and half with 30,000.
-constexpr uint32_t kSecondWordMargin = 8;
-constexpr uint32_t kExhaustiveSecondWordMargin = 24;
 
 }  // namespace
 
@@ -48,18 +44,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
 }
 
 SearchRun::Round SearchRun::first_round() {
-  const Body& body = query_.body;
-  const auto quantize = [this](const vision::Code& code) { return index_.vocabulary().quantize(code); };
-  std::vector<PlacedDescriptor> chosen;
-  if (options_.exhaustive) {
-    for (const vision::Code& code : body.codes) {
-      chosen.push_back({.position = static_cast<uint16_t>(chosen.size()), .place = quantize(code)});
-    }
-  } else {
-    chosen = choose_descriptors(
-        body.codes, options_.max_words.value_or(default_word_budget(body, index_.vocabulary().word_count())), quantize);
-  }
-
+  const index::Vocabulary& vocabulary = index_.vocabulary();
+  const std::vector<PlacedDescriptor> chosen =
+      choose_descriptors(query_.body.codes, budget_for(query_.body, options_, vocabulary.word_count()), vocabulary);
   Round round{.records = {query_.id.key}};
   round.lookups.reserve(chosen.size());
   findings_.reserve(chosen.size());
@@ -67,7 +54,7 @@ SearchRun::Round SearchRun::first_round() {
   for (const PlacedDescriptor& descriptor : chosen) {
     round.lookups.push_back(findings_.size());
     findings_.push_back({.descriptor = descriptor.position});
-    asked_.push_back({.place = descriptor.place});
+    asked_.push_back({.words = descriptor.words});
   }
   return round;
 }
@@ -81,7 +68,7 @@ SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) co
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
-  // By the number of the lookup: a descriptor may ask two words.
+  // By the number of the lookup: a descriptor may ask several words.
   std::vector<size_t> owners;
   owners.reserve(2 * round.lookups.size());
   std::optional<index::Lookups> lookups;
@@ -111,17 +98,12 @@ Task<> SearchRun::run(Round round, Time deadline) {
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
     found.wanted_hits = found.wanted_hits == 0 ? kFirstHits : shortlist_.widened_hits(found);
-    const auto ask = [&](index::Word word) {
+    for (const index::Word word : asked_[i].words) {
       owners.push_back(i);
       lookups->add({.word = word,
                     .code = query_.body.codes[found.descriptor],
                     .wanted_hits = found.wanted_hits,
                     .effort = options_.exhaustive ? kExhaustiveEffort : kEffort});
-    };
-    const index::Quantized& place = asked_[i].place;
-    ask(place.word);
-    if (place.second && place.margin < (options_.exhaustive ? kExhaustiveSecondWordMargin : kSecondWordMargin)) {
-      ask(*place.second);
     }
   }
   co_await session.finish();
@@ -183,7 +165,10 @@ std::vector<Leftovers> SearchRun::leftovers() const {
       const Findings& found = findings_[i];
       const auto hit = std::ranges::find(found.hits, image, &index::Hit::image);
       if (hit != found.hits.end() && hit->version < cleaned_at) {
-        leftovers.postings.push_back({hit->ordinal, query_.body.codes[found.descriptor], asked_[i].place.word});
+        // A hit does not say which of the words it came from.
+        for (const index::Word word : asked_[i].words) {
+          leftovers.postings.push_back({hit->ordinal, query_.body.codes[found.descriptor], word});
+        }
       }
     }
     if (!leftovers.postings.empty()) {

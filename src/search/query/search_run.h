@@ -15,6 +15,7 @@
 #include "index/index.h"
 #include "index/lookups.h"
 #include "search/outcome.h"
+#include "search/query/pruning.h"
 #include "search/query/query.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
@@ -43,7 +44,7 @@ class SearchRun {
  private:
   // One for each element of `findings_`.
   struct Asked {
-    index::Quantized place;
+    PlacedDescriptor::Words words;
     bool failed = false;
   };
 
