@@ -43,6 +43,22 @@ class Network {
   virtual void set_receiver(Receiver receiver) = 0;
   // Inside the receiver: how long the datagram lay in the socket. It shows when the process is short of CPU time.
   virtual Duration waited() const = 0;
+  // Between these two, sends may be kept back. The pairs nest. Use them through `SendTogether`.
+  virtual void hold_sends() {}
+  virtual void release_sends() {}
+};
+
+// What is sent during its life leaves in one system call. Sent one by one, a datagram may wake a peer on the same core,
+// which then runs before the others are sent. Do not keep one across a `co_await`.
+class [[nodiscard]] SendTogether {
+ public:
+  explicit SendTogether(Network& network) : network_(network) { network_.hold_sends(); }
+  SendTogether(const SendTogether&) = delete;
+  SendTogether& operator=(const SendTogether&) = delete;
+  ~SendTogether() { network_.release_sends(); }
+
+ private:
+  Network& network_;
 };
 
 }  // namespace mosaic

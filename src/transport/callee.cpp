@@ -69,7 +69,7 @@ void Callee::on_request_fragment(Exchange& exchange, const Frame& frame, std::st
     exchange.reply->probe();
     send_due(exchange);
   } else if (frame.ends_burst != 0) {
-    send_receipt({.address = exchange.caller, .incarnation = exchange.id.caller}, frame, exchange.request);
+    send_receipt(exchange.contact(), frame, exchange.request);
   }
 }
 
@@ -92,7 +92,7 @@ void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
   exchange.expires = arrived + Duration(frame.wait);
   const ExchangeId id = exchange.id;
   RequestQueue::Item item{.method = frame.method,
-                          .request = {.from = {.address = exchange.caller, .incarnation = id.caller},
+                          .request = {.from = exchange.contact(),
                                       .body = exchange.request.take(),
                                       .reply = [this, id](std::string body) { reply(id, std::move(body)); }},
                           .arrived = arrived,
@@ -111,8 +111,14 @@ void Callee::reply(ExchangeId id, std::string body) {
     return;
   }
   Exchange& exchange = found->second;
-  --usage_[index_of(exchange.priority)].open_exchanges;
   ++channel_.counters().sent[index_of(exchange.priority)].messages;
+  // A search turns to another holder if such a reply is lost, and a read is cheap to repeat anyway.
+  if (exchange.priority == Priority::search && message.bytes() <= kFragmentBytes) {
+    message.send_burst(channel_, exchange.contact(), reply_frame(exchange, ++last_edition_));
+    forget(id);
+    return;
+  }
+  --usage_[index_of(exchange.priority)].open_exchanges;
   reply_bytes_ += message.bytes();
   exchange.reply = std::move(message);
   exchange.edition = ++last_edition_;
@@ -123,15 +129,18 @@ void Callee::reply(ExchangeId id, std::string body) {
   }
 }
 
+Frame Callee::reply_frame(const Exchange& exchange, uint16_t edition) const {
+  return {.call = exchange.id.call,
+          .kind = FrameKind::reply,
+          .priority = exchange.priority,
+          .edition = edition,
+          .stamp = stamp_of(runtime_.clock.now()) + exchange.stamp_offset,
+          .wait = wait_of(queue_.delay())};
+}
+
 void Callee::send_due(Exchange& exchange) {
+  exchange.reply->send_burst(channel_, exchange.contact(), reply_frame(exchange, exchange.edition));
   const Time now = runtime_.clock.now();
-  exchange.reply->send_burst(channel_, {.address = exchange.caller, .incarnation = exchange.id.caller},
-                             {.call = exchange.id.call,
-                              .kind = FrameKind::reply,
-                              .priority = exchange.priority,
-                              .edition = exchange.edition,
-                              .stamp = stamp_of(now) + exchange.stamp_offset,
-                              .wait = wait_of(queue_.delay())});
   if (exchange.reply->has_due() && now < exchange.expires) {
     exchange.next_burst.set(now + kBurstGap, [this, &exchange] { send_due(exchange); });
   } else {

@@ -38,6 +38,8 @@ class Callee {
   struct Exchange {
     explicit Exchange(Clock& clock) : next_burst(clock) {}
 
+    Contact contact() const { return {.address = caller, .incarnation = id.caller}; }
+
     ExchangeId id{};
     Address caller;
     Priority priority{};
@@ -61,6 +63,7 @@ class Callee {
   void on_receipt(Exchange& exchange, const Frame& receipt, std::string_view arrived);
   void dispatch(Exchange& exchange, const Frame& frame, Time arrived);
   void reply(ExchangeId id, std::string body);
+  Frame reply_frame(const Exchange& exchange, uint16_t edition) const;
   void send_due(Exchange& exchange);
   void send_receipt(Contact to, const Frame& answered, const Incoming& request);
   void forget(ExchangeId id);

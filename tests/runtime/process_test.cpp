@@ -79,6 +79,31 @@ TEST_F(RealProcess, DeliversABurstAsItsDatagrams) {
   EXPECT_TRUE(received == sent);
 }
 
+TEST_F(RealProcess, DeliversSendsThatLeaveTogetherInOrderPastOneThatFails) {
+  Network& network = runtime().network;
+  std::vector<std::string> sent;
+  std::vector<std::string> received;
+  network.set_receiver([&](Address /*from*/, std::string_view datagram) {
+    received.emplace_back(datagram);
+    if (received.size() == sent.size()) {
+      process->stop();
+    }
+  });
+  {
+    const SendTogether outer(network);
+    for (char i = 0; i < 50; ++i) {
+      const SendTogether inner(network);
+      std::string burst = i % 5 == 0 ? sent.emplace_back(kMaxDatagramBytes, i) : "";
+      burst += sent.emplace_back(1 + i, i);
+      network.send(process->address(), burst);
+      // The kernel refuses port 0.
+      network.send(kAnyLoopbackPort, burst);
+    }
+  }
+  process->run();
+  EXPECT_TRUE(received == sent);
+}
+
 TEST_F(RealProcess, KeepsFilesAcrossRuns) {
   {
     const auto file = runtime().disk.create("log");

@@ -21,11 +21,15 @@ constexpr Duration kLongestRest = 200ms;
 constexpr Duration kLeastCallTimeout = 1s;
 constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
+// Room for a search's first round, since growing to it would allocate and copy eight times.
+constexpr size_t kUsualReads = 128;
+constexpr size_t kUsualQuestionBytes = 72;
 
 }  // namespace
 
 ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
     : clock(runtime.clock),
+      network(runtime.network),
       rpc(rpc),
       directory(directory),
       admission(runtime.clock, runtime.random),
@@ -44,7 +48,11 @@ ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler
       deadline_(deadline),
       on_answer_(std::move(on_answer)),
       next_rest_(kFirstRest),
-      timer_(context.clock) {}
+      timer_(context.clock) {
+  reads_.reserve(kUsualReads);
+  queued_.reserve(kUsualReads);
+  question_bytes_.reserve(kUsualReads * kUsualQuestionBytes);
+}
 
 void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_t tag) {
   check(question.size() <= kMaxQuestionBytes, "a question fits its limit");
@@ -181,6 +189,7 @@ void ReadRun::dispatch() {
   std::ranges::transform(order, batch.begin(), [](uint64_t packed) { return static_cast<uint32_t>(packed); });
 
   const uint32_t first_new = attempts_.size();
+  std::optional<SendTogether> together(context_.network);
   for (size_t start = 0, end = 0; start < batch.size(); start = end) {
     for (size_t bytes = 0; end < batch.size() && order[end] >> 40 == order[start] >> 40 && bytes < kMaxRequestBytes;) {
       bytes += kQuestionHeaderBytes + reads_[batch[end++]].question_size;
@@ -195,6 +204,7 @@ void ReadRun::dispatch() {
       send(attempt);
     }
   }
+  together.reset();
   // Last, so that the other holders work meanwhile.
   for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
     if (const auto& holder = attempts_[attempt].holder; holder && holder->id == context_.directory.self().id) {

@@ -25,6 +25,7 @@ struct ReadContext {
   Duration patience(const PeerInfo& holder);
 
   Clock& clock;
+  Network& network;
   transport::Rpc& rpc;
   Directory& directory;
   ReadCounters counters;

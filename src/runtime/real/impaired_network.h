@@ -24,6 +24,8 @@ class ImpairedNetwork final : public Network {
   void send(Address to, std::string_view datagrams) override;
   void set_receiver(Receiver receiver) override { inner_.set_receiver(std::move(receiver)); }
   Duration waited() const override { return inner_.waited(); }
+  void hold_sends() override { inner_.hold_sends(); }
+  void release_sends() override { inner_.release_sends(); }
 
  private:
   Network& inner_;

@@ -9,6 +9,7 @@
 #include "runtime/check.h"
 #include "runtime/real/folder_disk.h"
 #include "runtime/real/mapping_faults.h"
+#include "runtime/real/time_slice.h"
 #include "runtime/real/udp_socket.h"
 
 namespace mosaic::real {
@@ -106,7 +107,10 @@ Address Process::address() const { return parts_->socket.address(); }
 
 boost::asio::io_context& Process::io() { return parts_->loop.io(); }
 
-void Process::run() { parts_->loop.run(); }
+void Process::run() {
+  ask_for_short_time_slices();
+  parts_->loop.run();
+}
 
 void Process::stop() { parts_->loop.io().stop(); }
 

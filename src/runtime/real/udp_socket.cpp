@@ -16,6 +16,9 @@ using boost::asio::ip::udp;
 constexpr int kSocketBufferBytes = 4 << 20;
 constexpr size_t kMaxPacketBytes = size_t{64} << 10;
 constexpr size_t kMaxBytesInSend = 46 * kMaxDatagramBytes;
+// The first packets of a wide fan-out should not wait long for the last to be sealed.
+constexpr size_t kMaxPacketsInSend = 32;
+constexpr size_t kMaxHeldBytes = size_t{64} << 10;
 constexpr size_t kPacketsInBatch = 8;
 // So that a flood cannot keep the thread from its timers.
 constexpr int kMaxBatchesInTurn = 32;
@@ -28,6 +31,36 @@ T control_value(cmsghdr* message) {
   std::memcpy(&value, CMSG_DATA(message), sizeof value);
   return value;
 }
+
+// What the header of a packet on its way out points to.
+class Outbound {
+ public:
+  msghdr describe(Address to, std::string_view datagrams) {
+    destination_ = {.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.host)}};
+    bytes_ = {.iov_base = const_cast<char*>(datagrams.data()), .iov_len = datagrams.size()};
+    msghdr packet{.msg_name = &destination_, .msg_namelen = sizeof destination_, .msg_iov = &bytes_, .msg_iovlen = 1};
+    if (datagrams.size() > kSegment) {
+      control_ = {};
+      packet.msg_control = control_.data();
+      packet.msg_controllen = control_.size();
+      cmsghdr* message = CMSG_FIRSTHDR(&packet);
+      message->cmsg_len = CMSG_LEN(sizeof kSegment);
+      message->cmsg_level = SOL_UDP;
+      message->cmsg_type = UDP_SEGMENT;
+      std::memcpy(CMSG_DATA(message), &kSegment, sizeof kSegment);
+    }
+    return packet;
+  }
+
+  std::string_view bytes() const { return {static_cast<const char*>(bytes_.iov_base), bytes_.iov_len}; }
+
+ private:
+  static constexpr uint16_t kSegment = kMaxDatagramBytes;
+
+  sockaddr_in destination_;
+  iovec bytes_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment)> control_;
+};
 
 }  // namespace
 
@@ -53,35 +86,51 @@ Address UdpSocket::address() const {
 
 void UdpSocket::send(Address to, std::string_view datagrams) {
   for (size_t start = 0; start < datagrams.size(); start += kMaxBytesInSend) {
-    const std::string_view packet = datagrams.substr(start, kMaxBytesInSend);
-    // Some devices and narrow paths refuse a packet that is still to be cut.
-    if (!send_packet(to, packet) && packet.size() > kMaxDatagramBytes && errno != EAGAIN) {
-      for (size_t offset = 0; offset < packet.size(); offset += kMaxDatagramBytes) {
-        send_packet(to, packet.substr(offset, kMaxDatagramBytes));
-      }
+    const std::string_view bytes = datagrams.substr(start, kMaxBytesInSend);
+    const Packet packet{to, bytes.size()};
+    if (holds_ == 0) {
+      send_packets({&packet, 1}, bytes);
+      continue;
     }
+    if (held_.size() == kMaxPacketsInSend || held_bytes_.size() + bytes.size() > kMaxHeldBytes) {
+      send_held();
+    }
+    held_.push_back(packet);
+    held_bytes_ += bytes;
   }
 }
 
-bool UdpSocket::send_packet(Address to, std::string_view datagrams) {
-  udp::endpoint destination = endpoint_of(to);
-  iovec bytes{.iov_base = const_cast<char*>(datagrams.data()), .iov_len = datagrams.size()};
-  msghdr packet{.msg_name = destination.data(),
-                .msg_namelen = static_cast<socklen_t>(destination.size()),
-                .msg_iov = &bytes,
-                .msg_iovlen = 1};
-  constexpr uint16_t kSegment = kMaxDatagramBytes;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment)> control{};
-  if (datagrams.size() > kSegment) {
-    packet.msg_control = control.data();
-    packet.msg_controllen = control.size();
-    cmsghdr* message = CMSG_FIRSTHDR(&packet);
-    message->cmsg_len = CMSG_LEN(sizeof kSegment);
-    message->cmsg_level = SOL_UDP;
-    message->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(message), &kSegment, sizeof kSegment);
+void UdpSocket::release_sends() {
+  if (--holds_ == 0) {
+    send_held();
   }
-  return sendmsg(socket_.native_handle(), &packet, MSG_DONTWAIT) >= 0;
+}
+
+void UdpSocket::send_held() {
+  send_packets(held_, held_bytes_);
+  held_.clear();
+  held_bytes_.clear();
+}
+
+void UdpSocket::send_packets(std::span<const Packet> packets, std::string_view bytes) {
+  std::array<Outbound, kMaxPacketsInSend> outbound;
+  std::array<mmsghdr, kMaxPacketsInSend> headers;
+  for (size_t i = 0; i < packets.size(); bytes.remove_prefix(packets[i++].bytes)) {
+    headers[i].msg_hdr = outbound[i].describe(packets[i].to, bytes.substr(0, packets[i].bytes));
+  }
+  const int handle = socket_.native_handle();
+  for (size_t next = 0; next < packets.size();) {
+    const int sent = sendmmsg(handle, &headers[next], packets.size() - next, MSG_DONTWAIT);
+    // Some devices and narrow paths refuse a packet that is still to be cut.
+    if (sent < 0 && errno != EAGAIN && packets[next].bytes > kMaxDatagramBytes) {
+      const std::string_view refused = outbound[next].bytes();
+      for (size_t offset = 0; offset < refused.size(); offset += kMaxDatagramBytes) {
+        const msghdr single = outbound[next].describe(packets[next].to, refused.substr(offset, kMaxDatagramBytes));
+        sendmsg(handle, &single, MSG_DONTWAIT);
+      }
+    }
+    next += std::max(sent, 1);
+  }
 }
 
 void UdpSocket::await_datagrams() {

@@ -2,6 +2,9 @@
 
 #include <boost/asio/ip/udp.hpp>
 #include <memory>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "runtime/network.h"
 
@@ -18,11 +21,21 @@ class UdpSocket final : public Network {
   void send(Address to, std::string_view datagrams) override;
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   Duration waited() const override { return waited_; }
+  void hold_sends() override { ++holds_; }
+  void release_sends() override;
 
   Address address() const;
 
  private:
-  bool send_packet(Address to, std::string_view datagrams);
+  // Datagrams to one address, which the kernel cuts apart.
+  struct Packet {
+    Address to;
+    size_t bytes;
+  };
+
+  void send_held();
+  // The packets' bytes follow each other in `bytes`.
+  void send_packets(std::span<const Packet> packets, std::string_view bytes);
   void await_datagrams();
   // Returns whether more may be waiting.
   bool receive_batch();
@@ -31,6 +44,9 @@ class UdpSocket final : public Network {
   boost::asio::ip::udp::socket socket_;
   Receiver receiver_;
   Duration waited_{};
+  int holds_ = 0;
+  std::vector<Packet> held_;
+  std::string held_bytes_;
   // Left uninitialized, so that only the pages that packets reach take memory.
   std::unique_ptr<char[]> buffers_;
 };
