@@ -11,6 +11,9 @@
 
 namespace mosaic::dht {
 
+// A store may forget an entry that only deletes another after this long.
+inline constexpr Duration kDeletionsKeptFor = 1h;
+
 // One peer's copy of its ranges. The layer above supplies it, because only that layer knows how to lay entries out.
 class Store {
  public:

@@ -49,6 +49,8 @@ struct Seat {
   std::optional<wire::Successors> accepted;
   // This peer is no member, but has agreed that the next epoch may name it.
   bool consented = false;
+  // When this peer's copy, if it has one, was last kept up to date, by the calendar and to within minutes.
+  std::optional<std::chrono::sys_seconds> copy_current_at;
 
   // For this epoch.
   std::optional<size_t> place;  // Of this run among the members.

@@ -12,8 +12,13 @@ namespace {
 constexpr std::string_view kNotePrefix = "seat/";
 // Whoever misses the news gets it with its next heartbeat.
 constexpr Duration kLearnTimeout = 2s;
+constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
 
 std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, static_cast<uint64_t>(first)); }
+
+bool keeps_admission(const Seat& seat, const std::optional<Seat>& earlier) {
+  return earlier && earlier->holds() && seat.holds() && earlier->me()->admitted == seat.me()->admitted;
+}
 
 }  // namespace
 
@@ -46,6 +51,9 @@ void Seats::load_notes() {
     Seat& seat = install(std::move(config), std::nullopt);
     seat.outdated = note.outdated();
     seat.consented = note.consented();
+    if (note.copy_current_at() != 0) {
+      seat.copy_current_at = std::chrono::sys_seconds(std::chrono::seconds(note.copy_current_at()));
+    }
     seat.promised = from_wire(note.promised());
     seat.accepted_ballot = from_wire(note.accepted_ballot());
     if (note.has_accepted()) {
@@ -113,6 +121,9 @@ void Seats::adopt(const Config& config) {
   }
   const std::optional<Seat> earlier = carve(config.range);
   Seat& seat = install(config, earlier);
+  if (seat.holds() && !keeps_admission(seat, earlier)) {
+    drop_stale_copy(seat);
+  }
   save(seat);
   publish_route(seat);
   drop_unneeded_data(seat);
@@ -158,7 +169,8 @@ Seat& Seats::install(Config config, const std::optional<Seat>& earlier) {
     }
     seat.ties.push_back(tie);
   }
-  if (earlier && earlier->holds() && seat.holds() && earlier->me()->admitted == seat.me()->admitted) {
+  seat.copy_current_at = earlier ? earlier->copy_current_at : std::nullopt;
+  if (keeps_admission(seat, earlier)) {
     seat.holding = earlier->holding;
   }
   const Key first = seat.config.range.first;
@@ -170,6 +182,7 @@ void Seats::save(const Seat& seat) {
   *note.mutable_config() = to_wire(seat.config);
   note.set_outdated(seat.outdated);
   note.set_consented(seat.consented);
+  note.set_copy_current_at(seat.copy_current_at.value_or(std::chrono::sys_seconds()).time_since_epoch().count());
   *note.mutable_promised() = to_wire(seat.promised);
   *note.mutable_accepted_ballot() = to_wire(seat.accepted_ballot);
   if (seat.accepted) {
@@ -179,7 +192,13 @@ void Seats::save(const Seat& seat) {
 }
 
 void Seats::tick() {
+  const std::chrono::sys_seconds calendar = context_.clock().calendar_time();
   for (auto& [first, seat] : seats_) {
+    if (seat.holds() && context_.now() < seat.holding.lease_until &&
+        (!seat.copy_current_at || abs(calendar - *seat.copy_current_at) >= kCopyDatingInterval)) {
+      seat.copy_current_at = calendar;
+      save(seat);
+    }
     seat.holding.unfit &= context_.store_is_failing();
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
     if (seat.leads()) {
@@ -206,6 +225,14 @@ void Seats::drop_unneeded_data(const Seat& seat) {
   const bool may_hold = mine && (config.members[*mine].holds() || config.count(Role::serving) < kHolders);
   if (!may_hold && !config.lists(context_.self) && context_.store.bytes_in(config.range) > 0) {
     context_.store.drop(config.range);
+  }
+}
+
+void Seats::drop_stale_copy(const Seat& seat) {
+  // A wrong calendar costs a longer fill or some dead postings, and nothing that recovery needs.
+  if (seat.copy_current_at && context_.clock().calendar_time() - *seat.copy_current_at >= kDeletionsKeptFor &&
+      !seat.config.lists(context_.self) && context_.store.bytes_in(seat.config.range) > 0) {
+    context_.store.drop(seat.config.range);
   }
 }
 

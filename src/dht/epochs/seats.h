@@ -56,6 +56,9 @@ class Seats : public ReplicaView {
   void load_notes();
   void publish_route(const Seat& seat);
   void drop_unneeded_data(const Seat& seat);
+  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
+  // REQUIRES: this peer has acknowledged nothing since its admission.
+  void drop_stale_copy(const Seat& seat);
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
   Task<> tell(transport::Contact contact, std::string configs);

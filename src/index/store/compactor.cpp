@@ -143,7 +143,7 @@ uint64_t Compactor::max_segment_bytes() const {
 Task<MergeConditions> Compactor::conditions() {
   MergeConditions conditions{.max_segment_bytes = max_segment_bytes(),
                              .activity = activity_,
-                             .now = contents_.calendar_seconds(),
+                             .now = contents_.running_seconds(),
                              .tombstone_seconds = options_.tombstone_seconds()};
   struct Use {
     uint64_t used_bytes = 0;
@@ -198,7 +198,7 @@ Task<std::vector<MergePlan>> Compactor::plan_merges(MergeConditions conditions) 
 }
 
 Task<> Compactor::await_tombstones() {
-  const uint64_t now = contents_.calendar_seconds();
+  const uint64_t now = contents_.running_seconds();
   std::optional<uint64_t> first_due;
   co_await contents_.visit_lists([&](const PostingList& list) {
     for (const std::shared_ptr<Segment>& segment : list.segments()) {

@@ -37,6 +37,7 @@ size_t Contents::load(const Manifest& manifest) {
     if (!segment) {
       ++unreadable;
     } else if (const dht::Key word = segment->word(); !has_ended(word)) {
+      seconds_at_opening_ = std::max(seconds_at_opening_, segment->last_tombstone_at());
       lists_.try_emplace(word, word, untrained_tree_).first->second.add_segment(std::move(segment));
     }
   }

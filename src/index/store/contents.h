@@ -31,7 +31,7 @@ class Contents {
   size_t load(const Manifest& manifest);
   Manifest describe(FileNumber first_log) const;
 
-  // Whether the entry won, and so has to be saved. `now` is `calendar_seconds`.
+  // Whether the entry won, and so has to be saved. `now` is `running_seconds`.
   bool merge(const dht::Entry& entry, uint32_t now);
   // Call it after a batch of merges, to spare the next lookups that work.
   void fill_cells();
@@ -61,7 +61,10 @@ class Contents {
   const ValueTable& values() const { return values_; }
   const Notes& notes() const { return notes_; }
   const std::shared_ptr<const CellTree>& untrained_tree() const { return untrained_tree_; }
-  uint32_t calendar_seconds() const { return static_cast<uint32_t>(clock_.calendar_time().time_since_epoch().count()); }
+  // What tombstones age by. It goes on from the newest one on disk, so a calendar that jumps expires none early.
+  uint32_t running_seconds() const {
+    return seconds_at_opening_ + static_cast<uint32_t>((clock_.now() - opened_at_) / 1s);
+  }
 
  private:
   bool install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end);
@@ -70,6 +73,8 @@ class Contents {
   bool scan_postings(dht::Key word, std::string_view name, const dht::Store::Visitor& visit);
 
   Clock& clock_;
+  Time opened_at_ = clock_.now();
+  uint32_t seconds_at_opening_ = 0;
   StoreFiles& files_;
   std::function<void(dht::Key)> on_loss_;
   std::shared_ptr<const CellTree> untrained_tree_ = CellTree::untrained();

@@ -134,7 +134,7 @@ bool DiskStore::apply(const dht::Batch& batch) {
     parts_->files.measure_disk();
   }
   const bool full = parts_->bytes_below(kGrowthEndsAt) == 0;
-  const uint32_t now = parts_->contents.calendar_seconds();
+  const uint32_t now = parts_->contents.running_seconds();
   bool complete = true;
   // Only winners are logged. Usually all are, and then no copy is made.
   std::optional<dht::Batch> winners;

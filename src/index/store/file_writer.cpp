@@ -73,7 +73,7 @@ std::vector<const vision::Code*> sample_of(std::span<const std::shared_ptr<const
 FileWriter::Plans FileWriter::finalize(std::vector<MergePlan> plans) const {
   for (MergePlan& plan : plans) {
     plan.tombstone_seconds = options_.tombstone_seconds();
-    plan.now = contents_.calendar_seconds();
+    plan.now = contents_.running_seconds();
   }
   return std::make_shared<const std::vector<MergePlan>>(std::move(plans));
 }

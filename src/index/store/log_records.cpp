@@ -28,7 +28,7 @@ void replay_change(Frame frame, Contents& contents) {
     contents.drop({reader.read<dht::Key>(), reader.read<uint8_t>()});
     return;
   }
-  const uint32_t now = contents.calendar_seconds();
+  const uint32_t now = contents.running_seconds();
   for (dht::Batch::Iterator entry(frame.payload); entry != dht::Batch::end(); ++entry) {
     contents.merge(*entry, now);
   }

@@ -25,7 +25,7 @@ struct MergeConditions {
   Activity activity = Activity::writing;
   // Only merge segments of like size, and leave all that must be rewritten for other reasons.
   bool only_by_size = false;
-  // Calendar time.
+  // In running seconds.
   uint32_t now = 0;
   uint32_t tombstone_seconds = 0;
   // Files of which so little is still in use that the rest should move.
@@ -35,7 +35,7 @@ struct MergeConditions {
 // The segments to merge next, or none. `busy` are in another merge.
 std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions,
                                                    const std::unordered_set<const Run*>& busy);
-// The calendar time at which the segment will be worth rewriting for its tombstones, if ever.
+// The running time at which the segment will be worth rewriting for its tombstones, if ever.
 std::optional<uint64_t> tombstones_due_at(const Segment& segment, uint32_t tombstone_seconds);
 
 // Shorter lists are scanned whole.

@@ -19,7 +19,7 @@ class PostingList {
  public:
   PostingList(dht::Key word, std::shared_ptr<const CellTree> tree) : word_(word), tree_(std::move(tree)) {}
 
-  // False if the list already has this version or a higher one. `now` is in calendar seconds.
+  // False if the list already has this version or a higher one. `now` is in running seconds.
   bool merge(const Posting& posting, uint32_t now);
   // Call it before each lookup.
   void prepare_for_lookup() {

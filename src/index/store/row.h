@@ -37,7 +37,7 @@ struct PostingRow : Row {
 };
 
 struct [[gnu::packed]] TombstoneRow : Row {
-  // Calendar seconds at which this peer stored it.
+  // When this peer stored it, by Contents::running_seconds.
   uint32_t stored_at = 0;
 };
 

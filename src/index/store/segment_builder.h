@@ -26,7 +26,7 @@ struct MergePlan {
   std::vector<Input> inputs;
   // The list's other segments.
   std::vector<std::shared_ptr<const Run>> others;
-  // Tombstones that are this old at the calendar time `now` are left out, unless they still hide a row in `others`.
+  // Tombstones that are this old at the running time `now` are left out, unless they still hide a row in `others`.
   uint32_t tombstone_seconds = 0;
   uint32_t now = 0;
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "dht/store.h"
 #include "runtime/clock.h"
 
 namespace mosaic::index {
@@ -15,7 +16,7 @@ struct StoreOptions {
   // kilobytes, so that short runs reach merging and compaction.
   uint64_t log_file_bytes = uint64_t{4} << 20;
   // How long a posting's tombstone is kept, at least.
-  Duration tombstone_lifetime = 1h;
+  Duration tombstone_lifetime = dht::kDeletionsKeptFor;
   // How often every file is read through, to find damage before a search does.
   Duration scrub_interval = 24h;
 

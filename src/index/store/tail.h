@@ -10,7 +10,7 @@ class Tail final : public Run {
  public:
   Tail(dht::Key word, std::shared_ptr<const CellTree> tree, size_t expected_postings);
 
-  // `now` is in calendar seconds. REQUIRES: every earlier row with the posting's id has been superseded.
+  // `now` is in running seconds. REQUIRES: every earlier row with the posting's id has been superseded.
   void add(const Posting& posting, bool overrides, uint32_t now);
 
   // Puts the postings that have been added into cells. A merge that does not read the cells may be under way.
