@@ -22,9 +22,8 @@ class Leftovers : public testing::Test {
   }
 
   // The later publishes push the tombstones out of the log and into the files that merges rewrite.
-  void remove_all_while_down(Peer& absent) {
-    cluster.crash(absent);
-    simulation.run_for(10s);
+  void back_up_and_remove_all() {
+    backup = restored.host.disk().snapshot();
     for (Image& image : simulation.images) {
       ASSERT_EQ(simulation.world.run(users.remove(cluster.peer(0), image)), Answer::complete);
     }
@@ -33,10 +32,12 @@ class Leftovers : public testing::Test {
     publish(5);
   }
 
-  void expect_none_after_return(Peer& absent) {
-    cluster.start(absent);
+  void expect_none_after_restoring() {
+    cluster.crash(restored);
+    restored.host.disk().restore(backup);
+    cluster.start(restored);
     simulation.require_settling();
-    EXPECT_EQ(absent.node->store().totals().postings, live_postings);
+    EXPECT_EQ(restored.node->store().totals().postings, live_postings);
     simulation.require_full_recovery();
     EXPECT_EQ(simulation.checker.violation(), std::nullopt);
   }
@@ -44,24 +45,26 @@ class Leftovers : public testing::Test {
   Simulation simulation{1, {.peers = 4, .store = {.log_file_bytes = 4096}, .index = {.frozen = true}}};
   Cluster& cluster = simulation.cluster;
   Users& users = simulation.users;
+  Peer& restored = cluster.peer(3);
+  simulated::MemoryDisk::Snapshot backup;
   size_t live_postings = 0;
 };
 
-TEST_F(Leftovers, NoneComeBackWithAHolderThatWasAwayForLongerThanTombstonesLast) {
-  remove_all_while_down(cluster.peer(3));
+TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
+  back_up_and_remove_all();
   simulation.run_for(dht::kDeletionsKeptFor + 10min);
-  expect_none_after_return(cluster.peer(3));
+  expect_none_after_restoring();
 }
 
 TEST_F(Leftovers, ACalendarThatJumpsAheadExpiresNoTombstone) {
-  remove_all_while_down(cluster.peer(3));
+  back_up_and_remove_all();
   for (Peer* peer : cluster.running()) {
-    peer->host.clock().set_calendar_error(24h);
+    peer->host.clock().set_calendar_error(peer == &restored ? 0h : 24h);
     cluster.crash(*peer);
     cluster.start(*peer);
   }
   simulation.run_for(60s);
-  expect_none_after_return(cluster.peer(3));
+  expect_none_after_restoring();
 }
 
 TEST_F(Leftovers, OldCopiesAreKeptWhenThereAreNoOthers) {
