@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dht/dht.h"
+#include "dht/epochs/config.h"
 #include "dht/routing/directory.h"
 
 namespace mosaic::dht {
@@ -23,6 +24,7 @@ struct Context {
   bool store_is_intact() const { return !store_lost_data && !store_failed_at; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
+  bool has_teams() const { return directory.peer_count() >= kLeastPeersForTeams; }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }
 };

@@ -154,7 +154,11 @@ Task<> Gardener::divide_hot_words() {
   }
   for (auto& [word, heat] : hot_) {
     const uint64_t length = tools_.store.list_length(word);
-    if (now < heat.split_after || length < kLeastPostingsToSplitHot || !is_live(word)) {
+    if (length < kLeastPostingsToSplitHot || !is_live(word)) {
+      continue;
+    }
+    if (now < heat.split_after) {
+      tools_.traffic.start_sample(word);
       continue;
     }
     std::optional<std::vector<vision::Code>> sample = tools_.traffic.take_sample(word);

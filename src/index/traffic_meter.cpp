@@ -25,6 +25,8 @@ void TrafficMeter::count(Word word, const vision::Code& code) {
   ++traffic.since_update;
   if (traffic.sampling_since && traffic.sample.size() < kSampleSize) {
     traffic.sample.push_back(code);
+  } else if (traffic.sampling_since) {
+    traffic.sample[traffic.since_update % kSampleSize] = code;
   }
 }
 
@@ -51,9 +53,14 @@ double TrafficMeter::total_per_second() const {
   return total;
 }
 
-std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
+void TrafficMeter::start_sample(Word word) {
   Traffic& traffic = words_[word];
   traffic.sampling_since = traffic.sampling_since.value_or(updated_);
+}
+
+std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
+  start_sample(word);
+  Traffic& traffic = words_[word];
   if (traffic.sample.size() < (updated_ - *traffic.sampling_since < kSamplingTime ? kSampleSize : kLeastSampleSize)) {
     return std::nullopt;
   }

@@ -36,6 +36,8 @@ class TrafficMeter {
 
   // Starts to collect the codes that the word is asked for. Once there are enough, returns them and stops.
   std::optional<std::vector<vision::Code>> take_sample(Word word);
+  // Begins to keep the latest lookups, so that the sample is ready when it is wanted.
+  void start_sample(Word word);
 
  private:
   std::map<Word, Traffic> words_;

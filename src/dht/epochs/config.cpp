@@ -61,6 +61,16 @@ bool Config::lists(const PeerInfo& peer) const {
                              [&](const DiskSet& set) { return answers_for(peer, set, std::identity()).has_value(); });
 }
 
+Route Config::route() const {
+  Route route{range, epoch, peers(Role::serving)};
+  const size_t wanted = kHolders + extra_holders;
+  // Serving holders are the first members.
+  if (route.holders.size() > wanted && std::ranges::none_of(std::span(members).first(wanted), &Member::retiring)) {
+    route.holders.resize(wanted);
+  }
+  return route;
+}
+
 bool Config::is_quorum(std::span<const PeerInfo> answered) const {
   std::set<size_t> unrestarted;
   std::set<size_t> on_own_disk;

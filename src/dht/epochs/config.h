@@ -65,7 +65,8 @@ struct Config {
   const Member* first_holder() const;
   // Whether recovery may need the peer's disk.
   bool lists(const PeerInfo& peer) const;
-  Route route() const { return {range, epoch, peers(Role::serving)}; }
+  // Leaves out retiring holders once they have been replaced, so that their going is no news.
+  Route route() const;
 
   // Whether these peers' votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
   bool is_quorum(std::span<const PeerInfo> answered) const;

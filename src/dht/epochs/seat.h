@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -69,6 +70,7 @@ struct Seat {
     // The store refused one of the range's writes.
     bool unfit = false;
     uint64_t reads_since_tick = 0;
+    // What all the serving holders would get, if each got as many as this one.
     double reads_per_second = 0;
   } holding;
 
@@ -78,6 +80,11 @@ struct Seat {
   bool is_whole() const { return place && me()->role == Role::serving && !holding.damaged; }
   // Whether the range may miss this peer, which is `self`, if it goes.
   bool binds(const PeerInfo& self) const { return consented || config.seat_of(self) || config.lists(self); }
+  // Whole here, and no holder is coming or going.
+  bool is_settled() const {
+    return is_whole() && !outdated && config.count(Role::filling) == 0 &&
+           std::ranges::none_of(config.members, &Member::retiring);
+  }
   bool leads() const { return is_whole() && !outdated && config.first_holder() == me(); }
 };
 

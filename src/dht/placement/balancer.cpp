@@ -1,18 +1,14 @@
 #include "dht/placement/balancer.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "dht/common_wire.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
 
-constexpr int kShallowestDepth = 4;
-// One hot key cannot be divided, so splitting for load has to stop somewhere.
-constexpr int kExtraDepthForLoad = 3;
-constexpr size_t kMaxExtraHolders = 28;
-// The rest are shares of the mean peer's load. A range averages an eighth at each holder.
+// Shares of the mean peer's load. A range averages an eighth at each holder.
 constexpr double kHeavyRange = 0.3;
 constexpr double kHotRange = 0.7;
 constexpr double kCooledRange = 0.2;
@@ -27,17 +23,8 @@ constexpr Duration kPatience = 6s;
 // A busy peer that finds no move worth making probably has a range that is too heavy to move whole.
 constexpr int kTriesBeforeSplit = 3;
 constexpr int kLongestRestSeconds = 10;
-
-// Grows steeply, so that evening out the largest loads counts for most.
-double strain(Share share, double capacity) {
-  return capacity * (std::pow(share.data / capacity, 4) + std::pow(share.reads / capacity, 4));
-}
-
-bool is_settled(const Seat& seat) {
-  const Config& config = seat.config;
-  return seat.is_whole() && !seat.outdated && config.count(Role::filling) == 0 &&
-         std::ranges::none_of(config.members, &Member::retiring);
-}
+// Roughly, over the whole network.
+constexpr size_t kSplitsASecond = 100;
 
 // Whether the range would be spread over at least as many machines and regions with `successor` in place of `leaver`.
 bool keeps_spread(const Config& config, const PeerInfo& leaver, const PeerInfo& successor) {
@@ -53,11 +40,10 @@ bool keeps_spread(const Config& config, const PeerInfo& leaver, const PeerInfo& 
 
 }  // namespace
 
-uint8_t natural_depth(size_t peers) {
-  return std::max<int>(kShallowestDepth, std::lround(std::log2(2.0 * static_cast<double>(std::max<size_t>(peers, 1)))));
-}
-
 void Balancer::tick() {
+  if (context_.has_teams() && context_.options.balance) {
+    teams_.tick();
+  }
   if (!wants_to_shed()) {
     fruitless_tries_ = 0;
     rest_until_ = context_.now() + kPatience;
@@ -66,7 +52,7 @@ void Balancer::tick() {
   bool moving = shedding_;
   for (const auto& [first, seat] : seats_.all()) {
     moving |= seat.holds() && seat.me()->retiring;
-    if (!is_settled(seat)) {
+    if (!seat.is_settled()) {
       continue;
     }
     movable.push_back(&seat);
@@ -81,11 +67,12 @@ void Balancer::tick() {
 
 std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   const Config& config = seat.config;
-  const int natural = natural_depth(context_.directory.peer_count());
-  if (config.range.depth < natural) {
+  const size_t peers = context_.directory.peer_count();
+  // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
+  if (config.range.depth < natural_depth(peers) && context_.runtime.random.below(1 + (peers / kSplitsASecond)) == 0) {
     return Wish{.split = true};
   }
-  if (!context_.options.balance) {
+  if (!context_.options.balance || context_.has_teams()) {
     return std::nullopt;
   }
   const Share share = loads_.share(seat);
@@ -93,10 +80,10 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   if (config.extra_holders > 0 && share.reads < kCooledRange) {
     return Wish{.extra_holders = config.extra_holders / 2};
   }
-  if (share.reads > kHotRange && may_split_for_load(config)) {
+  if (share.reads > kHotRange && may_split_for_load(config, peers)) {
     return Wish{.split = true};
   }
-  const size_t most = std::min(kHolders + kMaxExtraHolders, context_.directory.peer_count());
+  const size_t most = std::min(kHolders + kMaxExtraHolders, peers);
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
   if (share.reads > kHotRange && share.data < 1 && holders < most && holders == kHolders + config.extra_holders) {
     return Wish{.extra_holders = std::min(most, holders + (holders / 2)) - kHolders};
@@ -104,16 +91,12 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   return std::nullopt;
 }
 
-bool Balancer::may_split_for_load(const Config& config) const {
-  return config.extra_holders == 0 &&
-         config.range.depth < natural_depth(context_.directory.peer_count()) + kExtraDepthForLoad;
-}
-
 void Balancer::split_heaviest() {
   const Seat* heaviest = nullptr;
   double heaviest_share = kHeavyRange;
   for (const auto& [first, seat] : seats_.all()) {
-    if (is_settled(seat) && may_split_for_load(seat.config) && loads_.share(seat).largest() > heaviest_share) {
+    if (seat.is_settled() && may_split_for_load(seat.config, context_.directory.peer_count()) &&
+        loads_.share(seat).largest() > heaviest_share) {
       heaviest = &seat;
       heaviest_share = loads_.share(seat).largest();
     }
@@ -127,7 +110,8 @@ double Balancer::own_share() const { return loads_.share(loads_.own()).largest()
 
 bool Balancer::wants_to_shed() const {
   const double own = own_share();
-  const bool uneven = own > kBusyPeer || (own > 1 && loads_.idlest() < kIdlePeer);
+  const bool uneven = context_.has_teams() ? own > kSwampedPeer && loads_.team().size() < kHolders - 1
+                                           : own > kBusyPeer || (own > 1 && loads_.idlest() < kIdlePeer);
   return context_.store.room_bytes() == 0 || (context_.options.balance && uneven);
 }
 
@@ -151,6 +135,9 @@ double Balancer::gain(const Seat& seat, const wire::Offer& offer) const {
 
 Task<> Balancer::shed(Config config) {
   shedding_ = true;
+  if (context_.has_teams()) {
+    co_await loads_.resample();
+  }
   const std::vector<wire::Offer> offers = co_await loads_.ask_near(config, {});
 
   // A peer's ranges lie close together on the ring, so the offers for one of them will do for the others.
@@ -161,7 +148,7 @@ Task<> Balancer::shed(Config config) {
       const PeerInfo peer = from_wire(offer.peer());
       const std::optional<size_t> its_seat = seat.config.seat_of(peer);
       // The slack keeps a range from moving to a peer that it would fill.
-      if (!is_settled(seat) || offer.settling() || (its_seat && seat.config.members[*its_seat].holds()) ||
+      if (!seat.is_settled() || offer.settling() || (its_seat && seat.config.members[*its_seat].holds()) ||
           static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(seat).bytes ||
           !keeps_spread(seat.config, context_.self, peer)) {
         continue;

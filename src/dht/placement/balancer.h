@@ -1,17 +1,15 @@
 #pragma once
 
-#include "dht/placement/steward.h"
+#include "dht/placement/team_balancer.h"
 
 namespace mosaic::dht {
 
-// The depth that gives a network of this size about two ranges for each peer.
-uint8_t natural_depth(size_t peers);
-
 // Splits ranges as the network grows, moves them from busy or full peers to idle ones, and gives hot ones more holders.
+// In a large network it leaves that to `TeamBalancer`, unless this peer is full or in no team.
 class Balancer {
  public:
   Balancer(Context& context, Seats& seats, Loads& loads, Steward& steward)
-      : context_(context), seats_(seats), loads_(loads), steward_(steward) {}
+      : context_(context), seats_(seats), loads_(loads), steward_(steward), teams_(context, seats, loads, steward) {}
 
   // Call it about once a second.
   void tick();
@@ -19,7 +17,6 @@ class Balancer {
  private:
   // For the first holder: the change of shape that the range needs, if any.
   std::optional<Wish> reshape(const Seat& seat) const;
-  bool may_split_for_load(const Config& config) const;
   void split_heaviest();
   double own_share() const;
   bool wants_to_shed() const;
@@ -31,6 +28,7 @@ class Balancer {
   Seats& seats_;
   Loads& loads_;
   Steward& steward_;
+  TeamBalancer teams_;
   bool shedding_ = false;
   Time rest_until_{};
   int fruitless_tries_ = 0;

@@ -71,6 +71,15 @@ void Draft::release(size_t member) {
   slot.retiring = false;
 }
 
+void Draft::hand_over(const std::vector<PeerInfo>& team) {
+  for (size_t member = 0; member < slots_.size(); ++member) {
+    retire(member, std::ranges::count(team, slots_[member].peer.id, &PeerInfo::id) == 0);
+  }
+  std::vector<Candidate> candidates;
+  std::ranges::transform(team, std::back_inserter(candidates), [](const PeerInfo& peer) { return Candidate{peer}; });
+  recruit(candidates);
+}
+
 void Draft::set_extra_holders(size_t count) {
   extra_holders_ = count;
   for (auto slot = slots_.rbegin(); staying_holders() > wanted_holders(); ++slot) {
@@ -233,6 +242,20 @@ std::vector<bool> Draft::choose_voters() const {
   return votes;
 }
 
+void Draft::put_successors_first(std::vector<Member>& members) const {
+  const auto serving = std::span(members).first(std::ranges::count(members, Role::serving, &Member::role));
+  const auto retiring = static_cast<size_t>(std::ranges::count_if(serving, &Member::retiring));
+  if (retiring == 0 || serving.size() - retiring < wanted_holders()) {
+    return;
+  }
+  const bool changes_team = retiring > 1 && serving.front().retiring;
+  // The same peer then leads all of a team's ranges, whichever filled first.
+  const std::vector<Member> before(serving.begin(), serving.end());
+  std::ranges::sort(serving, {}, [&](const Member& member) {
+    return std::tuple(member.retiring, changes_team ? member.peer.id : PeerId{}, std::ranges::find(before, member));
+  });
+}
+
 std::optional<Config> Draft::finish() const {
   Config next = current_;
   next.members.clear();
@@ -247,6 +270,7 @@ std::optional<Config> Draft::finish() const {
       }
     }
   }
+  put_successors_first(next.members);
   if (next == current_) {
     return std::nullopt;
   }

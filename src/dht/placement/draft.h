@@ -35,6 +35,8 @@ class Draft {
   void retire(size_t member, bool retiring);
   // A retiring holder lets go, and stays on as a witness if one is needed.
   void release(size_t member);
+  // These peers are to be the holders, and the others serve until they do.
+  void hand_over(const std::vector<PeerInfo>& team);
   void set_extra_holders(size_t count);
 
   // Whether `recruit` could improve the draft.
@@ -73,6 +75,7 @@ class Draft {
   Slot& seat(const PeerInfo& peer);
   void add_holder(const PeerInfo& peer);
   std::vector<bool> choose_voters() const;
+  void put_successors_first(std::vector<Member>& members) const;
 
   Config current_;
   Epoch epoch_;

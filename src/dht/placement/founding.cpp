@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "dht/common_wire.h"
-#include "dht/placement/balancer.h"
 #include "dht/placement/draft.h"
+#include "dht/placement/shape.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -22,12 +21,48 @@ constexpr int kTellRounds = 10;
 constexpr size_t kToldAtOnce = 256;
 constexpr size_t kWindow = 48;
 constexpr size_t kWidestWindow = 512;
+constexpr size_t kTeamsForEachLeftOut = kLeastPeersForTeams / kHolders;
 
-template <typename Label>
-size_t distinct(const std::vector<PeerInfo>& peers, Label label) {
-  std::set<uint32_t> labels;
-  std::ranges::transform(peers, std::inserter(labels, labels.end()), label);
-  return labels.size();
+// Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to teams of
+// four. A small network that does not divide by four has each peer in several teams, to keep the load even.
+// REQUIRES: the roster is in ring order.
+std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
+  const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
+  const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
+  const size_t count =
+      roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
+  std::map<PeerId, double> joined;
+  std::vector<Config> teams;
+  std::vector<Config> apart;
+  std::vector<PeerInfo> window;
+  for (size_t team = 0; team < count; ++team) {
+    const size_t start = team * roster.size() / count;
+    // Peers that were passed over, for their machine or region, stay candidates for a while.
+    const PeerId oldest = roster[start - std::min(start, kWindow)].id;
+    std::erase_if(window, [&](const PeerInfo& peer) {
+      return joined[peer.id] > 0 || peer.id >= roster[start].id || peer.id < oldest;
+    });
+    for (size_t at = start; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
+      window.push_back(roster[at % roster.size()]);
+      if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
+          distinct(window, &PeerInfo::region) >= regions) {
+        break;
+      }
+    }
+    std::vector<Candidate> candidates;
+    std::ranges::transform(window, std::back_inserter(candidates),
+                           [&](const PeerInfo& peer) { return Candidate{peer, joined[peer.id]}; });
+    teams.push_back(Draft::found({}, candidates));
+    bool overlaps = false;
+    for (const PeerInfo& holder : teams.back().peers(Role::serving)) {
+      overlaps |= joined[holder.id]++ > 0;
+    }
+    if (!overlaps) {
+      apart.push_back(teams.back());
+    }
+  }
+  // A few peers left over are better as spares than in a team with one that would then carry double.
+  return apart.size() >= count - (count / kTeamsForEachLeftOut) ? apart : teams;
 }
 
 Task<bool> tell(Context& context, transport::Contact contact, std::string configs) {
@@ -91,39 +126,22 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
 
 std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
   std::ranges::sort(roster, {}, &PeerInfo::id);
-  const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
-  const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
+  std::vector<Config> teams = form_teams(roster);
   const uint8_t depth = natural_depth(roster.size());
   const uint64_t ranges = uint64_t{1} << depth;
-  // Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to groups
-  // of four. A small network that does not divide by four has each peer in several groups, to keep the load even.
-  const size_t groups =
-      roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
-  std::map<PeerId, double> held;
   std::vector<Config> configs;
-  for (size_t group = 0; group < groups; ++group) {
-    std::vector<PeerInfo> window;
-    for (size_t at = group * roster.size() / groups; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
-      window.push_back(roster[at % roster.size()]);
-      if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
-          distinct(window, &PeerInfo::region) >= regions) {
-        break;
-      }
-    }
-    std::vector<Candidate> candidates;
-    std::ranges::transform(window, std::back_inserter(candidates),
-                           [&](const PeerInfo& peer) { return Candidate{peer, held[peer.id]}; });
-    Config config = Draft::found({}, candidates);
+  for (size_t team = 0; team < teams.size(); ++team) {
+    Config& config = teams[team];
     const std::span holders = std::span(config.members).first(config.holder_count());
-    while (configs.size() < (group + 1) * ranges / groups) {
+    if (roster.size() >= kLeastPeersForTeams) {
+      std::ranges::sort(holders, {}, [](const Member& holder) { return holder.peer.id; });
+    }
+    while (configs.size() < (team + 1) * ranges / teams.size()) {
       config.range = {Key{uint64_t{configs.size()} << (64 - depth)}, depth};
       configs.push_back(config);
       // With one first holder a team passes on one batch instead of four. A small network needs all four's processors.
       if (roster.size() < kLeastPeersForTeams) {
         std::ranges::rotate(holders, holders.begin() + 1);
-      }
-      for (const Member& holder : holders) {
-        ++held[holder.peer.id];
       }
     }
   }

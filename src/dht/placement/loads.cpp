@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
+#include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/epochs/leases.h"
 #include "dht/gather.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
@@ -14,11 +16,15 @@ using Seconds = std::chrono::duration<double>;
 
 // What an empty range counts for, so that ranges spread out before there is any data.
 constexpr double kBytesOfEmptyRange = 128 * 1024;
+// Teams start with equal numbers of ranges, and need less of that.
+constexpr double kBytesOfEmptyRangeInTeams = 8 * 1024;
 // Below these rates, for the network and for one peer, reads are not worth moving data for.
 constexpr double kNetworkReadsWorthBalancing = 3000;
 constexpr double kPeerReadsWorthBalancing = 5;
 // Read rates are averaged for long enough to count this many at the mean peer, or they would be mostly noise.
 constexpr double kReadsToAverage = 1000;
+// Teams tolerate more unevenness, and so more noise. Their peers get few reads, and would take minutes to count more.
+constexpr double kReadsToAverageInTeams = 150;
 constexpr Seconds kShortestReadMemory = 6s;
 constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
@@ -27,9 +33,17 @@ constexpr Duration kReservation = 1s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
 constexpr size_t kNeighbourhood = 48;
 constexpr size_t kWidestNeighbourhood = 1024;
-constexpr size_t kCandidatesAsked = 12;
+constexpr size_t kPeersResampled = 24;
+
+double holders_sharing_reads(const Seat& seat) {
+  return static_cast<double>(std::max<size_t>(seat.config.count(Role::serving), 1));
+}
 
 }  // namespace
+
+double strain(Share share, double capacity) {
+  return capacity * (std::pow(share.data / capacity, 4) + std::pow(share.reads / capacity, 4));
+}
 
 Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
   own_.set_capacity(static_cast<float>(context.options.capacity));
@@ -41,12 +55,13 @@ Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats),
 }
 
 Load Loads::of(const Seat& seat) const {
-  return {static_cast<double>(context_.store.bytes_in(seat.config.range)), seat.holding.reads_per_second};
+  return {static_cast<double>(context_.store.bytes_in(seat.config.range)),
+          seat.holding.reads_per_second / holders_sharing_reads(seat)};
 }
 
 Share Loads::share(const wire::Load& load) const {
-  return {(load.bytes() + (load.ranges() * kBytesOfEmptyRange)) /
-              (mean_.bytes() + (std::max(mean_ranges_, 1.0) * kBytesOfEmptyRange)),
+  const double empty = context_.has_teams() ? kBytesOfEmptyRangeInTeams : kBytesOfEmptyRange;
+  return {(load.bytes() + (load.ranges() * empty)) / (mean_.bytes() + (std::max(mean_ranges_, 1.0) * empty)),
           load.reads_per_second() / typical_reads()};
 }
 
@@ -78,17 +93,20 @@ void Loads::tick() {
 }
 
 void Loads::measure_own(Duration elapsed) {
-  const Seconds memory = std::max(kShortestReadMemory, Seconds(kReadsToAverage / typical_reads()));
-  const double weight = 1 - std::exp(-Seconds(elapsed) / memory);
+  const double reads_to_average = context_.has_teams() ? kReadsToAverageInTeams : kReadsToAverage;
   Load total;
   uint32_t ranges = 0;
   for (auto& [first, seat] : seats_.all()) {
     Seat::Holding& holding = seat.holding;
+    // A hot range is soon counted, so it also soon shows that it has cooled.
+    const double counting_rate = std::max(typical_reads(), holding.reads_per_second / holders_sharing_reads(seat));
+    const Seconds memory = std::max(kShortestReadMemory, Seconds(reads_to_average / counting_rate));
     if (seat.holds() && elapsed > 0s) {
+      const double weight = 1 - std::exp(-Seconds(elapsed) / memory);
       const double rate = static_cast<double>(std::exchange(holding.reads_since_tick, 0)) / Seconds(elapsed).count();
-      holding.reads_per_second += weight * (rate - holding.reads_per_second);
+      holding.reads_per_second += weight * ((rate * holders_sharing_reads(seat)) - holding.reads_per_second);
       total.bytes += of(seat).bytes;
-      total.reads_per_second += holding.reads_per_second;
+      total.reads_per_second += of(seat).reads_per_second;
       ++ranges;
     }
     // A new range's reads take a while to show in the rate.
@@ -128,6 +146,50 @@ void Loads::heard(Address from, const wire::Load& load) {
   }
 }
 
+size_t Loads::spares_heard() const {
+  return std::ranges::count(samples_, 0U, [](const auto& entry) { return entry.second.load.ranges(); });
+}
+
+std::optional<wire::Load> Loads::last_heard(const PeerInfo& peer) const {
+  const auto found = samples_.find(peer.address);
+  return found != samples_.end() ? std::optional(found->second.load) : std::nullopt;
+}
+
+std::vector<PeerInfo> Loads::team() const {
+  std::map<PeerId, std::pair<int, PeerInfo>> shared;
+  for (const auto& [first, seat] : seats_.all()) {
+    for (const Member& member : seat.config.members) {
+      if (seat.holds() && !seat.outdated && member.holds() && !member.retiring && member.peer.id != context_.self.id) {
+        auto& [ranges, peer] = shared[member.peer.id];
+        ++ranges;
+        peer = member.peer;
+      }
+    }
+  }
+  std::vector<PeerInfo> mates;
+  for (const auto& [ranges, peer] : shared | std::views::values) {
+    // A larger peer is in several teams.
+    if (const std::optional<wire::Load> load = last_heard(peer);
+        load && 2.0 * ranges * std::max(1.0F, load->capacity()) > load->ranges()) {
+      mates.push_back(peer);
+    }
+  }
+  std::ranges::sort(mates, std::greater(),
+                    [&](const PeerInfo& mate) { return std::pair(shared[mate.id].first, mate.id); });
+  mates.resize(std::min(mates.size(), kHolders - 1));
+  mates.push_back(context_.self);
+  return mates;
+}
+
+Task<> Loads::resample() {
+  const Time stale = context_.now() - (2 * kHeartbeatInterval);
+  if (const std::vector<wire::Offer> offers = co_await ask(context_.directory.random_peers(kPeersResampled));
+      !offers.empty()) {
+    std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken < stale; });
+    average_samples();
+  }
+}
+
 Task<> Loads::sample(PeerInfo peer) {
   const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), 2s);
   if (offered && offered->can_vote()) {
@@ -155,16 +217,21 @@ wire::Offer Loads::offer(bool reserve) {
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;
   }
+  if (const std::vector<PeerInfo> mates = context_.has_teams() ? team() : std::vector<PeerInfo>();
+      mates.size() == kHolders) {
+    for (const PeerInfo& mate : mates) {
+      *offer.add_team() = to_wire(mate);
+    }
+  }
   return offer;
 }
 
-std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::vector<PeerId>& excluded) {
+std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::vector<PeerId>& excluded,
+                                               size_t wanted) {
   std::vector<PeerInfo> near;
   for (size_t count = kNeighbourhood; count <= kWidestNeighbourhood; count *= 4) {
     near = context_.directory.peers_near(config.range.first, count);
-    std::set<uint32_t> machines;
-    std::ranges::transform(near, std::inserter(machines, machines.end()), &PeerInfo::machine);
-    if (machines.size() >= kVoters || near.size() < count) {
+    if (distinct(near, &PeerInfo::machine) >= kVoters || near.size() < count) {
       break;
     }
   }
@@ -179,7 +246,7 @@ std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::
   const auto take_new = [&](auto label) {
     for (const PeerInfo& peer : near) {
       const auto is_like = [&](const PeerInfo& other) { return std::invoke(label, other) == std::invoke(label, peer); };
-      if (chosen.size() < kCandidatesAsked && std::ranges::none_of(chosen, is_like)) {
+      if (chosen.size() < wanted && std::ranges::none_of(chosen, is_like)) {
         chosen.push_back(peer);
       }
     }
@@ -190,9 +257,13 @@ std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::
   return chosen;
 }
 
-Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId> excluded) {
+Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId> excluded, size_t count) {
+  return ask(choose_candidates(config, excluded, count));
+}
+
+Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
   std::vector<transport::Contact> contacts;
-  std::ranges::transform(choose_candidates(config, excluded), std::back_inserter(contacts), &PeerInfo::contact);
+  std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   // Dead peers are likely among them, so a large sample does not wait for its last few.
   const size_t enough = contacts.size() - (contacts.size() / 6);
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
@@ -205,11 +276,12 @@ Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId
   co_return offers;
 }
 
-Task<bool> Loads::reserve(PeerInfo peer) {
+Task<std::optional<wire::Offer>> Loads::reserve(PeerInfo peer) {
   wire::OfferRequest request;
   request.set_reserve(true);
   const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request, kOfferTimeout);
-  co_return offered && !offered->settling();
+  co_return offered && offered->can_vote() && !offered->settling() && offered->load().capacity() > 0 ? offered
+                                                                                                     : std::nullopt;
 }
 
 }  // namespace mosaic::dht

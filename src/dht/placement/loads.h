@@ -18,6 +18,9 @@ struct Share {
   Share operator*(double factor) const { return {data * factor, reads * factor}; }
 };
 
+// Grows steeply, so that evening out the largest loads counts for most.
+double strain(Share share, double capacity);
+
 // Measures this peer's load, samples other peers', and trades offers to take on ranges.
 class Loads {
  public:
@@ -36,11 +39,19 @@ class Loads {
   Share share(const Seat& seat) const;
   // The lowest share for its capacity among the sampled peers.
   double idlest() const { return idlest_; }
+  // How many of them hold nothing.
+  size_t spares_heard() const;
+
+  // Replaces the older samples by new ones from random peers.
+  Task<> resample();
+  std::optional<wire::Load> last_heard(const PeerInfo& peer) const;
+  // This peer, and up to three others that hold most of their ranges together with it.
+  std::vector<PeerInfo> team() const;
 
   // Offers from the range's witnesses and from some of the peers near it, apart from `excluded`.
-  Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded);
-  // Claims a peer for one balancing move, so that several busy peers do not all choose it.
-  Task<bool> reserve(PeerInfo peer);
+  Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded, size_t count = 12);
+  // Claims a peer for one balancing move, so that several busy peers do not all choose it. Nothing if it is taken.
+  Task<std::optional<wire::Offer>> reserve(PeerInfo peer);
 
  private:
   struct Sample {
@@ -54,7 +65,8 @@ class Loads {
   void average_samples();
   Task<> sample(PeerInfo peer);
   wire::Offer offer(bool reserve);
-  std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded);
+  std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded, size_t wanted);
+  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers);
 
   Context& context_;
   Seats& seats_;

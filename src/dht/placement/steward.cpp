@@ -25,14 +25,14 @@ constexpr Duration kDeadVoterPause = 4s;
 constexpr Duration kMissingVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
 
-wire::Successors halves_of(Config config) {
+wire::Successors halves_of(Config config, bool keep_first_holder) {
   wire::Successors halves;
   ++config.epoch;
   for (const Range half : {config.range.lower_half(), config.range.upper_half()}) {
     config.range = half;
     *halves.add_configs() = to_wire(config);
     // So that the two halves' writes go through different peers.
-    std::ranges::rotate(config.members.begin(), config.members.begin() + 1,
+    std::ranges::rotate(config.members.begin(), config.members.begin() + (keep_first_holder ? 0 : 1),
                         config.members.begin() + static_cast<ptrdiff_t>(config.count(Role::serving)));
   }
   return halves;
@@ -191,7 +191,7 @@ Task<std::optional<wire::Successors>> Steward::plan(Config config, Wish wish, st
   const bool healthy =
       !draft.finish() && config.count(Role::serving) == draft.staying_holders() && !draft.any_filling();
   if (healthy && wish.split) {
-    co_return halves_of(config);
+    co_return halves_of(config, context_.has_teams());
   }
   if (healthy && wish.extra_holders) {
     draft.set_extra_holders(*wish.extra_holders);
@@ -199,6 +199,9 @@ Task<std::optional<wire::Successors>> Steward::plan(Config config, Wish wish, st
   if (healthy && wish.successor) {
     draft.retire(*seat->place, true);
     draft.recruit({&*wish.successor, 1});
+  }
+  if (healthy && !wish.team.empty()) {
+    draft.hand_over(wish.team);
   }
   const bool must_go = seat->holds() && (context_.leaving || seat->holding.unfit);
   if (must_go) {

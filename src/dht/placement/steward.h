@@ -15,6 +15,8 @@ namespace mosaic::dht {
 struct Wish {
   // Takes this peer's place as a holder.
   std::optional<Candidate> successor;
+  // Takes the place of all the holders.
+  std::vector<PeerInfo> team;
   std::optional<size_t> extra_holders;
   bool split = false;
 };

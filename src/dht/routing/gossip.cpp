@@ -44,11 +44,15 @@ struct Period {
   Duration for_each_peer;
   Duration least;
   Duration most;
+  // Up to this size it stays at its least.
+  int64_t few_peers = 0;
 
-  Duration at(size_t peers) const { return std::clamp(for_each_peer * static_cast<int64_t>(peers), least, most); }
+  Duration at(size_t peers) const {
+    return std::clamp(for_each_peer * (static_cast<int64_t>(peers) - few_peers), least, most);
+  }
 };
 
-constexpr Period kNewsGap{1ms, 20ms, 2s};
+constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
 constexpr Period kRotation{500ms, 10s, 300s};
 constexpr Period kLongShot{50ms, 2s, 60s};
 

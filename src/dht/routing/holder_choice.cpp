@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "dht/epochs/config.h"
 #include "dht/routing/peer_table.h"
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
@@ -111,6 +112,12 @@ void HolderChoice::list_options(Group& group) {
     return candidates_[option.candidate].expected > quickest + (quickest / 4) + kSlack;
   };
   options_.erase(std::remove_if(options_.begin() + group.first_option, options_.end(), slower), options_.end());
+  // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
+  if (holders.size() > kHolders && directory_.peer_count() >= kLeastPeersForTeams &&
+      options_.size() > group.first_option) {
+    options_[group.first_option] = options_[group.first_option + random_.below(options_.size() - group.first_option)];
+    options_.resize(group.first_option + 1);
+  }
   group.option_count = options_.size() - group.first_option;
   for (const Option option : options(group)) {
     candidates_[option.candidate].open_reads += group.reads;

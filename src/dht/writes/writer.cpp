@@ -75,7 +75,7 @@ Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int att
   std::vector<Task<WriteResult>> deliveries;
   std::vector<Parcel> parcels = pack(batch);
   for (Parcel& parcel : parcels) {
-    parcel.patient = attempt == 0 && parcels.size() > kParcelsInAWave;
+    parcel.patient = attempt == 0 && !options.background && parcels.size() > kParcelsInAWave;
     const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
     deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
   }

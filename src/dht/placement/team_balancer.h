@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/placement/steward.h"
+
+namespace mosaic::dht {
+
+// Balancing in a large network, where each peer that shares a range with this one costs heartbeats and batches of its
+// own. A range's first holder moves it from one team of four to another in one go: away from a busy team, or because a
+// repair has left it with holders that are no team. Peers that hold nothing mend teams, and form new ones.
+class TeamBalancer {
+ public:
+  TeamBalancer(Context& context, Seats& seats, Loads& loads, Steward& steward)
+      : context_(context), seats_(seats), loads_(loads), steward_(steward) {}
+
+  // Call it about once a second.
+  void tick();
+
+ private:
+  // Peers with what is known of their loads. The first stands for those whose loads are not known.
+  struct Team {
+    std::vector<PeerInfo> peers;
+    std::vector<wire::Load> loads;
+    // It is this peer's own, or would be.
+    bool is_own = false;
+  };
+  struct Move {
+    Config config;
+    Team to;
+    double worth = 0;
+  };
+
+  // The settled ranges that this peer leads.
+  std::vector<const Seat*> led() const;
+  Team own_team() const;
+  // The most that any of the team would carry with `extra` on top, for its capacity.
+  Share busiest(const Team& team, Share extra = {}) const;
+  bool is_stray(const Seat& seat) const;
+  // Notes since when reads have been uneven, and strays have been about.
+  void watch();
+  bool is_overloaded() const;
+  bool is_spare(const wire::Load& load) const;
+  std::optional<size_t> fitting_extra_holders(const Seat& seat) const;
+  // The same, once that has lasted.
+  std::optional<size_t> wanted_extra_holders(const Seat& seat) const;
+  bool has_work() const;
+
+  Task<> work();
+  Task<bool> reshape_or_move();
+  std::vector<Team> teams_among(const std::vector<wire::Offer>& offers) const;
+  // Zero or less if the move should not be made.
+  double worth(const Seat& seat, const Team& to) const;
+  Task<bool> make(Move move);
+
+  Context& context_;
+  Seats& seats_;
+  Loads& loads_;
+  Steward& steward_;
+  bool working_ = false;
+  Time rest_until_{};
+  Duration rest_{};
+  std::optional<Time> strays_since_;
+  std::optional<Time> reads_high_since_;
+  // The ranges that are too hot for their holders, or too cool for their extra ones.
+  std::map<Range, Time> misfit_since_;
+  // What this peer held when it last saw that change sharply.
+  double steady_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,180 @@
+// Networks that are large enough to keep their ranges with teams of four.
+#include <ranges>
+
+#include "dht/placement/draft.h"
+#include "dht/placement/founding.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr size_t kPeers = 112;
+constexpr size_t kMachines = 16;
+
+std::vector<RangeStatus> held_by(const TestPeer& peer) {
+  std::vector<RangeStatus> ranges = peer.dht().status().ranges;
+  std::erase_if(ranges, [](const RangeStatus& range) { return range.role != "serving"; });
+  return ranges;
+}
+
+// Peers that share ranges with more than three others.
+size_t count_scattered(TestNetwork& network) {
+  return std::ranges::count_if(network.live(), [](const TestPeer* peer) {
+    std::set<PeerId> holders;
+    for (const RangeStatus& range : held_by(*peer)) {
+      std::ranges::transform(range.serving, std::inserter(holders, holders.end()), &PeerInfo::id);
+    }
+    return holders.size() > kHolders;
+  });
+}
+
+uint64_t epochs_decided(TestNetwork& network) {
+  uint64_t total = 0;
+  for (const TestPeer* peer : network.live()) {
+    total += peer->dht().status().epochs_decided;
+  }
+  return total;
+}
+
+// Gives each range of the peer five times as much as the others get.
+void overload(TestNetwork& network, const TestPeer& peer) {
+  network.put_many(1000, 10'000);
+  for (const RangeStatus& range : held_by(peer)) {
+    for (uint64_t i = 0; i < 16; ++i) {
+      ASSERT_TRUE(
+          network.put(network.peers[0], Key{static_cast<uint64_t>(range.range.first) + i}, std::string(10'000, '.')));
+    }
+  }
+}
+
+TestPeer& leader_of_first_range(TestNetwork& network) { return *network.holders(Key{}).front(); }
+
+TEST(Teams, FoundingPutsEachPeerInOneTeamWithOneFirstHolder) {
+  simulated::SeededRandom random(1);
+  std::vector<PeerInfo> roster;
+  roster.reserve(6000);
+  for (uint32_t i = 0; i < 6000; ++i) {
+    roster.push_back({PeerId{random()}, Incarnation{random()}, {i, 1}, i % 100, 0});
+  }
+  std::map<PeerId, std::vector<PeerInfo>> teams;
+  for (const Config& config : deal_ranges(roster)) {
+    const std::vector<PeerInfo> holders = config.peers(Role::serving);
+    for (const PeerInfo& holder : holders) {
+      ASSERT_EQ(teams.try_emplace(holder.id, holders).first->second, holders);
+    }
+  }
+  EXPECT_GE(teams.size(), 5990);
+}
+
+TEST(Teams, AHandOverChangesTheRouteToTheNewTeamBeforeTheOldOneGoes) {
+  std::vector<Candidate> founders;
+  std::vector<PeerInfo> team;
+  for (uint32_t i = 1; i <= 11; ++i) {
+    const PeerInfo peer{PeerId{i}, Incarnation{i}, {i, 1}, i, 0};
+    i <= 7 ? founders.push_back({peer}) : team.push_back(peer);
+  }
+  Config config = Draft::found({}, founders);
+  const std::vector<PeerInfo> old_team = config.route().holders;
+  Draft handing(config);
+  handing.hand_over(team);
+  config = handing.finish().value();
+  EXPECT_EQ(config.route().holders, old_team);
+  for (const PeerInfo& filled : std::views::reverse(team)) {
+    EXPECT_EQ(config.first_holder()->peer, old_team.front());
+    Draft promoting(config);
+    promoting.promote(config.place_of(filled.incarnation).value());
+    config = promoting.finish().value();
+  }
+  EXPECT_EQ(config.count(Role::serving), 8);
+  EXPECT_EQ(config.route().holders, team);
+  EXPECT_EQ(config.first_holder()->peer, team.front());
+}
+
+TEST(Teams, ABusyTeamHandsWholeRangesToOthers) {
+  TestNetwork network(kPeers, kMachines);
+  const TestPeer& busy = leader_of_first_range(network);
+  const size_t before = held_by(busy).size();
+  overload(network, busy);
+  network.world.run_for(120s);
+  network.settle();
+  EXPECT_LE(held_by(busy).size(), before / 2);
+  EXPECT_EQ(count_scattered(network), 0);
+  network.expect_nothing_lost();
+}
+
+TEST(Teams, CrashesOnBothSidesOfAHandOverLoseNothing) {
+  TestNetwork network(kPeers, kMachines);
+  TestPeer& busy = leader_of_first_range(network);
+  overload(network, busy);
+  std::vector<PeerInfo> filling;
+  for (const Time until = network.world.now() + 60s; filling.size() < kHolders;) {
+    ASSERT_LT(network.world.now(), until);
+    network.world.run_for(200us);
+    for (const RangeStatus& range : held_by(busy)) {
+      filling = range.filling.empty() ? filling : range.filling;
+    }
+  }
+  busy.kill();
+  std::ranges::find(network.peers, filling.front().address, [](const TestPeer& peer) {
+    return peer.host.address();
+  })->kill();
+  network.world.run_for(30s);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Teams, TeamsFormAgainAfterAMachineIsLost) {
+  TestNetwork network(kPeers, kMachines);
+  network.put_many(200);
+  for (size_t i = 5; i < kPeers; i += kMachines) {
+    network.peers[i].kill();
+  }
+  network.settle();
+  ASSERT_GT(count_scattered(network), 30);
+  network.world.run_for(240s);
+  EXPECT_LE(count_scattered(network), 8);
+  network.expect_nothing_lost();
+}
+
+TEST(Teams, NewcomersFormTeamsAndTakeTheirShare) {
+  TestNetwork network(kPeers, kMachines);
+  network.put_many(200);
+  while (network.peers.size() < kPeers * 3 / 2) {
+    network.add();
+  }
+  network.world.run_for(180s);
+  network.settle();
+  const auto holds_some = [](const TestPeer& peer) { return held_by(peer).size() >= 3; };
+  EXPECT_GE(std::count_if(network.peers.begin() + kPeers, network.peers.end(), holds_some), kPeers * 3 / 8);
+  EXPECT_LE(count_scattered(network), 8);
+  network.expect_nothing_lost();
+}
+
+TEST(Teams, ABurstOfReadsMovesNothing) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(10s);
+  const uint64_t before = epochs_decided(network);
+  for (const Time until = network.world.now() + 8s; network.world.now() < until;) {
+    // Half go to a sixteenth of the ring.
+    const uint64_t key = network.world.random()() >> (4 * network.world.random().below(2));
+    ASSERT_EQ(network.get(network.peers[network.world.random().below(kPeers)], Key{key}), "");
+  }
+  network.world.run_for(60s);
+  EXPECT_EQ(epochs_decided(network), before);
+}
+
+TEST(Teams, AKeyThatStaysHotGainsHoldersAndLosesThemWhenItCools) {
+  constexpr Key kHot{42};
+  TestNetwork network(kPeers, kMachines);
+  ASSERT_TRUE(network.put(network.peers[0], kHot, "popular"));
+  for (const Time until = network.world.now() + 45s; network.world.now() < until;) {
+    ASSERT_EQ(network.get(network.peers[network.world.random().below(kPeers)], kHot), "popular");
+    network.world.run_for(1ms);
+  }
+  EXPECT_GE(network.holders(kHot).size(), 9);
+  network.world.run_for(180s);
+  EXPECT_EQ(network.holders(kHot).size(), 4);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
