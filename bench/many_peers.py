@@ -1,6 +1,6 @@
 """What each peer costs when many real processes share one machine: idle, searching and publishing.
 
-PYTHONPATH=scripts python3 bench/many_peers.py [--peers 1000] [--images-each 3]
+PYTHONPATH=scripts python3 bench/many_peers.py [--peers 1000] [--images-each 3] [--seconds 15]
 """
 
 import argparse
@@ -42,6 +42,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--peers", type=int, default=1000)
     parser.add_argument("--images-each", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=15, help="of each of the two mixed loads")
     arguments = parser.parse_args()
     peers, images = arguments.peers, arguments.peers * arguments.images_each
     machines = max(7, peers // PEERS_ON_A_MACHINE)
@@ -54,25 +55,28 @@ def main() -> None:
             return network.load("--images", images, "--duration", seconds, *rates)
 
         preload = network.load("preload", "--images", images, "--concurrency", peers // 4)
-        time.sleep(40)  # for the splits and moves that follow
+        time.sleep(20)  # for the splits and moves that follow
         words = network.peers[0].status()["vocabulary"]["words"]
         print(f"{images} images took {preload['seconds']:.1f} s; {words} words", flush=True)
 
-        before = wake_ups(network)
-        time.sleep(10)
-        woken = (wake_ups(network) - before) / 10 / peers
-        print(f"an idle peer, each second: {woken:.1f} wake-ups, {cost(run(0, 0, 10), 'peer_second')}", flush=True)
+        before, since = wake_ups(network), time.monotonic()
+        time.sleep(3)
+        woken = (wake_ups(network) - before) / (time.monotonic() - since) / peers
+        print(f"an idle peer, each second: {woken:.1f} wake-ups, {cost(run(0, 0, 4), 'peer_second')}", flush=True)
 
+        def run_their_share(when: str) -> None:
+            mixed = run(SEARCHES_EACH * peers, PUBLISHES_EACH * peers, arguments.seconds)
+            print(f"their share of the full load, {when}: searches {waits(mixed, 'search')}")
+            print(f"  publishes {waits(mixed, 'publish')}")
+            print(f"  a peer, each second: {cost(mixed, 'peer_second')}; {mixed['peers']['most_private_mib']:.1f} MiB")
+            balance = ", ".join(f"{name} {value:.1f}" for name, value in mixed["peers"]["busiest_over_mean"].items())
+            print(f"  busiest peer over the mean: {balance}", flush=True)
+
+        run_their_share("first")
         searching = run(10 * SEARCHES_EACH * peers, 0, 8)
         print(f"searches alone, at ten times their share: {waits(searching, 'search')}")
         print(f"  each, idle cost included: {cost(searching, 'search')}", flush=True)
-        mixed = run(SEARCHES_EACH * peers, PUBLISHES_EACH * peers, 20)
-        print(f"their share of the full load: searches {waits(mixed, 'search')}")
-        print(f"  publishes {waits(mixed, 'publish')}")
-        print(f"  a peer, each second: {cost(mixed, 'peer_second')}")
-        print(f"  most private memory: {mixed['peers']['most_private_mib']:.1f} MiB")
-        balance = searching["peers"]["busiest_over_mean"]
-        print("busiest peer over the mean:", ", ".join(f"{name} {value:.1f}" for name, value in balance.items()))
+        run_their_share("after that")
 
 
 if __name__ == "__main__":
