@@ -2,15 +2,22 @@
 find_package(PkgConfig REQUIRED)
 find_package(GTest REQUIRED)
 enable_testing()
-pkg_check_modules(VIPS REQUIRED IMPORTED_TARGET vips-cpp)
+pkg_check_modules(VIPS REQUIRED IMPORTED_TARGET vips-cpp gmodule-no-export-2.0)
+pkg_get_variable(VIPS_MODULES_PARENT vips libdir)
 # OpenCV's own CMake files come only with all its modules, which would install 140 libraries.
 find_path(OPENCV_INCLUDE_DIR opencv2/features2d.hpp PATH_SUFFIXES opencv4 REQUIRED)
 add_library(picture_libraries INTERFACE)
 target_include_directories(picture_libraries SYSTEM INTERFACE ${OPENCV_INCLUDE_DIR})
-target_link_libraries(picture_libraries INTERFACE PkgConfig::VIPS opencv_features2d opencv_core)
+target_link_libraries(picture_libraries INTERFACE PkgConfig::VIPS)
 
 mosaic_layer(extractor vision)
 target_link_libraries(mosaic_extractor PUBLIC picture_libraries)
+# The archive, so that an upgrade of OpenCV cannot change ids, and no time goes on loading OpenBLAS.
+find_library(OPENCV_CORE_ARCHIVE libopencv_core.a REQUIRED)
+target_link_libraries(mosaic_extractor PUBLIC ${OPENCV_CORE_ARCHIVE} tbb z :libGLX.so.0)
+target_compile_definitions(mosaic_extractor PRIVATE MOSAIC_VIPS_LIBDIR="${VIPS_MODULES_PARENT}")
+# A fused multiply-add would round differently, and change image ids from one processor to the next.
+target_compile_options(mosaic_extractor PRIVATE -ffp-contract=off -fno-math-errno)
 
 add_executable(mosaic-extract src/extractor/main.cpp)
 target_link_libraries(mosaic-extract PRIVATE mosaic_extractor)
@@ -22,6 +29,9 @@ endif()
 file(GLOB extractor_test_sources CONFIGURE_DEPENDS tests/extractor/*.cpp)
 add_executable(extractor_tests ${extractor_test_sources})
 target_include_directories(extractor_tests PRIVATE ${CMAKE_SOURCE_DIR})
-target_link_libraries(extractor_tests PRIVATE mosaic_app PkgConfig::VIPS GTest::gtest_main)
+target_link_libraries(extractor_tests PRIVATE mosaic_app mosaic_extractor GTest::gtest_main)
+# The reference for our SIFT.
+target_link_libraries(extractor_tests PRIVATE :libopencv_features2d.a :libopencv_imgproc.a ${OPENCV_CORE_ARCHIVE}
+  :liblapack.so.3 :libblas.so.3)
 add_dependencies(extractor_tests mosaic-extract)
 add_test(NAME extractor COMMAND extractor_tests)

@@ -1,6 +1,7 @@
 #include "extractor/decode.h"
 
 #include <fmt/format.h>
+#include <gmodule.h>
 #include <sys/resource.h>
 
 #include <vips/vips8>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstdlib>
 #include <cstring>
 #include <memory>
 #include <optional>
@@ -33,11 +35,34 @@ constexpr double kMaxWorkingSide = 1600;
 constexpr int kThumbnailSide = 160;
 constexpr int kThumbnailQuality = 50;
 
-std::optional<vision::Refusal> check_format(const vips::VSource& source) {
+void allow_only_our_loaders() {
+  vips_operation_block_set("VipsForeignLoad", TRUE);
+  for (const char* loader : kLoaders) {
+    vips_operation_block_set(loader, FALSE);
+  }
+}
+
+bool has_loader(const vips::VSource& source) {
   const char* loader = vips_foreign_find_load_source(source.get_source());
   vips_error_clear();
   const auto is_loader = [&](const char* known) { return std::string_view(loader).starts_with(known); };
-  if (loader != nullptr && std::ranges::any_of(kLoaders, is_loader)) {
+  return loader != nullptr && std::ranges::any_of(kLoaders, is_loader);
+}
+
+// HEIC and AVIF. The module stays loaded.
+void add_heif_loader() {
+  const std::string module =
+      fmt::format("{}/vips-modules-{}.{}/vips-heif.so", MOSAIC_VIPS_LIBDIR, vips_version(0), vips_version(1));
+  g_module_open(module.c_str(), G_MODULE_BIND_LAZY);
+  allow_only_our_loaders();
+}
+
+std::optional<vision::Refusal> check_format(const vips::VSource& source) {
+  if (has_loader(source)) {
+    return std::nullopt;
+  }
+  add_heif_loader();
+  if (has_loader(source)) {
     return std::nullopt;
   }
   // libvips knows a TIFF by its directory, which usually comes last.
@@ -81,14 +106,13 @@ vision::Refusal explain(const vips::VError& error) {
 }  // namespace
 
 void start_decoders() {
+  // libvips would load every module that it finds under its home, ImageMagick and Poppler too, which takes 20 ms.
+  setenv("VIPSHOME", "/dev/null", /*replace=*/1);
   check(VIPS_INIT("mosaic-extract") == 0, "libvips starts");
   vips_vector_set_enabled(FALSE);
   vips_concurrency_set(1);
   vips_cache_set_max(0);
-  vips_operation_block_set("VipsForeignLoad", TRUE);
-  for (const char* loader : kLoaders) {
-    vips_operation_block_set(loader, FALSE);
-  }
+  allow_only_our_loaders();
   g_log_set_handler("VIPS", G_LOG_LEVEL_WARNING, [](const char*, GLogLevelFlags, const char*, void*) {}, nullptr);
 }
 

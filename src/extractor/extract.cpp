@@ -1,6 +1,8 @@
 #include "extractor/extract.h"
 
+#include <future>
 #include <opencv2/core.hpp>
+#include <span>
 
 #include "extractor/decode.h"
 #include "extractor/describe.h"
@@ -16,7 +18,7 @@ constexpr double kMinGreyRange = 4;
 
 cv::Mat grey_on(int background, const cv::Mat& rgba) {
   cv::Mat grey(rgba.size(), CV_8U);
-  std::transform(rgba.begin<cv::Vec4b>(), rgba.end<cv::Vec4b>(), grey.begin<uint8_t>(), [&](const cv::Vec4b& pixel) {
+  std::ranges::transform(std::span(rgba.ptr<cv::Vec4b>(), rgba.total()), grey.data, [&](const cv::Vec4b& pixel) {
     const int luma = ((77 * pixel[0]) + (150 * pixel[1]) + (29 * pixel[2]) + 128) >> 8;
     return static_cast<uint8_t>(((luma * pixel[3]) + (background * (255 - pixel[3])) + 127) / 255);
   });
@@ -52,6 +54,7 @@ vision::Extraction extract(int file) {
     return std::move(*refusal);
   }
   const Picture& picture = std::get<Picture>(decoded);
+  std::future<std::string> thumbnail = std::async(std::launch::async, make_thumbnail, std::cref(picture));
 
   vision::Features features = describe_even_if_faint(grey_on(kWhite, picture.rgba));
   if (features.descriptors.size() < kMinFeatures) {
@@ -64,7 +67,7 @@ vision::Extraction extract(int file) {
   }
   features.width = picture.width;
   features.height = picture.height;
-  features.thumbnail = make_thumbnail(picture);
+  features.thumbnail = thumbnail.get();
   return features;
 }
 

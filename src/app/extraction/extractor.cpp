@@ -109,9 +109,9 @@ class Extractor::Process {
     posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
     std::string serve = "--serve";
     const std::array<char*, 3> arguments{program.data(), serve.data(), nullptr};
-    // OpenCV may load OpenBLAS, which would start a thread with 128 MiB for every core.
-    std::string one_thread = "OMP_NUM_THREADS=1";
-    const std::array<char*, 2> environment{one_thread.data(), nullptr};
+    // Page faults would take a fifth of the first picture's time.
+    std::string huge_pages = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
+    const std::array<char*, 2> environment{huge_pages.data(), nullptr};
     const int error = posix_spawn(&pid_, program.c_str(), &actions, nullptr, arguments.data(), environment.data());
     posix_spawn_file_actions_destroy(&actions);
     if (error != 0) {

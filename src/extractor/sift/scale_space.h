@@ -1,0 +1,33 @@
+// A picture at every scale. This folder is Lowe's SIFT, rounded at each step as OpenCV 4.6 rounds without its
+// processor-specific code. Image ids hash the result, so no sum here may be reordered or fused.
+#pragma once
+
+#include <opencv2/core/mat.hpp>
+#include <vector>
+
+#include "extractor/sift/kernels.h"
+
+namespace mosaic::extractor::sift {
+
+// Of each octave's first plane, in its own pixels.
+inline constexpr double kFirstBlur = 1.6;
+
+// Octave -1 is the picture doubled, octave 0 has its size, and each later one halves it.
+class ScaleSpace {
+ public:
+  // `grey` has one byte a pixel. `first_octave` is -1 or 0.
+  ScaleSpace(const cv::Mat& grey, int first_octave, const Kernels& kernels);
+
+  const Kernels& kernels() const { return kernels_; }
+  int first_octave() const { return first_octave_; }
+  // The first that is too small for any point to lie in it.
+  int end_octave() const { return first_octave_ + static_cast<int>(octaves_.size()); }
+  const Octave& octave(int number) const { return octaves_.at(number - first_octave_); }
+
+ private:
+  const Kernels& kernels_;
+  int first_octave_;
+  std::vector<Octave> octaves_;
+};
+
+}  // namespace mosaic::extractor::sift
