@@ -121,6 +121,14 @@ def test_removes_by_name_when_the_file_is_gone_and_fails_when_nothing_matches(pe
         assert again.returncode == 1 and "nothing was removed" in again.stderr
 
 
+def test_removes_a_folder_by_what_its_files_hold_now(peer, folder, new_descriptors):
+    peer.run("publish", folder)
+    np.save(folder / "a.npy", new_descriptors())
+    files = json.loads(peer.run("remove", folder, "--json", check=False).stdout)["files"]
+    assert [file["status"] for file in files] == ["failed", "removed"]
+    assert names(peer) == ["a.npy"]
+
+
 def test_a_removal_says_when_listings_are_left(peer, folder):
     peer.run("publish", folder / "a.npy")
     peer.run("publish", folder / "a.npy", "--name", "second")

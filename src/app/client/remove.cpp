@@ -5,6 +5,7 @@
 
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
+#include "app/client/published_files.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -70,6 +71,8 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
   }
 
+  // It saves reading the pictures again, but takes seconds to load once it knows millions.
+  const auto published = first_name > 1 ? std::make_optional<PublishedFiles>() : std::nullopt;
   // Two files may hold one image. A second removal would find nothing, and seem to fail.
   std::mutex mutex;
   std::set<search::ImageId> begun;
@@ -82,7 +85,8 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
-    const search::ImageId id = id_of(file, worker.extractor);
+    const auto known = published ? published->find(PublishedFiles::fingerprint(file.path)) : std::nullopt;
+    const search::ImageId id = known ? *known : id_of(file, worker.extractor);
     if (const std::lock_guard lock(mutex); !begun.insert(id).second) {
       return Json{{"status", "duplicate"}};
     }
