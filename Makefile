@@ -8,7 +8,7 @@ BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev lib
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
-  chromium chromium-driver python3-selenium iproute2 nftables
+  chromium chromium-driver python3-selenium iproute2 nftables systemd curl
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')

@@ -22,6 +22,8 @@ struct NodeOptions {
   Address address;
   // Signs what is published and removed through this peer.
   PublisherSeed publisher_seed{};
+  // The most to send to other peers. Zero is no limit.
+  uint64_t upload_bytes_per_second = 0;
   dht::Options dht;
   index::StoreOptions store;
   index::IndexOptions index;

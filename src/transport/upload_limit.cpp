@@ -5,6 +5,7 @@ namespace {
 
 // How much unused allowance can be saved up.
 constexpr Duration kBurstTime = 20ms;
+constexpr size_t kIpAndUdpHeaderBytes = 28;
 constexpr size_t kMaxWaitingDatagrams = 1024;
 // By then its call has probably given up, and sending it would only delay those that have not.
 constexpr Duration kLongestWait = 5s;
@@ -29,7 +30,7 @@ bool UploadLimit::admit(Contact to, const Frame& frame, std::string_view payload
 }
 
 void UploadLimit::charge(size_t payload_bytes) {
-  const uint64_t bytes = kMaxDatagramBytes - kFragmentBytes + payload_bytes;
+  const uint64_t bytes = kIpAndUdpHeaderBytes + kMaxDatagramBytes - kFragmentBytes + payload_bytes;
   paid_at_ = std::max<decltype(paid_at_)>(paid_at_, clock_.now() - kBurstTime);
   if (bytes_per_second_ != 0) {
     paid_at_ += std::chrono::nanoseconds(bytes * std::nano::den / bytes_per_second_);

@@ -50,12 +50,14 @@ unsigned Batch::default_jobs() { return std::clamp(std::thread::hardware_concurr
 void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& work) {
   const auto began = SteadyClock::now();
   std::atomic<size_t> next = 0;
+  PeerClient::Progress progress = began;
   std::mutex mutex;
   std::map<size_t, Json> waiting;
   size_t reported = 0;
 
   const auto report_in_order = [&](size_t position, Json result) {
     const std::lock_guard lock(mutex);
+    progress = SteadyClock::now();
     waiting[position] = std::move(result);
     show_progress("");
     for (; waiting.contains(reported); ++reported) {
@@ -68,7 +70,7 @@ void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& wor
   };
   const auto take_files = [&] {
     try {
-      BatchWorker worker{.peer = PeerClient(options_), .extractor = Extractor()};
+      BatchWorker worker{.peer = PeerClient(options_, &progress), .extractor = Extractor()};
       for (size_t position = next++; position < files.size(); position = next++) {
         report_in_order(position, result_of(work, worker, files[position], position));
       }

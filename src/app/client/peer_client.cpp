@@ -26,14 +26,17 @@ std::string with_parameters(std::string path, const std::vector<std::pair<std::s
   return path;
 }
 
-PeerClient::PeerClient(const PeerOptions& options)
-    : options_(options), address_(resolve_url(options.url)), http_(users_token()) {}
+PeerClient::PeerClient(const PeerOptions& options, const Progress* progress)
+    : options_(options), progress_(progress), address_(resolve_url(options.url)), http_(users_token()) {}
 
 std::string PeerClient::fetch(const ClientRequest& request) {
-  const auto deadline = SteadyClock::now() + std::chrono::duration<double>(options_.patience_s);
+  const auto deadline = [this, began = SteadyClock::now()] {
+    return (progress_ != nullptr ? std::max(began, progress_->load()) : began) +
+           std::chrono::duration<double>(options_.patience_s);
+  };
   was_repeated_ = false;
   ClientResponse response = http_.fetch_now(address_, request);
-  for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline;
+  for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline();
        pause = std::min(2 * pause, kLongestPause)) {
     std::this_thread::sleep_for(pause);
     was_repeated_ = true;

@@ -1,6 +1,7 @@
 // Blocking calls to one peer's HTTP interface, for commands.
 #pragma once
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <string>
@@ -35,7 +36,11 @@ std::string with_parameters(std::string path, const std::vector<std::pair<std::s
 
 class PeerClient {
  public:
-  explicit PeerClient(const PeerOptions& options);
+  // When some part of a command last got done, on any thread.
+  using Progress = std::atomic<SteadyClock::time_point>;
+
+  // Patience with `busy` starts again whenever `progress` moves, since the peer may be busy with the command itself.
+  explicit PeerClient(const PeerOptions& options, const Progress* progress = nullptr);
 
   // The body of a 200 answer.
   std::string fetch(const ClientRequest& request);
@@ -49,6 +54,7 @@ class PeerClient {
 
  private:
   const PeerOptions& options_;
+  const Progress* progress_;
   Address address_;
   HttpLoop http_;
   bool was_repeated_ = false;

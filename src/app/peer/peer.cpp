@@ -181,9 +181,9 @@ void run_peer(PeerSettings settings) {
   options.dht.founding_peers = options.dht.client_only ? 0 : use_right_to_found(membership, runtime);
   membership.save(settings.data);
 
-  search::Node node(runtime, options);
   const bool unlimited = options.dht.client_only || is_local(options.address);
-  node.rpc().limit_upload(settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload));
+  options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
+  search::Node node(runtime, options);
   Probes probes(runtime, node, options.dht);
   ImageReader images(process);
   Api api({runtime, node, probes, images, options, !settings.no_thumbnails, [&process] { process.stop(); }},

@@ -73,7 +73,9 @@ Task<> Probes::keep_checking() {
       silent += (silent.empty() ? "" : ", ") + peer.text();
     }
     if (answered) {
-      reachability_ = {true, fmt::format("The peer at {} reached this one at {}.", answered->text(), self)};
+      reachability_ = {true, options_.client_only
+                                 ? fmt::format("The peer at {} answers this one.", answered->text())
+                                 : fmt::format("The peer at {} reached this one at {}.", answered->text(), self)};
     } else if (!silent.empty() && reachability_.reachable != false) {
       reachability_ = {
           false, fmt::format("No reply from {}. Check that they are running and that the invite is theirs.", silent)};

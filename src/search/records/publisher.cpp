@@ -14,6 +14,10 @@ namespace {
 using Status = dht::WriteResult::Status;
 
 constexpr Duration kDoneMarkDelay = 2s;
+// About what its coordinator sends for an ordinary image.
+constexpr uint64_t kBytesOfAPublish = uint64_t{64} * 1024;
+// More publishes than the link carries in this time would slow each other until all missed their deadlines.
+constexpr uint64_t kSecondsToSend = 4;
 
 // Counts a request for as long as it runs, even if it is cancelled.
 class InFlight {
@@ -23,15 +27,21 @@ class InFlight {
   InFlight& operator=(const InFlight&) = delete;
   ~InFlight() { --count_; }
 
-  bool over_limit() const { return count_ > Publisher::kMaxInFlight; }
+  bool over(size_t limit) const { return count_ > limit; }
 
  private:
   size_t& count_;
 };
 
-Failure overloaded() {
+size_t publishes_that_fit(uint64_t upload_bytes_per_second) {
+  const uint64_t fitting = upload_bytes_per_second / (kBytesOfAPublish / kSecondsToSend);
+  return upload_bytes_per_second == 0 ? Publisher::kMaxInFlight
+                                      : std::clamp<size_t>(fitting, 1, Publisher::kMaxInFlight);
+}
+
+Failure overloaded(size_t limit) {
   return {Failure::Kind::busy,
-          fmt::format("this peer is at its limit of {} writes in flight; try again shortly", Publisher::kMaxInFlight)};
+          fmt::format("this peer is at its limit of {} writes in flight; try again shortly", limit)};
 }
 
 Failure not_saved(std::string_view what) {
@@ -91,16 +101,22 @@ std::optional<Failure> meet(Objection objection, Draft& draft) {
 }  // namespace
 
 Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
-                     CatalogueReader& catalogues, const PublisherSeed& seed)
-    : runtime_(runtime), dht_(dht), index_(index), records_(records), catalogues_(catalogues), key_(seed) {}
+                     CatalogueReader& catalogues, const PublisherSeed& seed, uint64_t upload_bytes_per_second)
+    : runtime_(runtime),
+      dht_(dht),
+      index_(index),
+      records_(records),
+      catalogues_(catalogues),
+      key_(seed),
+      max_in_flight_to_publish_(publishes_that_fit(upload_bytes_per_second)) {}
 
 Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label, Time deadline) {
   if (std::optional<Failure> failure = check_limits(features, label)) {
     co_return *failure;
   }
   const InFlight in_flight(in_flight_);
-  if (in_flight.over_limit()) {
-    co_return overloaded();
+  if (in_flight.over(max_in_flight_to_publish_)) {
+    co_return overloaded(max_in_flight_to_publish_);
   }
   const dht::Reads::Ticket ticket = co_await dht_.reads().admit_write(deadline);
   if (!ticket) {
@@ -157,8 +173,8 @@ Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Ti
 
 Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, Time deadline) {
   const InFlight in_flight(in_flight_);
-  if (in_flight.over_limit()) {
-    co_return overloaded();
+  if (in_flight.over(kMaxInFlight)) {
+    co_return overloaded(kMaxInFlight);
   }
   co_return co_await remove_listings(id, std::move(name), deadline);
 }
@@ -205,8 +221,8 @@ Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std:
 
 Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<ImageId> keep, Time deadline) {
   const InFlight in_flight(in_flight_);
-  if (in_flight.over_limit()) {
-    co_return overloaded();
+  if (in_flight.over(kMaxInFlight)) {
+    co_return overloaded(kMaxInFlight);
   }
   Removal total{.wrote = false};
   // In this order, a publish that enters the catalogue between the two reads cannot escape both.

@@ -33,8 +33,9 @@ class Publisher {
   // The longest deadline that callers should give. Some time after it, others take the publish for abandoned.
   static constexpr Duration kTimeLimit = 10s;
 
+  // With an upload limit other than zero, it takes on only as many publishes as can be sent in time.
   Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records, CatalogueReader& catalogues,
-            const PublisherSeed& seed);
+            const PublisherSeed& seed, uint64_t upload_bytes_per_second);
 
   const PublisherId& id() const { return key_.id(); }
 
@@ -59,6 +60,7 @@ class Publisher {
   RecordReader& records_;
   CatalogueReader& catalogues_;
   PublisherKey key_;
+  size_t max_in_flight_to_publish_;
   size_t in_flight_ = 0;
   // Tell the records' first holders that these publishes need no finishing. They travel late and together.
   dht::Batch done_marks_;

@@ -1,0 +1,135 @@
+"""A small Internet of network namespaces, with home routers. Nothing in it can reach this machine's own network."""
+
+import json
+import os
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+from local_network import PROGRAM, wait_for
+
+HOME_ADDRESS = "192.168.1.2"
+
+
+def is_possible():
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "true"]).returncode == 0
+
+
+class Machine:
+    """With its own loopback and home folder, so that the commands' defaults apply."""
+
+    def __init__(self, stack: ExitStack, folder: Path):
+        self._stack = stack
+        self.folder = folder
+        self.token = None
+        folder.mkdir()
+        self.pid = self._keep(["unshare", "--net", "sleep", "1h"]).pid
+        own = Path("/proc/self/ns/net").readlink()
+        wait_for(lambda: Path(f"/proc/{self.pid}/ns/net").readlink() != own, "a namespace")
+        self.run("ip link set lo up")
+
+    def _keep(self, command, **options):
+        process = self._stack.enter_context(subprocess.Popen(command, **options))
+        self._stack.callback(process.kill)
+        return process
+
+    def _inside(self, *command):
+        environment = [f"PATH={os.environ['PATH']}:/usr/sbin", f"HOME={self.folder}"]
+        environment += [f"MOSAIC_TOKEN={self.token}"] if self.token else []
+        return ["nsenter", f"--net=/proc/{self.pid}/ns/net", "env", "-i", *environment, *map(str, command)]
+
+    def run(self, command, text=""):
+        subprocess.run(self._inside(*command.split()), input=text, text=True, check=True)
+
+    def mosaic(self, *arguments):
+        return subprocess.run(self._inside(PROGRAM, *arguments), capture_output=True, text=True)
+
+    def ask(self, *arguments):
+        done = self.mosaic(*arguments, "--json")
+        assert done.returncode == 0, done.stdout + done.stderr
+        return json.loads(done.stdout)
+
+    def start(self, *command):
+        with (self.folder / "log").open("a") as log:
+            return self._keep(self._inside(*command), stdout=log, stderr=log)
+
+    def start_peer(self, *options):
+        self.peer = self.start(PROGRAM, "peer", "--data", self.folder / "data", "--machine", self.folder.name, *options)
+
+    def status(self):
+        """Empty until the peer listens."""
+        done = self.mosaic("status", "--json")
+        return json.loads(done.stdout) if done.returncode == 0 else {}
+
+    def wait_until_ready(self):
+        wait_for(lambda: self.status().get("ready"), f"{self.folder.name} to be ready")
+
+    def bytes_sent(self):
+        """As the kernel counts them, with Ethernet, IP and UDP headers."""
+        lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()
+        return next(int(line.split()[9]) for line in lines if line.split()[0] == "eth0:")
+
+
+class Internet:
+    def __init__(self, stack: ExitStack, folder: Path):
+        self._stack = stack
+        self._folder = folder
+        self._machines = 0
+        self._backbone = self._machine()
+        self._backbone.run("ip link add switch up type bridge")
+
+    def _machine(self):
+        self._machines += 1
+        return Machine(self._stack, self._folder / f"machine{self._machines}")
+
+    def server(self):
+        """A machine with a public `address`."""
+        server = self._machine()
+        server.address = f"198.51.100.{self._machines}"
+        self._backbone.run(
+            f"ip link add v{self._machines} up master switch type veth peer name eth0 netns {server.pid}"
+        )
+        server.run(f"ip address add {server.address}/24 dev eth0")
+        server.run("ip link set eth0 up")
+        return server
+
+    def home(self, forwarded_port=None):
+        """A machine at HOME_ADDRESS. Its `router` picks a new port for each destination, and loops nothing back."""
+        router, home = self.server(), self._machine()
+        home.router = router
+        router.run(f"ip link add lan up type veth peer name eth0 netns {home.pid}")
+        router.run("ip address add 192.168.1.1/24 dev lan")
+        router.run("dd status=none of=/proc/sys/net/ipv4/ip_forward", "1")
+        forwarding = f"iifname eth0 udp dport {forwarded_port} dnat to {HOME_ADDRESS};" if forwarded_port else ""
+        rules = f"""
+            table ip router {{
+                chain inward {{ type nat hook prerouting priority dstnat; {forwarding} }}
+                chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade fully-random; }}
+            }}
+        """
+        router.run("nft -f -", rules)
+        home.run(f"ip address add {HOME_ADDRESS}/24 dev eth0")
+        home.run("ip link set eth0 up")
+        home.run("ip route add default via 192.168.1.1")
+        return home
+
+    def renumber(self, router):
+        """As a provider does at night. The router forgets its mappings."""
+        self._machines += 1
+        router.run("ip address flush dev eth0")
+        router.address = f"198.51.100.{self._machines}"
+        router.run(f"ip address add {router.address}/24 dev eth0")
+
+    def found(self, peers, *options):
+        """Returns the servers, ready, and the invite."""
+        servers = [self.server() for _ in range(peers)]
+        first = servers[0]
+        founding = first.mosaic(
+            "init", "--data", first.folder / "data", "--listen", f"{first.address}:7100", "--peers", peers
+        )
+        (invite,) = (word for word in founding.stdout.split() if word.startswith("mosaic1-"))
+        for server in servers:
+            server.start_peer("--listen", f"{server.address}:7100", "--join", invite, *options)
+        for server in servers:
+            server.wait_until_ready()
+        return servers, invite

@@ -1,0 +1,133 @@
+"""Peers as volunteers run them: behind a router, on a slow line, or as a service."""
+
+import configparser
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+from internet import HOME_ADDRESS, Internet, is_possible
+
+from demo import wallpapers
+from local_network import PROGRAM, REPOSITORY, wait_for
+
+pytestmark = pytest.mark.skipif(not is_possible(), reason="network namespaces need root, with the right to make them")
+
+NOBODY = 65534
+
+
+@pytest.fixture
+def internet(tmp_path):
+    with ExitStack() as stack:
+        yield Internet(stack, tmp_path)
+
+
+@pytest.fixture
+def new_folder(tmp_path):
+    generator = np.random.default_rng(1)
+
+    def make(images):
+        folder = Path(tempfile.mkdtemp(dir=tmp_path))
+        for number in range(images):
+            np.save(folder / f"{folder.name}-{number}.npy", generator.integers(0, 120, (300, 128), np.uint8))
+        return folder
+
+    return make
+
+
+def expect_found(machine, folder):
+    for answer in machine.ask("search", folder)["files"]:
+        assert not answer["partial"]
+        assert answer["results"][0]["listings"][0]["name"] == Path(answer["file"]).name
+
+
+def test_clients_behind_routers_follow_splits_a_new_address_and_a_crash(internet, new_folder):
+    servers, invite = internet.found(5, "--split-at", 2000)
+    publisher, searcher = internet.home(), internet.home()
+    for home in (publisher, searcher):
+        home.start_peer("--client-only", "--join", invite, "--listen", "0.0.0.0:7100")
+        home.wait_until_ready()
+    first = new_folder(20)
+    publisher.ask("publish", first)
+    wait_for(lambda: searcher.status()["vocabulary"]["splits"] > 0, "a client to hear of a split")
+    expect_found(searcher, first)
+
+    for home in (publisher, searcher):
+        internet.renumber(home.router)
+    servers[0].peer.kill()
+    second = new_folder(2)
+    publisher.ask("publish", second)
+    expect_found(searcher, second)
+    assert publisher.status()["stored"]["postings"] == 0
+
+
+def test_a_peer_behind_a_router_holds_copies_only_if_its_port_is_forwarded(internet, new_folder):
+    servers, invite = internet.found(3)
+    closed, forwarded = internet.home(), internet.home(forwarded_port=7100)
+    closed.start_peer("--join", invite, "--listen", f"{HOME_ADDRESS}:7100")
+    forwarded.start_peer(
+        "--join", invite, "--listen", "0.0.0.0:7100", "--advertise", f"{forwarded.router.address}:7100"
+    )
+    forwarded.wait_until_ready()
+    folder = new_folder(1)
+    forwarded.ask("publish", folder)
+    wait_for(lambda: servers[0].ask("audit", *folder.iterdir())["min_copies"] == 4, "a fourth copy")
+    expect_found(forwarded, folder)
+
+    wait_for(lambda: "--client-only" in closed.status()["reachability"]["explanation"], "advice")
+    assert not closed.status()["ready"]
+    assert servers[0].status()["peers"] == 4
+
+
+def test_a_bulk_publish_keeps_to_the_upload_limit_and_completes(internet, new_folder):
+    bytes_a_second, images = 100_000, 24
+    _, invite = internet.found(3)
+    home = internet.home()
+    home.start_peer("--client-only", "--join", invite, "--max-upload", bytes_a_second)
+    home.wait_until_ready()
+    folder = new_folder(images)
+
+    began, sent_before = time.monotonic(), home.bytes_sent()
+    assert home.ask("publish", folder, "--jobs", images, "--patience", 10)["counts"] == {"published": images}
+    sent, seconds = home.bytes_sent() - sent_before, time.monotonic() - began
+    # A slow machine only lowers the rate. Ethernet's headers and the exempt gossip come on top.
+    assert sent < 1.1 * bytes_a_second * seconds
+    assert sent < 1.5 * images * 2 * 300 * 90, "much was sent twice: the codes and the postings, and then again"
+    expect_found(home, folder)
+
+
+def test_the_service_unit_is_valid_and_its_command_works_without_privileges(internet):
+    _, invite = internet.found(3)
+    server = internet.server()
+    with tempfile.TemporaryDirectory() as scratch:
+        root = Path(scratch)
+        root.chmod(0o755)
+        for program in (PROGRAM, PROGRAM.with_name("mosaic-extract")):
+            shutil.copy(program, root)
+        text = (REPOSITORY / "packaging/mosaic.service").read_text().replace("ExecStart=", f"ExecStart={root}/")
+        (root / "mosaic.service").write_text(text)
+        verdict = subprocess.run(["systemd-analyze", "verify", root / "mosaic.service"], capture_output=True, text=True)
+        assert (verdict.returncode, verdict.stderr) == (0, "")
+
+        settings = (REPOSITORY / "packaging/peer.conf").read_text()
+        (root / "peer.conf").write_text(settings.replace("INVITE", invite).replace("HOST", server.address))
+        (root / "state/mosaic").mkdir(mode=0o700, parents=True)
+        os.chown(root / "state/mosaic", NOBODY, NOBODY)
+        unit = configparser.ConfigParser(interpolation=None)
+        unit.read_string(text)
+        command = unit["Service"]["ExecStart"].replace("%d", str(root)).replace("%S", f"{root}/state").split()
+        as_nobody = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", "--no-new-privs"]
+        peer = server.start(*as_nobody, "env", "-i", *command)
+        server.wait_until_ready()
+
+        server.token = (root / "state/mosaic/token").read_text().strip()
+        send = ["curl", "--silent", "--fail", "--oauth2-bearer", server.token, "--data-binary", f"@{wallpapers()[0]}"]
+        assert server.start(*send, "http://127.0.0.1:7101/v1/images?name=a").wait() == 0
+        assert server.ask("search", wallpapers()[0])["results"][0]["match"] == "identical"
+        server.ask("leave")
+        assert peer.wait() == 0, "or systemd would start it again"
