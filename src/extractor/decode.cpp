@@ -79,6 +79,17 @@ int working_long_side(int width, int height) {
   return static_cast<int>(std::min(std::sqrt(kWorkingPixels * elongation), kMaxWorkingSide));
 }
 
+// libvips takes 255 for white in grey floats too, where most programs write 1.
+VImage with_unit_floats_scaled(VImage image) {
+  // With room for resampling's overshoot. Unscaled, a picture this dark would be blank.
+  constexpr double kLargestUnit = 2;
+  if (image.bands() > 1 || vips_band_format_isfloat(image.format()) == FALSE) {
+    return image;
+  }
+  image = image.copy_memory();
+  return image.max() < kLargestUnit ? image * 255 : image;
+}
+
 cv::Mat to_rgba(VImage image) {
   image = image.colourspace(VIPS_INTERPRETATION_sRGB).cast(VIPS_FORMAT_UCHAR);
   image = image.bands() == 3 ? image.bandjoin(255) : image.extract_band(0, VImage::option()->set("n", 4));
@@ -135,7 +146,7 @@ std::variant<Picture, vision::Refusal> decode(int file) {
     const VImage small = VImage::thumbnail_source(
         source, side, VImage::option()->set("height", side)->set("option_string", "fail_on=truncated"));
     const bool turned = vips_image_get_orientation_swap(header.get_image()) != FALSE;
-    return Picture{.rgba = to_rgba(small),
+    return Picture{.rgba = to_rgba(with_unit_floats_scaled(small)),
                    .width = static_cast<uint32_t>(turned ? height : width),
                    .height = static_cast<uint32_t>(turned ? width : height)};
   } catch (const vips::VError& error) {

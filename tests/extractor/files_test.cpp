@@ -63,6 +63,9 @@ TEST_F(Files, EveryColourModeIsRead) {
   expect_painting(features(painting_.colourspace(VIPS_INTERPRETATION_LAB), ".tif"));
   expect_painting(features(painting_.colourspace(VIPS_INTERPRETATION_B_W), ".jpg"));
   expect_painting(features(painting_.colourspace(VIPS_INTERPRETATION_B_W).bandjoin(255)));
+  for (const double white : {1, 255}) {
+    expect_painting(features(painting_.colourspace(VIPS_INTERPRETATION_B_W) * (white / 255), ".tif"));
+  }
   expect_painting(features(painting_.colourspace(VIPS_INTERPRETATION_GREY16), ".png[bitdepth=16]"));
   expect_painting(features(painting_.bandjoin(255).colourspace(VIPS_INTERPRETATION_RGB16), ".png[bitdepth=16]"));
 }
