@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .listings import Listings
-from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, PATIENCE_S, Call, Event, Record
+from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, Call, Event, Record
 
 SAVED_COPIES = 3
 REPAIRED_COPIES = 4
@@ -206,20 +206,28 @@ def requests_are_answered(record: Record, _: Listings) -> Verdicts:
         overlapping = (strike for strike in strikes if strike.start <= call.end and call.start <= strike.end)
         if call.status == BROKEN:
             yield _verdict(call, any(overlapping), "the connection was dropped")
-        elif call.status == ABANDONED and call.end - call.start >= PATIENCE_S:
+        elif call.status == ABANDONED and call.kind != "status":
             yield _verdict(call, any(strike.what == OUTSIDE_FAULTS for strike in overlapping), "no answer came")
         elif call.status > 0:
             yield Verdict(call)
 
 
 def copies_are_restored(record: Record, _: Listings) -> Verdicts:
-    """At rest, the last audit of each image shows 4 copies on 4 machines, as far as the network has them."""
+    """At rest, each peer's last audit of an image shows 4 copies on 4 machines, as far as the network has them.
+
+    An image that is not found must be so at every peer that was asked.
+    """
     for rest in record.events_of("rest"):
-        last = {c.image: c for c in record.calls_of("audit") if c.start > rest.end and c.status in (200, 404)}
+        audits = (call for call in record.calls_of("audit") if call.start > rest.end and call.status in (200, 404))
+        last = {(call.image, call.peer): call for call in audits}.values()
+        found = {call.image for call in last if call.status == 200}
         copies, machines = min(REPAIRED_COPIES, rest.peers), min(REPAIRED_COPIES, rest.machines)
-        for call in (call for call in last.values() if call.status == 200):
-            kept = call.answer["min_copies"] >= copies and call.answer["min_machines"] >= machines
-            yield _verdict(call, kept, f"needs {copies} copies on {machines} machines")
+        for call in last:
+            if call.status == 404:
+                yield _verdict(call, call.image not in found, "another peer finds the image")
+            else:
+                kept = call.answer["min_copies"] >= copies and call.answer["min_machines"] >= machines
+                yield _verdict(call, kept, f"needs {copies} copies on {machines} machines")
 
 
 def stores_hold_every_copy(record: Record, listings: Listings) -> Verdicts:

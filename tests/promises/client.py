@@ -5,12 +5,17 @@ from __future__ import annotations
 import http.client
 import itertools
 import json
+import select
+import socket
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import urlencode
 
 from .images import image, twin_of
-from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, Call, Recorder
+from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, UNDECIDED, Call, Recorder
+
+HANG_UP_AFTER_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -19,9 +24,16 @@ class Endpoint:
     publisher: str = ""
 
 
+def _is_readable_soon(connection: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(connection, select.POLLIN)
+    return bool(poll.poll(HANG_UP_AFTER_S * 1000))
+
+
 class Client:
     def __init__(self, recorder: Recorder, token: str, seed: int) -> None:
         self.recorder = recorder
+        self.in_doubt: set[int] = set()  # Images with a write that may have reached only some holders.
         self._token = token
         self._seed = seed
         self._titles = itertools.count()
@@ -32,13 +44,17 @@ class Client:
         number: int,
         name: str,
         authorized: bool = True,
-        patience_s: float = PATIENCE_S,
+        after_hanging_up: Callable[[], object] | None = None,
         **query: Any,
     ) -> Call:
+        """With `after_hanging_up`, a slow peer sees its client leave, and then that function runs.
+
+        Only the sending half is closed, so the answer still tells when the write was over.
+        """
         title = f"t{next(self._titles)}"
         call = replace(self._about("publish", at, number), name=name, title=title, authorized=authorized)
         body = image(self._seed, number).body()
-        return self._send(call, "POST", "/v1/images", {"name": name, "title": title, **query}, body, patience_s)
+        return self._send(call, "POST", "/v1/images", {"name": name, "title": title, **query}, body, after_hanging_up)
 
     def remove(self, at: Endpoint, number: int, name: str = "", authorized: bool = True, **query: Any) -> Call:
         call = replace(self._about("remove", at, number), name=name, authorized=authorized)
@@ -109,14 +125,23 @@ class Client:
         path: str,
         query: dict[str, Any],
         body: bytes | None = None,
-        patience_s: float = PATIENCE_S,
+        after_hanging_up: Callable[[], object] | None = None,
     ) -> Call:
-        call = self._exchange(call, method, path, query, body, patience_s)
+        call = self._exchange(call, method, path, query, body, PATIENCE_S, after_hanging_up)
+        if call.kind in ("publish", "remove") and call.status in UNDECIDED:
+            self.in_doubt.add(call.number)
         self.recorder.add(call)
         return call
 
     def _exchange(
-        self, call: Call, method: str, path: str, query: dict[str, Any], body: bytes | None, patience_s: float
+        self,
+        call: Call,
+        method: str,
+        path: str,
+        query: dict[str, Any],
+        body: bytes | None,
+        patience_s: float,
+        after_hanging_up: Callable[[], object] | None = None,
     ) -> Call:
         """Each call has its own connection, so a refused one is known to have had no effect."""
         target = f"{path}?{urlencode(query)}" if query else path
@@ -130,6 +155,9 @@ class Client:
             connection.connect()
             status = BROKEN
             connection.request(method, target, body, headers)
+            if after_hanging_up and not _is_readable_soon(connection.sock):
+                connection.sock.shutdown(socket.SHUT_WR)
+                after_hanging_up()
             response = connection.getresponse()
             text = response.read().decode(errors="replace")
             status, retry_after = response.status, response.getheader("Retry-After") is not None

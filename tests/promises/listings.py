@@ -13,7 +13,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from .record import ABANDONED, BROKEN, Call, Record
+from .record import ABANDONED, UNDECIDED, Call, Record
 
 Key = tuple[str, str]  # publisher, name
 Allowed = dict[Key, set[str | None]]  # None stands for no listing.
@@ -25,7 +25,7 @@ class _Write:
 
     @property
     def end(self) -> float:
-        """A write whose client stopped waiting counts as still running."""
+        """A write that got no answer counts as still running. Only a lost machine may leave one."""
         return math.inf if self.call.status == ABANDONED else self.call.end
 
     @property
@@ -51,7 +51,7 @@ class Listings:
     def __init__(self, record: Record) -> None:
         writes: dict[str, list[_Write]] = defaultdict(list)
         for call in record.calls_of("publish", "remove"):
-            if call.authorized and call.status in (200, 503, BROKEN, ABANDONED):
+            if call.authorized and call.status in (200, *UNDECIDED):
                 writes[call.image].append(_Write(call))
         self._registers = {image: self._registers_of(its_writes) for image, its_writes in writes.items()}
 

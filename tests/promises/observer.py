@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -15,6 +16,8 @@ from .workload import Workload, listing_names
 EVENTUALLY_S = 120.0  # Not a promise of speed: only the point at which waiting ends.
 COPIES = 4
 SWEEP_THREADS = 8
+AUDITS_IN_DOUBT = 8
+AUDITS_ONCE_UNSETTLED = 40  # Enough that repeating them does not miss the one differing holder by luck.
 
 
 def is_complete(call: Call) -> bool:
@@ -26,6 +29,7 @@ class Observer:
         self._workload = workload
         self._client: Client = workload.client
         self._recorder = workload.client.recorder
+        self._unsettled: set[int] = set()  # Images that the final sweep has had to wait for.
 
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
         start = self._recorder.now()
@@ -132,18 +136,27 @@ class Observer:
 
     def _read_back(self, number: int, machines: int) -> bool:
         endpoints = self._workload.endpoints
-        # Always the same peer, or another that has not heard of a half-saved publish would end the wait.
-        audit = self._client.audit(endpoints[number % len(endpoints)], number)
-        if audit.status == 200 and (
-            audit.answer["min_copies"] < min(COPIES, len(endpoints))
-            or audit.answer["min_machines"] < min(COPIES, machines)
-        ):
-            return False
-        return (
-            is_complete(audit)
-            and is_complete(self._client.search(random.choice(endpoints), number))
-            and is_complete(self._client.search(random.choice(endpoints), number, True))
-        )
+        audits = [self._client.audit(at, number) for at in self._auditors(number)]
+        done = (
+            all(audit.status == 404 for audit in audits)
+            or all(
+                audit.status == 200
+                and audit.answer["min_copies"] >= min(COPIES, len(endpoints))
+                and audit.answer["min_machines"] >= min(COPIES, machines)
+                for audit in audits
+            )
+        ) and all(is_complete(self._client.search(random.choice(endpoints), number, copy)) for copy in (False, True))
+        if not done:
+            self._unsettled.add(number)
+        return done
+
+    def _auditors(self, number: int) -> list[Endpoint]:
+        """An audit reads the record at one holder, so it takes many to show that the holders agree."""
+        endpoints = self._workload.endpoints
+        if number in self._unsettled:
+            return endpoints * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
+        count = AUDITS_IN_DOUBT if number in self._client.in_doubt else 1
+        return random.sample(endpoints, min(count, len(endpoints)))
 
     def _read_catalogues(self) -> bool:
         return all(self._client.catalogue(at).status == 200 for at in self._one_of_each_publisher())

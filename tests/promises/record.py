@@ -18,6 +18,7 @@ VERSION = 1
 NOT_SENT = 0
 BROKEN = -1  # The peer's end of the connection closed.
 ABANDONED = -2  # The client stopped waiting.
+UNDECIDED = (503, BROKEN, ABANDONED)  # A write that ended so may still take effect.
 
 PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
 OUTSIDE_FAULTS = "faults from outside"

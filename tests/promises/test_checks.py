@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from .checks import CHECKS, judge
-from .record import ABANDONED, BROKEN, NOT_SENT, Call, Event, Record
+from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
 
 BUSY = {"error": "busy", "message": "try again"}
@@ -48,8 +48,12 @@ def get(at, *listings):
     return call("get", at, {"id": "x", "listings": list(listings)}) if listings else call("get", at, NOT_FOUND, 404)
 
 
-def audit(at, copies=4, machines=4, postings=10):
-    return call("audit", at, {"postings": postings, "min_copies": copies, "min_machines": machines})
+def audit(at, copies=4, machines=4, postings=10, **fields):
+    return call("audit", at, {"postings": postings, "min_copies": copies, "min_machines": machines}, **fields)
+
+
+def audit_of_nothing(at, **fields):
+    return call("audit", at, NOT_FOUND, 404, **fields)
 
 
 def catalogue(at, *titles):
@@ -73,6 +77,8 @@ REMOVED = [publish(0), remove(2)]
 TWO_KILLED = Event("strike", 2, 2, peers=2)
 ALONE = Event("outnumbered", 0, 9, "p q")
 REST = Event("rest", 2, 2, peers=5, machines=5)
+LOST = Event("strike", 2, 3, OUTSIDE_FAULTS)
+HALF_SAVED = [publish(0, status=503), REST]
 COPY = hit(match="copy", score=0.9)
 TWIN = hit(image="y", match="copy", score=0.8)
 
@@ -105,7 +111,7 @@ CASES = [
     ("removed_is_gone", REMOVED, search(5), search(5, hit())),
     ("removed_is_gone", REMOVED, search(2.5, hit()), search(5, hit(), failed=1)),
     ("removed_is_gone", REMOVED, get(5), get(5, listing())),
-    ("removed_is_gone", REMOVED, call("audit", 5, NOT_FOUND, 404), audit(5)),
+    ("removed_is_gone", REMOVED, audit_of_nothing(5), audit(5)),
     ("removed_is_gone", SAVED, search(5, hit()), search(5, hit(), TWIN)),
     ("removed_is_gone", [publish(0, status=503), remove(2)], search(5), search(5, hit())),
     ("removed_is_gone", [publish(1.5, status=BROKEN), TWO_KILLED, remove(3)], search(5), search(5, hit())),
@@ -127,7 +133,8 @@ CASES = [
     ),
     ("catalogue_is_current", SAVED, catalogue(5, "t1"), catalogue(5)),
     ("catalogue_is_current", REMOVED, catalogue(5), catalogue(5, "t1")),
-    ("removed_is_gone", [publish(2, status=ABANDONED), remove(4)], search(6, hit()), search(0, hit())),
+    ("removed_is_gone", [LOST, publish(2, status=ABANDONED), remove(4)], search(6, hit()), search(0, hit())),
+    ("removed_is_gone", [publish(0, took=5), remove(2), remove(6)], search(5, hit()), search(8, hit())),
     ("removals_count_right", SAVED, unmatched_name(0.5), unmatched_name(2)),
     ("removals_count_right", SAVED, remove(2), remove(2, removed=0)),
     ("removals_count_right", REMOVED, remove(5, removed=0), remove(5)),
@@ -151,7 +158,10 @@ CASES = [
         publish(0, authorized=False),
     ),
     ("requests_are_answered", [TWO_KILLED], publish(1.5, status=BROKEN), publish(3, status=BROKEN)),
-    ("requests_are_answered", [TWO_KILLED], publish(0, status=ABANDONED), publish(0, status=ABANDONED, took=41)),
+    ("requests_are_answered", [LOST], publish(2, status=ABANDONED), publish(4, status=ABANDONED)),
+    ("requests_are_answered", [TWO_KILLED], publish(1.5, status=503), publish(1.5, status=ABANDONED)),
+    ("copies_are_restored", [*HALF_SAVED, audit(3, 0, peer="p")], audit(5, peer="p"), audit_of_nothing(5, peer="q")),
+    ("copies_are_restored", [*HALF_SAVED, audit(3, peer="p")], audit(5, peer="q"), audit_of_nothing(5, peer="q")),
     ("copies_are_restored", [*SAVED, REST, audit(3, copies=3)], audit(5), audit(5, copies=3)),
     ("copies_are_restored", [*SAVED, REST], audit(5), audit(5, machines=3)),
     ("expectations_are_met", [], Event("expectation", 0, 1), Event("expectation", 0, 1, met=False)),

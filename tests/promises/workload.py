@@ -9,6 +9,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 from .client import Client, Endpoint
@@ -197,10 +198,12 @@ class Workload:
             first = self._anywhere(self.client.remove, number, deadline_ms=self._hurry_ms())
             self._anywhere(self.client.publish, number, name, publisher=first.publisher)
         else:
-            hurry: dict[str, Any] = {"deadline_ms": self._hurry_ms()} if draw < 0.7 else {"patience_s": 1.0}
-            first = self._anywhere(self.client.publish, number, name, **hurry)
+            publisher = self._chance.choice(self.endpoints).publisher
             removals: list[Callable[..., Call]] = [self.client.remove, self.client.remove_by_name]
-            self._anywhere(self._chance.choice(removals), number, name, publisher=first.publisher)
+            remove = partial(self._anywhere, self._chance.choice(removals), number, name, publisher=publisher)
+            hurry: dict[str, Any] = {"deadline_ms": self._hurry_ms()} if draw < 0.7 else {"after_hanging_up": remove}
+            self._anywhere(self.client.publish, number, name, publisher=publisher, **hurry)
+            remove()
         time.sleep(0.2)
         self._read(number)
 
