@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from local_network import REPOSITORY, mosaic, running_network
 
 
@@ -23,11 +25,12 @@ def test_demo_finds_every_edited_photograph_and_not_the_removed_one(tmp_path):
     assert "http://127.0.0.1:" in demo.stdout
 
 
-def test_sixteen_peers_take_ten_thousand_images_while_words_split():
-    # By default one wide split would make room for them all.
-    with running_network(16, ["--split-at", 30_000]) as network:
+# By default one wide split may make room for them all.
+@pytest.mark.parametrize(("options", "least_splits"), [([], 1), (["--split-at", 30_000], 5)], ids=["default", "low"])
+def test_sixteen_peers_take_ten_thousand_images_while_words_split(options, least_splits):
+    with running_network(16, options) as network:
         network.load("preload", "--images", 10_000)
-        assert splits(network) >= 5
+        assert splits(network) >= least_splits
         verified = network.load("verify", "--images", 10_000)
         assert verified["checked"] == {"found": 20_000, "gone": 0, "audited": 10_000}
 
