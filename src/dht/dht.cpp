@@ -173,7 +173,7 @@ Status Dht::status() const {
     status.repairs_in_progress += short_of_copies || short_of_voters || !seat.place || seat.holding.damaged ? 1 : 0;
     status.ranges.push_back({config.range, config.epoch, seat.place ? role_name(seat.me()->role) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
-                             parts_->loads.of(seat), parts_->seats.can_answer(first)});
+                             parts_->loads.of(seat), parts_->seats.can_answer(first), seat.outdated});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring();
   status.ready = parts_->was_ready;

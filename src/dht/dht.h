@@ -83,6 +83,8 @@ struct RangeStatus {
   Load load;
   // It is serving, and has a lease.
   bool answers_reads = false;
+  // This is only a part of the range that the epoch had. That has split since, and the part's news has yet to come.
+  bool outdated = false;
 };
 
 struct Status {

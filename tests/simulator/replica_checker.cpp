@@ -7,6 +7,19 @@
 #include "search/records/stored_record.h"
 
 namespace mosaic::simulator {
+namespace {
+
+// REQUIRES: they overlap, and are of one epoch.
+bool show_one_decision(const dht::RangeStatus& one, const dht::RangeStatus& other) {
+  const auto is_part_of = [](const dht::RangeStatus& part, const dht::RangeStatus& whole) {
+    return part.outdated && (whole.outdated || whole.range.depth < part.range.depth);
+  };
+  const bool widths_fit =
+      one.outdated || other.outdated ? is_part_of(one, other) || is_part_of(other, one) : one.range == other.range;
+  return widths_fit && one.serving == other.serving && one.filling == other.filling && one.witnesses == other.witnesses;
+}
+
+}  // namespace
 
 void ReplicaChecker::check_ranges(Moment now) {
   std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
@@ -39,15 +52,16 @@ void ReplicaChecker::check_image(const Image& image, Moment now) {
 
 void ReplicaChecker::record_decision(const Peer& peer, const dht::RangeStatus& status) {
   std::vector<dht::RangeStatus>& known = decisions_[status.epoch];
-  // Ranges need not be equal: after a split, a peer may know one half only as a part of the old range.
-  const auto rival =
-      std::ranges::find_if(known, [&](const dht::RangeStatus& other) { return other.range.overlaps(status.range); });
-  if (rival == known.end()) {
+  bool is_new = true;
+  for (const dht::RangeStatus& other : known) {
+    is_new &= other.range != status.range || other.outdated != status.outdated;
+    if (other.range.overlaps(status.range) && !show_one_decision(other, status)) {
+      checker_.report("one decision", fmt::format("{} knows a second configuration of {} in epoch {}", peer.name(),
+                                                  status.range.text(), status.epoch));
+    }
+  }
+  if (is_new) {
     known.push_back(status);
-  } else if (rival->serving != status.serving || rival->filling != status.filling ||
-             rival->witnesses != status.witnesses) {
-    checker_.report("one decision", fmt::format("{} knows a second configuration of {} in epoch {}", peer.name(),
-                                                status.range.text(), status.epoch));
   }
 }
 
