@@ -72,6 +72,10 @@ struct Seat {
     uint64_t reads_since_tick = 0;
     // What all the serving holders would get, if each got as many as this one.
     double reads_per_second = 0;
+    // When to compare with the other holders next.
+    std::optional<Time> compare_at;
+    // It may come back with writes that it never passed on.
+    std::optional<PeerId> lost_first_holder;
   } holding;
 
   const Member* me() const { return place ? &config.members[*place] : nullptr; }

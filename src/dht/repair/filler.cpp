@@ -15,7 +15,7 @@ constexpr Duration kComparisonAfterCrash = 30s;
 Filler::Filler(Context& context, Seats& seats, std::function<void()> on_filled)
     : context_(context), seats_(seats), on_filled_(std::move(on_filled)), difference_(context, seats) {}
 
-void Filler::epoch_changed(const Seat& seat, const std::optional<Config>& earlier) {
+void Filler::epoch_changed(Seat& seat, const std::optional<Config>& earlier) {
   const Range range = seat.config.range;
   if (seat.holds() && seat.me()->role == Role::filling && !seat.holding.filled &&
       fills_.emplace(range, seat.me()->admitted).second) {
@@ -24,16 +24,19 @@ void Filler::epoch_changed(const Seat& seat, const std::optional<Config>& earlie
   const Member* former = earlier ? earlier->first_holder() : nullptr;
   const Member* first = seat.config.first_holder();
   if (seat.is_whole() && former != nullptr && !former->retiring && former->peer != first->peer) {
-    compare_at_[range] = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
-    lost_first_holders_[range] = former->peer.id;
+    compare_soon(seat);
+    seat.holding.lost_first_holder = former->peer.id;
   }
-  // It may come back long after that comparison, and bring writes that it never passed on.
-  if (const auto lost = lost_first_holders_.find(range);
-      lost != lost_first_holders_.end() &&
-      std::ranges::count(seat.config.peers(Role::serving), lost->second, &PeerInfo::id) > 0) {
-    compare_at_[range] = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
-    lost_first_holders_.erase(lost);
+  // It may come back long after that comparison.
+  if (std::optional<PeerId>& lost = seat.holding.lost_first_holder;
+      lost && std::ranges::count(seat.config.peers(Role::serving), *lost, &PeerInfo::id) > 0) {
+    compare_soon(seat);
+    lost.reset();
   }
+}
+
+void Filler::compare_soon(Seat& seat) {
+  seat.holding.compare_at = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
 }
 
 Seat* Filler::filling(Range range, Epoch admitted) {
@@ -114,31 +117,32 @@ Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact
 
 void Filler::tick() {
   const Time now = context_.now();
-  const auto is_not_served = [this](const auto& entry) {
-    const Seat* seat = seats_.containing(entry.first.first);
-    return seat->config.range != entry.first || !seat->is_whole();
-  };
-  std::erase_if(compare_at_, is_not_served);
-  std::erase_if(lost_first_holders_, is_not_served);
-  for (const auto& [first, seat] : seats_.all()) {
+  for (auto& [first, seat] : seats_.all()) {
     if (!seat.is_whole() || seat.outdated) {
       continue;
     }
-    const auto [due, is_new] = compare_at_.try_emplace(seat.config.range, now);
-    if (is_new || (due->second <= now && !comparing_ && seat.config.count(Role::filling) == 0)) {
-      due->second = now + context_.runtime.random.jitter(kRoutineComparison);
-      if (!is_new) {
-        tasks_.spawn(compare_with_holders(seat.config));
-      }
+    std::optional<Time>& due = seat.holding.compare_at;
+    const bool is_due = due && *due <= now && !comparing_ && seat.config.count(Role::filling) == 0;
+    if (is_due || !due) {
+      due = now + context_.runtime.random.jitter(kRoutineComparison);
+    }
+    if (is_due) {
+      tasks_.spawn(compare_with_holders(seat.config));
     }
   }
 }
 
 Task<> Filler::compare_with_holders(Config config) {
   comparing_ = true;
+  bool complete = true;
   for (const PeerInfo& holder : config.peers(Role::serving)) {
     if (holder != context_.self) {
-      co_await pull_all(config, holder.contact(), Difference::Source::serving_holder);
+      complete &= (co_await pull_all(config, holder.contact(), Difference::Source::serving_holder)).has_value();
+    }
+  }
+  for (auto& [first, seat] : seats_.all()) {
+    if (!complete && seat.is_whole() && seat.config.range.overlaps(config.range)) {
+      compare_soon(seat);
     }
   }
   comparing_ = false;

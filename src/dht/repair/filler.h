@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 
 #include "dht/repair/difference.h"
@@ -15,7 +14,7 @@ class Filler {
   // `on_filled` runs when a seat's `filled` has become true.
   Filler(Context& context, Seats& seats, std::function<void()> on_filled);
 
-  void epoch_changed(const Seat& seat, const std::optional<Config>& earlier);
+  void epoch_changed(Seat& seat, const std::optional<Config>& earlier);
   // Call it about once a second.
   void tick();
 
@@ -29,14 +28,13 @@ class Filler {
   Task<bool> read_history(Config config, std::vector<DiskRead>& read);
   Task<std::optional<DiskRead>> pull_all(Config config, transport::Contact from, Difference::Source source);
   Task<> compare_with_holders(Config config);
+  void compare_soon(Seat& seat);
 
   Context& context_;
   Seats& seats_;
   std::function<void()> on_filled_;
   Difference difference_;
   std::set<std::pair<Range, Epoch>> fills_;
-  std::map<Range, Time> compare_at_;
-  std::map<Range, PeerId> lost_first_holders_;
   bool comparing_ = false;
   TaskScope tasks_;
 };
