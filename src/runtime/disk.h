@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,8 +39,6 @@ class Disk {
   virtual std::unique_ptr<AppendFile> create(const std::string& name) = 0;
   // Null if the file is missing or unreadable.
   virtual std::shared_ptr<const MappedFile> map(const std::string& name) = 0;
-  // Nothing unless all `count` bytes could be read. Sees appends at once.
-  virtual std::optional<std::string> read(const std::string& name, uint64_t offset, size_t count) = 0;
   // Writes a whole private file off the peer's thread. True once durable; a power cut leaves the old or the new file.
   virtual Future<bool> replace(const std::string& name, std::string contents) = 0;
   // A power cut may bring the file back.

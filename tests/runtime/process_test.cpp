@@ -1,45 +1,11 @@
-#include "runtime/real/process.h"
-
-#include <gtest/gtest.h>
-
 #include <csignal>
 #include <fstream>
 #include <thread>
 
+#include "tests/runtime/real_process.h"
+
 namespace mosaic::real {
 namespace {
-
-constexpr Address kAnyLoopbackPort{.host = 0x7f000001, .port = 0};
-
-class RealProcess : public ::testing::Test {
- protected:
-  ~RealProcess() override {
-    process.reset();
-    std::filesystem::remove_all(folder);
-  }
-
-  static std::filesystem::path new_folder() {
-    std::string name = std::filesystem::temp_directory_path() / "mosaic-test-XXXXXX";
-    return mkdtemp(name.data());
-  }
-
-  template <typename T>
-  T wait(Future<T> future) {
-    T result{};
-    TaskScope scope;
-    scope.spawn([](Future<T> awaited, T* out, Process* running) -> Task<> {
-      *out = co_await awaited;
-      running->stop();
-    }(std::move(future), &result, &*process));
-    process->run();
-    return result;
-  }
-
-  Runtime& runtime() { return process->runtime(); }
-
-  std::filesystem::path folder = new_folder();
-  std::optional<Process> process{Options{.data = folder / "data", .listen = kAnyLoopbackPort}};
-};
 
 TEST_F(RealProcess, RunsPostsThenTimersInOrder) {
   Clock& clock = runtime().clock;
@@ -114,8 +80,7 @@ TEST_F(RealProcess, KeepsFilesAcrossRuns) {
   ASSERT_TRUE(wait(runtime().disk.replace("state", "new")));
   process.emplace(Options{.data = folder / "data", .listen = kAnyLoopbackPort});
   EXPECT_EQ(runtime().disk.list(), (std::vector<std::string>{"log", "state"}));
-  EXPECT_EQ(runtime().disk.read("log", 4, 3), "two");
-  EXPECT_EQ(runtime().disk.read("log", 4, 4), std::nullopt);
+  EXPECT_EQ(runtime().disk.map("log")->bytes(), "one two");
   EXPECT_EQ(runtime().disk.map("state")->bytes(), "new");
   EXPECT_EQ(runtime().disk.map("missing"), nullptr);
 }

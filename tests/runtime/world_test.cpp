@@ -131,7 +131,7 @@ TEST(World, FullDiskStoresWhatFits) {
   disk.set_capacity(3);
   const auto file = disk.create("log");
   EXPECT_FALSE(file->append("abcdef"));
-  EXPECT_EQ(disk.read("log", 0, 3), "abc");
+  EXPECT_EQ(disk.map("log")->bytes(), "abc");
   EXPECT_FALSE(world.run(disk.replace("state", "x")));
 }
 

@@ -1,6 +1,5 @@
 #include "app/peer/secret_files.h"
 
-#include <fcntl.h>
 #include <sodium.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <fstream>
 #include <system_error>
 
+#include "runtime/real/folders.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -21,12 +21,11 @@ namespace {
   throw std::system_error(error, std::generic_category(), "cannot " + std::string(action) + " " + file.string());
 }
 
+fs::path folder_of(const fs::path& file) { return fs::absolute(file).parent_path(); }
+
 // Writes a private file beside `file`, and returns its path once it is durable.
 fs::path write_draft(const fs::path& file, std::string_view line) {
-  const fs::path folder = fs::absolute(file).parent_path();
-  if (fs::create_directories(folder)) {
-    fs::permissions(folder, fs::perms::owner_all);
-  }
+  real::make_private_folder(folder_of(file));
   std::string draft = file.string() + ".XXXXXX";
   const int descriptor = mkstemp(draft.data());
   if (descriptor < 0) {
@@ -42,16 +41,6 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
     fail(error, "write", file);
   }
   return draft;
-}
-
-void sync_folder_of(const fs::path& file) {
-  const int descriptor = open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const bool synced = descriptor >= 0 && fsync(descriptor) == 0;
-  const int error = errno;
-  close(descriptor);
-  if (!synced) {
-    fail(error, "sync the folder of", file);
-  }
 }
 
 }  // namespace
@@ -71,7 +60,7 @@ std::optional<std::string> read_secret(const fs::path& file) {
 
 void write_secret(const fs::path& file, std::string_view line) {
   fs::rename(write_draft(file, line), file);
-  sync_folder_of(file);
+  real::sync_folder(folder_of(file));
 }
 
 std::string read_or_make_secret(const fs::path& file) {
@@ -91,7 +80,7 @@ std::string read_or_make_secret(const fs::path& file) {
     if (error != 0 && (error != EEXIST || !fs::exists(file))) {
       fail(error, "write", file);
     }
-    sync_folder_of(file);
+    real::sync_folder(folder_of(file));
   }
 }
 

@@ -10,6 +10,8 @@
 
 #include <algorithm>
 
+#include "runtime/real/folders.h"
+
 namespace mosaic::real {
 
 class Descriptor {
@@ -34,6 +36,7 @@ class Descriptor {
 namespace {
 
 constexpr std::string_view kUnfinishedSuffix = ".unfinished";
+constexpr size_t kRewriteBytes = size_t{256} * 1024;
 
 std::string last_error() { return std::generic_category().message(errno); }
 
@@ -49,6 +52,20 @@ size_t write_all(const Descriptor& file, std::string_view bytes) {
     }
   }
   return written;
+}
+
+// What a failed sync could not write stays in the kernel's cache, marked as clean. The next run would read it from
+// there, sync it with success and take it for durable. Writing it again makes that sync save it or fail.
+void write_again(const Descriptor& folder, const std::string& name) {
+  const Descriptor file(folder.handle(), name, O_RDWR);
+  std::string piece(kRewriteBytes, '\0');
+  for (off_t offset = 0;;) {
+    const ssize_t count = pread(file.handle(), piece.data(), piece.size(), offset);
+    if (count <= 0 || pwrite(file.handle(), piece.data(), count, offset) != count) {
+      return;
+    }
+    offset += count;
+  }
 }
 
 // The result stands for `object`, which is destroyed on the helper thread unless the disk has gone.
@@ -84,18 +101,24 @@ class Appender final : public AppendFile {
 
  private:
   struct Shared {
-    Shared(std::shared_ptr<const Descriptor> in_folder, const std::string& name)
-        : folder(std::move(in_folder)), file(folder->handle(), name, O_WRONLY | O_CREAT | O_EXCL) {}
+    Shared(std::shared_ptr<const Descriptor> in_folder, std::string named)
+        : folder(std::move(in_folder)),
+          name(std::move(named)),
+          file(folder->handle(), name, O_WRONLY | O_CREAT | O_EXCL) {}
 
     // The kernel reports a lost write only once, so syncs take turns and a failure is remembered.
     bool sync() {
       const std::lock_guard lock(mutex);
-      failed = failed || fdatasync(file.handle()) != 0 || (!name_durable && fsync(folder->handle()) != 0);
+      if (!failed && (fdatasync(file.handle()) != 0 || (!name_durable && fsync(folder->handle()) != 0))) {
+        failed = true;
+        write_again(*folder, name);
+      }
       name_durable = true;
       return !failed;
     }
 
     std::shared_ptr<const Descriptor> folder;
+    std::string name;
     Descriptor file;
     std::mutex mutex;
     bool name_durable = false;
@@ -126,13 +149,7 @@ class Mapping final : public MappedFile {
 };
 
 std::shared_ptr<const Descriptor> open_and_lock(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  }
-  if (error) {
-    throw std::runtime_error(fmt::format("cannot create the data folder {}: {}", path.string(), error.message()));
-  }
+  make_private_folder(path);
   auto folder = std::make_shared<const Descriptor>(AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
   if (!folder->valid() || access(path.c_str(), W_OK) != 0) {
     throw std::runtime_error(fmt::format("cannot use the data folder {}: {}", path.string(), last_error()));
@@ -156,7 +173,9 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
       replacements_(loop, {.name = "mosaic-replace", .max_threads = 1, .niceness = 0}) {
   const auto sync = [this](const std::string& name) {
     if (const Descriptor file(folder_->handle(), name, O_RDONLY); file.valid() && fsync(file.handle()) != 0) {
-      throw std::runtime_error(fmt::format("cannot sync {}: {}", (path_ / name).string(), last_error()));
+      const std::string cause = last_error();
+      write_again(*folder_, name);
+      throw std::runtime_error(fmt::format("cannot sync {}: {}", (path_ / name).string(), cause));
     }
   };
   std::ranges::for_each(list(), sync);
@@ -202,15 +221,6 @@ std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
     log_.warn(fmt::format("cannot read {}: {}", (path_ / name).string(), last_error()));
   }
   return nullptr;
-}
-
-std::optional<std::string> FolderDisk::read(const std::string& name, uint64_t offset, size_t count) {
-  const Descriptor file(folder_->handle(), name, O_RDONLY);
-  std::string bytes(count, '\0');
-  if (pread(file.handle(), bytes.data(), count, static_cast<off_t>(offset)) != static_cast<ssize_t>(count)) {
-    return std::nullopt;
-  }
-  return bytes;
 }
 
 Future<bool> FolderDisk::replace(const std::string& name, std::string contents) {

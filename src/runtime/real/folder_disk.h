@@ -20,7 +20,6 @@ class FolderDisk final : public Disk {
   std::vector<std::string> list() override;
   std::unique_ptr<AppendFile> create(const std::string& name) override;
   std::shared_ptr<const MappedFile> map(const std::string& name) override;
-  std::optional<std::string> read(const std::string& name, uint64_t offset, size_t count) override;
   Future<bool> replace(const std::string& name, std::string contents) override;
   void remove(const std::string& name) override;
   uint64_t free_bytes() override;

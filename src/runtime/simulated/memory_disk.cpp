@@ -62,18 +62,6 @@ std::shared_ptr<const MappedFile> MemoryDisk::map(const std::string& name) {
   return file == files_.end() ? nullptr : std::make_shared<Mapping>(file->second->bytes);
 }
 
-std::optional<std::string> MemoryDisk::read(const std::string& name, uint64_t offset, size_t count) {
-  const auto file = files_.find(name);
-  if (file == files_.end()) {
-    return std::nullopt;
-  }
-  const std::string& bytes = *file->second->bytes;
-  if (offset > bytes.size() || count > bytes.size() - offset) {
-    return std::nullopt;
-  }
-  return bytes.substr(offset, count);
-}
-
 bool MemoryDisk::append(File& file, std::string_view bytes) {
   const std::string_view fitting = bytes.substr(0, frozen_ ? 0 : free_bytes());
   file.edit().append(fitting);

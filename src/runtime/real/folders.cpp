@@ -1,0 +1,44 @@
+#include "runtime/real/folders.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace mosaic::real {
+namespace {
+
+namespace fs = std::filesystem;
+
+void make_folder(const fs::path& folder, mode_t mode) {
+  if (std::error_code unknown; fs::is_directory(folder, unknown)) {
+    return;
+  }
+  make_folder(folder.parent_path(), ACCESSPERMS);
+  // Another process may be making it too.
+  const int error = mkdir(folder.c_str(), mode) == 0 ? 0 : errno;
+  if (error != 0 && (error != EEXIST || !fs::is_directory(folder))) {
+    throw std::system_error(error, std::generic_category(), "cannot create the folder " + folder.string());
+  }
+  sync_folder(folder.parent_path());
+}
+
+}  // namespace
+
+void sync_folder(const fs::path& folder) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const bool synced = descriptor >= 0 && fsync(descriptor) == 0;
+  const int error = errno;
+  close(descriptor);
+  if (!synced) {
+    throw std::system_error(error, std::generic_category(), "cannot sync the folder " + folder.string());
+  }
+}
+
+void make_private_folder(const fs::path& folder) {
+  // The parent of "a/b/" is "a/b", which has no slash at its end.
+  make_folder((fs::absolute(folder) / "").parent_path(), S_IRWXU);
+}
+
+}  // namespace mosaic::real

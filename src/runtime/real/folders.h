@@ -1,0 +1,14 @@
+// Folders that outlast a power cut. These throw std::system_error.
+#pragma once
+
+#include <filesystem>
+
+namespace mosaic::real {
+
+// Makes the names in the folder durable.
+void sync_folder(const std::filesystem::path& folder);
+
+// Makes the folder, for its owner alone, and any that are missing above it. One that exists is left as it is.
+void make_private_folder(const std::filesystem::path& folder);
+
+}  // namespace mosaic::real
