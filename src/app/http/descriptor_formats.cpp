@@ -97,7 +97,7 @@ class NpyHeader {
   }
 
  private:
-  void skip_space() { rest_.remove_prefix(std::min(rest_.find_first_not_of(" \n"), rest_.size())); }
+  void skip_space() { rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\r\n"), rest_.size())); }
 
   bool take(std::string_view token) {
     skip_space();
@@ -135,6 +135,8 @@ class NpyHeader {
     skip_space();
     const auto [end, error] = std::from_chars(rest_.data(), rest_.data() + rest_.size(), extents.emplace_back());
     rest_.remove_prefix(end - rest_.data());
+    // Python 2 wrote its long integers so.
+    take("L");
     return error == std::errc();
   }
 

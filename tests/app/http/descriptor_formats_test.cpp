@@ -35,6 +35,13 @@ TEST(Npy, TakesKeysInAnyOrderAndEitherQuote) {
   EXPECT_TRUE(parse_npy(npy(R"({"shape":(1,128),"fortran_order":True,"descr":"|u1"})", std::string(128, 'a'))));
 }
 
+TEST(Npy, TakesTheHeadersOfPython2AndOtherWritersAsNumPyDoes) {
+  for (const char* header : {"{'descr': '<f4', 'fortran_order': False, 'shape': (1L, 128L), }",
+                             "{'descr':\t'<f4', 'fortran_order': False, 'shape': (1, 128)}\r\n"}) {
+    EXPECT_TRUE(parse_npy(npy(header, floats(3)))) << header;
+  }
+}
+
 TEST(Npy, RefusesValuesThatAreNotSift) {
   for (const float value :
        {-1.0F, 255.5F, 0.25F, std::numeric_limits<float>::infinity(), std::numeric_limits<float>::quiet_NaN()}) {
