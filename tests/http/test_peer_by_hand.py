@@ -1,9 +1,11 @@
 """`mosaic init`, `peer` and `key`, without `mosaic cluster`."""
 
+import contextlib
 import json
 import shutil
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -36,8 +38,9 @@ class Operator:
     def init(self, name):
         return mosaic("init", *self.place(name)).stdout.strip()
 
-    def start(self, name, *options):
-        process = self.processes[name] = subprocess.Popen([PROGRAM, "peer", *self.place(name), *map(str, options)])
+    def start(self, name, *options, launcher=()):
+        command = [*launcher, PROGRAM, "peer", *self.place(name), *map(str, options)]
+        process = self.processes[name] = subprocess.Popen(command)
 
         def listening():
             assert process.poll() is None
@@ -160,3 +163,13 @@ def test_a_peer_exits_after_leaving_but_three_must_stay(operator):
     wait_for(lambda: peers[0].status()["peers"] == 4, "the fourth peer to be known")
     assert peers[0].request("POST", "/v1/leave").json() == {"left": True}
     assert operator.processes["a"].wait(60) == 0
+
+
+def test_connections_leave_the_store_some_files_under_a_low_limit(operator):
+    operator.init("a")
+    peer = operator.start("a", launcher=["prlimit", "--nofile=512"])
+    with contextlib.ExitStack() as stack:
+        address = ("127.0.0.1", operator.ports["a"] + 1)
+        connections = [stack.enter_context(socket.create_connection(address, timeout=60)) for _ in range(512)]
+        assert connections[300].recv(12) == b"HTTP/1.1 503"
+        assert len(list(Path(f"/proc/{peer.pid}/fd").iterdir())) < 400

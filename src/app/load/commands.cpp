@@ -1,7 +1,6 @@
 #include "app/load/commands.h"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <fstream>
 #include <memory>
@@ -11,6 +10,7 @@
 #include "app/load/open_loop.h"
 #include "app/load/passes.h"
 #include "app/load/summary.h"
+#include "app/open_files.h"
 
 namespace mosaic::app::load {
 namespace {
@@ -54,14 +54,6 @@ void finish(const Report& report, const Arguments& arguments) {
   }
 }
 
-// Each request in flight takes a connection.
-void allow_many_connections() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 void load_network(Arguments& arguments, const std::function<Report(LoadContext)>& work) {
   std::tie(arguments.driver.shard, arguments.driver.shards) = arguments.shard;
   if (arguments.driver.shard >= arguments.driver.shards) {
@@ -73,7 +65,8 @@ void load_network(Arguments& arguments, const std::function<Report(LoadContext)>
   if (arguments.targets.clusters.empty()) {
     arguments.targets.token = users_token();
   }
-  allow_many_connections();
+  // Each request in flight takes a connection.
+  allow_many_files();
   const Corpus corpus(arguments.corpus);
   Targets targets(arguments.targets);
   finish(work({corpus, targets, arguments.driver, SteadyClock::now()}), arguments);

@@ -1,12 +1,12 @@
 #include "app/peer/peer.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
 
 #include "app/http/api.h"
+#include "app/open_files.h"
 #include "app/peer/addresses.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
@@ -100,12 +100,12 @@ Access choose_access(const PeerSettings& settings) {
   return access;
 }
 
-// Connections and the store's files can pass the usual soft limit of 1,024.
-void allow_many_files() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+// A store that cannot open a file takes its disk for failing, so connections must leave it some.
+HttpLimits limits_within(size_t open_files) {
+  constexpr size_t kFilesKeptBack = 512;
+  HttpLimits limits;
+  limits.connections = std::min(limits.connections, open_files - std::min(open_files / 2, kFilesKeptBack));
+  return limits;
 }
 
 // The number of peers to found with, or zero. The caller must save the membership before it acts on this.
@@ -153,7 +153,7 @@ void run_peer(PeerSettings settings) {
   if (settings.impair_other_hosts_only) {
     settings.impairment.spared_host = listen.host;
   }
-  allow_many_files();
+  const size_t open_files = allow_many_files();
   real::Process process({.data = settings.data, .listen = listen, .impairment = settings.impairment});
   Runtime& runtime = process.runtime();
   boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
@@ -177,7 +177,7 @@ void run_peer(PeerSettings settings) {
     options.dht.machine = this_machine();
   }
   // Whatever may still stop this start comes before the right to found is used up.
-  HttpServer server(process.io(), runtime.clock, http_address);
+  HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files));
   options.dht.founding_peers = options.dht.client_only ? 0 : use_right_to_found(membership, runtime);
   membership.save(settings.data);
 
