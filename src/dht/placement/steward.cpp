@@ -20,6 +20,8 @@ constexpr Duration kLongestRest = 5s;
 constexpr Duration kWitnessDeadAfter = 5s;
 // While a dead voter that nobody can replace keeps its seat, a restart of the others may have to wait for it.
 constexpr Duration kSeatForfeitAfter = 20s;
+// Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
+constexpr Duration kHoldersLostAfter = 30s;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -105,7 +107,16 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
   } else if (seat.leads() && Draft(seat.config).lacks_members()) {
     earliest = efforts.next_routine;
   }
-  if (!seat.holds() || !seat.me()->votes) {
+  if (!seat.holds()) {
+    Time heard = Time::min();
+    for (size_t member = 0; member < seat.config.members.size(); ++member) {
+      if (seat.config.members[member].holds()) {
+        heard = std::max(heard, leases_.last_heard(seat, member));
+      }
+    }
+    return heard + kHoldersLostAfter;
+  }
+  if (!seat.me()->votes) {
     return earliest;
   }
   Duration longest_silence{};
