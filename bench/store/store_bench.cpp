@@ -101,9 +101,9 @@ Task<> load(Clock& clock, DiskStore& store, const Settings& settings, const visi
   double preparing = 0;
   double most_memory = 0;
   std::vector<double> stalls;
-  for (size_t image = 0; image < std::min(settings.images, collection.size()); ++image) {
+  for (size_t image = 0; image < settings.images; ++image) {
     const double before = thread_time();
-    const dht::Batch batch = entries_of(image, codes_of(collection, image), words);
+    const dht::Batch batch = entries_of(image, codes_of(collection, image % collection.size()), words);
     most_memory = image % 100 == 0 ? std::max(most_memory, private_mebibytes()) : most_memory;
     const double prepared = thread_time();
     preparing += prepared - before;
@@ -222,7 +222,8 @@ int main(int argc, char** argv) try {
   app.add_option("data", settings.data, "Folder for the store")->required();
   app.add_option("--listen", settings.listen, "The runtime binds a socket, which is not used");
   app.add_option("--words", settings.words)->check(CLI::PositiveNumber);
-  app.add_option("--images", settings.images)->check(CLI::PositiveNumber);
+  app.add_option("--images", settings.images, "Beyond the collection's size, it repeats under new keys")
+      ->check(CLI::PositiveNumber);
   app.add_option("--images-per-sync", settings.images_per_sync)->check(CLI::PositiveNumber);
   app.add_option("--lookups-per-search", settings.lookups_per_search);
   app.add_option("--lookups-per-call", settings.lookups_per_call)->check(CLI::PositiveNumber);
