@@ -44,7 +44,17 @@ Plan::Plan(Word word, Rule rule, Cause cause, size_t fanout, uint64_t postings, 
       centres_(std::move(centres)) {
   if (rule != Rule::merge) {
     check(fanout >= 2 && fanout <= kMaxFanout, "a word retires into 2 to kMaxFanout successors");
-    target_ = hash64(centres_.bytes(), hash64(bytes_of(word), fanout));
+    target_ = first_successor();
+  }
+}
+
+uint64_t Plan::first_successor() const { return hash64(centres_.bytes(), hash64(bytes_of(word_), fanout_)); }
+
+void Plan::leave_centres_to(const std::shared_ptr<const MappedFile>& file, size_t end) {
+  const std::string_view own = centres_.bytes();
+  if (!own.empty() && end <= file->bytes().size() && file->bytes().substr(0, end).ends_with(own)) {
+    centres_.use_copy({file, &file->bytes()[end - own.size()]});
+    centres_in_file_ = true;
   }
 }
 

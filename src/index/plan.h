@@ -9,6 +9,7 @@
 
 #include "index/word.h"
 #include "runtime/bytes.h"
+#include "runtime/disk.h"
 #include "vision/centres.h"
 
 namespace mosaic::index {
@@ -41,6 +42,11 @@ class Plan {
   // The same successors, for a network in which the word has never held a posting.
   Plan as_imported() const;
 
+  // Leaves the centres to a file, in which `append_to` has written the plan just before `end`. They are still the
+  // plan's own only while `intact` says so, since the disk may come to return other bytes.
+  void leave_centres_to(const std::shared_ptr<const MappedFile>& file, size_t end);
+  bool intact() const { return !centres_in_file_ || target_ == first_successor(); }
+
   Word word() const { return word_; }
   Rule rule() const { return rule_; }
   Cause cause() const { return cause_; }
@@ -58,10 +64,12 @@ class Plan {
   // Covers the word and its successors, but not the cause or the length.
   uint64_t fingerprint() const;
 
-  bool operator==(const Plan&) const = default;
+  bool operator==(const Plan& other) const { return bytes() == other.bytes(); }
 
  private:
   Plan(Word word, Rule rule, Cause cause, size_t fanout, uint64_t postings, vision::Centres centres);
+  // Of a split or stripe.
+  uint64_t first_successor() const;
 
   Word word_;
   // The first successor, from which the others' ids follow.
@@ -70,6 +78,7 @@ class Plan {
   Rule rule_;
   Cause cause_;
   uint8_t fanout_;
+  bool centres_in_file_ = false;
   vision::Centres centres_;
 };
 

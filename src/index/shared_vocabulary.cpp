@@ -8,27 +8,45 @@ namespace mosaic::index {
 namespace {
 
 constexpr auto kFileName = "vocabulary";
+// About a mebibyte. Checking centres costs as much as using them, and the first to be learned are used the most.
+constexpr size_t kPlansInMemory = 2048;
+constexpr size_t kPlansPerMapping = 1024;
 
 }  // namespace
 
-SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : gossip_(gossip) {
+SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : disk_(disk), gossip_(gossip) {
   gossip_.add_topic(dht::TopicId::vocabulary, *this);
-  if (const std::shared_ptr<const MappedFile> saved = disk.map(kFileName)) {
-    read_vocabulary_file(saved->bytes(), [this](Plan retirement) { learn(std::move(retirement)); });
-  }
-  file_ = disk.create(kFileName);
+  const std::shared_ptr<const MappedFile> saved = disk_.map(kFileName);
+  file_ = disk_.create(kFileName);
   write_to_file(kVocabularyFileHeader);
-  for (const Plan& retirement : vocabulary_.retirements()) {
-    write_to_file(vocabulary_record(retirement));
+  if (saved) {
+    read_vocabulary_file(saved->bytes(), [this](Plan retirement) { learn(std::move(retirement)); });
   }
 }
 
 void SharedVocabulary::learn(Plan retirement) {
-  if (vocabulary_.add(std::move(retirement))) {
-    const Plan& added = vocabulary_.retirements().back();
-    gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
-    write_to_file(vocabulary_record(added));
+  if (!vocabulary_.add(std::move(retirement))) {
+    return;
   }
+  const Plan& added = vocabulary_.retirements().back();
+  gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
+  write_to_file(vocabulary_record(added));
+  if (file_ && vocabulary_.retirements().size() > kPlansInMemory) {
+    plan_ends_.push_back(file_->size() - kVocabularyChecksumBytes);
+    if (plan_ends_.size() == kPlansPerMapping) {
+      leave_centres_to_file();
+    }
+  }
+}
+
+void SharedVocabulary::leave_centres_to_file() {
+  if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName)) {
+    const size_t first = vocabulary_.retirements().size() - plan_ends_.size();
+    for (size_t i = 0; i < plan_ends_.size(); ++i) {
+      vocabulary_.leave_centres_to(first + i, mapping, plan_ends_[i]);
+    }
+  }
+  plan_ends_.clear();
 }
 
 void SharedVocabulary::merge(std::string_view fact) {
@@ -39,7 +57,7 @@ void SharedVocabulary::merge(std::string_view fact) {
 
 void SharedVocabulary::scan(dht::Range places, const Visitor& visit) const {
   for (const Plan& retirement : vocabulary_.retirements()) {
-    if (places.contains(retirement.word())) {
+    if (places.contains(retirement.word()) && retirement.intact()) {
       visit(retirement.bytes());
     }
   }

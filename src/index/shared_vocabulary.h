@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "dht/routing/gossip.h"
 #include "index/vocabulary.h"
@@ -9,7 +10,8 @@
 namespace mosaic::index {
 
 // This peer's vocabulary, kept in step with the others' by gossip. A copy on disk spares a restart the download; it is
-// never synced, since any part of a vocabulary is a correct one.
+// never synced, since any part of a vocabulary is a correct one. A large vocabulary reads most of its centres from that
+// copy, and a plan that the disk has damaged counts as unknown until a holder of its word supplies it again.
 class SharedVocabulary final : private dht::Topic {
  public:
   SharedVocabulary(Disk& disk, dht::Gossip& gossip);
@@ -22,11 +24,15 @@ class SharedVocabulary final : private dht::Topic {
   void merge(std::string_view fact) override;
   void scan(dht::Range places, const Visitor& visit) const override;
   void write_to_file(std::string_view bytes);
+  void leave_centres_to_file();
 
+  Disk& disk_;
   dht::Gossip& gossip_;
   Vocabulary vocabulary_;
   // Null once the disk has refused a write.
   std::unique_ptr<AppendFile> file_;
+  // Where the plans end in the file, for the last retirements, which have their centres in memory.
+  std::vector<size_t> plan_ends_;
 };
 
 }  // namespace mosaic::index

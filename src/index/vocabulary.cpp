@@ -26,10 +26,13 @@ uint32_t nearest_centre(const Plan& split, const vision::Code& code) { return sp
 }  // namespace
 
 bool Vocabulary::add(Plan retirement) {
-  if (by_word_.contains(retirement.word())) {
+  if (const auto known = by_word_.find(retirement.word()); known != by_word_.end()) {
+    if (!known->second->intact()) {
+      *known->second = std::move(retirement);
+    }
     return false;
   }
-  const Plan& added = retirements_.emplace_back(std::move(retirement));
+  Plan& added = retirements_.emplace_back(std::move(retirement));
   by_word_.emplace(added.word(), &added);
   ++counts_.at(static_cast<size_t>(added.rule()));
   digest_ ^= added.fingerprint();
@@ -38,6 +41,11 @@ bool Vocabulary::add(Plan retirement) {
 }
 
 const Plan* Vocabulary::retirement_of(Word word) const {
+  const Plan* plan = unchecked_retirement_of(word);
+  return plan != nullptr && plan->intact() ? plan : nullptr;
+}
+
+const Plan* Vocabulary::unchecked_retirement_of(Word word) const {
   const auto found = by_word_.find(word);
   return found == by_word_.end() ? nullptr : found->second;
 }
@@ -113,7 +121,7 @@ Quantized Vocabulary::quantize(const vision::Code& code) const {
 
 std::optional<Word> Vocabulary::heir_of(Word word) const {
   for (size_t step = 0; step < kMaxSteps; ++step) {
-    const Plan* plan = retirement_of(word);
+    const Plan* plan = unchecked_retirement_of(word);
     if (plan == nullptr || plan->rule() == Rule::merge) {
       return word;
     }
@@ -128,7 +136,7 @@ std::optional<Word> Vocabulary::heir_of(Word word) const {
 bool Vocabulary::has_reunited(const Plan& division) const {
   for (size_t member = 0; member < division.fanout(); ++member) {
     const std::optional<Word> heir = heir_of(division.successor(member));
-    const Plan* merge = heir ? retirement_of(*heir) : nullptr;
+    const Plan* merge = heir ? unchecked_retirement_of(*heir) : nullptr;
     if (merge == nullptr || merge->successor(0) != division.pool()) {
       return false;
     }
@@ -142,7 +150,7 @@ uint64_t Vocabulary::word_count() const {
     // Only a merge's successor can be reached twice.
     std::set<Word> merged;
     for (std::vector<Word> open{kFirstWord}; !open.empty();) {
-      const Plan* plan = retirement_of(open.back());
+      const Plan* plan = unchecked_retirement_of(open.back());
       open.pop_back();
       if (plan == nullptr) {
         ++*word_count_;

@@ -15,12 +15,16 @@ namespace mosaic::index {
 // code leads to a word whose holders either have its postings or know where those went.
 class Vocabulary {
  public:
-  // False if the word's retirement was known already.
+  // False if the word's retirement was known already. It still replaces one that is no longer intact.
   bool add(Plan retirement);
-  // Null unless the word is known to have retired. Valid as long as the vocabulary.
+  // Null unless the word is known to have retired, by a plan that is intact. Valid as long as the vocabulary.
   const Plan* retirement_of(Word word) const;
-  // In the order of learning.
+  // In the order of learning. Ask whether one is intact before using its centres.
   const std::deque<Plan>& retirements() const { return retirements_; }
+  // See Plan::leave_centres_to. `index` is among `retirements`.
+  void leave_centres_to(size_t index, const std::shared_ptr<const MappedFile>& file, size_t end) {
+    retirements_.at(index).leave_centres_to(file, end);
+  }
 
   // The word that takes a posting, for one that belongs under `from`.
   Word word_for(const vision::Code& code, dht::Key image, Word from = kFirstWord) const;
@@ -53,6 +57,8 @@ class Vocabulary {
     Word beyond{};
   };
 
+  // Like `retirement_of`, for those who read no centres.
+  const Plan* unchecked_retirement_of(Word word) const;
   // Whether every successor of a split or stripe has merged into their pool.
   bool has_reunited(const Plan& division) const;
   // Follows the code from `from` to a live word, or to a word whose stripes are still apart.
@@ -60,7 +66,7 @@ class Vocabulary {
   Quantized descend(const vision::Code& code, Word from, OnSplit on_split) const;
 
   std::deque<Plan> retirements_;
-  boost::unordered_flat_map<Word, const Plan*, std::hash<Word>> by_word_;
+  boost::unordered_flat_map<Word, Plan*, std::hash<Word>> by_word_;
   std::array<uint64_t, 3> counts_{};
   uint64_t digest_ = 0;
   mutable std::optional<uint64_t> word_count_;

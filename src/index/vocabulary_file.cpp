@@ -13,7 +13,9 @@ std::string vocabulary_record(const Plan& retirement) {
 std::string export_vocabulary(const Vocabulary& vocabulary) {
   std::string file(kVocabularyFileHeader);
   for (const Plan& retirement : vocabulary.retirements()) {
-    file += vocabulary_record(retirement.as_imported());
+    if (retirement.intact()) {
+      file += vocabulary_record(retirement.as_imported());
+    }
   }
   return file;
 }

@@ -12,7 +12,8 @@ namespace mosaic::index {
 
 inline constexpr std::string_view kVocabularyFileHeader = "mosaic vocabulary 1\n";
 
-// What follows the header for one retirement.
+// What follows the header for one retirement: its plan, and a checksum of this size.
+inline constexpr size_t kVocabularyChecksumBytes = sizeof(uint64_t);
 std::string vocabulary_record(const Plan& retirement);
 // A whole file, with every plan marked as imported.
 std::string export_vocabulary(const Vocabulary& vocabulary);

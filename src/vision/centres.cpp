@@ -186,8 +186,14 @@ size_t nearest_few(const Code& code, std::span<const Code> centres, std::span<Ne
   return found;
 }
 
-Centres::Centres(std::vector<Code> codes) : codes_(std::move(codes)) {
-  check(codes_.size() <= kMaxCentres, "there are at most kMaxCentres centres");
+Centres::Centres(std::vector<Code> codes) : size_(codes.size()) {
+  check(size_ <= kMaxCentres, "there are at most kMaxCentres centres");
+  const auto owner = std::make_shared<const std::vector<Code>>(std::move(codes));
+  codes_ = {owner, owner->data()};
+}
+
+void Centres::use_copy(const std::shared_ptr<const char>& copy) {
+  codes_ = std::reinterpret_pointer_cast<const Code>(copy);
 }
 
 Centres Centres::train(std::span<const Code> sample, size_t count, uint64_t seed) {

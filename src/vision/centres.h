@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -56,21 +57,24 @@ class Centres {
   // Nothing unless `bytes` holds 1 to kMaxCentres whole codes.
   static std::optional<Centres> parse(std::string_view bytes);
   std::string_view bytes() const;
+  // Gives up its own codes for a copy of `bytes()` that starts at `copy`.
+  void use_copy(const std::shared_ptr<const char>& copy);
 
-  size_t size() const { return codes_.size(); }
-  std::span<const Code> codes() const { return codes_; }
-  const Code& operator[](size_t index) const { return codes_[index]; }
+  size_t size() const { return size_; }
+  std::span<const Code> codes() const { return {codes_.get(), size_}; }
+  const Code& operator[](size_t index) const { return codes()[index]; }
 
-  Neighbour nearest(const Code& code) const { return vision::nearest(code, codes_); }
-  NearestTwo nearest_two(const Code& code) const { return vision::nearest_two(code, codes_); }
+  Neighbour nearest(const Code& code) const { return vision::nearest(code, codes()); }
+  NearestTwo nearest_two(const Code& code) const { return vision::nearest_two(code, codes()); }
   size_t nearest_few(const Code& code, std::span<Neighbour> out) const {
-    return vision::nearest_few(code, codes_, out);
+    return vision::nearest_few(code, codes(), out);
   }
 
-  bool operator==(const Centres&) const = default;
+  bool operator==(const Centres& other) const { return bytes() == other.bytes(); }
 
  private:
-  std::vector<Code> codes_;
+  std::shared_ptr<const Code> codes_;
+  size_t size_ = 0;
 };
 
 }  // namespace mosaic::vision

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "index/shared_vocabulary.h"
 #include "index/vocabulary_file.h"
 #include "runtime/simulated/seeded_random.h"
+#include "runtime/simulated/world.h"
 #include "tests/index/clusters.h"
 
 namespace mosaic::index {
@@ -64,6 +66,54 @@ TEST_F(VocabularyTest, StartsWithOneWordAndNoBorder) {
   EXPECT_EQ(quantized.margin, Quantized::kNoBorder);
   EXPECT_FALSE(quantized.second);
   EXPECT_EQ(vocabulary.word_count(), 1);
+}
+
+TEST_F(VocabularyTest, APlanThatItsFileDamagesIsUnknownUntilItIsLearnedAgain) {
+  struct ChangingFile : MappedFile {
+    std::string_view bytes() const override { return contents; }
+    std::string contents;
+  };
+  const Plan top = split(kFirstWord);
+  const auto file = std::make_shared<ChangingFile>();
+  file->contents = top.bytes();
+  vocabulary.add(top);
+  vocabulary.leave_centres_to(0, file, file->contents.size());
+  const vision::Code code = top.centres()[2];
+  EXPECT_EQ(vocabulary.word_for(code, {}), top.successor(2));
+
+  file->contents.back() ^= 1;
+  EXPECT_EQ(vocabulary.word_for(code, {}), kFirstWord);
+  EXPECT_EQ(words_for(code), std::vector{kFirstWord});
+  EXPECT_EQ(export_vocabulary(vocabulary), kVocabularyFileHeader);
+
+  EXPECT_FALSE(vocabulary.add(top));
+  // A copy that is damaged already is not used.
+  vocabulary.leave_centres_to(0, file, file->contents.size());
+  EXPECT_EQ(vocabulary.word_for(code, {}), top.successor(2));
+}
+
+TEST_F(VocabularyTest, ALargeOneLeavesMostCentresToItsFileAndSurvivesARestart) {
+  std::vector<Plan> plans{split(kFirstWord)};
+  while (plans.size() < 6000) {
+    plans.push_back(split(plans[(plans.size() - 1) / 4].successor((plans.size() - 1) % 4)));
+  }
+  simulated::World world(1);
+  simulated::Host& host = world.add_host();
+  for (const bool restarted : {false, true}) {
+    transport::Rpc rpc(host.runtime(), {}, host.address());
+    dht::Gossip gossip(host.runtime(), rpc, false);
+    SharedVocabulary shared(host.disk(), gossip);
+    for (const Plan& plan : std::span(plans).first(restarted ? 0 : plans.size())) {
+      shared.learn(plan);
+    }
+    size_t not_shared = 0;
+    for (const Plan& plan : plans) {
+      const Plan* known = shared.known().retirement_of(plan.word());
+      ASSERT_TRUE(known != nullptr && *known == plan);
+      not_shared += known->centres().codes().data() != plan.centres().codes().data() ? 1 : 0;
+    }
+    EXPECT_GE(not_shared, plans.size() / 2);
+  }
 }
 
 TEST_F(VocabularyTest, ALookupCoversTheWordOfEveryPostingWithItsCode) {

@@ -17,6 +17,8 @@ constexpr uint64_t kLogsPerShortMerge = 4;
 constexpr uint64_t kIdleLogShare = 16;
 // Then merges get their turn.
 constexpr size_t kMaxTrainedInARow = 64;
+// Only one of them is this long, since a list keeps both its trees in memory until it has been merged.
+constexpr uint64_t kLongList = 50'000;
 // What a posting takes in the log.
 constexpr uint64_t kLoggedPostingBytes = 100;
 
@@ -99,8 +101,10 @@ Task<> Compactor::merge_short_segments() {
 
 Task<bool> Compactor::train_lists() {
   std::vector<dht::Key> words;
+  bool has_long_list = false;
   co_await contents_.visit_lists([&](const PostingList& list) {
-    if (needs_new_tree(list, activity_)) {
+    if (needs_new_tree(list, activity_) &&
+        (trainable_length(list) < kLongList || !std::exchange(has_long_list, true))) {
       words.push_back(list.word());
     }
     return words.size() < kMaxTrainedInARow;
