@@ -40,6 +40,15 @@ bool is_before(const Entry& entry, const std::optional<Difference::Cursor>& end)
   return !end || std::tuple(entry.key, entry.name) < std::tuple(end->key, std::string_view(end->name));
 }
 
+// A range that keeps all its copies is only being moved for balance, and searches should not notice that. A peer that
+// is leaving has reported itself gone.
+bool can_wait(const Config& config, const Directory& directory) {
+  const size_t staying = std::ranges::count_if(config.members, [&](const Member& member) {
+    return member.role == Role::serving && !directory.is_gone(member.peer.id);
+  });
+  return staying >= kHolders;
+}
+
 }  // namespace
 
 Difference::Difference(Context& context, Seats& seats) : context_(context), seats_(seats) {
@@ -211,9 +220,8 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   reply.set_verdict(may_supply(request));
   reply.set_intact(context_.store_is_intact());
 
-  // A range that has all its copies is only being moved, and searches should not notice that.
   const Seat* seat = seats_.containing(from_wire(request.at().range()).first);
-  const size_t cost = reply.entries().size() * (seat->config.count(Role::serving) >= kHolders ? kCostOfMoving : 1);
+  const size_t cost = reply.entries().size() * (can_wait(seat->config, context_.directory) ? kCostOfMoving : 1);
   const Time now = context_.now();
   const Time send_at = std::max(paid_until_, now);
   paid_until_ = send_at + (Duration(1s) * cost / context_.options.repair_bytes_per_second);

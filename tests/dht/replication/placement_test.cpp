@@ -90,6 +90,25 @@ TEST(Placement, PeersLeaveDownToThreeAndTheRestCanRestart) {
   network.expect_nothing_lost();
 }
 
+TEST(Placement, ALeaversRangesMoveAtTheFullRepairRate) {
+  constexpr uint64_t kRate = 100'000;
+  TestNetwork network(8);
+  for (TestPeer* peer : network.live()) {
+    peer->kill();
+    peer->options.repair_bytes_per_second = kRate;
+    peer->start();
+  }
+  network.settle();
+  network.put_many(800, 10'000);
+  TestPeer& leaver = network.peers[3];
+  const Duration alone = Duration(1s) * static_cast<int64_t>(leaver.running->store.bytes_in({}) / kRate);
+  const Time began = network.world.now();
+  ASSERT_EQ(leave(network, leaver), std::nullopt);
+  // At a quarter of the rate, even all four holders together would take as long as one alone.
+  EXPECT_LT(network.world.now() - began, alone * 3 / 4);
+  network.expect_nothing_lost();
+}
+
 TEST(Placement, ANewcomerThatLeavesAtOnceLeavesNoSeatBehind) {
   TestNetwork network(5);
   // Readmitting a restarted holder waits out a lease, and the same proposals recruit the newcomer.
