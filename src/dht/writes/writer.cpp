@@ -163,13 +163,15 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
         outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
       });
   TaskScope watcher;
-  watcher.spawn(watch_route(holder, key, deadline, outcome));
+  watcher.spawn(watch_route(holder, key, expected_hold, deadline, outcome));
   co_return co_await outcome.future();
 }
 
-Task<> Writer::watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome) {
-  Time refresh_at = context_.now() + kRefreshInterval;
-  co_await Sleep(context_.clock(), kRefreshInterval * 3 / 4);
+Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
+                           Promise<std::optional<std::string>> outcome) {
+  // The successor of a holder that is known to be gone is due at any moment.
+  Time refresh_at = context_.now() + (context_.directory.is_gone(holder.id) ? 0s : kRefreshInterval);
+  co_await Sleep(context_.clock(), expected_hold + kWatchInterval);
   while (first_holder(key) == holder) {
     co_await Sleep(context_.clock(), kWatchInterval);
     if (context_.now() >= refresh_at) {

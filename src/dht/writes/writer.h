@@ -32,7 +32,8 @@ class Writer {
   // Gives up early if the key gets another first holder, since this one is then probably dead.
   Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
                                         Duration expected_hold, Time deadline);
-  Task<> watch_route(PeerInfo holder, Key key, Time deadline, Promise<std::optional<std::string>> outcome);
+  Task<> watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
+                     Promise<std::optional<std::string>> outcome);
   Task<> back_off(Key key, int attempt, Time deadline);
 
   Context& context_;

@@ -1,3 +1,4 @@
+#include "dht/epochs/seat.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -225,6 +226,28 @@ TEST(Crashes, OnlyTheOperatorRevivesARangeWithoutAQuorum) {
   network.expect_nothing_lost();
   network.put_many(20);
   EXPECT_TRUE(network.world.run(network.peers[0].dht().force_recovery()).empty());
+}
+
+// Each of a dead peer's ranges gets its new epoch in its own time, so a parcel is often sent to it a second time.
+TEST(Crashes, WritesToEveryRangeAreSavedSoonAfterTwoDeadHoldersAreDropped) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestNetwork network(32, 1000, seed);
+    network.world.run_for(network.world.random().between(12s, 14s));
+    const std::vector<TestPeer*> holders = network.holders(Key{network.world.random()()});
+    holders[0]->kill();
+    holders[1]->kill();
+    Batch batch;
+    for (uint64_t i = 0; i < 256; ++i) {
+      batch.add({Key{i << 56}, "v", Version{1}, "x"});
+    }
+    std::vector<Task<WriteResult>> writes;
+    for (TestPeer* peer : network.live()) {
+      writes.push_back(peer->dht().write(batch, {.deadline = peer->host.clock().now() + kLease + 750ms}));
+    }
+    for (const WriteResult& result : network.world.run(when_all(network.world.clock(), std::move(writes)))) {
+      ASSERT_EQ(result.status, WriteResult::Status::saved) << "seed " << seed;
+    }
+  }
 }
 
 }  // namespace
