@@ -122,31 +122,31 @@ bool Checker::excuses_loss(Peer& holder, index::Word word, uint64_t damage_found
          !holder.answers_for(word) && excused_.emplace(holder.number, word).second;
 }
 
-Checker::Leftovers Checker::count_leftovers(Moment now) {
-  std::set<dht::Key> removed;
-  Leftovers leftovers;
+void Checker::holders_keep_no_removed_posting(Moment now) {
+  const Span read{.began = now, .ended = now};
+  std::map<dht::Key, const Image*> removed;
   for (const Image& image : images_) {
-    if (image.history.of_image({.began = now, .ended = now}) == Expected::absent) {
-      removed.insert(image.picture.id.key);
-      leftovers.removed += image.picture.codes.size();
+    if (image.history.of_image(read) == Expected::absent) {
+      removed[image.picture.id.key] = &image;
+      removed_postings_checked_ += image.picture.codes.size();
     }
   }
-  std::set<index::PostingId> left;
   for (Peer* peer : cluster_.running()) {
-    for (const dht::Range range : peer->node->dht().led_ranges()) {
-      peer->node->store().scan(range.first, {}, range.last(), [&](const dht::Entry& entry) {
+    for (const dht::RangeStatus& status : peer->node->dht().status().ranges) {
+      if (status.role != "serving") {
+        continue;
+      }
+      peer->node->store().scan(status.range.first, {}, status.range.last(), [&](const dht::Entry& entry) {
         if (const auto posting = index::Posting::parse(entry);
             posting && posting->value && removed.contains(posting->id.image)) {
-          left.insert(posting->id);
-          cluster_.note(fmt::format("word {} keeps posting {} of the removed image {}", text_of(entry.key),
-                                    posting->id.ordinal, text_of(posting->id.image)));
+          report("clean-up", *removed[posting->id.image], read,
+                 fmt::format("holder {} of word {} keeps posting {}", peer->name(), text_of(entry.key),
+                             posting->id.ordinal));
         }
         return true;
       });
     }
   }
-  leftovers.left = left.size();
-  return leftovers;
 }
 
 void Checker::published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer,

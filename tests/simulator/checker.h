@@ -44,12 +44,9 @@ class Checker {
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);
   void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
 
-  struct Leftovers {
-    uint64_t removed = 0;
-    uint64_t left = 0;
-  };
-  // Counts the postings of removed images, and those that the holders of their words still store.
-  Leftovers count_leftovers(Moment now);
+  // In a settled network. No promise covers this, but such postings would take room and crowd lookups for good.
+  void holders_keep_no_removed_posting(Moment now);
+  uint64_t removed_postings_checked() const { return removed_postings_checked_; }
 
  private:
   // A holder's number, and a word.
@@ -69,6 +66,7 @@ class Checker {
   std::vector<search::PublisherId> publishers_;
   // Until a check of every posting is complete.
   std::set<Copy> excused_;
+  uint64_t removed_postings_checked_ = 0;
   std::optional<std::string> violation_;
 };
 

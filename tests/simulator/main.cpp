@@ -39,11 +39,10 @@ void print_failure(uint64_t seed, const RunOptions& run, std::string_view what) 
 void print_totals(uint64_t seeds, size_t failures, const RunTotals& totals) {
   fmt::print(
       "{} seeds, {} failed; {} simulated seconds, {} datagrams\nwrites: {} acknowledged, {} busy; reads: {} complete, "
-      "{} partial, {} busy; words: {} split, {} merged, {} striped\npostings of removed images: {}, of which {} are "
-      "still stored\n",
+      "{} partial, {} busy; words: {} split, {} merged, {} striped\npostings of removed images sought: {}\n",
       seeds, failures, totals.simulated_seconds, totals.datagrams, totals.writes_acknowledged, totals.writes_busy,
       totals.reads_complete, totals.reads_partial, totals.reads_busy, totals.splits, totals.merges, totals.stripes,
-      totals.postings_removed, totals.postings_left_behind);
+      totals.postings_removed);
   for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
     fmt::print("{}{} {}", kind == 0 ? "faults: " : ", ", totals.faults.by_kind[kind], kFaultNames[kind]);
   }

@@ -64,10 +64,8 @@ FaultCounts faults_of(Simulation& simulation) {
   return faults;
 }
 
-RunTotals totals_of(Simulation& simulation, bool recovered) {
+RunTotals totals_of(Simulation& simulation) {
   const index::IndexStatus index = simulation.cluster.running().front()->node->index().status();
-  const Checker::Leftovers leftovers =
-      recovered ? simulation.checker.count_leftovers(simulation.users.next_moment()) : Checker::Leftovers();
   return {.simulated_seconds = static_cast<uint64_t>(simulation.world.now().time_since_epoch() / 1s),
           .datagrams = simulation.world.fabric().datagrams_sent(),
           .writes_acknowledged = simulation.users.writes().complete,
@@ -78,8 +76,7 @@ RunTotals totals_of(Simulation& simulation, bool recovered) {
           .splits = index.splits,
           .merges = index.merges,
           .stripes = index.stripes,
-          .postings_removed = leftovers.removed,
-          .postings_left_behind = leftovers.left,
+          .postings_removed = simulation.checker.removed_postings_checked(),
           .faults = faults_of(simulation)};
 }
 
@@ -89,7 +86,7 @@ void RunTotals::add(const RunTotals& other) {
   for (const auto field :
        {&RunTotals::simulated_seconds, &RunTotals::datagrams, &RunTotals::writes_acknowledged, &RunTotals::writes_busy,
         &RunTotals::reads_complete, &RunTotals::reads_partial, &RunTotals::reads_busy, &RunTotals::splits,
-        &RunTotals::merges, &RunTotals::stripes, &RunTotals::postings_removed, &RunTotals::postings_left_behind}) {
+        &RunTotals::merges, &RunTotals::stripes, &RunTotals::postings_removed}) {
     this->*field += other.*field;
   }
   for (size_t kind = 0; kind < kFaultNames.size(); ++kind) {
@@ -104,19 +101,16 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
   Storm::Backups backups;
-  bool ruined = false;
   for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);
     constexpr std::array kKinds = {"restarts", "deaths", "ruin"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
-    ruined = kind == Storm::Kind::ruin;
     weather_storm(simulation, kind, backups, scale);
   }
   if (simulation.failed()) {
     simulation.cluster.note_ranges();
   }
-  return {.violation = simulation.checker.violation(),
-          .totals = totals_of(simulation, !ruined && !simulation.failed())};
+  return {.violation = simulation.checker.violation(), .totals = totals_of(simulation)};
 }
 
 }  // namespace mosaic::simulator

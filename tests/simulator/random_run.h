@@ -27,10 +27,8 @@ struct RunTotals {
   uint64_t splits = 0;
   uint64_t merges = 0;
   uint64_t stripes = 0;
-  // For runs that end settled: those of removed images, and those of them that are still stored. No promise covers
-  // that.
+  // Those of removed images, counted at each recovery that checked them to be gone.
   uint64_t postings_removed = 0;
-  uint64_t postings_left_behind = 0;
   FaultCounts faults;
 
   void add(const RunTotals& other);

@@ -115,6 +115,7 @@ void Simulation::require_full_recovery() {
     return;
   }
   require_every_posting();
+  checker.holders_keep_no_removed_posting(users.next_moment());
   for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
     require_current_catalogue(publisher);
   }

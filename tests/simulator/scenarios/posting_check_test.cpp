@@ -104,6 +104,20 @@ TEST_F(PostingCheck, FailsWhenTheRepairDoesNotBringThePostingBack) {
   expect_lost_posting();
 }
 
+TEST_F(PostingCheck, FailsWhenOneHolderKeepsAPostingOfARemovedImage) {
+  Image& image = simulation_.images.front();
+  const index::PostingName name({.image = image.picture.id.key});
+  const index::StoredValue posting = holder_.node->store().get(word_of(0), name.view()).value();
+  ASSERT_EQ(simulation_.world.run(simulation_.users.remove(holder_, image)), Answer::complete);
+  simulation_.require_full_recovery();
+  ASSERT_FALSE(simulation_.failed());
+  dht::Batch revived;
+  revived.add({.key = word_of(0), .name = name.view(), .version = dht::Version{UINT64_MAX}, .value = posting.value});
+  ASSERT_TRUE(holder_.node->store().apply(revived));
+  simulation_.checker.holders_keep_no_removed_posting(simulation_.users.next_moment());
+  EXPECT_TRUE(simulation_.checker.violation().value_or("").starts_with("clean-up"));
+}
+
 TEST_F(PostingCheck, FailsWhenTheRepairNeverEnds) {
   rot(holder_);
   simulation_.censor.forbid({.method = dht::method::kDifference});
