@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kShareOfWrites = 0.4;
 constexpr double kShareInHaste = 0.1;
+constexpr double kShareUnderUsualName = 0.75;
 constexpr size_t kRecentImages = 4;
 // Of the requests, these follow the last at once.
 constexpr double kShareInBursts = 0.3;
@@ -39,8 +40,11 @@ void Workload::write(Peer& peer) {
   const bool new_image = simulation_.images.empty() || (!removal && random_.chance(0.6));
   Image& image =
       new_image ? users.new_image(options_.descriptors) : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
-  const std::array<std::string, 8> names = {"a", "a", "a", "b", "", "", own_name_of(image), own_name_of(image)};
-  const std::string& name = names[random_.below(names.size())];
+  // Each image has a usual name, so that most of its writes contend for one listing.
+  const std::array<std::string, 3> names = {"a", "", own_name_of(image)};
+  const uint64_t choice =
+      random_.chance(kShareUnderUsualName) ? static_cast<uint64_t>(image.picture.id.key) : random_();
+  const std::string& name = names[choice % names.size()];
   // A short limit leaves the write half done.
   const Duration limit = random_.chance(kShareInHaste) ? random_.between(100us, 10ms) : kWriteTime;
   if (removal && name == own_name_of(image)) {
