@@ -35,6 +35,50 @@ Read, with nothing to change:
 - **libvips and `.npy`.** Loaders are allowed by name, and sizes are checked from the header. Versions 1 to 3, both byte
   orders and Fortran order are read.
 
+### A second reading
+
+It went to the paths of failure, and ran each doubt against the kernel or the library. Every fix has a test.
+
+| mismatch | how it showed | now |
+| --- | --- | --- |
+| after a failed sync, Linux keeps the unwritten pages cached and marks them clean | on ext4 over a loop device with no room, the next run read 1 MiB that was not on the device, and its own sync succeeded. A restarted holder would have counted that as its copy | the file is written again, so the next sync saves it or fails. Starts do the same |
+| a new folder's name is durable only once its parent is synced | of `a/b/c`, only `c`'s name was. For the folder of the publisher's key, not even that | one function makes folders and syncs each name |
+| connections and files share one limit, and only its soft part can be raised | with 512 files, 600 idle clients left the store unable to start a log. It reported a failing disk, and 3 peers took no more writes | connections leave 512 files, or half |
+| NumPy reads the shapes that Python 2 wrote, such as `(300L, 128L)`, and any white space | refused as damaged | read |
+| libvips takes the grey and the alpha of a floating-point TIFF to run to 255 | of 46 rare kinds of file, two valid ones were refused as blank | grey is read, and alpha is a stated limit |
+
+The usual advice after a failed sync is to drop the cached pages, and we built that first. It was worse: ext4 then
+answers reads of the lost part with an error, which is SIGBUS on a mapping, so the peer could not have started again.
+Cutting the file back to its last synced length was not built, because a start does not know that length.
+
+A timer sleeps on a clock that stops in a suspend, so it can be late by the rest of its wait. That is harmless: a lease
+is checked against `CLOCK_BOOTTIME` when it is used. A second look at UDP, the nonces and Beast found nothing new.
+
+## Tests that were changed after they failed
+
+The rule is to fix the system. A test that is itself wrong is replaced by one as strict, and judged by a model that did
+not write the change. Four changes had gone without that, and each had lost something.
+
+| commit | was the old test wrong? | was the new one as strict? | now |
+| --- | --- | --- | --- |
+| 7d53c74: a write that its client gave up on may override a later one | yes. A request that is still on its way overlaps the removal, and the promises bind only writes that were answered | no. Such a write counted as running for ever, so promise 3 was never again checked for its listing | the client closes only its sending half, and hears the answer. The write ends then, and the removal is repeated. A write with no answer is itself a violation, unless a machine was lost |
+| dd3345d: the last audit may be a 404 | in part. It judged an audit that the wait had not finished with | no. Any read may go to another holder, so one 404 still ended the wait, and now it also erased an audit with no copies | each peer's last audit is judged, and they must agree. An image with a write in doubt is audited at up to 8 peers, and 40 times over once it has looked wrong |
+| 97bb76f: 10,000 images at `--split-at 30000` | yes. Nothing promises five splits by default | no. No test was left of that size with the defaults | both run, and the default must split at least once |
+| 6af5def: "one decision" ignores the widths of ranges | yes. A peer may know one half of a split, and the other only as part of the old range | no. An epoch that split at one peer and not at another passed | widths must be equal unless the peer marks its part as outdated, and every overlapping decision is compared |
+| ac02bac: the check of postings waits for the repair of damage that it finds first | yes. It counted injected damage as a loss in the instant of finding it | yes. Six more losses were tried, before, during and after the repair, and all were reported | unchanged. It cannot see a silent loss in the very word and holder that is damaged, which the repair heals too |
+
+The restored checks have cases that must fail, in `tests/promises/test_checks.py` and `one_decision_test.cpp`. The
+former judge gets four of the new cases wrong.
+
+The review found two faults of the system, neither a lost write nor a wrong answer:
+
+- **Holders could disagree for 6 hours.** They compare 30 s after their first holder dies, but a split or one failed
+  pull cancelled that. This was found by asking what the 404 of dd3345d could hide. The time now travels with the
+  holding, and a failed comparison is repeated.
+- **A range could stay busy for good after two deaths.** Only holders suspected holders. Lost heartbeats and offers had
+  shrunk a range to one, and when it died six witnesses did nothing, though the dropped holders still had the data.
+  The fix above shifted the timing of seed 45 into this. A witness now acts when it has heard no holder for 30 s.
+
 ## Sanitizers
 
 `make sanitize` runs the C++ tests and the tests on real processes, except the package's.
@@ -58,5 +102,7 @@ expected more splits than the default policy makes, and had been rewritten meanw
   were found by reading and by comparing names: the awaitable for Asio, the user's folders, the instruction sets,
   `bad_request` (three times) and three constants.
 - Deleted for want of a caller: `list_routes`, `peers_on_this_machine`, `scan_kind`, two counters and a CMake fallback.
+- A second pass deleted `Disk::read`, which only tests called. It merged the raising of the limit on files, the making
+  of private folders, and the set-up of three experiments on cells. The other repeated lines are alike only in shape.
 - The examples in the README and in the pages on commands, HTTP, Python, load, vocabulary and running a peer ran on
   loopback, with other ports and smaller loads. Those that need systemd or several machines were not run.
