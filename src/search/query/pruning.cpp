@@ -28,44 +28,32 @@ constexpr uint32_t kRepeatDistance = 40;
 
 // The weights of a descriptor's promise are a logistic fit to whether descriptors of heavy edits voted for their
 // originals. See journal/pruning.md.
-constexpr float kInnerPatchWeight = 0.029F;
-constexpr float kOuterPatchWeight = -0.008F;
-constexpr float kBlankPatchWeight = -0.79F;
-constexpr float kFaintPatchWeight = -0.09F;
-constexpr int kBlankPatchEnergy = 8;
-constexpr int kFaintPatchEnergy = 40;
+constexpr float kInnerLevelWeight = 0.028F;
+constexpr float kOuterLevelWeight = -0.0075F;
+constexpr float kBlankPatchWeight = -0.75F;
+// A patch whose levels add up to less is blank.
+constexpr int kLeastDetail = 6;
 
 // SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
 // patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
 // backdrop, which many pictures share and edits add.
 float promise_of(const vision::Code& code) {
-  constexpr size_t kPatches = 16;
-  constexpr size_t kDirections = vision::kDimensions / kPatches;
   constexpr uint16_t kInnerPatches = 0b0000'0110'0110'0000;
-
-  std::array<uint8_t, vision::kDimensions> levels;
-  for (size_t i = 0; i < code.size(); ++i) {
-    levels[i] = code[i] & 0x0fU;
-    levels[i + code.size()] = code[i] >> 4;
-  }
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  // Eight bytes hold one patch in their low halves, and another in their high halves.
+  const auto patch_pairs = std::bit_cast<std::array<uint64_t, 8>>(code);
   int inner = 0;
   int outer = 0;
   int blank = 0;
-  int faint = 0;
-  for (size_t patch = 0; patch < kPatches; ++patch) {
-    int sum = 0;
-    int energy = 0;
-    for (size_t direction = 0; direction < kDirections; ++direction) {
-      const int level = levels[(patch * kDirections) + direction];
-      sum += level;
-      energy += level * level;
-    }
+#pragma unroll
+  for (size_t patch = 0; patch < 2 * patch_pairs.size(); ++patch) {
+    const uint64_t levels = (patch_pairs[patch % 8] >> (patch / 8 * 4)) & (0x0f * kEachByte);
+    const auto sum = static_cast<int>((levels * kEachByte) >> 56);
     (((kInnerPatches >> patch) & 1U) != 0 ? inner : outer) += sum;
-    blank += energy < kBlankPatchEnergy ? 1 : 0;
-    faint += energy < kFaintPatchEnergy ? 1 : 0;
+    blank += sum < kLeastDetail ? 1 : 0;
   }
-  return (kInnerPatchWeight * static_cast<float>(inner)) + (kOuterPatchWeight * static_cast<float>(outer)) +
-         (kBlankPatchWeight * static_cast<float>(blank)) + (kFaintPatchWeight * static_cast<float>(faint));
+  return (kInnerLevelWeight * static_cast<float>(inner)) + (kOuterLevelWeight * static_cast<float>(outer)) +
+         (kBlankPatchWeight * static_cast<float>(blank));
 }
 
 // Spends a budget on guesses, which come likeliest first.

@@ -49,6 +49,9 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
     for (const index::Hit& hit : found.hits) {
       const float distinction = found.distinction(hit);
       const float strength = std::max(distinction, kSharedVote * found.closeness(hit));
+      if (strength == 0 && !hit.keypoint.known()) {
+        continue;
+      }
       votes.push_back({.image = hit.image,
                        .ordinal = hit.ordinal,
                        .descriptor = found.descriptor,

@@ -24,11 +24,11 @@ WordGuesses::WordGuesses(const index::Vocabulary& vocabulary, std::span<const vi
   for (size_t i = 0; i < codes.size(); ++i) {
     paths_.push_back({promises[i], static_cast<uint16_t>(i), index::kFirstWord});
   }
-  std::ranges::make_heap(paths_);
+  std::ranges::make_heap(paths_, {}, &Path::log_chance);
 }
 
 WordGuesses::Path WordGuesses::take_likeliest() {
-  std::ranges::pop_heap(paths_);
+  std::ranges::pop_heap(paths_, {}, &Path::log_chance);
   const Path path = paths_.back();
   paths_.pop_back();
   return path;
@@ -61,7 +61,7 @@ std::optional<WordGuesses::Guess> WordGuesses::follow(const Path& path) {
   const float nearest_log_chance = path.log_chance - std::log(all_odds);
   for (const auto& [branch, log_odds] : branches) {
     paths_.push_back({nearest_log_chance + log_odds, path.position, fork.split->successor(branch)});
-    std::ranges::push_heap(paths_);
+    std::ranges::push_heap(paths_, {}, &Path::log_chance);
   }
   return std::nullopt;
 }

@@ -46,8 +46,6 @@ class WordGuesses {
     float log_chance = 0;
     uint16_t position = 0;
     index::Word word{};
-
-    auto operator<=>(const Path&) const = default;
   };
 
   Path take_likeliest();
