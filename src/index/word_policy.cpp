@@ -14,6 +14,8 @@ constexpr double kFreshSuccessor = 0.4;
 constexpr double kShareOfMeanPeer = 1.0 / 3;
 // Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
 constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
+// A list's cells stop multiplying at about this length, and beyond it every lookup scans more.
+constexpr double kMostPostings = 4e6;
 // Over the whole network. A few searches a second trouble no holder.
 constexpr double kQuietLookupsPerSecond = 500;
 // A split is fruitless if one successor takes more than this.
@@ -58,11 +60,13 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
   const auto limit = [&](double WordLoad::* measure) {
     return std::max(kLeastLimit.*measure, kShareOfMeanPeer * std::max(mean_peer.*measure, this_peer.*measure / 2));
   };
+  const auto length = [&](double postings) {
+    return options.split_at ? static_cast<double>(*options.split_at) : std::min(postings, kMostPostings);
+  };
   return {
-      .most = {options.split_at ? static_cast<double>(*options.split_at) : limit(&WordLoad::postings),
+      .most = {length(limit(&WordLoad::postings)),
                options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
-      .lasting_postings =
-          options.split_at ? static_cast<double>(*options.split_at) : kShareOfMeanPeer * mean_peer.postings,
+      .lasting_postings = length(kShareOfMeanPeer * mean_peer.postings),
       .quiet = quiet,
   };
 }

@@ -35,6 +35,11 @@ TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
   EXPECT_EQ(Limits::from({3e6, 3000}, {}, 8, {.adapt = false}).share({0, 1e9}), 0);
 }
 
+TEST_F(WordPolicyTest, WordsStayShortOnVeryFullPeers) {
+  EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 8, {}).most.postings, 4e6);
+  EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 8, {.split_at = 9'000'000}).most.postings, 9e6);
+}
+
 TEST_F(WordPolicyTest, ARateThatIsTrivialForEightPeersCountsAtFullSize) {
   const WordLoad peer{.lookups_per_second = 12};
   EXPECT_LT(Limits::from(peer, peer, 8, {}).share(peer), 1);
