@@ -1,7 +1,9 @@
 #include "index/auditor.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "dht/epochs/config.h"
@@ -14,6 +16,10 @@ namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kPause = 50ms;
+// An audit takes ten times the messages of a search, so it asks about a few words at a time. One of very many words
+// asks about more, to finish in so many round trips.
+constexpr size_t kWordsAtOnce = 32;
+constexpr size_t kMostRoundTrips = 16;
 
 using Ordinals = std::vector<uint32_t>;
 
@@ -24,51 +30,94 @@ struct Found {
 };
 
 struct WordAudit {
-  bool answered = false;
+  Word word{};
+  Ordinals ordinals;
   // For each ordinal, the machine of every holder that stores it.
   std::map<uint32_t, std::multiset<uint32_t>> machines;
   // The fate that has got furthest.
   std::optional<Fate> fate;
 };
 
-// Holders do not answer for a moment while their range changes its epoch, and that is not a lack of copies.
-Task<std::vector<dht::HolderAnswer>> ask_holders(Clock* clock, dht::Reads* reads, Word word, std::string question,
-                                                 Time deadline) {
-  const Time patience = std::min(deadline, clock->now() + kPatience);
-  while (true) {
-    std::vector<dht::HolderAnswer> answers = co_await reads->read_all(kAuditService, word, question, deadline);
-    const auto answered = std::ranges::count_if(answers, [](const auto& one) { return one.answer.has_value(); });
-    if (std::cmp_greater_equal(answered, dht::kMinCopies) || clock->now() + kPause >= patience) {
-      co_return answers;
-    }
-    co_await Sleep(*clock, kPause);
-  }
-}
+// One audit's questions to the holders.
+class Inquiry {
+ public:
+  Inquiry(Clock& clock, dht::Reads& reads, dht::Key image, Time deadline)
+      : clock_(clock),
+        reads_(reads),
+        image_(image),
+        deadline_(deadline),
+        patience_(std::min(deadline, clock.now() + kPatience)) {}
 
-Task<WordAudit> audit_word(Clock* clock, dht::Reads* reads, Word word, dht::Key image, Ordinals ordinals,
-                           Time deadline) {
-  wire::AuditQuestion question;
-  question.set_image(static_cast<uint64_t>(image));
-  question.mutable_ordinals()->Add(ordinals.begin(), ordinals.end());
-  WordAudit audit;
-  const std::vector<dht::HolderAnswer> answers =
-      co_await ask_holders(clock, reads, word, question.SerializeAsString(), deadline);
-  for (const auto& [holder, bytes] : answers) {
-    wire::AuditAnswer answer;
-    if (!bytes || !answer.ParseFromString(*bytes)) {
-      continue;
+  // Fills in the answers. False if some word's copies could not be counted.
+  Task<bool> ask_about(std::span<WordAudit> words) {
+    unasked_ = words;
+    std::vector<Task<bool>> lanes;
+    while (lanes.size() < std::max(kWordsAtOnce, words.size() / kMostRoundTrips)) {
+      lanes.push_back(run_lane());
     }
-    audit.answered = true;
-    for (const uint32_t ordinal : answer.stored_ordinals()) {
-      audit.machines[ordinal].insert(holder.machine);
+    co_return std::ranges::all_of(co_await when_all(clock_, std::move(lanes)), std::identity());
+  }
+
+ private:
+  Task<bool> run_lane() {
+    while (!unasked_.empty()) {
+      WordAudit& next = unasked_.front();
+      unasked_ = unasked_.subspan(1);
+      if (!co_await audit_word(next)) {
+        unasked_ = {};
+        co_return false;
+      }
     }
-    if (std::optional<Fate> fate = Fate::parse(answer.fate());
-        fate && (!audit.fate || fate->phase > audit.fate->phase)) {
-      audit.fate = std::move(fate);
+    co_return true;
+  }
+
+  // Silence is not a lack of copies: holders fall silent under load, and while their range changes its epoch. So too
+  // few answers count only if they are from all the holders that there are.
+  Task<std::optional<std::vector<dht::HolderAnswer>>> ask_holders(Word word, std::string question) {
+    while (true) {
+      std::vector<dht::HolderAnswer> answers = co_await reads_.read_all(kAuditService, word, question, deadline_);
+      const size_t silent = std::erase_if(answers, [](const dht::HolderAnswer& one) { return !one.answer; });
+      if (answers.size() >= dht::kMinCopies) {
+        co_return answers;
+      }
+      if (clock_.now() + kPause >= patience_) {
+        co_return silent > 0 || answers.empty() ? std::nullopt : std::optional(std::move(answers));
+      }
+      co_await Sleep(clock_, kPause);
     }
   }
-  co_return audit;
-}
+
+  Task<bool> audit_word(WordAudit& audit) {
+    wire::AuditQuestion question;
+    question.set_image(static_cast<uint64_t>(image_));
+    question.mutable_ordinals()->Add(audit.ordinals.begin(), audit.ordinals.end());
+    const auto answers = co_await ask_holders(audit.word, question.SerializeAsString());
+    if (!answers) {
+      co_return false;
+    }
+    for (const auto& [holder, bytes] : *answers) {
+      wire::AuditAnswer answer;
+      if (!bytes || !answer.ParseFromString(*bytes)) {
+        co_return false;
+      }
+      for (const uint32_t ordinal : answer.stored_ordinals()) {
+        audit.machines[ordinal].insert(holder.machine);
+      }
+      if (std::optional<Fate> fate = Fate::parse(answer.fate());
+          fate && (!audit.fate || fate->phase > audit.fate->phase)) {
+        audit.fate = std::move(fate);
+      }
+    }
+    co_return true;
+  }
+
+  Clock& clock_;
+  dht::Reads& reads_;
+  const dht::Key image_;
+  const Time deadline_;
+  const Time patience_;
+  std::span<WordAudit> unasked_;
+};
 
 }  // namespace
 
@@ -80,34 +129,34 @@ Auditor::Auditor(Clock& clock, dht::Reads& reads, DiskStore& store, const Vocabu
 }
 
 Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
+  const dht::Reads::Ticket ticket = co_await reads_.admit_write(deadline);
+  if (!ticket) {
+    co_return std::nullopt;
+  }
   std::vector<Found> found(codes.size());
   std::map<Word, Ordinals> open;
   for (uint32_t ordinal = 0; ordinal < codes.size(); ++ordinal) {
     open[vocabulary_.word_for(codes[ordinal], image)].push_back(ordinal);
   }
+  Inquiry inquiry(clock_, reads_, image, deadline);
   while (!open.empty()) {
-    const std::map<Word, Ordinals> asked = std::exchange(open, {});
-    std::vector<Task<WordAudit>> asking;
-    asking.reserve(asked.size());
-    for (const auto& [word, ordinals] : asked) {
-      asking.push_back(audit_word(&clock_, &reads_, word, image, ordinals, deadline));
+    std::vector<WordAudit> audits;
+    for (auto& [word, ordinals] : std::exchange(open, {})) {
+      audits.push_back({.word = word, .ordinals = std::move(ordinals)});
     }
-    std::vector<WordAudit> audits = co_await when_all(clock_, std::move(asking));
-    auto audit = audits.begin();
-    for (const auto& [word, ordinals] : asked) {
-      if (!audit->answered) {
-        co_return std::nullopt;
-      }
-      for (const uint32_t ordinal : ordinals) {
-        const std::multiset<uint32_t>& machines = audit->machines[ordinal];
+    if (!co_await inquiry.ask_about(audits)) {
+      co_return std::nullopt;
+    }
+    for (WordAudit& audit : audits) {
+      for (const uint32_t ordinal : audit.ordinals) {
+        const std::multiset<uint32_t>& machines = audit.machines[ordinal];
         found[ordinal].copies = std::max(found[ordinal].copies, machines.size());
         found[ordinal].machines = std::max(found[ordinal].machines, std::set(machines.begin(), machines.end()).size());
-        if (audit->fate) {
-          const Word successor = audit->fate->plan.successor_for(codes[ordinal], image);
+        if (audit.fate) {
+          const Word successor = audit.fate->plan.successor_for(codes[ordinal], image);
           open[vocabulary_.word_for(codes[ordinal], image, successor)].push_back(ordinal);
         }
       }
-      ++audit;
     }
   }
   if (found.empty()) {

@@ -16,6 +16,7 @@ class Auditor {
  public:
   Auditor(Clock& clock, dht::Reads& reads, DiskStore& store, const Vocabulary& vocabulary);
 
+  // Yields to searches as a publish does. Nothing under overload, or if silent holders leave a count too low.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
 
  private:

@@ -59,7 +59,7 @@ Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
   }
   const std::optional<index::Audit> audit = co_await index().audit(id.key, std::move(record->body.codes), deadline);
   if (!audit) {
-    co_return Failure{Failure::Kind::busy, "no holder of one of the image's words answered; try again"};
+    co_return Failure{Failure::Kind::busy, "the holders of the image's words are busy or silent; try again"};
   }
   co_return *audit;
 }

@@ -19,6 +19,7 @@ Task<HolderAnswer> ask_holder(ReadContext* context, PeerInfo holder, std::string
   const auto reply = co_await context->rpc.call(holder.contact(), kReadMethod, std::move(request), {timeout});
   HolderAnswer result{holder, std::nullopt};
   if (reply) {
+    context->admission.observe(reply->queue_delay);
     const ReplyReader::Item item = ReplyReader(reply->body).next();
     if (item.verdict == Verdict::answered) {
       result.answer = item.bytes;

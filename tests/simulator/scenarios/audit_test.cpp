@@ -1,0 +1,50 @@
+// What an audit says, and what it costs the holders.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tests/simulator/simulation.h"
+
+namespace mosaic::simulator {
+namespace {
+
+search::Outcome<index::Audit> audit(Simulation& simulation, Peer& via, const Image& image) {
+  return simulation.world.run(via.node->audit(image.picture.id, via.host.clock().now() + 10s));
+}
+
+TEST(Audit, IsBusyWhileItCannotHearEnoughHoldersToCountTheCopies) {
+  Simulation simulation(1, {.peers = 8});
+  simulation.require_settling();
+  Image& image = simulation.users.new_image();
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
+  const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kRootWord);
+  const std::vector<Peer*> peers = simulation.cluster.running();
+  Peer& asker = **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
+
+  // The others still hear these two, so they stay holders.
+  simulation.world.fabric().block(holders[2]->host.address(), asker.host.address());
+  simulation.world.fabric().block(holders[3]->host.address(), asker.host.address());
+  const auto deaf = audit(simulation, asker, image);
+  ASSERT_FALSE(deaf) << "it counted " << deaf->min_copies << " copies";
+  EXPECT_EQ(deaf.failure().kind, search::Failure::Kind::busy);
+
+  simulation.world.fabric().heal();
+  const auto healed = audit(simulation, asker, image);
+  ASSERT_TRUE(healed);
+  EXPECT_EQ(healed->min_copies, 4);
+}
+
+TEST(Audit, CountsTwoCopiesWhereOnlyTwoHoldersAreLeft) {
+  Simulation simulation(1, {.peers = 3});
+  simulation.require_settling();
+  Image& image = simulation.users.new_image();
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
+  simulation.cluster.crash(simulation.cluster.peer(2));
+  simulation.run_for(30s);
+  const auto counted = audit(simulation, simulation.cluster.peer(0), image);
+  ASSERT_TRUE(counted);
+  EXPECT_EQ(counted->min_copies, 2);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
