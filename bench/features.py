@@ -10,7 +10,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -21,6 +21,8 @@ from local_network import Network, Peer, running_network, wait_for
 
 PEERS = 8
 TILE_PIXELS = 512
+# A peer stops its extractor after 5 idle seconds.
+PAUSE_S = 5.5
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,12 @@ def time_each(label: str, action: Callable[[Path], object], files: Iterable[Path
     print(f"{label}: median {statistics.median(waits_ms):.0f}, most {max(waits_ms):.0f} ms", flush=True)
 
 
+def after_pauses(files: Iterable[Path]) -> Iterator[Path]:
+    for file in files:
+        time.sleep(PAUSE_S)
+        yield file
+
+
 def time_once(label: str, action: Callable[[], object]) -> None:
     started = time.monotonic()
     outcome = action()
@@ -71,12 +79,16 @@ def expect_first(answer: Any, file: Path) -> None:
 def single_pictures(network: Network, pictures: Pictures) -> None:
     publisher, searcher = network.peers[0], network.peers[-1]
 
+    def search_by_http(file: Path) -> None:
+        expect_first(http(searcher, "POST", "/v1/search", file), file)
+
     def searches(size: str, files: list[Path]) -> None:
-        time_each(f"HTTP search, {size}", lambda f: expect_first(http(searcher, "POST", "/v1/search", f), f), files)
+        time_each(f"HTTP search, {size}", search_by_http, files)
         time_each(f"CLI search, {size}", lambda f: expect_first(searcher.ask("search", f), f), files)
 
     time_each("HTTP publish", lambda f: http(publisher, "POST", f"/v1/images?name={f.name}", f), pictures.originals)
     searches("small", pictures.copies)
+    time_each("HTTP search, small, after a pause", search_by_http, after_pauses(pictures.copies[:3]))
     searches("large", pictures.originals)
     time_each("HTTP remove", lambda f: http(publisher, "DELETE", f"/v1/listings?name={f.name}"), pictures.originals)
     time_each("CLI publish", partial(publisher.run, "publish"), pictures.originals)

@@ -8,6 +8,7 @@
 #include <latch>
 
 #include "app/extraction/extraction_queue.h"
+#include "app/extraction/extractor_pool.h"
 #include "runtime/sanitizers.h"
 #include "tests/extractor/pictures.h"
 
@@ -104,6 +105,19 @@ TEST(ExtractionQueue, IsBusyPastItsBoundsAndFinishesWhatItTook) {
   expect_refusal(too_many_pictures.get(), Kind::busy, "waiting");
   expect_refusal(second.get(), Kind::unsupported, "not a JPEG");
   expect_refusal(third.get(), Kind::unsupported, "not a JPEG");
+}
+
+TEST(ExtractorPool, ServesMoreThreadsThanItHasProcesses) {
+  const TemporaryFile file(saved_as(discs(1), ".jpg"));
+  const vision::Features expected = features_in(app::Extractor().extract_file(file.path()));
+  app::ExtractorPool pool(2);
+  std::vector<std::future<vision::Extraction>> results;
+  while (results.size() < 8) {
+    results.push_back(std::async(std::launch::async, [&] { return pool.extract_file(file.path()); }));
+  }
+  for (std::future<vision::Extraction>& result : results) {
+    EXPECT_EQ(features_in(result.get()).descriptors, expected.descriptors);
+  }
 }
 
 TEST(ExtractionQueue, KeepsNoProcessWhileIdle) {

@@ -13,9 +13,8 @@
 namespace mosaic::app::client {
 namespace {
 
-// Jobs also wait for the network, and each extractor takes about 100 MB.
-constexpr unsigned kFewestJobs = 4;
-constexpr unsigned kMostJobs = 16;
+// Each takes up to 100 MB.
+constexpr unsigned kMostExtractors = 16;
 
 Json rejection(const InputFile& file, const Rejected& rejected) {
   return {{"file", file.path.string()},
@@ -45,11 +44,11 @@ void show_progress(const std::string& line) {
 
 }  // namespace
 
-unsigned Batch::default_jobs() { return std::clamp(std::thread::hardware_concurrency(), kFewestJobs, kMostJobs); }
-
 void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& work) {
   const auto began = SteadyClock::now();
   std::atomic<size_t> next = 0;
+  // One more than the cores, since an extractor also waits for its file.
+  ExtractorPool extractors(std::min(std::thread::hardware_concurrency() + 1, kMostExtractors));
   PeerClient::Progress progress = began;
   std::mutex mutex;
   std::map<size_t, Json> waiting;
@@ -70,7 +69,7 @@ void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& wor
   };
   const auto take_files = [&] {
     try {
-      BatchWorker worker{.peer = PeerClient(options_, &progress), .extractor = Extractor()};
+      BatchWorker worker{.peer = PeerClient(options_, &progress), .extractors = extractors};
       for (size_t position = next++; position < files.size(); position = next++) {
         report_in_order(position, result_of(work, worker, files[position], position));
       }

@@ -12,10 +12,10 @@
 
 namespace mosaic::app::client {
 
-// What each thread has for itself.
+// What each thread works with.
 struct BatchWorker {
   PeerClient peer;
-  Extractor extractor;
+  ExtractorPool& extractors;
 };
 
 // Each file's result is an object with its "file" and a "status". A file that was rejected has the status "failed", or
@@ -28,8 +28,6 @@ class Batch {
 
   // Unless JSON is wanted, prints what `describe` makes of each good result as it comes.
   Batch(const PeerOptions& options, Describe describe) : options_(options), describe_(std::move(describe)) {}
-
-  static unsigned default_jobs();
 
   // If `work` throws anything but Rejected, no more files are begun, and `finish` throws it.
   void run(std::span<const InputFile> files, unsigned jobs, const Work& work);

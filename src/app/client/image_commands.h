@@ -11,6 +11,10 @@
 
 namespace mosaic::app::client {
 
+// A write mostly waits for its holders' next batch. A peer takes twice this many.
+inline constexpr unsigned kWritesAtATime = 64;
+inline constexpr unsigned kSearchesAtATime = 20;
+
 struct PublishOptions {
   std::vector<std::filesystem::path> paths;
   // For every file, where the manifest says nothing.
@@ -22,7 +26,7 @@ struct PublishOptions {
   bool force = false;
   bool dry_run = false;
   bool no_thumbnails = false;
-  unsigned jobs = Batch::default_jobs();
+  unsigned jobs = kWritesAtATime;
 };
 
 struct SearchOptions {
@@ -34,14 +38,14 @@ struct SearchOptions {
   std::string deadline_ms;
   bool exhaustive = false;
   bool others_only = false;
-  unsigned jobs = Batch::default_jobs();
+  unsigned jobs = kSearchesAtATime;
 };
 
 struct RemoveOptions {
   // Ids, paths, or the names of files that are gone.
   std::vector<std::filesystem::path> targets;
   std::vector<std::string> names;
-  unsigned jobs = Batch::default_jobs();
+  unsigned jobs = kWritesAtATime;
 };
 
 bool publish_files(const PeerOptions& peer, const PublishOptions& options);

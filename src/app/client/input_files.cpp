@@ -85,7 +85,7 @@ std::vector<InputFile> find_input_files(std::span<const fs::path> paths) {
   return files;
 }
 
-vision::Features read_image(const InputFile& file, Extractor& extractor) {
+vision::Features read_image(const InputFile& file, ExtractorPool& extractors) {
   std::error_code error;
   const fs::file_status status = fs::status(file.path, error);
   if (error || !file.problem.empty()) {
@@ -114,7 +114,7 @@ vision::Features read_image(const InputFile& file, Extractor& extractor) {
     }
     return std::get<vision::Features>(std::move(parsed));
   }
-  vision::Extraction extraction = extractor.extract_file(file.path);
+  vision::Extraction extraction = extractors.extract_file(file.path);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     reject(failure_of(*refusal));
   }
@@ -126,9 +126,9 @@ std::optional<search::ImageId> id_in_place_of(const InputFile& file) {
   return fs::exists(file.path, ignored) ? std::nullopt : search::ImageId::parse(file.path.string());
 }
 
-search::ImageId id_of(const InputFile& file, Extractor& extractor) {
+search::ImageId id_of(const InputFile& file, ExtractorPool& extractors) {
   const std::optional<search::ImageId> given = id_in_place_of(file);
-  return given ? *given : search::ImageId::of(read_image(file, extractor).descriptors);
+  return given ? *given : search::ImageId::of(read_image(file, extractors).descriptors);
 }
 
 }  // namespace mosaic::app::client

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "app/extraction/extractor.h"
+#include "app/extraction/extractor_pool.h"
 #include "search/image_id.h"
 #include "vision/features.h"
 
@@ -27,11 +27,11 @@ struct InputFile {
 std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths);
 
 // Pictures and features are known by their content, and .npy, .bvecs and .fvecs by their ending. Throws Rejected.
-vision::Features read_image(const InputFile& file, Extractor& extractor);
+vision::Features read_image(const InputFile& file, ExtractorPool& extractors);
 
 // Where a command takes either: the id that was given, unless a file has that name.
 std::optional<search::ImageId> id_in_place_of(const InputFile& file);
 // That id, or else the id of the file's image. Throws Rejected.
-search::ImageId id_of(const InputFile& file, Extractor& extractor);
+search::ImageId id_of(const InputFile& file, ExtractorPool& extractors);
 
 }  // namespace mosaic::app::client

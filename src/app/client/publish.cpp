@@ -93,7 +93,7 @@ Json publish_file(BatchWorker& worker, const InputFile& file, const Label& label
     }
   }
 
-  vision::Features features = read_image(file, worker.extractor);
+  vision::Features features = read_image(file, worker.extractors);
   if (options.no_thumbnails) {
     features.thumbnail.clear();
   }

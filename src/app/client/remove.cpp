@@ -86,7 +86,7 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
     const auto known = published ? published->find(PublishedFiles::fingerprint(file.path)) : std::nullopt;
-    const search::ImageId id = known ? *known : id_of(file, worker.extractor);
+    const search::ImageId id = known ? *known : id_of(file, worker.extractors);
     if (const std::lock_guard lock(mutex); !begun.insert(id).second) {
       return Json{{"status", "duplicate"}};
     }

@@ -50,7 +50,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"exhaustive", options.exhaustive ? "true" : ""},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
-    vision::Features features = read_image(file, worker.extractor);
+    vision::Features features = read_image(file, worker.extractors);
     features.thumbnail.clear();
     request.content_type = vision::kFeaturesMediaType;
     request.body = vision::serialize_features(features);
@@ -65,7 +65,8 @@ bool search_files(const PeerOptions& peer, const SearchOptions& options) {
   const std::string excluded = options.others_only ? PeerClient(peer).get("/v1/status").at("publisher") : "";
 
   if (options.paths.size() == 1 && files.size() == 1 && files.front().path == options.paths.front()) {
-    BatchWorker worker{.peer = PeerClient(peer), .extractor = Extractor()};
+    ExtractorPool extractors;
+    BatchWorker worker{.peer = PeerClient(peer), .extractors = extractors};
     try {
       const Json answer = ask(worker, files.front(), options, excluded);
       print_answer(peer, answer, describe_answer(answer, ""));

@@ -7,9 +7,9 @@ namespace mosaic::app::client {
 namespace {
 
 std::string target_of(const std::filesystem::path& id_or_path) {
-  Extractor extractor;
+  ExtractorPool extractors;
   try {
-    return "/v1/images/" + id_of({.path = id_or_path}, extractor).text();
+    return "/v1/images/" + id_of({.path = id_or_path}, extractors).text();
   } catch (const Rejected& rejected) {
     throw Rejected(rejected.code, fmt::format("{} is neither an id nor a usable file: {}",
                                               printable(id_or_path.string()), rejected.what()));
