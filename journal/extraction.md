@@ -63,11 +63,60 @@ geometry tries both handednesses.
 - Computing descriptors for 1,500 candidates and then choosing took about 220 ms of CPU a picture. Detecting, choosing and
   then describing 300 builds the pyramid twice and still took about 135 ms, with `mallopt` keeping the pyramids' memory
   (a sixth of the profile had been in the kernel).
-- The first run used 2.9 s of system time: Debian's OpenCV loaded OpenBLAS, which starts a thread for each core. The
-  child now gets `OMP_NUM_THREADS=1`.
+- The first run used 2.9 s of system time: Debian's OpenCV loaded OpenBLAS, which starts a thread for each core. It is
+  no longer linked.
 - A process for each picture added over 100 ms, in loading 100 libraries. So the process stays for the next
   picture and goes after 5 idle seconds. The price is that a picture which takes over a decoder could see later ones.
 - The request is an open file rather than bytes, so a scan of any length is streamed from disk.
+
+## Our own SIFT, to the bit
+
+A user who searches by picture waited 90 to 180 ms, of which the network took 3. In the profile of 40 photographs 70% was
+OpenCV and 6% the copying that it caused: the pyramid was built twice, with 4-wide vectors, since its faster code rounds
+differently on each processor. And ids hash the descriptors, so one changed bit would orphan every stored image from its file.
+
+| option | verdict |
+| --- | --- |
+| OpenCV's AVX code, or a smaller picture | changes ids |
+| the same, for searches only | a file would no longer find itself as `identical` |
+| one call that detects and describes all candidates | one pyramid, but slower: see above |
+| **write SIFT again, with the same order of operations** | one pyramid, and vectors of any width, since lanes are separate pixels |
+
+The order of each sum was the whole specification. Four details are not in Lowe's paper: rows are blurred left to right but
+columns from the middle outwards; the descriptor's length is summed in four lanes; the exponential and the arctangent are
+approximations, which we still call; and if no chosen point lies in the doubled octave, descriptors come from a second
+pyramid that was never doubled. Our first test forgot that last rule and failed, while the code was right.
+
+Two shortcuts are exact. A sample whose 3 × 3 patch is flat has no curvature and would be refused as an edge, so the scan
+skips it. And priorities only fall while features are chosen, so a lazy heap replaces 300 passes over all candidates.
+Finding directions only for chosen points would not be exact, because the cap of 5,000 counts directions.
+
+The whole output, thumbnail included, was compared with release 2569852's:
+
+| pictures | the same bytes |
+| --- | --- |
+| photographs | 6,500 of 6,500 |
+| blurred, tiny, thin, faint, two-tone, text, chequers, noise, tiled, framed, symmetric, drawn | 480 of 480 |
+| wallpapers, and odd formats and colour modes | 93 of 94. The other is a float TIFF that was wrongly refused as blank |
+| 4 of them under `qemu-x86_64` as Nehalem and as Haswell | all |
+
+The compiler turns `pow(2, x)` into `exp2f`; the two agree on all 24 million floats that can occur. A test holds each set of
+kernels against OpenCV itself.
+
+On a busy machine a small photograph went from 95 to 41 ms. What is left is flat: libvips 21%, blurring 18%, descriptors
+15%, extrema 11%. A large photograph gains less, since 64% of its time is now decoding and reducing, which must not change.
+
+### Starting
+
+A command starts an extractor for its one picture, and so does a peer after 5 idle seconds, which a benchmark that sends
+pictures in a row never sees. That took about 75 ms of CPU more than a second picture:
+
+| cost | ms | remedy |
+| --- | --- | --- |
+| libvips opens its modules, with ImageMagick and Poppler | 22 | it is given no home, and we open the HEIF module when no other loader fits |
+| loading OpenCV, with OpenBLAS | 10 | the little that we still use is linked in |
+| page faults | 12 | huge pages for `malloc`: 8,200 faults became 3,000 |
+| loading libvips and its 100 libraries | 21 | none, short of building it ourselves |
 
 ## One file, one id
 
