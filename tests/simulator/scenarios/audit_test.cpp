@@ -17,7 +17,7 @@ TEST(Audit, IsBusyWhileItCannotHearEnoughHoldersToCountTheCopies) {
   simulation.require_settling();
   Image& image = simulation.users.new_image();
   ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
-  const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kRootWord);
+  const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kFirstWord);
   const std::vector<Peer*> peers = simulation.cluster.running();
   Peer& asker = **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
 
