@@ -75,6 +75,10 @@ std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, cons
     return chosen;
   }
 
+  // Its new tree will have everything rewritten.
+  if (!conditions.only_by_size && needs_new_tree(list, conditions.activity)) {
+    return {};
+  }
   const double growth = patience_when(conditions.activity).merge_growth;
   size_t count = 0;
   uint64_t bytes = 0;
