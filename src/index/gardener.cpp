@@ -71,8 +71,10 @@ Task<> Gardener::tend_lists() {
   while (true) {
     const auto before = static_cast<double>(std::exchange(postings, tools_.store.totals().postings));
     const bool changed = std::abs(static_cast<double>(postings) - before) > kBriskGrowth * limits().most.postings;
-    co_await Sleep(runtime_.clock,
-                   runtime_.random.jitter(changed || tools_.handovers.running() > 0 ? kBusyPeriod : kIdlePeriod));
+    // A new network's whole load goes to one list, and all that arrives before it splits has to be copied.
+    const bool busy =
+        changed || tools_.handovers.running() > 0 || (tools_.dht.leads(kFirstWord) && is_live(kFirstWord));
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod));
     tools_.traffic.update(runtime_.clock.now());
     tools_.handovers.review();
     if (!options_.frozen) {
