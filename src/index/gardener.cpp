@@ -20,7 +20,9 @@ constexpr size_t kSamplePerCentre = 128;
 constexpr Duration kHotPatience = 10s;
 // A long list costs more to move, and has to stay hot for longer.
 constexpr Duration kHotPatiencePerPosting = 20us;
+// The latest rate over the smoothed one: what keeps a word hot, and what it must have at the moment of splitting.
 constexpr double kStillAsked = 0.25;
+constexpr double kAskedAsEver = 0.9;
 // While a holder serves no more than this over the mean, placement is coping and its words need not split.
 constexpr double kBurdenedPeer = 1.2;
 constexpr Duration kMaxHotPatience = 10min;
@@ -159,7 +161,8 @@ Task<> Gardener::divide_hot_words() {
     if (length < kLeastPostingsToSplitHot || !is_live(word)) {
       continue;
     }
-    if (now < heat.split_after) {
+    const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
+    if (now < heat.split_after || traffic.per_second_lately < kAskedAsEver * traffic.per_second) {
       tools_.traffic.start_sample(word);
       continue;
     }

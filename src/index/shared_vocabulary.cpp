@@ -12,6 +12,8 @@ constexpr auto kFileName = "vocabulary";
 constexpr size_t kPlansInMemory = 2048;
 constexpr size_t kPlansPerMapping = 1024;
 
+size_t first_byte(dht::Key key) { return static_cast<uint64_t>(key) >> 56; }
+
 }  // namespace
 
 SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : disk_(disk), gossip_(gossip) {
@@ -29,6 +31,7 @@ void SharedVocabulary::learn(Plan retirement) {
     return;
   }
   const Plan& added = vocabulary_.retirements().back();
+  retired_.at(first_byte(added.word())).push_back(added.word());
   gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
   write_to_file(vocabulary_record(added));
   if (file_ && vocabulary_.retirements().size() > kPlansInMemory) {
@@ -56,9 +59,11 @@ void SharedVocabulary::merge(std::string_view fact) {
 }
 
 void SharedVocabulary::scan(dht::Range places, const Visitor& visit) const {
-  for (const Plan& retirement : vocabulary_.retirements()) {
-    if (places.contains(retirement.word()) && retirement.intact()) {
-      visit(retirement.bytes());
+  for (size_t byte = first_byte(places.first); byte <= first_byte(places.last()); ++byte) {
+    for (const Word word : retired_.at(byte)) {
+      if (const Plan* retirement = places.contains(word) ? vocabulary_.retirement_of(word) : nullptr) {
+        visit(retirement->bytes());
+      }
     }
   }
 }

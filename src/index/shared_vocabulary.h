@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -29,6 +30,8 @@ class SharedVocabulary final : private dht::Topic {
   Disk& disk_;
   dht::Gossip& gossip_;
   Vocabulary vocabulary_;
+  // The retired words by their first byte, so that a scan of a few places need not pass over them all.
+  std::array<std::vector<Word>, 256> retired_;
   // Null once the disk has refused a write.
   std::unique_ptr<AppendFile> file_;
   // Where the plans end in the file, for the last retirements, which have their centres in memory.

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "dht/common_wire.h"
 #include "dht/placement/draft.h"
@@ -17,7 +19,7 @@ namespace {
 constexpr std::string_view kRosterFile = "founding-roster";
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kTellTimeout = 3s;
-constexpr int kTellRounds = 10;
+constexpr int kTellTries = 10;
 constexpr size_t kToldAtOnce = 256;
 constexpr size_t kWindow = 48;
 constexpr size_t kWidestWindow = 512;
@@ -65,38 +67,45 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
   return apart.size() >= count - (count / kTeamsForEachLeftOut) ? apart : teams;
 }
 
-Task<bool> tell(Context& context, transport::Contact contact, std::string configs) {
-  co_return (co_await context.rpc.call(contact, method::kLearn, std::move(configs), {.timeout = kTellTimeout}))
-      .has_value();
+struct UntoldMember {
+  PeerInfo peer;
+  std::vector<const Config*> configs;
+  int tries = 0;
+};
+
+Task<bool> tell_in_turn(Context& context, Seats& seats, std::deque<UntoldMember>& untold) {
+  while (!untold.empty()) {
+    UntoldMember member = std::move(untold.front());
+    untold.pop_front();
+    wire::Configs news;
+    for (const Config* config : member.configs) {
+      *news.add_configs() = to_wire(*config);
+    }
+    const std::optional<transport::Reply> reply = co_await context.rpc.call(
+        seats.contacts({member.peer}).front(), method::kLearn, news.SerializeAsString(), {.timeout = kTellTimeout});
+    // Members pass their configurations on to each other, so a few that never answer do no harm.
+    if (!reply && ++member.tries < kTellTries) {
+      untold.push_back(std::move(member));
+    }
+  }
+  co_return true;
 }
 
 Task<> tell_members(Context& context, Seats& seats, std::vector<PeerInfo> roster) {
-  // Serialized messages merge by concatenation.
-  std::map<PeerId, std::string> news;
-  for (const Config& config : deal_ranges(roster)) {
-    wire::Configs one;
-    *one.add_configs() = to_wire(config);
+  const std::vector<Config> configs = deal_ranges(std::move(roster));
+  std::map<PeerId, UntoldMember> members;
+  for (const Config& config : configs) {
     for (const Member& member : config.members) {
-      news[member.peer.id] += one.SerializeAsString();
+      members.try_emplace(member.peer.id, UntoldMember{.peer = member.peer}).first->second.configs.push_back(&config);
     }
   }
-  // Members pass their configurations on to each other, so a few that never answer do no harm.
-  for (int round = 0; round < kTellRounds && !roster.empty(); ++round) {
-    std::vector<PeerInfo> unreached;
-    for (size_t first = 0; first < roster.size(); first += kToldAtOnce) {
-      std::vector<Task<bool>> calls;
-      for (size_t i = first; i < std::min(roster.size(), first + kToldAtOnce); ++i) {
-        calls.push_back(tell(context, seats.contacts({roster[i]}).front(), news[roster[i].id]));
-      }
-      const std::vector<bool> reached = co_await when_all(context.clock(), std::move(calls));
-      for (size_t i = 0; i < reached.size(); ++i) {
-        if (!reached[i]) {
-          unreached.push_back(roster[first + i]);
-        }
-      }
-    }
-    roster = std::move(unreached);
+  std::deque<UntoldMember> untold;
+  std::ranges::move(members | std::views::values, std::back_inserter(untold));
+  std::vector<Task<bool>> tellers;
+  while (tellers.size() < std::min(kToldAtOnce, members.size())) {
+    tellers.push_back(tell_in_turn(context, seats, untold));
   }
+  co_await when_all(context.clock(), std::move(tellers));
 }
 
 // The file is a checksum and then the peers.

@@ -84,6 +84,7 @@ void Loads::tick() {
   measure_own(now - std::exchange(last_tick_, now));
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
+  find_team();
   if (now >= next_sample_ && !context_.options.client_only) {
     next_sample_ = now + kSampleInterval;
     for (const PeerInfo& peer : context_.directory.random_peers(1)) {
@@ -150,12 +151,11 @@ size_t Loads::spares_heard() const {
   return std::ranges::count(samples_, 0U, [](const auto& entry) { return entry.second.load.ranges(); });
 }
 
-std::optional<wire::Load> Loads::last_heard(const PeerInfo& peer) const {
-  const auto found = samples_.find(peer.address);
-  return found != samples_.end() ? std::optional(found->second.load) : std::nullopt;
-}
-
-std::vector<PeerInfo> Loads::team() const {
+void Loads::find_team() {
+  team_.clear();
+  if (!context_.has_teams()) {
+    return;
+  }
   std::map<PeerId, std::pair<int, PeerInfo>> shared;
   for (const auto& [first, seat] : seats_.all()) {
     for (const Member& member : seat.config.members) {
@@ -166,19 +166,18 @@ std::vector<PeerInfo> Loads::team() const {
       }
     }
   }
-  std::vector<PeerInfo> mates;
   for (const auto& [ranges, peer] : shared | std::views::values) {
+    const auto heard = samples_.find(peer.address);
     // A larger peer is in several teams.
-    if (const std::optional<wire::Load> load = last_heard(peer);
-        load && 2.0 * ranges * std::max(1.0F, load->capacity()) > load->ranges()) {
-      mates.push_back(peer);
+    if (heard != samples_.end() &&
+        2.0 * ranges * std::max(1.0F, heard->second.load.capacity()) > heard->second.load.ranges()) {
+      team_.push_back({peer, heard->second.load});
     }
   }
-  std::ranges::sort(mates, std::greater(),
-                    [&](const PeerInfo& mate) { return std::pair(shared[mate.id].first, mate.id); });
-  mates.resize(std::min(mates.size(), kHolders - 1));
-  mates.push_back(context_.self);
-  return mates;
+  std::ranges::sort(team_, std::greater(),
+                    [&](const Mate& mate) { return std::pair(shared[mate.peer.id].first, mate.peer.id); });
+  team_.resize(std::min(team_.size(), kHolders - 1));
+  team_.push_back({context_.self, own_});
 }
 
 Task<> Loads::resample() {
@@ -217,11 +216,10 @@ wire::Offer Loads::offer(bool reserve) {
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;
   }
-  if (const std::vector<PeerInfo> mates = context_.has_teams() ? team() : std::vector<PeerInfo>();
-      mates.size() == kHolders) {
-    for (const PeerInfo& mate : mates) {
-      *offer.add_team() = to_wire(mate);
-    }
+  for (const Mate& mate : std::span(team_).first(team_.size() == kHolders ? kHolders : 0)) {
+    wire::Mate& added = *offer.add_team();
+    *added.mutable_peer() = to_wire(mate.peer);
+    *added.mutable_load() = mate.load;
   }
   return offer;
 }

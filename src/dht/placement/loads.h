@@ -18,6 +18,12 @@ struct Share {
   Share operator*(double factor) const { return {data * factor, reads * factor}; }
 };
 
+// A peer in a team, with the load that it last reported.
+struct Mate {
+  PeerInfo peer;
+  wire::Load load;
+};
+
 // Grows steeply, so that evening out the largest loads counts for most.
 double strain(Share share, double capacity);
 
@@ -34,6 +40,8 @@ class Loads {
   Load of(const Seat& seat) const;
   // For a peer of capacity 1.
   Load mean() const { return {mean_.bytes(), mean_.reads_per_second()}; }
+  // The mean peer's read rate, or the least that is worth balancing.
+  double typical_reads() const;
   // Not divided by the peer's capacity.
   Share share(const wire::Load& load) const;
   Share share(const Seat& seat) const;
@@ -44,9 +52,8 @@ class Loads {
 
   // Replaces the older samples by new ones from random peers.
   Task<> resample();
-  std::optional<wire::Load> last_heard(const PeerInfo& peer) const;
-  // This peer, and up to three others that hold most of their ranges together with it.
-  std::vector<PeerInfo> team() const;
+  // This peer, and up to three others that hold most of their ranges together with it. Empty in a small network.
+  const std::vector<Mate>& team() const { return team_; }
 
   // Offers from the range's witnesses and from some of the peers near it, apart from `excluded`.
   Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded, size_t count = 12);
@@ -59,10 +66,9 @@ class Loads {
     wire::Load load;
   };
 
-  // The mean peer's read rate, or the least that is worth balancing.
-  double typical_reads() const;
   void measure_own(Duration elapsed);
   void average_samples();
+  void find_team();
   Task<> sample(PeerInfo peer);
   wire::Offer offer(bool reserve);
   std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded, size_t wanted);
@@ -75,6 +81,7 @@ class Loads {
   double mean_ranges_ = 0;
   double idlest_ = 1;
   std::map<Address, Sample> samples_;
+  std::vector<Mate> team_;
   Time last_tick_;
   Time next_sample_{};
   Time settling_until_{};

@@ -22,6 +22,8 @@ constexpr double kHeavyRange = 0.5;
 // Where so many of the sampled peers are spares, they draw ranges from any team that carries more than this.
 constexpr size_t kSparesWorthAsking = 2;
 constexpr double kSharesWithSpares = 1.1;
+constexpr double kSurge = 2;
+constexpr double kUsualGrowth = 1.02;
 constexpr double kLeastGain = 0.3;
 // Data that changes by this share within the patience is being loaded or handed over, and will be elsewhere soon.
 constexpr double kSharpChange = 0.25;
@@ -33,12 +35,25 @@ constexpr Duration kLongestRest = 30s;
 constexpr Duration kWaitForSpare = 60s;
 constexpr size_t kCandidatesAsked = 32;
 
-bool includes(const std::vector<PeerInfo>& peers, const PeerInfo& peer) {
-  return std::ranges::count(peers, peer.id, &PeerInfo::id) > 0;
+std::vector<PeerInfo> peers_of(const std::vector<Mate>& team) {
+  std::vector<PeerInfo> peers;
+  std::ranges::transform(team, std::back_inserter(peers), &Mate::peer);
+  return peers;
 }
 
-bool is_held_by(const Config& config, const std::vector<PeerInfo>& team) {
-  return std::ranges::all_of(config.peers(Role::serving), [&](const PeerInfo& peer) { return includes(team, peer); });
+bool includes(const std::vector<Mate>& team, const PeerInfo& peer) {
+  return std::ranges::any_of(team, [&](const Mate& mate) { return mate.peer.id == peer.id; });
+}
+
+bool holds(const Config& config, const PeerInfo& peer) {
+  return std::ranges::any_of(config.members,
+                             [&](const Member& member) { return member.holds() && member.peer.id == peer.id; });
+}
+
+// Those of the team that would have to fill.
+std::vector<Mate> newcomers(const Config& config, std::vector<Mate> team) {
+  std::erase_if(team, [&](const Mate& mate) { return holds(config, mate.peer); });
+  return team;
 }
 
 }  // namespace
@@ -53,29 +68,23 @@ std::vector<const Seat*> TeamBalancer::led() const {
   return found;
 }
 
-TeamBalancer::Team TeamBalancer::own_team() const {
-  Team team{.peers = loads_.team(), .is_own = true};
-  for (const PeerInfo& peer : team.peers) {
-    team.loads.push_back(loads_.last_heard(peer).value_or(loads_.own()));
-  }
-  return team;
-}
-
 Share TeamBalancer::busiest(const Team& team, Share extra) const {
   Share most;
-  for (const wire::Load& load : team.loads) {
-    const Share share = (loads_.share(load) + extra) * (1 / load.capacity());
+  for (const Mate& mate : team) {
+    const Share share = (loads_.share(mate.load) + extra) * (1 / mate.load.capacity());
     most = {std::max(most.data, share.data), std::max(most.reads, share.reads)};
   }
   return most;
 }
 
 bool TeamBalancer::is_stray(const Seat& seat) const {
-  return seat.config.extra_holders == 0 && !is_held_by(seat.config, loads_.team());
+  return seat.config.extra_holders == 0 && std::ranges::any_of(seat.config.members, [this](const Member& member) {
+           return member.holds() && !includes(loads_.team(), member.peer);
+         });
 }
 
 bool TeamBalancer::is_overloaded() const {
-  const Share share = busiest(own_team());
+  const Share share = busiest(loads_.team());
   const bool reads_count = reads_high_since_ && context_.now() - *reads_high_since_ > kReadPatience;
   return (reads_count ? share.largest() : share.data) >
          (loads_.spares_heard() >= kSparesWorthAsking ? kSharesWithSpares : kBusyTeam);
@@ -117,7 +126,15 @@ void TeamBalancer::watch() {
   };
   const std::vector<const Seat*> seats = led();
   track(strays_since_, std::ranges::any_of(seats, [this](const Seat* seat) { return is_stray(*seat); }));
-  track(reads_high_since_, busiest(own_team()).reads > kFairShare);
+  track(reads_high_since_, busiest(loads_.team()).reads > kFairShare);
+  // A surge of the whole network's reads is the worst time to add copying to them.
+  if (loads_.typical_reads() > kSurge * usual_reads_) {
+    usual_reads_ = loads_.typical_reads();
+    reads_high_since_.reset();
+    misfit_since_.clear();
+    rest_until_ = std::max(rest_until_, now + kPatience);
+  }
+  usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
   const std::map<Range, Time> before = std::exchange(misfit_since_, {});
   for (const Seat* seat : seats) {
     if (const Range range = seat->config.range; fitting_extra_holders(*seat)) {
@@ -149,7 +166,8 @@ Task<> TeamBalancer::work() {
   working_ = true;
   // When the whole network gets busier, every peer is far above a mean that is some seconds old.
   co_await loads_.resample();
-  const bool acted = has_work() && co_await reshape_or_move();
+  watch();
+  const bool acted = context_.now() >= rest_until_ && has_work() && co_await reshape_or_move();
   rest_ = acted ? 0s : std::clamp<Duration>(2 * rest_, kPatience, kLongestRest);
   rest_until_ = context_.now() + context_.runtime.random.jitter(acted ? kHeartbeatInterval : rest_);
   working_ = false;
@@ -181,93 +199,90 @@ Task<bool> TeamBalancer::reshape_or_move() {
     co_return co_await make(std::move(best));
   }
   // Having found no move twice, a busy team probably has a range that is too heavy to move whole.
-  if (heaviest != nullptr && rest_ > 0s && is_overloaded() && busiest(own_team()).largest() > kBusyTeam) {
+  if (heaviest != nullptr && rest_ > 0s && is_overloaded() && busiest(loads_.team()).largest() > kBusyTeam) {
     steward_.wish(*heaviest, {.split = true});
   }
   co_return false;
 }
 
 std::vector<TeamBalancer::Team> TeamBalancer::teams_among(const std::vector<wire::Offer>& offers) const {
-  std::vector<Team> teams = {own_team(), {}};
+  // Spares complete the first two: this peer's own, and a new one.
+  std::vector<Team> teams = {loads_.team(), {}};
   for (const wire::Offer& offer : offers) {
     const PeerInfo peer = from_wire(offer.peer());
     if (offer.settling() || offer.room_bytes() == 0) {
       continue;
     }
     for (Team& growing : std::span(teams).first(is_spare(offer.load()) ? 2 : 0)) {
-      if (growing.peers.size() < kHolders && !includes(growing.peers, peer) &&
-          std::ranges::count(growing.peers, peer.machine, &PeerInfo::machine) == 0) {
-        growing.peers.push_back(peer);
-        growing.loads.push_back(offer.load());
+      const auto shares_machine = [&](const Mate& mate) { return mate.peer.machine == peer.machine; };
+      if (growing.size() < kHolders && std::ranges::none_of(growing, shares_machine)) {
+        growing.push_back({peer, offer.load()});
       }
     }
-    Team offered{.loads = {offer.load()}};
-    std::ranges::transform(offer.team(), std::back_inserter(offered.peers),
-                           [](const wire::Peer& mate) { return from_wire(mate); });
-    if (!includes(offered.peers, context_.self)) {
+    Team offered;
+    for (const wire::Mate& mate : offer.team()) {
+      if (mate.load().capacity() > 0) {
+        offered.push_back({from_wire(mate.peer()), mate.load()});
+      }
+    }
+    if (!includes(offered, context_.self)) {
       teams.push_back(std::move(offered));
     }
   }
-  std::erase_if(teams, [](const Team& team) { return team.peers.size() != kHolders; });
+  std::erase_if(teams, [](const Team& team) { return team.size() != kHolders; });
   return teams;
 }
 
 double TeamBalancer::worth(const Seat& seat, const Team& to) const {
   const std::vector<PeerInfo> holders = seat.config.peers(Role::serving);
-  if (seat.config.extra_holders > 0 || is_held_by(seat.config, to.peers) ||
-      distinct(to.peers, &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
-      distinct(to.peers, &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
+  const Team filling = newcomers(seat.config, to);
+  if (seat.config.extra_holders > 0 || filling.empty() ||
+      distinct(peers_of(to), &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
+      distinct(peers_of(to), &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
     return 0;
   }
   const Share range = loads_.share(seat);
-  const Share mine = busiest(own_team());
-  const Share relieved = busiest(own_team(), range * -1);
-  const Share after = busiest(to, range);
-  if (to.is_own) {
-    return is_stray(seat) && busiest(to).largest() <= std::max(kBusyTeam, mine.largest())
-               ? std::numeric_limits<double>::max()
-               : 0;
+  const Share mine = busiest(loads_.team());
+  const Share after = busiest(filling, range);
+  if (includes(to, context_.self)) {
+    const bool mends = is_stray(seat) && busiest(filling).largest() <= std::max(kBusyTeam, mine.largest());
+    return mends ? std::numeric_limits<double>::max() : 0;
   }
   const bool dissolving = is_stray(seat) && strays_since_ && context_.now() - *strays_since_ > kWaitForSpare;
   if (dissolving && after.largest() <= kRoomForStrays) {
-    return kLeastGain + kRoomForStrays - after.largest();
+    return (1 + kRoomForStrays - after.largest()) / static_cast<double>(filling.size());
   }
   // Overloading the other team in either respect would only make it pass the range on, or back.
+  const Share relieved = busiest(loads_.team(), range * -1);
   if (!is_overloaded() || after.data > std::max(kFairShare, relieved.data) ||
       after.reads > std::max(kFairShare, relieved.reads)) {
     return 0;
   }
-  const double gain = strain(mine, 1) - strain(relieved, 1) - (strain(after, 1) - strain(busiest(to), 1));
+  const double gain = strain(mine, 1) - strain(relieved, 1) - (strain(after, 1) - strain(busiest(filling), 1));
   return gain > kLeastGain ? gain : 0;
 }
 
 Task<bool> TeamBalancer::make(Move move) {
   std::vector<Task<std::optional<wire::Offer>>> asking;
-  for (const PeerInfo& peer : move.to.peers) {
-    if (!includes(move.config.peers(Role::serving), peer)) {
-      asking.push_back(loads_.reserve(peer));
-    }
+  for (const Mate& mate : newcomers(move.config, move.to)) {
+    asking.push_back(loads_.reserve(mate.peer));
   }
   const std::vector<std::optional<wire::Offer>> offers = co_await when_all(context_.clock(), std::move(asking));
   const Seat* seat = seats_.at(move.config);
-  if (seat == nullptr) {
-    co_return false;
-  }
-  move.to.loads.clear();
   for (const std::optional<wire::Offer>& offer : offers) {
     // The slack keeps a range from moving to a peer that it would fill.
-    if (!offer || static_cast<double>(offer->room_bytes()) <= 2 * loads_.of(*seat).bytes) {
+    if (seat == nullptr || !offer || static_cast<double>(offer->room_bytes()) <= 2 * loads_.of(*seat).bytes) {
       co_return false;
     }
     // The run that answered may be newer than the one that its team mate named.
-    const PeerInfo peer = from_wire(offer->peer());
-    std::ranges::replace_if(move.to.peers, [&](const PeerInfo& named) { return named.address == peer.address; }, peer);
-    move.to.loads.push_back(offer->load());
+    const Mate fresh{from_wire(offer->peer()), offer->load()};
+    std::ranges::replace_if(
+        move.to, [&](const Mate& named) { return named.peer.address == fresh.peer.address; }, fresh);
   }
-  if (worth(*seat, move.to) <= 0) {
+  if (seat == nullptr || worth(*seat, move.to) <= 0) {
     co_return false;
   }
-  steward_.wish(*seat, {.team = std::move(move.to.peers)});
+  steward_.wish(*seat, {.team = peers_of(move.to)});
   co_return true;
 }
 

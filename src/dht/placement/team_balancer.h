@@ -20,13 +20,7 @@ class TeamBalancer {
   void tick();
 
  private:
-  // Peers with what is known of their loads. The first stands for those whose loads are not known.
-  struct Team {
-    std::vector<PeerInfo> peers;
-    std::vector<wire::Load> loads;
-    // It is this peer's own, or would be.
-    bool is_own = false;
-  };
+  using Team = std::vector<Mate>;
   struct Move {
     Config config;
     Team to;
@@ -35,7 +29,6 @@ class TeamBalancer {
 
   // The settled ranges that this peer leads.
   std::vector<const Seat*> led() const;
-  Team own_team() const;
   // The most that any of the team would carry with `extra` on top, for its capacity.
   Share busiest(const Team& team, Share extra = {}) const;
   bool is_stray(const Seat& seat) const;
@@ -68,6 +61,8 @@ class TeamBalancer {
   std::map<Range, Time> misfit_since_;
   // What this peer held when it last saw that change sharply.
   double steady_bytes_ = 0;
+  // The mean peer's reads, following it slowly upwards.
+  double usual_reads_ = 0;
   TaskScope tasks_;
 };
 
