@@ -147,7 +147,7 @@ Task<bool> Janitor::tidy(ImageId id) {
 
 Task<bool> Janitor::delete_image(StoredRecord record) {
   const ImageId id = record.id;
-  const std::optional<Body> body = record.read_body(store_);
+  const std::vector<vision::Code> codes = record.read_codes(store_);
   // Damage would have hidden a live listing, and ends this peer's lead.
   if (!dht_.leads(id.key)) {
     co_return false;
@@ -160,7 +160,7 @@ Task<bool> Janitor::delete_image(StoredRecord record) {
   if (!co_await dht_.write_as_first_holder(fence)) {
     co_return false;
   }
-  if (body && !co_await index_.erase(id.key, version, body->codes, in_background())) {
+  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, in_background())) {
     co_return false;
   }
   dht::Batch deletions;

@@ -81,11 +81,13 @@ std::string encode_body(const Body& body) {
 
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary) {
   const size_t code_bytes = summary.descriptor_count * sizeof(vision::Code);
-  if (bytes.size() != code_bytes + (summary.keypoint_count * sizeof(vision::Keypoint))) {
+  if (bytes.size() != code_bytes &&
+      bytes.size() != code_bytes + (summary.descriptor_count * sizeof(vision::Keypoint))) {
     return std::nullopt;
   }
-  return Body{unpack_all<vision::Code>(bytes.substr(0, code_bytes)),
-              unpack_all<vision::Keypoint>(bytes.substr(code_bytes))};
+  return Body{
+      unpack_all<vision::Code>(bytes.substr(0, code_bytes)),
+      unpack_all<vision::Keypoint>(bytes.substr(code_bytes, summary.keypoint_count * sizeof(vision::Keypoint)))};
 }
 
 std::string encode_label(const Label& label) {

@@ -59,7 +59,8 @@ struct Summary {
 };
 
 std::string encode_body(const Body& body);
-// Nothing unless the bytes have the size that the summary gives.
+// Nothing unless the bytes hold as many codes as the summary gives. A torn write can pair the summary of one publish
+// with the body of another. Their codes are the same, but keypoints are given only if both have them.
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary);
 
 std::string encode_label(const Label& label);

@@ -125,6 +125,7 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
       return std::nullopt;
     }
     record.body = std::move(*body);
+    record.has_keypoints = !record.body.keypoints.empty();
   }
   return record;
 }

@@ -62,6 +62,12 @@ std::optional<Body> StoredRecord::read_body(index::DiskStore& store) const {
   return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
 }
 
+std::vector<vision::Code> StoredRecord::read_codes(index::DiskStore& store) const {
+  const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
+  return summary && body ? layout::parse_body(body->value, *summary).value_or(Body()).codes
+                         : std::vector<vision::Code>();
+}
+
 bool is_settled(index::DiskStore& store, ImageId id) {
   const auto version_of = [&](const std::string& name) {
     return store.version_of(id.key, name).value_or(dht::Version::none);

@@ -36,6 +36,8 @@ struct StoredRecord {
   bool has_live_listing() const;
   // Nothing unless the body is there, and was written together with the summary.
   std::optional<Body> read_body(index::DiskStore& store) const;
+  // From the body of any publish, since all have the same. Empty if there is no body or no summary.
+  std::vector<vision::Code> read_codes(index::DiskStore& store) const;
 };
 
 // True only if nothing is left to finish or clean up, and nearly always then. It looks at names and versions alone,

@@ -1,6 +1,7 @@
 // A removed image's postings must leave every disk, although their tombstones are not kept for good.
 #include <gtest/gtest.h>
 
+#include "search/records/layout.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -54,6 +55,36 @@ TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
   back_up_and_remove_all();
   simulation.run_for(dht::kDeletionsKeptFor + 10min);
   expect_none_after_restoring();
+}
+
+TEST_F(Leftovers, APublishThatAFullDiskToreSpoilsNeitherTheEarlierOneNorItsRemoval) {
+  Image& image = simulation.images.front();
+  Peer& full = *cluster.holders_of(image.picture.id.key).front();
+  full.host.disk().set_capacity(index::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
+  ASSERT_EQ(full.node->store().room_bytes(), 0);
+  image.picture.features.keypoints.resize(image.picture.codes.size());
+  image.picture.features.width = image.picture.features.height = 100;
+  const auto version_of = [&](char kind) {
+    return full.node->store().version_of(image.picture.id.key, search::layout::part_name(kind, image.picture.id));
+  };
+  const auto is_torn = [&] { return version_of(search::layout::kSummaryKind) > version_of(search::layout::kBodyKind); };
+  (void)users.publish(full, image, "");
+  ASSERT_TRUE(simulation.run_until(is_torn, 1s));
+  (void)simulation.world.run(full.node->store().sync());
+  // Every disk is then read, and the summary spreads.
+  full.host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+  for (Peer* peer : cluster.members()) {
+    cluster.crash(*peer);
+    cluster.start(*peer);
+  }
+  simulation.require_settling();
+  ASSERT_TRUE(is_torn());
+  EXPECT_EQ(simulation.world.run(users.get(full, image)), Answer::complete);
+  for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
+    ASSERT_EQ(simulation.world.run(users.remove(cluster.peer(publisher), image)), Answer::complete);
+  }
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
 TEST_F(Leftovers, ACalendarThatJumpsAheadExpiresNoTombstone) {
