@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kClusters = 12;
 constexpr size_t kWatermarkDescriptors = 4;
 constexpr double kShareWatermarked = 0.5;
+constexpr double kShareWithKeypoints = 0.2;
 
 }  // namespace
 
@@ -37,6 +38,15 @@ Picture Painter::paint(size_t descriptors) {
   }
   search::Draft draft = search::Draft::of(features);
   return {.features = std::move(features), .id = draft.id, .codes = std::move(draft.body.codes)};
+}
+
+vision::Features Painter::as_published(const Picture& picture) {
+  vision::Features features = picture.features;
+  if (random_.chance(kShareWithKeypoints)) {
+    features.width = features.height = 100;
+    features.keypoints.assign(features.descriptors.size(), {.x = 1, .y = 1, .log_size = 100});
+  }
+  return features;
 }
 
 vision::Features Painter::with_one_descriptor_changed(const Picture& picture) {

@@ -148,7 +148,8 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
   search::Publisher& publisher = peer->node->publisher();
   std::optional<search::Failure> failure;
   if (write.kind == Write::Kind::publish) {
-    const auto outcome = co_await publisher.publish(image->picture.features, {.name = write.listing.name}, deadline);
+    const auto outcome =
+        co_await publisher.publish(painter_.as_published(image->picture), {.name = write.listing.name}, deadline);
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
   } else if (write.kind == Write::Kind::remove_by_name) {
     const auto outcome = co_await publisher.remove_named(write.listing.name, std::nullopt, deadline);
