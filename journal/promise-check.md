@@ -37,13 +37,15 @@ A long run is one network of 3, 5, 12 or 32 peers through every fault, in 4 to 7
 | --- | --- | --- | --- | --- |
 | four networks | before the fixes | 1, 2, 3 | 432,081 | findings 1 to 5 |
 | four networks | 197f137 | 4 | 156,836 | finding 5 on 3 peers |
-| four networks | 1a0bf0b | 5 | 131,168 | one failure on 5 peers, the last mistake below |
+| four networks | 1a0bf0b | 5 | 131,168 | one failure on 5 peers, by the mistake of the final sweep below |
 | four networks | dd3345d | 4 | 171,083 | every promise kept |
 | 10 machines | 1c532fd | 1 | 57,729 | every promise kept |
 | four networks | 8e1059c | 6 | | on 5 peers, one removed listing was still in the catalogue 18 s after all was at rest |
 | 10 machines | 8e1059c | 1 | 56,260 | every promise kept |
 | four networks | 8fbc6db | 6 | 138,665 | every promise kept |
 | 10 machines | 8fbc6db | 1 | 38,355 | **incomplete.** No replacement could be had for the destroyed machine, so "every peer is ready" failed and the three checks at rest never ran. The other 13 were kept, and the 18 survivors were ready, with no repairs |
+| 7 peers, the stricter check | 7206df2 | 2 | | every promise kept |
+| 3 peers, the stricter check | 7206df2 | 3 | 22,114 and 22,085 | postings were left, by the last mistake below. With that mended, every promise kept |
 
 The 10 virtual machines had one core and two peers each, and an eleventh recorded. In 470 s of load, with 138 splits,
 445 merges and 9 stripes, they went through:
@@ -72,3 +74,6 @@ prove that it was the cause.
 - The final sweep audited at a random peer. For a half-saved publish, one peer's 404 ended the wait, and another's
   earlier audit was judged as final. Waiting at one peer, the first remedy, was too lenient. Now every peer that is
   asked must agree: see [the review](review.md#tests-that-were-changed-after-they-failed).
+- Newcomers took the two publishers' keys in turn. On 3 peers with seed 3, both peers with the second key went, so
+  nobody removed its listings, and "no peer stores a posting" failed with 47 images left. By the record, 34 to 69 images
+  were still listed, all under that key. A newcomer now takes the key of the peer that it replaces. No check changed.

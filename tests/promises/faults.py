@@ -116,7 +116,7 @@ class Faults:
         victims = self._some(min(2, self._crashes_tolerated()))
         self._kill("kill for good", victims)
         self._expect_service_without(victims)
-        newcomers = [self._network.join(peer.machine) for peer in victims]
+        newcomers = [self._network.join_in_place_of(peer) for peer in victims]
         self._observer.admit([peer.address for peer in newcomers])
         self._forget(victims)
         self._observer.expect_replaced({peer.address for peer in victims})
@@ -156,7 +156,7 @@ class Faults:
         if len(self._network.peers) == SMALLEST_NETWORK:
             refused = self._network.command(leaver, "leave").returncode != 0
             self._recorder.mark("expectation", what="the third peer may not leave", met=refused)
-        newcomer = self._network.join(leaver.machine)
+        newcomer = self._network.join_in_place_of(leaver)
         if not self._observer.admit([newcomer.address]):
             return
         with self._strike(f"{newcomer.name} has joined, {leaver.name} leaves", 0):

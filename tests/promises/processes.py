@@ -18,16 +18,17 @@ SPLIT_AT = 600
 
 
 class Process:
-    def __init__(self, folder: Path, number: int, machine: int, hosts: Loopback) -> None:
+    def __init__(self, folder: Path, number: int, machine: int, publisher: int, hosts: Loopback) -> None:
         self.name = f"peer{number}"
         self.machine = machine
+        self.publisher = publisher
         self.address = f"{hosts.host(machine)}:{hosts.take_port()}"
         self.data = folder / self.name
         self.old_copy = folder / f"{self.name}.old"
         self.launcher = hosts.launcher(machine)
         self._options = [
             *("--data", self.data, "--listen", self.address, "--http", self.address, "--machine", f"m{machine}"),
-            *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{number % 2}.key"),
+            *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{publisher}.key"),
             *("--split-at", SPLIT_AT),
         ]
         self._log = folder / f"{self.name}.log"
@@ -98,7 +99,7 @@ class Processes:
         (folder / "token").write_text(self.token)
 
     def found(self, peers: int) -> None:
-        founder = self._new(0)
+        founder = self._new(0, 0)
         arguments = ("--data", founder.data, "--listen", founder.address, "--peers", peers, "--json")
         self.invite = _invite_in(mosaic("init", *arguments).stdout)
         founder.start(self.invite)
@@ -106,10 +107,11 @@ class Processes:
             if number <= 2:
                 # A key is made at its first peer's start, and the next peer to use it must find it there.
                 wait_for((self.folder / f"publisher{number - 1}.key").exists, "a publisher key")
-            self.join(number % self.machines)
+            self._new(number % self.machines, number % 2).start(self.invite)
 
-    def join(self, machine: int) -> Process:
-        peer = self._new(machine)
+    def join_in_place_of(self, former: Process) -> Process:
+        """On its machine, and with its key: once no peer has a key, nobody can remove that publisher's listings."""
+        peer = self._new(former.machine, former.publisher)
         peer.start(self.invite)
         return peer
 
@@ -125,8 +127,8 @@ class Processes:
             peer.signal(signal.SIGKILL)
             peer.reap()
 
-    def _new(self, machine: int) -> Process:
-        self.peers.append(Process(self.folder, self._started, machine, self.hosts))
+    def _new(self, machine: int, publisher: int) -> Process:
+        self.peers.append(Process(self.folder, self._started, machine, publisher, self.hosts))
         self._started += 1
         return self.peers[-1]
 
