@@ -42,6 +42,8 @@ Index::~Index() = default;
 
 const Vocabulary& Index::vocabulary() const { return parts_->vocabulary.known(); }
 
+Lender<Vocabulary>::Loan Index::lend_vocabulary() const { return parts_->vocabulary.lend(); }
+
 SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
 Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<PostingValue>& values,

@@ -11,6 +11,7 @@
 #include "index/reports.h"
 #include "index/store/disk_store.h"
 #include "index/vocabulary.h"
+#include "runtime/lender.h"
 
 namespace mosaic::index {
 
@@ -31,6 +32,8 @@ class Index {
 
   // For `quantize`. However far behind it is, lookups and writes end at the right words. See also lookups.h.
   const Vocabulary& vocabulary() const;
+  // For spare cores, which must not ask it for its `word_count`.
+  Lender<Vocabulary>::Loan lend_vocabulary() const;
 
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
   // passed, and then any of them may still take effect. Only `deadline` and `background` of the options count.

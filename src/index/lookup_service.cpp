@@ -10,26 +10,43 @@ namespace {
 
 // Bounds the answers that wait in memory, at up to 8 KB each.
 constexpr size_t kMaxPrepared = 128;
+constexpr Duration kLookupTime = 10us;
+
+void parse_lookups(std::span<const dht::Question> questions, std::vector<Lookup>& lookups) {
+  lookups.clear();
+  lookups.reserve(std::min(questions.size(), kMaxPrepared));
+  for (const dht::Question& question : questions.first(std::min(questions.size(), kMaxPrepared))) {
+    if (const std::optional<Lookup> lookup = parse_question(question.key, question.bytes)) {
+      lookups.push_back(*lookup);
+    }
+  }
+}
 
 }  // namespace
 
 LookupService::LookupService(dht::Reads& reads, DiskStore& store, TrafficMeter& traffic)
     : store_(store), traffic_(traffic) {
-  reads.serve(kLookupService, {.answer = [this](Word word, std::string_view question,
-                                                std::string& out) { answer(word, question, out); },
-                               .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); }});
+  reads.serve(
+      kLookupService,
+      {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
+       .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
+       .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
+       .time_for_each = kLookupTime});
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {
-  prepared_.clear();
+  parse_lookups(questions, prepared_);
   next_prepared_ = 0;
-  for (const dht::Question& question : questions.first(std::min(questions.size(), kMaxPrepared))) {
-    if (const std::optional<Lookup> lookup = parse_question(question.key, question.bytes)) {
-      prepared_.push_back(*lookup);
-    }
-  }
   answers_.resize(std::max(answers_.size(), prepared_.size()));
   store_.look_up(prepared_, std::span(answers_).first(prepared_.size()));
+}
+
+Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
+  std::vector<Lookup> lookups;
+  parse_lookups(questions, lookups);
+  co_await store_.look_up_aside(lookups, &answers_);
+  prepared_ = std::move(lookups);
+  next_prepared_ = 0;
 }
 
 void LookupService::answer(Word word, std::string_view question, std::string& out) {

@@ -18,6 +18,7 @@ class LookupService {
  private:
   // Looks a message's questions up together, so that their reads of memory overlap.
   void prepare(std::span<const dht::Question> questions);
+  Task<> prepare_aside(std::span<const dht::Question> questions);
   void answer(Word word, std::string_view question, std::string& out);
 
   DiskStore& store_;

@@ -27,6 +27,7 @@ SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : disk_(disk
 }
 
 void SharedVocabulary::learn(Plan retirement) {
+  const Lender<Vocabulary>::Recall recalled(lender_);
   if (!vocabulary_.add(std::move(retirement))) {
     return;
   }

@@ -6,6 +6,7 @@
 
 #include "dht/routing/gossip.h"
 #include "index/vocabulary.h"
+#include "runtime/lender.h"
 #include "runtime/runtime.h"
 
 namespace mosaic::index {
@@ -18,6 +19,7 @@ class SharedVocabulary final : private dht::Topic {
   SharedVocabulary(Disk& disk, dht::Gossip& gossip);
 
   const Vocabulary& known() const { return vocabulary_; }
+  Lender<Vocabulary>::Loan lend() const { return lender_.lend(); }
   // REQUIRES: the plan's handover has finished.
   void learn(Plan retirement);
 
@@ -32,6 +34,8 @@ class SharedVocabulary final : private dht::Topic {
   Vocabulary vocabulary_;
   // The retired words by their first byte, so that a scan of a few places need not pass over them all.
   std::array<std::vector<Word>, 256> retired_;
+  // Recall it to change the vocabulary.
+  Lender<Vocabulary> lender_{vocabulary_};
   // Null once the disk has refused a write.
   std::unique_ptr<AppendFile> file_;
   // Where the plans end in the file, for the last retirements, which have their centres in memory.

@@ -11,6 +11,7 @@
 #include "runtime/disk.h"
 #include "runtime/future.h"
 #include "runtime/network.h"
+#include "runtime/spare_cores.h"
 
 namespace mosaic {
 
@@ -50,6 +51,7 @@ struct Runtime {
   Network& network;
   Disk& disk;
   Workers& workers;
+  SpareCores& spare_cores;
   Log& log;
 };
 

@@ -61,6 +61,7 @@ Peer& Cluster::join() {
 
 void Cluster::start(Peer& peer, size_t founding_peers) {
   check(!peer.up() && !peer.gone, "only a member that is down starts");
+  peer.host.spare_cores().set_habits(options_.spare_cores);
   search::NodeOptions options{
       .secret = kSecret,
       .address = peer.host.address(),

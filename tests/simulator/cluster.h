@@ -17,6 +17,7 @@ struct ClusterOptions {
   size_t machines = 0;
   index::StoreOptions store{.min_free_bytes = 0, .log_file_bytes = 16'384};
   index::IndexOptions index{.split_at = 200, .merge_patience = 5s};
+  simulated::SeededSpareCores::Habits spare_cores;
 };
 
 // One place in the network, which peers come and go from.

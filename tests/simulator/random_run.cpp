@@ -97,7 +97,11 @@ void RunTotals::add(const RunTotals& other) {
 RunResult random_run(uint64_t seed, const RunOptions& options) {
   simulated::SeededRandom random(seed);
   const size_t scale = random.chance(kShareOfLargeRuns) ? kLargeScale : 1;
-  const ClusterOptions cluster = draw_cluster(random, options.peers, scale);
+  ClusterOptions cluster = draw_cluster(random, options.peers, scale);
+  if (seed % 3 == 0) {
+    // Some are slow enough for a fill or a handover to pass meanwhile.
+    cluster.spare_cores = {.share_taken = 0.5, .most_wait = seed % 2 == 0 ? 1ms : 200ms};
+  }
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
   Storm::Backups backups;

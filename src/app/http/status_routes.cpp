@@ -115,12 +115,15 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_searches_refused_total", "Searches answered busy at the door.", reads.searches_refused);
   metrics.add("mosaic_candidates_read_total", "Records that searches read to compare with their query.",
               node.searcher().candidates_read());
-  metrics.add("mosaic_writes_refused_total", "Publishes and audits answered busy to spare searches.", reads.writes_refused);
+  metrics.add("mosaic_writes_refused_total", "Publishes and audits answered busy to spare searches.",
+              reads.writes_refused);
   metrics.add("mosaic_reads_total", "Lookups and record reads that this peer asked for.", reads.reads);
   metrics.add("mosaic_reads_failed_total", "Reads that no holder answered in time.", reads.failed_reads);
   metrics.add("mosaic_read_messages_total", "Messages that carried its reads.", reads.messages);
   metrics.add("mosaic_hedge_messages_total", "Messages sent because a holder was late.", reads.hedge_messages);
   metrics.add("mosaic_redirects_total", "Reads that went by a stale route.", reads.redirects);
+  metrics.add("mosaic_spare_core_messages_total", "Messages of lookups that a spare core worked on.",
+              reads.messages_answered_aside);
 
   const transport::Counters& rpc = node.rpc().counters();
   metrics.add("mosaic_datagrams_sent_total", "To other peers.", total(rpc.sent).datagrams);

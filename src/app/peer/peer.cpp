@@ -154,7 +154,8 @@ void run_peer(PeerSettings settings) {
     settings.impairment.spared_host = listen.host;
   }
   const size_t open_files = allow_many_files();
-  real::Process process({.data = settings.data, .listen = listen, .impairment = settings.impairment});
+  real::Process process(
+      {.data = settings.data, .listen = listen, .impairment = settings.impairment, .cores = settings.cores});
   Runtime& runtime = process.runtime();
   boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
   signals.async_wait([&process](const boost::system::error_code& /*error*/, int /*signal*/) { process.stop(); });

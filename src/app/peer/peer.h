@@ -23,6 +23,8 @@ struct PeerSettings {
   std::filesystem::path publisher_key_file;
   // Bytes a second, or 0 for no limit.
   std::optional<uint64_t> max_upload;
+  // 0 for all.
+  size_t cores = 0;
   bool no_thumbnails = false;
   real::Impairment impairment;
   bool impair_other_hosts_only = false;

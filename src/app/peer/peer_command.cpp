@@ -79,6 +79,10 @@ void add_limit_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("SIZE")
       ->transform(size)
       ->group(group);
+  command.add_option("--max-cores", settings.cores, "Most cores to answer requests with when busy (default: up to 8)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 8))
+      ->group(group);
   command
       .add_option("--capacity", settings.node.dht.capacity,
                   "This peer's share of the load, relative to an ordinary peer's")

@@ -23,7 +23,6 @@ constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
 // Room for a search's first round, since growing to it would allocate and copy eight times.
 constexpr size_t kUsualReads = 128;
-constexpr size_t kUsualQuestionBytes = 72;
 
 }  // namespace
 
@@ -33,7 +32,7 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       rpc(rpc),
       directory(directory),
       admission(runtime.clock, runtime.random),
-      server(rpc, directory, replicas, admission, counters),
+      server(runtime.spare_cores, rpc, directory, replicas, admission, counters),
       latency(runtime.clock, rpc, directory.self().region),
       choice(directory, latency, runtime.random),
       hedge_budget(kMaxHedgeBudget) {}
@@ -239,18 +238,31 @@ void ReadRun::answer_locally(uint32_t index) {
     context_.questions.push_back(question_of(reads_[read]));
   }
   context_.counters.local_reads += context_.questions.size();
-  take_reply(index, context_.server.answer(context_.questions));
+  if (!context_.server.should_answer_aside(context_.questions)) {
+    take_reply(index, context_.server.answer(context_.questions));
+    return;
+  }
+  context_.server.answer_aside(request_of(attempts_[index]),
+                               [weak = weak_from_this(), index](const std::string& reply) {
+                                 if (const std::shared_ptr<ReadRun> run = weak.lock()) {
+                                   run->on_reply(index, reply);
+                                 }
+                               });
+}
+
+std::string ReadRun::request_of(const Attempt& attempt) const {
+  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
+  std::string request;
+  request.reserve(reads.size() * (kQuestionHeaderBytes + reads_[reads.front()].question_size));
+  for (const uint32_t read : reads) {
+    pack_question(request, question_of(reads_[read]));
+  }
+  return request;
 }
 
 void ReadRun::send(uint32_t index) {
   Attempt& attempt = attempts_[index];
   const PeerInfo holder = attempt.holder.value_or(PeerInfo{});
-  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
-  std::string request;
-  request.reserve(reads.size() * (kQuestionHeaderBytes + reads_[reads.back()].question_size));
-  for (const uint32_t read : reads) {
-    pack_question(request, question_of(reads_[read]));
-  }
   const Time sent = context_.clock.now();
   const Duration patience = context_.patience(holder);
   attempt.due = sent + patience;
@@ -263,15 +275,19 @@ void ReadRun::send(uint32_t index) {
       context.latency.answered(holder, context.clock.now() - sent, reply->queue_delay);
       context.admission.observe(std::max(reply->queue_delay, context.rpc.queue_delay()));
       if (const std::shared_ptr<ReadRun> run = weak.lock()) {
-        run->will_advance_ = true;
-        run->take_reply(index, reply->body);
-        run->advance();
+        run->on_reply(index, reply->body);
       }
     }
     context.calls.erase(call);
   };
   const transport::CallOptions options{std::max(kLeastCallTimeout, kPatienceWithoutBudget * patience), false};
-  *call = context_.rpc.start(holder.contact(), kReadMethod, std::move(request), options, on_reply);
+  *call = context_.rpc.start(holder.contact(), kReadMethod, request_of(attempt), options, on_reply);
+}
+
+void ReadRun::on_reply(uint32_t index, std::string_view reply) {
+  will_advance_ = true;
+  take_reply(index, reply);
+  advance();
 }
 
 void ReadRun::take_reply(uint32_t index, std::string_view reply) {

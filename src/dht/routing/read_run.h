@@ -82,9 +82,11 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void advance();
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
+  std::string request_of(const Attempt& attempt) const;
   void send(uint32_t attempt);
   void answer_locally(uint32_t attempt);
   void rest(uint32_t attempt);
+  void on_reply(uint32_t attempt, std::string_view reply);
   void take_reply(uint32_t attempt, std::string_view reply);
   void on_timer();
   void move_on(uint32_t attempt);

@@ -18,6 +18,23 @@ constexpr size_t kUsualAnswerBytes = 256;
 // Leaves room for the header that says `deferred`.
 constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t);
 
+bool parse_request(std::string_view request, std::vector<ServiceQuestion>& questions) {
+  questions.clear();
+  ByteReader reader(request);
+  while (!reader.done()) {
+    questions.push_back({reader.read<ServiceId>(), {reader.read<Key>(), reader.take(reader.read<uint16_t>())}});
+  }
+  return reader.ok();
+}
+
+// The questions at the front that are for one service.
+void list_first_run(std::span<const ServiceQuestion> questions, std::vector<Question>& run) {
+  run.clear();
+  for (size_t index = 0; index < questions.size() && questions[index].service == questions.front().service; ++index) {
+    run.push_back(questions[index].question);
+  }
+}
+
 }  // namespace
 
 void pack_question(std::string& request, const ServiceQuestion& asked) {
@@ -41,12 +58,12 @@ ReplyReader::Item ReplyReader::next() {
   return item;
 }
 
-ReadServer::ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission,
-                       ReadCounters& counters)
-    : directory_(directory), replicas_(replicas), counters_(counters) {
-  rpc.serve(kReadMethod, [this, &admission](const transport::Request& request) {
+ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
+                       Admission& admission, ReadCounters& counters)
+    : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), counters_(counters) {
+  rpc.serve(kReadMethod, [this, &admission](transport::Request request) {
     admission.observe(request.waited);
-    on_request(request);
+    on_request(std::move(request));
   });
 }
 
@@ -60,23 +77,50 @@ const ReadService* ReadServer::find(ServiceId id) const {
   return index < kServiceCount && services_[index].answer ? &services_[index] : nullptr;
 }
 
-void ReadServer::on_request(const transport::Request& request) {
-  parsed_.clear();
-  ByteReader reader(request.body);
-  while (!reader.done()) {
-    parsed_.push_back({reader.read<ServiceId>(), {reader.read<Key>(), reader.take(reader.read<uint16_t>())}});
+void ReadServer::on_request(transport::Request request) {
+  if (!parse_request(request.body, parsed_)) {
+    return;
   }
-  if (reader.ok()) {
+  if (should_answer_aside(parsed_)) {
+    answer_aside(std::move(request.body), std::move(request.reply));
+  } else {
     request.reply(answer(parsed_));
   }
 }
 
-std::string ReadServer::answer(std::span<const ServiceQuestion> questions) {
+bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
+  const ReadService* service = questions.empty() ? nullptr : find(questions.front().service);
+  if (service == nullptr || !service->prepare_aside ||
+      !spare_cores_.would_help(service->time_for_each * std::ssize(questions))) {
+    return false;
+  }
+  // The check after the read is not enough here: a range that is still filling may be whole by then.
+  return std::ranges::all_of(questions,
+                             [this](const ServiceQuestion& asked) { return replicas_.can_answer(asked.question.key); });
+}
+
+void ReadServer::answer_aside(std::string request, std::function<void(std::string)> reply) {
+  ++counters_.messages_answered_aside;
+  answering_aside_.spawn(prepare_aside_and_answer(std::move(request), std::move(reply)));
+}
+
+Task<> ReadServer::prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply) {
+  std::vector<ServiceQuestion> questions;
+  std::vector<Question> run;
+  questions.reserve(request.size() / kUsualQuestionBytes);
+  run.reserve(questions.capacity());
+  parse_request(request, questions);
+  list_first_run(questions, run);
+  co_await find(questions.front().service)->prepare_aside(run);
+  reply(answer(questions, true));
+}
+
+std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared) {
   std::string out;
   out.reserve(questions.size() * kUsualAnswerBytes);
   described_.clear();
   for (size_t index = 0; index < questions.size(); ++index) {
-    if (index == 0 || questions[index].service != questions[index - 1].service) {
+    if (index == 0 ? !first_run_is_prepared : questions[index].service != questions[index - 1].service) {
       prepare(questions.subspan(index));
     }
     const size_t start = out.size();
@@ -100,10 +144,7 @@ void ReadServer::prepare(std::span<const ServiceQuestion> questions) {
   if (service == nullptr || !service->prepare) {
     return;
   }
-  batch_.clear();
-  for (size_t index = 0; index < questions.size() && questions[index].service == questions.front().service; ++index) {
-    batch_.push_back(questions[index].question);
-  }
+  list_first_run(questions, batch_);
   service->prepare(batch_);
 }
 

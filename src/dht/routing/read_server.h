@@ -19,6 +19,8 @@ struct ServiceQuestion {
   Question question;
 };
 
+inline constexpr size_t kUsualQuestionBytes = 72;
+
 void pack_question(std::string& request, const ServiceQuestion& asked);
 
 enum class Verdict : uint8_t {
@@ -47,20 +49,27 @@ class ReplyReader {
 
 class ReadServer {
  public:
-  ReadServer(transport::Rpc& rpc, Directory& directory, ReplicaView& replicas, Admission& admission,
-             ReadCounters& counters);
+  ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
+             Admission& admission, ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   // The reply to these questions.
-  std::string answer(std::span<const ServiceQuestion> questions);
+  std::string answer(std::span<const ServiceQuestion> questions) { return answer(questions, false); }
+  // Whether `answer_aside` may and should be used for them now.
+  bool should_answer_aside(std::span<const ServiceQuestion> questions);
+  // Lets a spare core work on the packed questions, and gives the reply later.
+  void answer_aside(std::string request, std::function<void(std::string)> reply);
 
  private:
-  void on_request(const transport::Request& request);
+  void on_request(transport::Request request);
+  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared);
+  Task<> prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply);
   const ReadService* find(ServiceId id) const;
   void prepare(std::span<const ServiceQuestion> questions);
   Verdict append_answer(const ServiceQuestion& asked, std::string& out);
   void append_route(Key key, std::string& out);
 
+  SpareCores& spare_cores_;
   Directory& directory_;
   ReplicaView& replicas_;
   ReadCounters& counters_;
@@ -69,6 +78,7 @@ class ReadServer {
   std::vector<ServiceQuestion> parsed_;
   std::vector<Question> batch_;
   std::vector<Range> described_;
+  TaskScope answering_aside_;
 };
 
 }  // namespace mosaic::dht

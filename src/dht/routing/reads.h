@@ -38,6 +38,11 @@ struct ReadService {
   std::function<void(Key key, std::string_view question, std::string& out)> answer;
   // Optional. Sees a message's questions before `answer` is called for them in the same order, so it can prefetch.
   std::function<void(std::span<const Question>)> prepare;
+  // Optional. Stands in for `prepare` when a spare core would help. `answer` follows as soon as it ends, and its
+  // answers must cover all that was stored when it began. Other messages are answered meanwhile.
+  std::function<Task<>(std::span<const Question>)> prepare_aside{};
+  // Roughly, of the work that `prepare_aside` hands over.
+  Duration time_for_each{};
 };
 
 struct HolderAnswer {
@@ -56,6 +61,7 @@ struct ReadCounters {
   uint64_t redirects = 0;
   // As a holder.
   uint64_t reads_served = 0;
+  uint64_t messages_answered_aside = 0;
   // At the door.
   uint64_t searches_admitted = 0;
   uint64_t searches_refused = 0;
@@ -77,6 +83,8 @@ class Reads {
   Ticket admit();
   // The same for a publish, which yields to searches: it may wait up to a few seconds, and is refused sooner.
   Task<Ticket> admit_write(Time deadline);
+  // Tells the door how long a client's request queued before it got there.
+  void note_wait(Duration waited);
 
   // Nothing if no holder answered by the deadline.
   Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);

@@ -121,6 +121,7 @@ Task<bool> Compactor::train_lists() {
       break;
     }
     if (PostingList* still_there = contents_.list(word)) {
+      const auto recalled = contents_.recall();
       still_there->set_tree(std::move(tree));
       trained = true;
     }

@@ -60,6 +60,7 @@ Manifest Contents::describe(FileNumber first_log) const {
 }
 
 bool Contents::merge(const dht::Entry& entry, uint32_t now) {
+  const auto recalled = recall();
   if (!entry.name.starts_with(kPostingKind)) {
     if (entry.name == kFateName && entry.version == dht::Version::final) {
       lists_.erase(entry.key);
@@ -83,6 +84,7 @@ bool Contents::merge(const dht::Entry& entry, uint32_t now) {
 }
 
 void Contents::fill_cells() {
+  const auto recalled = recall();
   for (const dht::Key word : wanting_cells_) {
     if (PostingList* wanting = list(word)) {
       wanting->fill_cells();
@@ -92,6 +94,8 @@ void Contents::fill_cells() {
 }
 
 void Contents::drop(dht::Range range) {
+  const auto recalled = recall();
+  ++losses_;
   lists_.erase(lists_.lower_bound(range.first), lists_.upper_bound(range.last()));
   values_.drop(range);
 }
@@ -151,6 +155,8 @@ bool Contents::settle_damage(PostingList& list) {
   if (!list.has_damage()) {
     return false;
   }
+  const auto recalled = recall();
+  ++losses_;
   list.discard_damaged_runs();
   on_loss_(list.word());
   return true;
@@ -188,6 +194,7 @@ Task<bool> Contents::install(WrittenSegments written) {
 }
 
 bool Contents::install(const MergePlan& plan, const std::shared_ptr<const StoredFile>& file, uint64_t end) {
+  const auto recalled = recall();
   PostingList* target = list(plan.word);
   if (target == nullptr || !target->holds_any_input(plan)) {
     return true;

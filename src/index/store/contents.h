@@ -9,6 +9,7 @@
 #include "index/store/manifest.h"
 #include "index/store/posting_list.h"
 #include "index/store/value_table.h"
+#include "runtime/lender.h"
 
 namespace mosaic::index {
 
@@ -52,6 +53,12 @@ class Contents {
   // now and then, since there can be thousands, so the store may change between two visits.
   Task<> visit_lists(std::function<bool(PostingList&)> visit, dht::Key first = {});
 
+  // Spare cores read the lists through a loan. Hold a recall to change a list that you got from here.
+  Lender<Lists>::Loan lend() const { return lender_.lend(); }
+  Lender<Lists>::Recall recall() { return Lender<Lists>::Recall(lender_); }
+  // How often postings have been dropped, or discarded for damage.
+  uint64_t losses() const { return losses_; }
+
   Lists& lists() { return lists_; }
   const Lists& lists() const { return lists_; }
   auto lists_in(dht::Range range) const {
@@ -79,6 +86,8 @@ class Contents {
   std::function<void(dht::Key)> on_loss_;
   std::shared_ptr<const CellTree> untrained_tree_ = CellTree::untrained();
   Lists lists_;
+  Lender<Lists> lender_{lists_};
+  uint64_t losses_ = 0;
   std::vector<dht::Key> wanting_cells_;
   ValueTable values_;
   Notes notes_;

@@ -4,7 +4,7 @@
 
 #include "index/store/compactor.h"
 #include "index/store/contents.h"
-#include "index/store/list_search.h"
+#include "index/store/finder.h"
 #include "index/store/log_records.h"
 #include "index/store/saver.h"
 #include "index/store/scrubber.h"
@@ -17,8 +17,6 @@ constexpr uint64_t kRoomEndsAt = 12;
 constexpr uint64_t kGrowthEndsAt = 14;
 // Entries up to this size, other than live postings, are taken on a full disk, so that removals still work.
 constexpr size_t kSmallValueBytes = 1024;
-// Lookups taken through their stages together.
-constexpr size_t kSearchesAbreast = 8;
 
 bool takes_room(const dht::Entry& entry) {
   return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes);
@@ -80,32 +78,14 @@ struct DiskStore::Parts {
     compactor.review_soon();
   }
 
+  void count_lookups(size_t count) {
+    totals.lookups += count;
+    compactor.count_lookups(count);
+  }
+
   uint64_t bytes_below(uint64_t sixteenths) const {
     const uint64_t mark = files.limit_bytes() / 16 * sixteenths;
     return mark - std::min(mark, files.used_bytes());
-  }
-
-  void search_abreast(std::span<const Lookup> lookups, std::span<Nearest> answers) {
-    std::array<PostingList*, kSearchesAbreast> lists{};
-    for (size_t i = 0; i < lookups.size(); ++i) {
-      lists[i] = contents.list(lookups[i].word);
-      answers[i].list_length = answers[i].background = answers[i].hit_count = 0;
-    }
-    const auto for_each_search = [&](auto stage) {
-      for (size_t i = 0; i < lookups.size(); ++i) {
-        if (lists[i] != nullptr) {
-          stage(i);
-        }
-      }
-    };
-    for_each_search([&](size_t i) { lists[i]->prepare_for_lookup(); });
-    for_each_search([&](size_t i) { searches[i].choose_twigs(*lists[i], lookups[i]); });
-    for_each_search([&](size_t i) { searches[i].choose_cells(); });
-    for_each_search([&](size_t i) { searches[i].locate_cells(); });
-    for_each_search([&](size_t i) { searches[i].compare_signatures(); });
-    for_each_search([&](size_t i) { searches[i].locate_candidates(); });
-    for_each_search([&](size_t i) { totals.postings_scanned += searches[i].finish(answers[i]); });
-    for_each_search([&](size_t i) { contents.settle_damage(*lists[i]); });
   }
 
   Runtime& runtime;
@@ -113,9 +93,9 @@ struct DiskStore::Parts {
   StoreTotals totals;
   std::function<void(dht::Range)> loss_handler;
   bool opened = false;
-  std::array<ListSearch, kSearchesAbreast> searches;
   StoreFiles files;
   Contents contents;
+  Finder finder{runtime.spare_cores, contents};
   FileWriter writer;
   Saver saver;
   Compactor compactor;
@@ -138,6 +118,7 @@ bool DiskStore::apply(const dht::Batch& batch) {
   bool complete = true;
   // Only winners are logged. Usually all are, and then no copy is made.
   std::optional<dht::Batch> winners;
+  const auto recalled = parts_->contents.recall();
   for (const dht::Entry& entry : batch) {
     bool won = false;
     if (full && takes_room(entry)) {
@@ -233,12 +214,13 @@ uint64_t DiskStore::count_of_kind(char kind) const {
 
 void DiskStore::look_up(std::span<const Lookup> lookups, std::span<Nearest> answers) {
   check(answers.size() >= lookups.size(), "there is room for every answer");
-  parts_->totals.lookups += lookups.size();
-  parts_->compactor.count_lookups(lookups.size());
-  for (size_t first = 0; first < lookups.size(); first += kSearchesAbreast) {
-    parts_->search_abreast(lookups.subspan(first, std::min(kSearchesAbreast, lookups.size() - first)),
-                           answers.subspan(first));
-  }
+  parts_->count_lookups(lookups.size());
+  parts_->finder.look_up(lookups, answers);
+}
+
+Task<> DiskStore::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers) {
+  parts_->count_lookups(lookups.size());
+  return parts_->finder.look_up_aside(std::move(lookups), answers);
 }
 
 Nearest DiskStore::look_up(const Lookup& lookup) {
@@ -288,6 +270,7 @@ StoreTotals DiskStore::totals() const {
     totals.lists += list.current_bytes() > 0 ? 1 : 0;
     totals.segments += list.segments().size();
   }
+  totals.postings_scanned = parts_->finder.postings_scanned();
   totals.disk_bytes = parts_->files.used_bytes();
   totals.bytes_written = parts_->files.bytes_written();
   totals.syncs = parts_->saver.syncs();

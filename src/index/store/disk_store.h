@@ -81,6 +81,9 @@ class DiskStore final : public dht::Store {
   // Answers `lookups[i]` in `answers[i]`. Many in one call are cheaper, since their reads overlap.
   void look_up(std::span<const Lookup> lookups, std::span<Nearest> answers);
   Nearest look_up(const Lookup& lookup);
+  // The same on a spare core. Each answer covers all that the store held at the call, and has missed nothing that was
+  // lost and restored meanwhile. `answers` is not touched until the task ends, and is then grown if it is too short.
+  Task<> look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers);
   // Live postings.
   uint64_t list_length(dht::Key word) const;
   // The lists with postings or tombstones, in order of key.

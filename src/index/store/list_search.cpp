@@ -64,7 +64,7 @@ size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDif
 
 }  // namespace
 
-void ListSearch::choose_twigs(PostingList& list, const Lookup& lookup) {
+void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
   list_ = &list;
   lookup_ = &lookup;
   draw_ = hash64(bytes_of(lookup.code));
@@ -201,7 +201,7 @@ void ListSearch::locate_candidates() {
   }
 }
 
-size_t ListSearch::finish(Nearest& answer) {
+ListSearch::Scanned ListSearch::finish(Nearest& answer) {
   answer.list_length = list_->length();
   answer.background = static_cast<uint16_t>(answer.list_length == 0 ? 0 : std::min(background(), vision::kMaxDistance));
   answer.hit_count = 0;
@@ -211,8 +211,7 @@ size_t ListSearch::finish(Nearest& answer) {
     locate_candidates();
     rank_candidates(answer);
   }
-  list_->wear().excess_scanned += compared_ - std::min<size_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf);
-  return compared_;
+  return {compared_, compared_ - std::min<uint32_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf)};
 }
 
 void ListSearch::rank_candidates(Nearest& answer) const {

@@ -13,13 +13,18 @@ namespace mosaic::index {
 // the stages side by side waits for memory far less. The list must not change meanwhile. An object can be reused.
 class ListSearch {
  public:
-  void choose_twigs(PostingList& list, const Lookup& lookup);
+  struct Scanned {
+    uint32_t signatures = 0;
+    // Those beyond what the lookup's effort called for.
+    uint32_t excess = 0;
+  };
+
+  void choose_twigs(const PostingList& list, const Lookup& lookup);
   void choose_cells();
   void locate_cells();
   void compare_signatures();
   void locate_candidates();
-  // Returns how many signatures were compared.
-  size_t finish(Nearest& answer);
+  Scanned finish(Nearest& answer);
 
  private:
   // The twigs followed in one of the trees that the list's runs use.
@@ -54,7 +59,7 @@ class ListSearch {
   bool needs_more(const Nearest& answer, size_t examined) const;
   uint32_t background() const;
 
-  PostingList* list_ = nullptr;
+  const PostingList* list_ = nullptr;
   const Lookup* lookup_ = nullptr;
   size_t wanted_leaves_ = 0;
   // Decides ties.

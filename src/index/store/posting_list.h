@@ -15,19 +15,16 @@
 namespace mosaic::index {
 
 // Any read may mark a run as damaged, and then gives too little. The owner checks `has_damage` afterwards.
+// Spare cores may be searching it, so whatever changes its runs or its tree needs `Contents::recall`.
 class PostingList {
  public:
   PostingList(dht::Key word, std::shared_ptr<const CellTree> tree) : word_(word), tree_(std::move(tree)) {}
 
   // False if the list already has this version or a higher one. `now` is in running seconds.
   bool merge(const Posting& posting, uint32_t now);
-  // Call it before each lookup.
-  void prepare_for_lookup() {
-    searched_ = true;
-    if (!has_cells_) {
-      fill_cells();
-    }
-  }
+  void note_lookup() { searched_ = true; }
+  // A lookup requires this. `fill_cells` sees to it.
+  bool has_cells() const { return has_cells_; }
   // Whether postings wait for `fill_cells`, and a lookup is likely to come before they are flushed.
   bool wants_cells() const { return !has_cells_ && (searched_ || searched_before_); }
   void fill_cells();

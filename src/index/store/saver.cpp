@@ -140,6 +140,7 @@ Task<bool> Saver::flush() {
   ValueTable::Frozen values = contents_.values().freeze();
   std::vector<MergePlan> tails;
   co_await contents_.visit_lists([&](PostingList& list) {
+    const auto recalled = contents_.recall();
     if (std::optional<MergePlan> plan = list.plan_flush()) {
       tails.push_back(std::move(*plan));
     }

@@ -9,6 +9,7 @@
 #include "runtime/check.h"
 #include "runtime/real/folder_disk.h"
 #include "runtime/real/mapping_faults.h"
+#include "runtime/real/spare_threads.h"
 #include "runtime/real/time_slice.h"
 #include "runtime/real/udp_socket.h"
 
@@ -75,11 +76,13 @@ struct Process::Parts {
         socket(loop.io(), options.listen),
         impaired(socket, loop, random, options.impairment),
         workers(loop),
+        spare_threads(loop, options.cores),
         runtime{.clock = loop,
                 .random = random,
                 .network = options.impairment == Impairment() ? static_cast<Network&>(socket) : impaired,
                 .disk = disk,
                 .workers = workers,
+                .spare_cores = spare_threads,
                 .log = log} {}
 
   EventLoop loop;
@@ -89,6 +92,7 @@ struct Process::Parts {
   UdpSocket socket;
   ImpairedNetwork impaired;
   WorkerThreads workers;
+  SpareThreads spare_threads;
   Runtime runtime;
 };
 

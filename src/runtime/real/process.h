@@ -17,6 +17,8 @@ struct Options {
   std::filesystem::path data;
   Address listen;
   Impairment impairment;
+  // The most that answer requests at once. 0 stands for all that the process may run on.
+  size_t cores = 0;
 };
 
 // The runtime of a real peer: an event loop on the thread that calls `run`, a UDP socket and a locked data folder.

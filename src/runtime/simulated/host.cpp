@@ -10,7 +10,13 @@ Host::Host(Clock& timeline, Fabric& fabric, Address address, uint64_t seed, LogS
       // No two hosts' clocks agree, so code that compares them fails.
       clock_(timeline, Time(random_.between(1h, 1000h))),
       disk_(clock_, random_()),
-      runtime_{.clock = clock_, .random = random_, .network = *this, .disk = disk_, .workers = *this, .log = *this} {
+      runtime_{.clock = clock_,
+               .random = random_,
+               .network = *this,
+               .disk = disk_,
+               .workers = *this,
+               .spare_cores = spare_cores_,
+               .log = *this} {
   attach();
 }
 

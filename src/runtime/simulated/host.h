@@ -4,6 +4,7 @@
 #include "runtime/simulated/fabric.h"
 #include "runtime/simulated/host_clock.h"
 #include "runtime/simulated/memory_disk.h"
+#include "runtime/simulated/seeded_spare_cores.h"
 
 namespace mosaic::simulated {
 
@@ -22,6 +23,7 @@ class Host final : private Network, private Workers, private Log {
   HostClock& clock() { return clock_; }
   // For old, empty, damaged, slow and full disks.
   MemoryDisk& disk() { return disk_; }
+  SeededSpareCores& spare_cores() { return spare_cores_; }
 
   // Ends the process as kill -9 does: no event of this run is ever delivered. `destroy` must destroy whatever was built
   // on the runtime, unless that is gone already; nothing that it sends or writes takes effect.
@@ -50,6 +52,7 @@ class Host final : private Network, private Workers, private Log {
   SeededRandom random_;
   HostClock clock_;
   MemoryDisk disk_;
+  SeededSpareCores spare_cores_{clock_, random_};
   Receiver receiver_;
   Duration waited_{};
   Runtime runtime_;

@@ -1,6 +1,7 @@
 #include "search/query/search_run.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "search/records/record_reader.h"
 
@@ -13,12 +14,26 @@ constexpr int kRoundSharePercent = 70;
 constexpr uint8_t kFirstHits = 4;
 constexpr uint8_t kEffort = 8;
 constexpr uint8_t kExhaustiveEffort = 12;
+// Of a record with the query, for a few hundred descriptors each.
+constexpr Duration kComparisonTime = 100us;
 
 }  // namespace
 
-SearchRun::SearchRun(Clock& clock, dht::Reads& reads, index::Index& index, QueryImage query,
+SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query,
                      const SearchOptions& options)
-    : clock_(clock), reads_(reads), index_(index), query_(std::move(query)), options_(options) {}
+    : clock_(runtime.clock),
+      spare_cores_(runtime.spare_cores),
+      reads_(reads),
+      index_(index),
+      shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
+      options_(options) {
+  findings_.reserve(query.chosen.size());
+  asked_.reserve(query.chosen.size());
+  for (const PlacedDescriptor& descriptor : query.chosen) {
+    findings_.push_back({.descriptor = descriptor.position});
+    asked_.push_back({.words = descriptor.words});
+  }
+}
 
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   std::vector<Candidate> candidates;
@@ -43,19 +58,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   co_return conclude(candidates);
 }
 
-SearchRun::Round SearchRun::first_round() {
-  const index::Vocabulary& vocabulary = index_.vocabulary();
-  const std::vector<PlacedDescriptor> chosen =
-      choose_descriptors(query_.body.codes, budget_for(query_.body, options_, vocabulary.word_count()), vocabulary);
-  Round round{.records = {query_.id.key}};
-  round.lookups.reserve(chosen.size());
-  findings_.reserve(chosen.size());
-  asked_.reserve(chosen.size());
-  for (const PlacedDescriptor& descriptor : chosen) {
-    round.lookups.push_back(findings_.size());
-    findings_.push_back({.descriptor = descriptor.position});
-    asked_.push_back({.words = descriptor.words});
-  }
+SearchRun::Round SearchRun::first_round() const {
+  Round round{.lookups = std::vector<size_t>(findings_.size()), .records = {query_.id.key}};
+  std::iota(round.lookups.begin(), round.lookups.end(), 0);
   return round;
 }
 
@@ -107,6 +112,10 @@ Task<> SearchRun::run(Round round, Time deadline) {
     }
   }
   co_await session.finish();
+  for (Future<>& comparison : comparisons_) {
+    co_await comparison;
+  }
+  comparisons_.clear();
 }
 
 void SearchRun::read_record(dht::ReadSession& session, dht::Key image) {
@@ -132,7 +141,20 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
   if (!record->live()) {
     return Standing::excluded;
   }
-  return verdicts_.add(std::move(*record));
+  const Promise<> done(clock_);
+  comparisons_.push_back(done.future());
+  comparing_.spawn(compare(image, std::move(*record), done));
+  return shortlist_.standing(image);
+}
+
+Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
+  const Duration work = record.body.codes.empty() ? 0us : kComparisonTime;
+  Task<Verdicts::Compared> comparing =
+      spare_cores_.compute(work, [query = shared_query_, record = std::move(record)]() mutable {
+        return Verdicts::compare(*query, std::move(record));
+      });
+  shortlist_.set_standing(image, verdicts_.add(co_await comparing));
+  done.set();
 }
 
 Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates) {

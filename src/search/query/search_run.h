@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -15,7 +16,7 @@
 #include "index/index.h"
 #include "index/lookups.h"
 #include "search/outcome.h"
-#include "search/query/pruning.h"
+#include "search/query/preparation.h"
 #include "search/query/query.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
@@ -32,7 +33,8 @@ struct Leftovers {
 
 class SearchRun {
  public:
-  SearchRun(Clock& clock, dht::Reads& reads, index::Index& index, QueryImage query, const SearchOptions& options);
+  SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, PreparedQuery query,
+            const SearchOptions& options);
 
   // Call it once.
   Task<Outcome<SearchAnswer>> answer(Time deadline);
@@ -56,19 +58,24 @@ class SearchRun {
     bool empty() const { return lookups.empty() && records.empty(); }
   };
 
-  Round first_round();
+  Round first_round() const;
   Round next_round(std::span<const Candidate> candidates) const;
 
   Task<> run(Round round, Time deadline);
   void read_record(dht::ReadSession& session, dht::Key image);
+  // Returns the new standing, which stays `reading` while a spare core compares the record with the query.
   Standing take_record(dht::Key image, std::optional<Record> record);
+  Task<> compare(dht::Key image, Record record, Promise<> done);
 
   Outcome<SearchAnswer> conclude(std::span<const Candidate> candidates);
 
   Clock& clock_;
+  SpareCores& spare_cores_;
   dht::Reads& reads_;
   index::Index& index_;
-  const QueryImage query_;
+  // Shared with the comparisons that spare cores make.
+  const std::shared_ptr<const QueryImage> shared_query_;
+  const QueryImage& query_ = *shared_query_;
   const SearchOptions options_;
 
   std::vector<Findings> findings_;
@@ -78,6 +85,9 @@ class SearchRun {
   // By the tag of their read.
   std::vector<dht::Key> records_read_;
   Verdicts verdicts_{query_};
+  // Those of the current round.
+  std::vector<Future<>> comparisons_;
+  TaskScope comparing_;
 };
 
 }  // namespace mosaic::search

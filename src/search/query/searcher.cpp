@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "search/query/search_run.h"
@@ -41,38 +40,6 @@ std::optional<Failure> check_options(const SearchOptions& options) {
   return std::nullopt;
 }
 
-Outcome<QueryImage> describe(vision::Features features) {
-  if (features.descriptors.empty()) {
-    return Failure{.kind = Failure::Kind::no_features, .message = "the image has no descriptors to search by"};
-  }
-  QueryImage image{.id = ImageId::of(features.descriptors), .width = features.width, .height = features.height};
-  image.body.codes.resize(features.descriptors.size());
-  std::ranges::transform(features.descriptors, image.body.codes.begin(), vision::encode);
-  image.body.keypoints = std::move(features.keypoints);
-  return image;
-}
-
-Outcome<QueryImage> crop(QueryImage image, const Region& region) {
-  if (image.body.keypoints.empty() || image.width == 0 || image.height == 0) {
-    return bad_request("region needs a picture or its features: bare descriptors do not say where they lie");
-  }
-  image.cropped = true;
-  const Body whole = std::exchange(image.body, {});
-  for (size_t i = 0; i < whole.codes.size(); ++i) {
-    const vision::Keypoint& keypoint = whole.keypoints[i];
-    const Region point = region_of({.x = keypoint.x, .y = keypoint.y}, image.width, image.height);
-    if (point.x >= region.x && point.x <= region.x + region.width && point.y >= region.y &&
-        point.y <= region.y + region.height) {
-      image.body.codes.push_back(whole.codes[i]);
-      image.body.keypoints.push_back(keypoint);
-    }
-  }
-  if (image.body.codes.empty()) {
-    return Failure{.kind = Failure::Kind::no_features, .message = "the region has no detail to search by; widen it"};
-  }
-  return image;
-}
-
 }  // namespace
 
 Searcher::Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records)
@@ -88,17 +55,23 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   }
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
 
-  const ImageId* stored = std::get_if<ImageId>(&query.image);
-  Outcome<QueryImage> image = stored != nullptr ? co_await read_stored(*stored, deadline)
-                                                : describe(std::get<vision::Features>(std::move(query.image)));
-  if (image && query.options.region) {
-    image = crop(std::move(*image), *query.options.region);
+  std::variant<vision::Features, QueryImage> source;
+  if (const ImageId* id = std::get_if<ImageId>(&query.image)) {
+    Outcome<QueryImage> stored = co_await read_stored(*id, deadline);
+    if (!stored) {
+      co_return stored.failure();
+    }
+    source = std::move(*stored);
+  } else {
+    source = std::get<vision::Features>(std::move(query.image));
   }
-  if (!image) {
-    co_return image.failure();
+  Outcome<PreparedQuery> prepared =
+      co_await prepare_query(runtime_.spare_cores, index_, std::move(source), query.options);
+  if (!prepared) {
+    co_return prepared.failure();
   }
 
-  SearchRun run(runtime_.clock, reads_, index_, std::move(*image), query.options);
+  SearchRun run(runtime_, reads_, index_, std::move(*prepared), query.options);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);
   candidates_read_ += run.records_read() - 1;
   for (Leftovers& leftovers : run.leftovers()) {

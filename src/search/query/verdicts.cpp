@@ -61,18 +61,30 @@ Region region_of(vision::Area area, uint32_t width, uint32_t height) {
   return {.x = x, .y = y, .width = std::min(area.width / across, 1 - x), .height = std::min(area.height / down, 1 - y)};
 }
 
-Standing Verdicts::add(Record record) {
+Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   const Body body = std::exchange(record.body, {});
-  Compared& compared = compared_.emplace_back(Compared{.record = std::move(record)});
-  if (compared.record.id == query_.id) {
+  Compared compared{.record = std::move(record)};
+  if (compared.record.id == query.id) {
+    return compared;
+  }
+  if (query.body.keypoints.empty() || body.keypoints.empty()) {
+    compared.matches = vision::match_codes(query.body.codes, body.codes);
+  } else {
+    compared.geometry =
+        vision::compare(query.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height});
+  }
+  return compared;
+}
+
+Standing Verdicts::add(Compared compared) {
+  const Compared& added = compared_.emplace_back(std::move(compared));
+  if (added.record.id == query_.id) {
     return Standing::convincing;
   }
-  if (query_.body.keypoints.empty() || body.keypoints.empty()) {
-    compared.matches = vision::match_codes(query_.body.codes, body.codes);
-    return total_weight(compared.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
+  if (!added.geometry) {
+    return total_weight(added.matches) >= kCopyWeight ? Standing::convincing : Standing::unlike;
   }
-  const vision::Evidence& evidence = compared.geometry.emplace(
-      vision::compare(query_.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height}));
+  const vision::Evidence& evidence = *added.geometry;
   if (evidence.is_copy()) {
     return Standing::convincing;
   }

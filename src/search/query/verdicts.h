@@ -30,18 +30,6 @@ Region region_of(vision::Area area, uint32_t width, uint32_t height);
 
 class Verdicts {
  public:
-  // `query` must outlive this.
-  explicit Verdicts(const QueryImage& query) : query_(query) {}
-
-  // Takes a live record, with its body unless it is the query's own. Returns `unlike`, `overlay` or `convincing`.
-  Standing add(Record record);
-  // Says how far a record's hits stood out among all that the index holds. Call it before `results`.
-  void set_distinct_votes(dht::Key image, float votes);
-
-  // Best first, without the records that are unlike the query.
-  std::vector<SearchResult> results() &&;
-
- private:
   struct Compared {
     Record record;
     // Where both images have keypoints. Otherwise `matches` are the evidence.
@@ -50,6 +38,20 @@ class Verdicts {
     float distinct_votes = 0;
   };
 
+  // `query` must outlive this.
+  explicit Verdicts(const QueryImage& query) : query_(query) {}
+
+  // Takes a live record, with its body unless it is the query's own. Any thread may call it.
+  static Compared compare(const QueryImage& query, Record record);
+  // Returns `unlike`, `overlay` or `convincing`.
+  Standing add(Compared compared);
+  // Says how far a record's hits stood out among all that the index holds. Call it before `results`.
+  void set_distinct_votes(dht::Key image, float votes);
+
+  // Best first, without the records that are unlike the query.
+  std::vector<SearchResult> results() &&;
+
+ private:
   void discount_overlays();
   std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
   std::optional<SearchResult> judge_by_codes(const Compared& compared) const;

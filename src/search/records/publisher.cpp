@@ -13,6 +13,8 @@ namespace {
 
 using Status = dht::WriteResult::Status;
 
+// Sorting, hashing and encoding a few hundred descriptors.
+constexpr Duration kDraftTime = 150us;
 constexpr Duration kDoneMarkDelay = 2s;
 // About what its coordinator sends for an ordinary image.
 constexpr uint64_t kBytesOfAPublish = uint64_t{64} * 1024;
@@ -122,7 +124,9 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   if (!ticket) {
     co_return Failure{Failure::Kind::busy, "the network is overloaded, and searches go first; try again shortly"};
   }
-  Draft draft = Draft::of(std::move(features));
+  Task<Draft> drafting = runtime_.spare_cores.compute(
+      kDraftTime, [features = std::move(features)]() mutable { return Draft::of(std::move(features)); });
+  Draft draft = co_await drafting;
   // The record goes first: postings without one could never be found again, to be finished or deleted.
   const Outcome<dht::Version> version = co_await save_record(&draft, label, deadline);
   if (!version) {

@@ -59,6 +59,60 @@ class ReadsTest : public ::testing::Test {
   RoutingNetwork network{1};
 };
 
+// Each holder answers with what it stored when its spare core looked.
+class ReadsAside : public ::testing::Test {
+ protected:
+  static constexpr ServiceId kStored{1};
+
+  void SetUp() override {
+    ASSERT_TRUE(network.grow(2));
+    network.assign({}, 1, {0});
+    ASSERT_TRUE(network.await_all([](RoutingPeer& peer) { return peer.directory.covers_ring(); }, 60s));
+    network.world().host(0).spare_cores().set_habits({.share_taken = 1, .least_wait = 10ms, .most_wait = 10ms});
+    network[0].reads.serve(kStored, {.answer = [this](Key, std::string_view, std::string& out) { out += seen; },
+                                     .prepare = [this](std::span<const Question>) { seen = stored; },
+                                     .prepare_aside = [this](std::span<const Question>) { return look_aside(); }});
+  }
+
+  Task<> look_aside() {
+    std::string found;
+    Future<> done = network.world().host(0).spare_cores().run([&] { found = stored; });
+    co_await done;
+    seen = found;
+  }
+
+  std::optional<std::string> read(size_t asker) {
+    return network.world().run(network[asker].reads.read(kStored, Key{}, "", network.after(asker, 1s)));
+  }
+
+  RoutingNetwork network{1};
+  std::string stored = "whole";
+  std::string seen;
+};
+
+TEST_F(ReadsAside, ServeThePeerItselfAndOthers) {
+  EXPECT_EQ(read(0), "whole");
+  EXPECT_EQ(network[0].reads.counters().messages_answered_aside, 1);
+  EXPECT_EQ(read(1), "whole");
+  // So slow an answer is also asked for again.
+  EXPECT_GE(network[0].reads.counters().messages_answered_aside, 2);
+}
+
+TEST_F(ReadsAside, NeverAnswerFromARangeThatWasStillFilling) {
+  stored = "half";
+  network[0].held.clear();
+  network.world().host(0).clock().schedule(network.after(0, 15ms), [this] {
+    stored = "whole";
+    network[0].held.emplace_back();
+  });
+  EXPECT_EQ(read(1), "whole");
+}
+
+TEST_F(ReadsAside, NeverAnswerAfterTheLeaseHasEnded) {
+  network.world().host(0).clock().schedule(network.after(0, 15ms), [this] { network[0].held.clear(); });
+  EXPECT_EQ(read(1), std::nullopt);
+}
+
 TEST_F(ReadsTest, UsesFewMessagesAndNoHedgesWhenAllIsWell) {
   slowest_of(network, 0, 100);
   EXPECT_LE(counters().messages, 6 * 100);

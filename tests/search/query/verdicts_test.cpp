@@ -22,9 +22,9 @@ class VerdictsTest : public testing::Test {
     Verdicts verdicts(image);
     for (const Descriptors& descriptors : stored) {
       const ImageId id = ImageId::of(descriptors);
-      verdicts.add({.id = id,
-                    .descriptor_count = static_cast<uint32_t>(descriptors.size()),
-                    .body = {.codes = vision::codes_of(descriptors)}});
+      verdicts.add(Verdicts::compare(image, {.id = id,
+                                             .descriptor_count = static_cast<uint32_t>(descriptors.size()),
+                                             .body = {.codes = vision::codes_of(descriptors)}}));
       verdicts.set_distinct_votes(id.key, distinct_votes);
     }
     return std::move(verdicts).results();

@@ -1,0 +1,24 @@
+// What a search computes before it asks anybody.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "index/index.h"
+#include "search/outcome.h"
+#include "search/query/pruning.h"
+#include "search/query/verdicts.h"
+
+namespace mosaic::search {
+
+struct PreparedQuery {
+  QueryImage image;
+  std::vector<PlacedDescriptor> chosen;
+};
+
+// Describes the features, crops to the options' region and chooses the lookups, on a spare core if that helps.
+Task<Outcome<PreparedQuery>> prepare_query(SpareCores& spare_cores, const index::Index& index,
+                                           std::variant<vision::Features, QueryImage> source,
+                                           const SearchOptions& options);
+
+}  // namespace mosaic::search
