@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/clock.h"
 #include "search/outcome.h"
 
 namespace mosaic::app {
@@ -26,6 +27,8 @@ struct HttpRequest {
   std::string authorization;
   std::string content_type;
   std::string body;
+  // How long its last bytes lay in the socket. Zero if that was too short to tell.
+  Duration waited{};
 };
 
 struct HttpResponse {

@@ -1,6 +1,7 @@
 #include "app/http/server.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -50,6 +51,16 @@ std::string serialize(const HttpResponse& response, bool keep_alive, bool with_b
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
       response.media_type, response.body.size(), keep_alive ? "keep-alive" : "close", response.headers,
       with_body ? std::string_view(response.body) : "");
+}
+
+// The kernel counts this in ticks, of up to 10 ms.
+Duration time_since_last_arrival(tcp::socket& socket) {
+  constexpr Duration kLongestTick = 10ms;
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size);
+  const Duration waited = std::chrono::milliseconds(state.tcpi_last_data_recv);
+  return waited > kLongestTick ? waited : 0us;
 }
 
 Failure too_large(const BodyLimit& limit) {
@@ -137,6 +148,7 @@ class Connection {
 
     const bool keep_alive = parser_->keep_alive();
     request.body = std::move(parser_->get().body());
+    request.waited = time_since_last_arrival(socket_);
     deadline_ = Time::max();
     const HttpResponse response =
         limit ? co_await shared_.service.answer(std::move(request)) : HttpResponse::of(limit.failure());
@@ -255,6 +267,15 @@ class Connections {
   TaskScope tasks_;
 };
 
+// Taking one for each round of a busy loop would leave the rest in a queue that admission cannot see.
+void accept_waiting(tcp::acceptor& acceptor, Connections& connections) {
+  for (ErrorCode error; !error && !connections.full();) {
+    if (tcp::socket socket = acceptor.accept(error); !error) {
+      connections.add(std::move(socket));
+    }
+  }
+}
+
 }  // namespace
 
 struct HttpServer::Listener {
@@ -267,6 +288,7 @@ HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, Http
   try {
     listener_ = std::make_unique<Listener>(
         Listener{clock, limits, tcp::acceptor(io, {asio::ip::address_v4(address.host), address.port})});
+    listener_->acceptor.non_blocking(true);
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",
                                          address.text(), error.code().message()));
@@ -288,6 +310,7 @@ Task<> HttpServer::serve(HttpService* service) {
       co_await Sleep(listener_->clock, kAcceptPause);
     } else {
       connections.add(std::move(socket));
+      accept_waiting(listener_->acceptor, connections);
     }
   }
 }

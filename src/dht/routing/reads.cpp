@@ -75,6 +75,8 @@ Task<Reads::Ticket> Reads::admit_write(Time deadline) {
   co_return ticket;
 }
 
+void Reads::note_wait(Duration waited) { parts_->admission.observe(waited); }
+
 Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline) {
   std::optional<std::string> result;
   ReadSession session(*this, deadline,
