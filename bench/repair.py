@@ -8,6 +8,7 @@ from statistics import median
 from typing import Any
 
 from faults import ranges_of
+
 from local_network import Network, Peer, running_network, wait_for
 
 WARM_UP_S = 2

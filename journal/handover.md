@@ -25,9 +25,9 @@ keys means the same at every holder. The price is a second round trip for lookup
 
 ## Holes found while checking that
 
-- **A tombstone has no code, so a split cannot route it.** The first sketch copied tombstones. The copier now leaves them
-  behind. That is the same as their expiring early: a delayed write can leave a dead posting, which a search then meets
-  and erases. Tombstones written *during* the move are routed by the record's codes, and outrank the copier's postings.
+- **A tombstone has no code, so a split cannot route it.** The first sketch copied tombstones. The next left them
+  behind, which [leaked postings](leftover-postings.md). The copier now gives them to every successor.
+  Tombstones written *during* the move are routed by the record's codes, and outrank the copier's postings.
 - **A lookup must not remember which words it has asked.** With two stripes merging into one pool, it can read the pool
   for the first stripe, then find the second retired. That stripe's postings may have reached the pool after the read.
   Duplicates are dropped only within one step.

@@ -68,9 +68,8 @@ it stalls every write. It says so itself, in a flag.
   damage since it was listed cannot be. One such peer now suffices.
 - *"`leave` gives up its seats by an epoch before it exits"* had two gaps, each 1 seed in about 4,000. The leaver could be
   the only one to know of that epoch, and it could be named by a proposal that was still waiting out a lease. Either left
-  a small network with a dead voter just before a restart. It now waits for a majority to have the epoch on disk, and for
-  three leases after its last offer or its start. (Two leases, and no wait after a start on a wiped disk, still failed 3
-  seeds of about 15,000. Any fixed wait leaves some such gap, so it also stays while a route names its predecessor.)
+  a small network with a dead voter just before a restart. It now waits for a majority to have the epoch on disk. Fixed
+  waits only narrowed the second gap, and [consent](leaving.md) closed it.
 - A network id does not stop a second founding from answering "nothing found". The right to found is instead deleted
   from disk at the first start.
 
