@@ -1,4 +1,4 @@
-// Measures the whole DHT in the simulator, at sizes that processes cannot reach: a founding, the loss of a machine,
+// Measures the whole DHT in the simulator, at sizes that processes cannot reach: a founding, the loss of two machines,
 // a tenth more peers joining at once, and a partition that heals. Computing takes no time here, so read the traffic.
 //
 //   network_scale PEERS   sixty to a machine
@@ -52,6 +52,22 @@ class Swarm {
     world_.fabric().heal();
   }
 
+  // Ten a second, each to as many keys as a publish has postings.
+  void write_for(Duration time) {
+    constexpr int kKeys = 300;
+    TaskScope writes;
+    Duration slowest{};
+    for (const Time until = world_.now() + time; world_.now() < until; world_.run_for(100ms)) {
+      Batch batch;
+      for (int i = 0; i < kKeys; ++i) {
+        batch.add({Key{world_.random()()}, "v", Version{1}, "posting"});
+      }
+      writes.spawn(write(&peers_.at(world_.random().below(kPeersOnAMachine)), std::move(batch), &slowest));
+    }
+    check(world_.run_until([&] { return writes.size() == 0; }), "writes end by their deadlines");
+    fmt::print("the slowest write took {:.2f} s\n", Seconds(slowest).count());
+  }
+
   void run_for(Duration time) { world_.run_for(time); }
 
   // Runs until every live peer is ready and no range is under repair, for two minutes at most.
@@ -102,6 +118,14 @@ class Swarm {
     int64_t epochs = 0;
   };
 
+  static Task<> write(TestPeer* through, Batch batch, Duration* slowest) {
+    const Clock& clock = through->host.clock();
+    const Time began = clock.now();
+    const WriteResult result = co_await through->dht().write(std::move(batch), {.deadline = began + 1min});
+    check(result.status == WriteResult::Status::saved, "a write is saved within a minute");
+    *slowest = std::max(*slowest, clock.now() - began);
+  }
+
   size_t founders_;
   simulated::World world_{1};
   std::deque<TestPeer> peers_;
@@ -116,10 +140,13 @@ void measure(size_t peers) {
   swarm.report("until all are ready");
   swarm.run_for(20s);
   swarm.report("idle");
+  swarm.write_for(5s);
+  swarm.report("writing");
   swarm.lose_machine(1);
-  swarm.run_for(4s);
+  swarm.lose_machine(2);
+  swarm.write_for(8s);
   swarm.settle();
-  swarm.report("a machine lost, to repair");
+  swarm.report("two machines lost, to repair");
   swarm.run_for(30s);
   swarm.report("afterwards");
   swarm.start(peers / 10, 1s);

@@ -11,6 +11,7 @@
 #include "dht/routing/gossip.h"
 #include "dht/routing/reads.h"
 #include "dht/writes/replicator.h"
+#include "dht/writes/succession.h"
 #include "dht/writes/writer.h"
 #include "runtime/hash.h"
 
@@ -52,6 +53,7 @@ struct Dht::Parts {
         balancer(context, seats, loads, steward),
         filler(context, seats, [this] { steward.review_soon(); }),
         replicator(context, seats),
+        succession(context),
         writer(context) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, seats));
@@ -59,6 +61,7 @@ struct Dht::Parts {
 
   void epoch_changed(Seat& seat, const std::optional<Config>& earlier) {
     replicator.epoch_changed(seat.config.range);
+    succession.epoch_changed();
     filler.epoch_changed(seat, earlier);
     leases.hurry();
     steward.review_soon();
@@ -104,6 +107,7 @@ struct Dht::Parts {
   Balancer balancer;
   Filler filler;
   Replicator replicator;
+  Succession succession;
   Writer writer;
   bool was_ready = false;
   TaskScope tasks;

@@ -34,6 +34,8 @@ constexpr Duration kReservation = 1s;
 constexpr size_t kNeighbourhood = 48;
 constexpr size_t kWidestNeighbourhood = 1024;
 constexpr size_t kPeersResampled = 24;
+constexpr size_t kAskedForTeamRepair = 18;
+constexpr Duration kRepairOfferLife = 500ms;
 
 double holders_sharing_reads(const Seat& seat) {
   return static_cast<double>(std::max<size_t>(seat.config.count(Role::serving), 1));
@@ -259,11 +261,36 @@ Task<std::vector<wire::Offer>> Loads::ask_near(Config config, std::vector<PeerId
   return ask(choose_candidates(config, excluded, count));
 }
 
+Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<PeerId> excluded) {
+  if (!context_.has_teams()) {
+    co_return co_await ask_near(std::move(config), std::move(excluded));
+  }
+  if (context_.now() >= repair_offers_until_) {
+    Future<> asked = waiting_repairs_.emplace_back(context_.clock()).future();
+    if (waiting_repairs_.size() == 1) {
+      tasks_.spawn(ask_for_waiting_repairs(std::move(config), excluded));
+    }
+    co_await asked;
+  }
+  std::vector<wire::Offer> offers = repair_offers_;
+  std::erase_if(offers,
+                [&](const wire::Offer& offer) { return std::ranges::count(excluded, from_wire(offer.peer()).id) > 0; });
+  co_return offers;
+}
+
+Task<> Loads::ask_for_waiting_repairs(Config config, std::vector<PeerId> excluded) {
+  repair_offers_ = co_await ask_near(std::move(config), std::move(excluded), kAskedForTeamRepair);
+  repair_offers_until_ = context_.now() + kRepairOfferLife;
+  for (const Promise<>& waiting : std::exchange(waiting_repairs_, {})) {
+    waiting.set();
+  }
+}
+
 Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
   std::vector<transport::Contact> contacts;
   std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   // Dead peers are likely among them, so a large sample does not wait for its last few.
-  const size_t enough = contacts.size() - (contacts.size() / 6);
+  const size_t enough = contacts.size() - (contacts.size() / (context_.has_teams() ? 4 : 6));
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(), kOfferTimeout,
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });

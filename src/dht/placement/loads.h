@@ -57,6 +57,8 @@ class Loads {
 
   // Offers from the range's witnesses and from some of the peers near it, apart from `excluded`.
   Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded, size_t count = 12);
+  // The same for a repair. A team's ranges need theirs at the same moment, and share one round of asking.
+  Task<std::vector<wire::Offer>> ask_for_repair(Config config, std::vector<PeerId> excluded);
   // Claims a peer for one balancing move, so that several busy peers do not all choose it. Nothing if it is taken.
   Task<std::optional<wire::Offer>> reserve(PeerInfo peer);
 
@@ -69,6 +71,7 @@ class Loads {
   void measure_own(Duration elapsed);
   void average_samples();
   void find_team();
+  Task<> ask_for_waiting_repairs(Config config, std::vector<PeerId> excluded);
   Task<> sample(PeerInfo peer);
   wire::Offer offer(bool reserve);
   std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded, size_t wanted);
@@ -82,6 +85,9 @@ class Loads {
   double idlest_ = 1;
   std::map<Address, Sample> samples_;
   std::vector<Mate> team_;
+  std::vector<Promise<>> waiting_repairs_;
+  std::vector<wire::Offer> repair_offers_;
+  Time repair_offers_until_{};
   Time last_tick_;
   Time next_sample_{};
   Time settling_until_{};

@@ -12,6 +12,8 @@ namespace {
 // Holders notice a death at the same moment, so each waits this long for the one before it.
 constexpr Duration kTurn = 300ms;
 constexpr Duration kRest = 150ms;
+// A lost machine sets hundreds of ranges deciding on each of the others, and rivals and retries then only add to that.
+constexpr int kSlowerInTeams = 3;
 constexpr Duration kRestWhenStuck = 700ms;
 // Efforts that keep failing slow down, because their usual cause is an overload that they add to.
 constexpr int kFailingTimeForEachRest = 4;
@@ -22,6 +24,7 @@ constexpr Duration kWitnessDeadAfter = 5s;
 constexpr Duration kSeatForfeitAfter = 20s;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
+constexpr double kIdleEnough = 0.8;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -93,6 +96,8 @@ void Steward::review() {
   }
 }
 
+Duration Steward::paced(Duration wait) const { return context_.has_teams() ? kSlowerInTeams * wait : wait; }
+
 Duration Steward::silence(const Seat& seat, size_t member) const {
   return context_.now() - leases_.last_heard(seat, member);
 }
@@ -127,7 +132,7 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
       turns_before_mine += member < *seat.place && silence(seat, member) < 2 * kHeartbeatInterval ? 1 : 0;
     }
   }
-  const Time suspect_at = context_.now() - longest_silence + kLease + (turns_before_mine * kTurn);
+  const Time suspect_at = context_.now() - longest_silence + kLease + (turns_before_mine * paced(kTurn));
   return std::min(earliest.value_or(suspect_at), suspect_at);
 }
 
@@ -176,7 +181,7 @@ Task<> Steward::attend(Config config, Wish wish) {
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;
   const Duration rest = std::clamp((context_.now() - efforts.trying_since) / kFailingTimeForEachRest,
-                                   is_stuck ? kRestWhenStuck : kRest, kLongestRest);
+                                   is_stuck ? kRestWhenStuck : paced(kRest), kLongestRest);
   efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
   efforts.under_way = false;
   review_soon();
@@ -300,13 +305,15 @@ Task<std::vector<Candidate>> Steward::find_candidates(Config config, Survey surv
   }
   const uint64_t bytes = context_.store.bytes_in(config.range);
   std::vector<Candidate> candidates;
-  for (const wire::Offer& offer : co_await loads_.ask_near(config, silent)) {
+  for (const wire::Offer& offer : co_await loads_.ask_for_repair(config, silent)) {
     if (proposer_.is_unwilling(from_wire(offer.peer()).id)) {
       continue;
     }
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
-    const double load = loads_.share(offer.load()).largest() / offer.load().capacity();
+    // A team's repairs share their offers, so an idle peer would not show what it has just been given.
+    const double load = std::max(loads_.share(offer.load()).largest() / offer.load().capacity(),
+                                 context_.has_teams() ? kIdleEnough : 0);
     candidates.push_back({from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes});
   }
   co_return candidates;

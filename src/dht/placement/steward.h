@@ -55,6 +55,7 @@ class Steward {
   bool has_own_business(const Seat& seat) const;
   // Even if nothing changes.
   bool must_end_epoch(const Seat& seat) const;
+  Duration paced(Duration wait) const;
   Duration silence(const Seat& seat, size_t member) const;
 
   Task<> attend(Config config, Wish wish);

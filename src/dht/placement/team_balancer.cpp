@@ -22,6 +22,8 @@ constexpr double kHeavyRange = 0.5;
 // Where so many of the sampled peers are spares, they draw ranges from any team that carries more than this.
 constexpr size_t kSparesWorthAsking = 2;
 constexpr double kSharesWithSpares = 1.1;
+constexpr double kMassLoss = 0.99;
+constexpr Duration kRestAfterLoss = 20s;
 constexpr double kSurge = 2;
 constexpr double kUsualGrowth = 1.02;
 constexpr double kLeastGain = 0.3;
@@ -134,6 +136,14 @@ void TeamBalancer::watch() {
     misfit_since_.clear();
     rest_until_ = std::max(rest_until_, now + kPatience);
   }
+  // Repairs go first, and so do those after a loss elsewhere that is large enough to be felt everywhere.
+  const auto peers = static_cast<double>(context_.directory.peer_count());
+  const bool repairing = std::ranges::any_of(seats_.all(), [](const auto& entry) {
+    return entry.second.holds() && !entry.second.outdated && entry.second.config.count(Role::serving) < kHolders;
+  });
+  if (peers < kMassLoss * std::exchange(peers_before_, peers) || repairing) {
+    rest_until_ = std::max(rest_until_, now + context_.runtime.random.jitter(kRestAfterLoss));
+  }
   usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
   const std::map<Range, Time> before = std::exchange(misfit_since_, {});
   for (const Seat* seat : seats) {
@@ -148,7 +158,7 @@ void TeamBalancer::tick() {
   watch();
   if (!has_work()) {
     rest_ = {};
-    rest_until_ = now + kPatience;
+    rest_until_ = std::max(rest_until_, now + kPatience);
   } else if (std::abs(loads_.own().bytes() - steady_bytes_) > kSharpChange * steady_bytes_) {
     rest_until_ = std::max(rest_until_, now + kPatience);
     steady_bytes_ = loads_.own().bytes();
@@ -169,7 +179,8 @@ Task<> TeamBalancer::work() {
   watch();
   const bool acted = context_.now() >= rest_until_ && has_work() && co_await reshape_or_move();
   rest_ = acted ? 0s : std::clamp<Duration>(2 * rest_, kPatience, kLongestRest);
-  rest_until_ = context_.now() + context_.runtime.random.jitter(acted ? kHeartbeatInterval : rest_);
+  rest_until_ =
+      std::max(rest_until_, context_.now() + context_.runtime.random.jitter(acted ? kHeartbeatInterval : rest_));
   working_ = false;
 }
 

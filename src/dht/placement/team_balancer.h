@@ -32,7 +32,7 @@ class TeamBalancer {
   // The most that any of the team would carry with `extra` on top, for its capacity.
   Share busiest(const Team& team, Share extra = {}) const;
   bool is_stray(const Seat& seat) const;
-  // Notes since when reads have been uneven, and strays have been about.
+  // Notes since when reads have been uneven and strays have been about, and puts off moves at a bad time.
   void watch();
   bool is_overloaded() const;
   bool is_spare(const wire::Load& load) const;
@@ -63,6 +63,7 @@ class TeamBalancer {
   double steady_bytes_ = 0;
   // The mean peer's reads, following it slowly upwards.
   double usual_reads_ = 0;
+  double peers_before_ = 0;
   TaskScope tasks_;
 };
 

@@ -6,6 +6,8 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
+// After the loss of a machine, hundreds of fills would start on each of the others just as stalled writes resume.
+constexpr Duration kSpreadRepairsOver = 12s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
 constexpr Duration kComparisonAfterCrash = 30s;
@@ -47,7 +49,11 @@ Seat* Filler::filling(Range range, Epoch admitted) {
 }
 
 Task<> Filler::fill(Range range, Epoch admitted) {
-  co_await Sleep(context_.clock(), 0s);
+  const Seat* admitting = filling(range, admitted);
+  const bool can_wait = context_.has_teams() && admitting != nullptr &&
+                        admitting->config.count(Role::serving) == kMinCopies && context_.store.bytes_in(range) == 0;
+  co_await Sleep(context_.clock(),
+                 can_wait ? context_.runtime.random.jitter(kSpreadRepairsOver) - (kSpreadRepairsOver / 2) : 0s);
   Difference::Cursor cursor{range.first, {}};
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;

@@ -4,8 +4,10 @@
 #include <map>
 #include <set>
 
+#include "dht/epochs/seat.h"
 #include "dht/replication.pb.h"
 #include "dht/writes/flush_pace.h"
+#include "dht/writes/succession.h"
 
 namespace mosaic::dht {
 namespace {
@@ -19,6 +21,7 @@ constexpr Duration kCallTimeout = 8s;
 constexpr Duration kWatchInterval = 200ms;
 // A healthy holder may take a second to answer, because it gathers batches.
 constexpr Duration kRefreshInterval = 2s;
+constexpr size_t kMaxSuperseded = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr int kBackOffDoublings = 6;
 // The first retries are usually for a new epoch or a redirect, which need no search for a route.
@@ -159,7 +162,10 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
   const transport::CallOptions options{.timeout = std::min(kCallTimeout, deadline - context_.now()),
                                        .expected_hold = expected_hold};
   const transport::Rpc::Call pending = context_.rpc.start(
-      holder.contact(), method, std::move(body), options, [outcome](std::optional<transport::Reply> reply) {
+      holder.contact(), method, std::move(body), options, [this, outcome](std::optional<transport::Reply> reply) {
+        if (reply) {
+          std::erase(superseded_, reply->from);
+        }
         outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
       });
   TaskScope watcher;
@@ -170,9 +176,16 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
 Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
                            Promise<std::optional<std::string>> outcome) {
   // The successor of a holder that is known to be gone is due at any moment.
-  Time refresh_at = context_.now() + (context_.directory.is_gone(holder.id) ? 0s : kRefreshInterval);
-  co_await Sleep(context_.clock(), expected_hold + kWatchInterval);
+  const bool suspect = context_.directory.is_gone(holder.id) || std::ranges::count(superseded_, holder.incarnation) > 0;
+  Time refresh_at = context_.now() + (suspect ? 0s : kRefreshInterval);
+  co_await Sleep(context_.clock(), suspect && context_.has_teams() ? 0s : expected_hold + kWatchInterval);
+  std::vector<transport::Rpc::Call> asking;
   while (first_holder(key) == holder) {
+    if (context_.has_teams() && asking.empty() && context_.now() + kWatchInterval >= refresh_at) {
+      asking = ask_for_successor(holder, key, outcome);
+      // A search is now needed only if the other holders are gone too.
+      refresh_at = context_.now() + kLease;
+    }
     co_await Sleep(context_.clock(), kWatchInterval);
     if (context_.now() >= refresh_at) {
       co_await context_.directory.refresh(key, std::min(deadline, context_.now() + kWatchInterval));
@@ -180,6 +193,33 @@ Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Tim
     }
   }
   outcome.set(std::nullopt);
+}
+
+std::vector<transport::Rpc::Call> Writer::ask_for_successor(const PeerInfo& holder, Key key,
+                                                            const Promise<std::optional<std::string>>& outcome) {
+  wire::SuccessorRequest request;
+  request.set_key(static_cast<uint64_t>(key));
+  request.set_silent(static_cast<uint64_t>(holder.id));
+  const auto on_reply = [this, holder, key, outcome](const std::optional<transport::Reply>& reply) {
+    if (reply) {
+      context_.directory.absorb(reply->body);
+    }
+    if (first_holder(key) != holder) {
+      if (std::ranges::count(superseded_, holder.incarnation) == 0) {
+        superseded_.push_front(holder.incarnation);
+        superseded_.resize(std::min(superseded_.size(), kMaxSuperseded));
+      }
+      outcome.set(std::nullopt);
+    }
+  };
+  std::vector<transport::Rpc::Call> calls;
+  const std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
+  // Of two that die together, one is the silent holder.
+  for (size_t place = 1; place < std::min<size_t>(holders.size(), 3); ++place) {
+    calls.push_back(context_.rpc.start(holders[place].contact(), method::kSuccessor, request.SerializeAsString(),
+                                       {.timeout = Succession::kLongestWait, .resend = false}, on_reply));
+  }
+  return calls;
 }
 
 Task<> Writer::back_off(Key key, int attempt, Time deadline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,9 +35,14 @@ class Writer {
                                         Duration expected_hold, Time deadline);
   Task<> watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
                      Promise<std::optional<std::string>> outcome);
+  // Ends the wait for `outcome` as soon as one of the key's other holders names a new first holder.
+  std::vector<transport::Rpc::Call> ask_for_successor(const PeerInfo& holder, Key key,
+                                                      const Promise<std::optional<std::string>>& outcome);
   Task<> back_off(Key key, int attempt, Time deadline);
 
   Context& context_;
+  // First holders that were silent until one of their ranges had another. The rest of their ranges soon follow.
+  std::deque<Incarnation> superseded_;
 };
 
 }  // namespace mosaic::dht

@@ -123,6 +123,23 @@ TEST(Teams, CrashesOnBothSidesOfAHandOverLoseNothing) {
   network.expect_nothing_lost();
 }
 
+TEST(Teams, AWideWriteIsSavedWithinFiveSecondsOfTwoMachinesBeingLost) {
+  TestNetwork network(480, 10);
+  network.world.run_for(5s);
+  for (size_t i = 0; i < network.peers.size(); ++i) {
+    if (i % 10 >= 8) {
+      network.peers[i].kill();
+    }
+  }
+  Batch batch;
+  for (int i = 0; i < 600; ++i) {
+    batch.add({Key{network.world.random()()}, "v", Version{1}, "posting"});
+  }
+  TestPeer& through = network.peers[0];
+  EXPECT_EQ(network.world.run(through.dht().write(batch, {.deadline = through.host.clock().now() + 5s})).status,
+            WriteResult::Status::saved);
+}
+
 TEST(Teams, TeamsFormAgainAfterAMachineIsLost) {
   TestNetwork network(kPeers, kMachines);
   network.put_many(200);
