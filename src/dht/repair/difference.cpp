@@ -108,7 +108,8 @@ Task<std::optional<Difference::Cursor>> Difference::describe(Range range, Cursor
   co_return until;
 }
 
-Task<std::optional<DiskRead>> Difference::pull(Config config, transport::Contact from, Source source, Cursor& cursor) {
+Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from, Source source,
+                                               Cursor& cursor) {
   const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
   wire::DifferenceRequest request;
   *request.mutable_at() = range_epoch(config);
@@ -119,13 +120,14 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, transport::Contact
   size_t unsynced_bytes = 0;
   while (true) {
     const std::optional<Cursor> until = co_await describe(config.range, cursor, stretches, request);
-    auto reply = co_await context_.rpc.ask<wire::DifferenceReply>(from, method::kDifference, request, kPageTimeout);
+    auto reply =
+        co_await context_.rpc.ask<wire::DifferenceReply>(from.front(), method::kDifference, request, kPageTimeout);
     Seat* seat = seats_.containing(config.range.first);
     if (!reply || seat->config.range != config.range || !seat->holds() || seat->me()->admitted != admitted) {
       co_return std::nullopt;
     }
     if (reply->verdict() == wire::BEHIND && !seat->outdated) {
-      seats_.teach(from, *seat);
+      seats_.teach(from.front(), *seat);
     }
     const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
     const PeerInfo answering = from_wire(reply->source());
@@ -133,6 +135,10 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, transport::Contact
       co_return std::nullopt;
     }
     supplier = answering;
+    if (from.size() > 1 && !can_wait(seat->config, context_.directory)) {
+      std::ranges::rotate(from, from.begin() + 1);
+      supplier.reset();
+    }
     if (!entries->empty() && !context_.store.apply(*entries)) {
       context_.store_failed_at = context_.now();
       seat->holding.unfit = true;

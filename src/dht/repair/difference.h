@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "dht/epochs/seats.h"
 
@@ -27,8 +28,10 @@ class Difference {
   Difference(Context& context, Seats& seats);
 
   // Pulls the rest of the range from `cursor` on, for as long as this peer's admission as a holder lasts. Returns the
-  // disk that was read if it reached the end. What it stores is not synced.
-  Task<std::optional<DiskRead>> pull(Config config, transport::Contact from, Source source, Cursor& cursor);
+  // disk that was read if it reached the end. What it stores is not synced. Several serving holders take turns, unless
+  // the range is only being moved for balance, and the pull fails if one of them does.
+  Task<std::optional<DiskRead>> pull(Config config, std::vector<transport::Contact> from, Source source,
+                                     Cursor& cursor);
 
   uint64_t bytes_received() const { return bytes_received_; }
 

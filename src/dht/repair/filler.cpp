@@ -57,9 +57,10 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   Difference::Cursor cursor{range.first, {}};
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
+  bool has_tried = false;
   while (const Seat* seat = filling(range, admitted)) {
     const Config config = seat->config;
-    const std::vector<PeerInfo> sources = config.peers(Role::serving);
+    std::vector<PeerInfo> sources = config.peers(Role::serving);
     bool complete = false;
     if (sources.empty()) {
       if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
@@ -67,9 +68,13 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       }
       complete = co_await read_history(config, disks_read);
     } else {
-      const PeerInfo& source = sources[context_.runtime.random.below(sources.size())];
-      complete =
-          (co_await difference_.pull(config, source.contact(), Difference::Source::serving_holder, cursor)).has_value();
+      std::ranges::shuffle(sources, context_.runtime.random);
+      // One that cannot be reached spoils every pull that it is part of, so later tries make do with fewer.
+      sources.resize(std::exchange(has_tried, true) ? 1 + context_.runtime.random.below(sources.size())
+                                                    : sources.size());
+      std::vector<transport::Contact> contacts;
+      std::ranges::transform(sources, std::back_inserter(contacts), &PeerInfo::contact);
+      complete = (co_await difference_.pull(config, contacts, Difference::Source::serving_holder, cursor)).has_value();
     }
     if (complete && co_await context_.store.sync()) {
       if (Seat* filled = filling(range, admitted)) {
@@ -118,7 +123,7 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
 
 Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
   Difference::Cursor cursor{config.range.first, {}};
-  co_return co_await difference_.pull(std::move(config), from, source, cursor);
+  co_return co_await difference_.pull(std::move(config), std::vector(1, from), source, cursor);
 }
 
 void Filler::tick() {

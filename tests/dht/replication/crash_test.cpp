@@ -184,6 +184,18 @@ TEST(Crashes, DamageIsRepairedAndNeverServed) {
   EXPECT_TRUE(damaged.stores(kKey));
 }
 
+TEST(Crashes, AFillEndsAlthoughOneOfItsSourcesCannotBeReached) {
+  TestNetwork network(5);
+  for (uint64_t key = 0; key < 400; ++key) {
+    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(30'000, '.')));
+  }
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  TestPeer& filler = network.stranger_to(Key{});
+  network.world.fabric().partition({filler.host.address()}, {holders[2]->host.address()});
+  holders[3]->kill();
+  EXPECT_TRUE(network.world.run_until([&] { return filler.stores(Key{399}); }, 60s));
+}
+
 TEST(Crashes, ARestartCopiesOnlyTheDifference) {
   TestNetwork network(4);
   network.put_many(2000, 1000);

@@ -90,7 +90,7 @@ TEST(Placement, PeersLeaveDownToThreeAndTheRestCanRestart) {
   network.expect_nothing_lost();
 }
 
-TEST(Placement, ALeaversRangesMoveAtTheFullRepairRate) {
+TEST(Placement, ALeaversRangeIsCopiedFromAllItsHoldersAtTheFullRepairRate) {
   constexpr uint64_t kRate = 100'000;
   TestNetwork network(8);
   for (TestPeer* peer : network.live()) {
@@ -99,13 +99,14 @@ TEST(Placement, ALeaversRangesMoveAtTheFullRepairRate) {
     peer->start();
   }
   network.settle();
-  network.put_many(800, 10'000);
-  TestPeer& leaver = network.peers[3];
+  for (uint64_t key = 0; key < 400; ++key) {
+    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(10'000, '.')));
+  }
+  TestPeer& leaver = *network.holders(Key{}).back();
   const Duration alone = Duration(1s) * static_cast<int64_t>(leaver.running->store.bytes_in({}) / kRate);
   const Time began = network.world.now();
   ASSERT_EQ(leave(network, leaver), std::nullopt);
-  // At a quarter of the rate, even all four holders together would take as long as one alone.
-  EXPECT_LT(network.world.now() - began, alone * 3 / 4);
+  EXPECT_LT(network.world.now() - began, alone / 2);
   network.expect_nothing_lost();
 }
 
