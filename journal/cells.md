@@ -65,6 +65,13 @@ The curve is concave, so more lookups at low effort beat fewer at high effort un
   size written: a random read cost 104 ns after unaligned writes and 54 ns after aligned ones of 256 KiB. A probe on
   1 GB showed no further gain from huge pages, and I nearly left it there. On the real 5.5 GB, alternating runs gave
   medians of 8.8 and 6.8 µs. Files above 16 MiB are now written in 2 MiB pieces.
+- **Prefetching.** Only a cell's first four lines were asked for. At effort 6 that took 6.2 us a lookup. Asking for all
+  cells of eight lookups at once took 5.3, because the processor drops what it has no room for, and staying three cells
+  ahead of the scan takes 4.9. At effort 8 a lookup takes 2.8 us from the cache and 6 from memory, which is 5 to 6 ns a
+  line, and a bare loop over random kilobytes does no better. One stream of prefetches across lookups, finer
+  interleaving, and running different lookups' stages staggered all came out the same or worse.
+- **Other shapes of the search** lie on one curve of true hits against time: 1 to 5 leaves for each twig, 0 to 6 spare
+  candidates, and dropping cells beyond a margin.
 - **The background distance** took four more random rows. It is now the distance to the centre plus the cluster's mean
   squared radius, which is stored with the tree, and does not depend on the hits.
 - **Centres** lie sixteen abreast, so no sum crosses lanes: 188 ns for 176 cached centres, against 502. I had counted on
@@ -86,4 +93,4 @@ The curve is concave, so more lookups at low effort beat fewer at high effort un
 
 The work is flat, but the time is not: ten times the data misses the caches more. The aim of 3 µs is missed at full
 size. A tree has at most about 44,000 leaves and a segment 2 million postings, to bound memory, so lists beyond
-3 million get slowly dearer.
+3 million get slowly dearer. Words therefore split at 4 million, however full the peers are.

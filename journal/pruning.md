@@ -39,10 +39,26 @@ lookups on seed 1:
 | a fit of those, every level and every squared level (268 weights) | 0.968 |
 
 Our reading is that such a descriptor belongs to a blob that dominates its surroundings, so it is detected again, and
-that a crop or a tilt disturbs the outer patches first. Four features do as well as 268, so the promise in
-`search/query/pruning.cpp` is 12 x inner levels - 4 x outer levels - 250 x blank patches + 3 x margin. Fitting again on
+that a crop or a tilt disturbs the outer patches first. Four features do as well as 268, so the first promise
+was 12 x inner levels - 4 x outer levels - 250 x blank patches + 3 x margin. Fitting again on
 seed 2 gives 12, -3.9, -280 and 3.8. With 33,000 words the margin's fitted weight is 18, but on seed 1 weights of 3, 6
 and 12 gave the same recall there, and 12 lost a point with 64 words.
+
+**Is there a better one?** We looked again, measuring the share of a query's true votes that its first 40 descriptors
+bring, on queries left out of the fit:
+
+| promise | share |
+| --- | --- |
+| the order of the query | 0.243 |
+| the above | 0.383 |
+| the above, with the distance to the query's nearest other descriptor, or to the word's centre, or the density there | 0.376 to 0.383 |
+| a neural network with 16 or 64 hidden units | 0.373, 0.397 |
+| **a logistic fit of sums over kinds of patch** | **0.404** |
+| knowing the answer | 0.988 |
+
+So one descriptor says little more about its fate. We took the logistic fit, because the next step needs a chance and
+not a rank, and three terms of it do as well as eight. Nor does a query's size or total promise say whether it will be
+hard: each tenth of the queries by either has 2 to 8 of the 48 failures, and budgets that followed them did worse.
 
 **The limit.** This is a property of SIFT on photographs. The synthetic generator lets descriptors survive at random, so
 there the choice is no better than chance: its hard edits score 0.93 with 80 lookups, as the first row predicts, and
@@ -75,11 +91,41 @@ Recall, and in brackets the mean lookups. The margin is in sixteenths of a code'
 | 33,000 | 8 | 0.930 (70) | 0.947 (93) | 0.957 (115) | 0.965 (180) | 0.972 (365) |
 | 33,000 | 24 | 0.940 (89) | 0.952 (118) | 0.961 (146) | 0.968 (226) | 0.975 (450) |
 
-In a deep vocabulary, 115 lookups with second words find as much as 233 without. A fixed threshold of 8 costs 11% more
-lookups in a small network and 50% in a large one, which is where it pays, so that is the default. `exhaustive` uses 24.
+In a deep vocabulary, 115 lookups with second words find as much as 233 without. The first release therefore asked a
+second word whenever the margin was below 8. Borders remain the main loss at scale.
 
-Borders remain the main loss at scale: **with 33,000 words hard recall is two to three points below that with 64**,
-whatever is asked. A full-size network has about 250,000.
+## The likeliest words of the whole query
+
+With 246,000 words that rule turns 160 descriptors into 237 lookups, each a datagram pair at full size. Yet only 38% of
+the originals that eight words would find lie in the first, 19% in the second and 12% in the third. The second word of a
+good descriptor is often worth more than the first word of a poor one, and the rule never compared them.
+
+Now a descriptor's chance at each split is shared among the centres by their borders' distances, and one heap holds the
+paths of all descriptors, each starting from its promise. Words are asked in the order in which they come off it.
+Set 1, 100,000 images, 246,000 words scanned whole, recall by votes:
+
+| lookups | about 125 | about 160 | about 240 |
+| --- | --- | --- | --- |
+| a second word below a fixed margin | 0.934 | 0.945 (183 lookups) | 0.954 |
+| the own word, and then words beyond one border each | 0.940 | 0.946 | 0.957 |
+| best first, by squared distances | 0.937 | 0.951 | 0.962 |
+| best first, without making a split's chances add up to one | 0.930 | 0.949 | 0.962 |
+| **best first, by distances to the borders** | **0.947** | **0.956** | **0.965** |
+
+- We expected the second row to be enough, and it is much the simplest. It cannot find that a word beyond a near border
+  fits better than the own word, whose path may hug three more borders.
+- The product code on another vocabulary of that size gave 0.958 for 174 lookups, where the old rule took 237. How a
+  budget is divided matters little: 100, 120 or 140 descriptors in 162 lookups gave 0.954 to 0.955.
+- The likeliest word is not always the own word, where an unedited descriptor lies. So the first 16 descriptors ask that
+  too.
+- Short paths look better than long ones, so the walk opened nearly every descriptor. Marking a path down for the splits
+  to come took it from 990 to 690 us. Twice that mark lost half a point of recall.
+- The budget used to call `Vocabulary::word_count`, which walks all retirements after any news. At full size there is
+  news between most of a peer's searches, so it now reads a running count.
+
+Deeper scans would buy more: 64 lookups at effort 12 find what 80 do at effort 8, and a datagram pair costs as much as
+five scans. We left the effort alone, since a full peer's lists may not be in memory, and then each cell is a read from
+the disk.
 
 ## Stop words
 
@@ -117,7 +163,8 @@ first thing to try if publishing must become cheaper.
 
 Stopping after 32 would spare half the lookups of most searches that match. We do not. Most real searches match nothing
 and would pay an extra round trip, which is what p99 is made of. Finding one copy says nothing about whether a harder
-one exists. And `pruned` would come to depend on the answers, and so on failures.
+one exists. And `pruned` would come to depend on the answers, and so on failures. We weighed it again for the comparison
+with Faiss, whose every query has exactly one original. It would win that comparison, and serve users worse.
 
 ## Pictures
 

@@ -65,9 +65,27 @@ recall with faint results for queries that match nothing:
 | **0.55** | 0.985 | 20% |
 | 0.4 | 0.989 | 33% |
 
-Four in five of those results score below 0.2. Such a result is dropped whenever there is a better one. 0.7% of 3,200
-unpublished photographs get a false `copy` from bare descriptors. The same few published pictures recur in them with 10
-to 65 matches, as a shared credit line would; we did not look at the pictures.
+Four in five of those results score below 0.2. Such a result is dropped whenever there is a better one.
+
+## False copies
+
+0.7% of 3,200 unpublished photographs got a false `copy` from bare descriptors, among 3,200 published ones. We drew the
+matches of all 22. Seventeen share a stock agency's credit line, a shop's watermark or a camera's date stamp. Two
+share a logo or a typeface. Three are other shots of one scene or animal.
+
+Without positions that is just what a small crop looks like, so we sought something else that differs. Of the 31 pairs
+of that run, and of 1,077 easy and 1,077 hard edits, these would be called `similar` instead:
+
+| a match of under 0.15 of the image is no copy if | false | easy | hard |
+| --- | --- | --- | --- |
+| its weight is under 12 (for any share) | 15 | 4 | 284 |
+| its codes are very close, under 110: an edit would have moved them | 23 | 100 | 210 |
+| its rivals in the other image are near, under 380 (free to compute) | 21 | 22 | 25 |
+| **its codes have near neighbours in the query itself, under 420** | 21 | 15 | 11 |
+
+Closeness was our guess, and fails because watermarks are recompressed too. What works is that letters repeat. With the
+last rule, false copies fell from 22 queries to 10 on set 1, and from 21 to 11 on set 2, which halves the same
+photographs differently. One true copy in a hundred becomes `similar`, and is still found. The rest needs keypoints.
 
 The first comparison took 370 to 600 us a candidate on the busy test machine, with one pass over packed codes for each
 query code. Unpacking both images once and multiplying in 4 x 32 tiles takes 80.

@@ -37,6 +37,7 @@ bool Vocabulary::add(Plan retirement) {
   ++counts_.at(static_cast<size_t>(added.rule()));
   digest_ ^= added.fingerprint();
   word_count_.reset();
+  words_made_ += added.rule() != Rule::merge || pools_.insert(added.successor(0)).second ? added.fanout() : 0;
   return true;
 }
 

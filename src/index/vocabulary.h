@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -47,6 +49,8 @@ class Vocabulary {
 
   // Words that have not retired. It takes a pass over the retirements if they have changed.
   uint64_t word_count() const;
+  // The same at no cost, and exact unless some retirement is known before the one that made its word.
+  uint64_t rough_word_count() const { return words_made_ - std::min<uint64_t>(retirements_.size(), words_made_ - 1); }
   uint64_t count(Rule rule) const { return counts_.at(static_cast<size_t>(rule)); }
   // Equal for equal sets.
   uint64_t digest() const { return digest_; }
@@ -69,6 +73,9 @@ class Vocabulary {
   boost::unordered_flat_map<Word, Plan*, std::hash<Word>> by_word_;
   std::array<uint64_t, 3> counts_{};
   uint64_t digest_ = 0;
+  uint64_t words_made_ = 1;
+  // The successors of merges.
+  boost::unordered_flat_set<Word, std::hash<Word>> pools_;
   mutable std::optional<uint64_t> word_count_;
 };
 

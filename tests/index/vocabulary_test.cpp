@@ -119,6 +119,7 @@ TEST_F(VocabularyTest, ALargeOneLeavesMostCentresToItsFileAndSurvivesARestart) {
 TEST_F(VocabularyTest, ALookupCoversTheWordOfEveryPostingWithItsCode) {
   const std::set<Word> live = grow(200);
   EXPECT_EQ(vocabulary.word_count(), live.size());
+  EXPECT_EQ(vocabulary.rough_word_count(), live.size());
   for (const vision::Code& code : random_codes(500, random)) {
     const Word word = vocabulary.word_for(code, dht::Key{random()});
     EXPECT_TRUE(live.contains(word));

@@ -46,7 +46,7 @@ Outcome<QueryImage> crop(QueryImage image, const Region& region) {
 Task<Outcome<PreparedQuery>> prepare_query(SpareCores& spare_cores, const index::Index& index,
                                            std::variant<vision::Features, QueryImage> source,
                                            const SearchOptions& options) {
-  auto prepare = [source = std::move(source), options, words = index.vocabulary().word_count(),
+  auto prepare = [source = std::move(source), options, words = index.vocabulary().rough_word_count(),
                   loan = index.lend_vocabulary()]() mutable -> Outcome<PreparedQuery> {
     auto* features = std::get_if<vision::Features>(&source);
     Outcome<QueryImage> image =

@@ -14,15 +14,19 @@ namespace {
 constexpr float kTypicalDrift = 0.75F;
 // Borders more than this many drifts away are never crossed.
 constexpr float kFarthestBorder = 3.5F;
+// Every split lowers a path's chance, so paths that have only begun would all be followed first. Each is marked down
+// for the splits still to come: by this much for every factor of e in the number of words. More would cost recall.
+constexpr float kDoubtToCome = 0.1F;
 
 }  // namespace
 
 WordGuesses::WordGuesses(const index::Vocabulary& vocabulary, std::span<const vision::Code> codes,
                          std::span<const float> promises)
     : vocabulary_(vocabulary), codes_(codes) {
+  const float doubt = kDoubtToCome * std::log(static_cast<float>(vocabulary.rough_word_count()));
   paths_.reserve(2 * codes.size());
   for (size_t i = 0; i < codes.size(); ++i) {
-    paths_.push_back({promises[i], static_cast<uint16_t>(i), index::kFirstWord});
+    paths_.push_back({promises[i] - doubt, doubt, static_cast<uint16_t>(i), index::kFirstWord});
   }
   std::ranges::make_heap(paths_, {}, &Path::log_chance);
 }
@@ -58,9 +62,11 @@ std::optional<WordGuesses::Guess> WordGuesses::follow(const Path& path) {
       all_odds += std::exp(-drifts);
     }
   }
-  const float nearest_log_chance = path.log_chance - std::log(all_odds);
+  const float settled = std::min(path.doubt, kDoubtToCome * std::log(static_cast<float>(centres.size())));
+  const float nearest_log_chance = path.log_chance + settled - std::log(all_odds);
   for (const auto& [branch, log_odds] : branches) {
-    paths_.push_back({nearest_log_chance + log_odds, path.position, fork.split->successor(branch)});
+    paths_.push_back(
+        {nearest_log_chance + log_odds, path.doubt - settled, path.position, fork.split->successor(branch)});
     std::ranges::push_heap(paths_, {}, &Path::log_chance);
   }
   return std::nullopt;

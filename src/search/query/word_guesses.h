@@ -44,6 +44,8 @@ class WordGuesses {
   // How far one code has come from the first word.
   struct Path {
     float log_chance = 0;
+    // What has been taken off `log_chance` for the splits still to come.
+    float doubt = 0;
     uint16_t position = 0;
     index::Word word{};
   };
