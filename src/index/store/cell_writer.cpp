@@ -8,7 +8,7 @@ namespace mosaic::index {
 namespace {
 
 // New postings are picked in passes over all of them, each for as many twigs as get this many.
-constexpr uint32_t kPostingsPerPass = 128 * 1024;
+constexpr uint32_t kPostingsPerPass = 64 * 1024;
 constexpr uint32_t kPickBlock = 512;
 constexpr size_t kRowsAhead = 16;
 constexpr size_t kStepBytes = size_t{64} * 1024;

@@ -13,6 +13,13 @@ constexpr size_t kWordsPerSignature = sizeof(Signature) / sizeof(uint32_t);
 
 size_t room_for(uint32_t count) { return count == 0 ? 0 : std::bit_ceil(count); }
 
+// A tail starts while the one before it is being flushed. If it took all its room at once it could never have that
+// one's memory, and the two would take turns in twice the pages.
+size_t room_after(size_t postings, size_t expected) {
+  constexpr size_t kEarlyShare = 6;
+  return std::max(postings + (postings / 2) + 1, postings == 0 ? expected / kEarlyShare : expected);
+}
+
 template <typename KindOfRow>
 uint32_t add_row(std::vector<KindOfRow>& rows, KindOfRow row, dht::Key word) {
   row.checksum = row_checksum(row, word);
@@ -49,15 +56,18 @@ std::vector<uint32_t> sorted_by_id(uint32_t first, uint32_t end, IdOf id_of) {
 }  // namespace
 
 Tail::Tail(dht::Key word, std::shared_ptr<const CellTree> tree, size_t expected_postings)
-    : Run(word, std::move(tree), Grain::twigs), slots_(kFirstSlots), blocks_(this->tree()->cell_count(Grain::twigs)) {
-  postings_.reserve(expected_postings);
-  earlier_[RowKind::posting].reserve(expected_postings);
-}
+    : Run(word, std::move(tree), Grain::twigs),
+      slots_(kFirstSlots),
+      blocks_(this->tree()->cell_count(Grain::twigs)),
+      expected_postings_(expected_postings) {}
 
 void Tail::add(const Posting& posting, bool overrides, uint32_t now) {
   const Row head{.image = posting.id.image, .version = posting.version, .ordinal = posting.id.ordinal};
   Place place;
   if (posting.value) {
+    if (postings_.size() == postings_.capacity()) {
+      postings_.reserve(room_after(postings_.size(), expected_postings_));
+    }
     place = {RowKind::posting, add_row(postings_, {head, *posting.value}, word())};
     set_rows(RowKind::posting, postings_.data(), postings_.size());
   } else {
@@ -82,15 +92,26 @@ void Tail::fill_cells() {
   }
 }
 
+size_t Tail::take_block(size_t room) {
+  if (uint32_t& vacated = vacated_[std::countr_zero(room)]; vacated != 0) {
+    return std::exchange(vacated, arena_[vacated - 1]) - 1;
+  }
+  const size_t start = arena_.size();
+  arena_.resize(start + (room * (kWordsPerSignature + 1)));
+  return start;
+}
+
 void Tail::add_to_cell(Cell home, const vision::Code& code, uint32_t row_index) {
   Block& block = blocks_[home];
   const size_t room = room_for(block.count + 1);
   if (room != room_for(block.count)) {
-    const size_t start = arena_.size();
-    arena_.resize(start + (room * (kWordsPerSignature + 1)));
+    const size_t start = take_block(room);
     const size_t signature_words = block.count * kWordsPerSignature;
     std::copy_n(&arena_[block.start], signature_words, &arena_[start]);
     std::copy_n(&arena_[block.start + signature_words], block.count, &arena_[start + (room * kWordsPerSignature)]);
+    if (block.count > 0) {
+      arena_[block.start] = std::exchange(vacated_[std::countr_zero(block.count)], block.start + 1);
+    }
     block.start = static_cast<uint32_t>(start);
   }
   const Signature signature = signature_kernels().sign(code, tree()->centre(home));

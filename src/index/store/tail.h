@@ -39,6 +39,8 @@ class Tail final : public Run {
     std::optional<Place> newest;
   };
 
+  // Returns its start.
+  size_t take_block(size_t room);
   void add_to_cell(Cell home, const vision::Code& code, uint32_t row_index);
   void add_to_chain(dht::Key image, Place place);
   size_t first_slot_of(HashedImage image) const { return image.hash & (slots_.size() - 1); }
@@ -53,7 +55,10 @@ class Tail final : public Run {
   ByRowKind<std::vector<Place>> earlier_;
   std::vector<Block> blocks_;
   std::vector<uint32_t> arena_;
+  // For each power of two, a chain of blocks that cells have outgrown: one more than a block's start, or zero.
+  std::array<uint32_t, 32> vacated_{};
 
+  size_t expected_postings_;
   uint32_t postings_in_cells_ = 0;
   uint32_t image_count_ = 0;
 };
