@@ -39,6 +39,9 @@ constexpr Duration kLastRetry = 2s;
 // Peers that start together can form islands, so long shots begin at this pace and then slow down.
 constexpr Duration kFirstLongShot = 200ms;
 
+// Under a flood of news every pull passes over whole tables. This keeps that to a few thousandths of a peer's time.
+constexpr Duration kRestForEachFact = 50us;
+
 // A period that grows with the network, as the news does, so that a peer's share of the messages stays level.
 struct Period {
   Duration for_each_peer;
@@ -361,7 +364,8 @@ class Gossip::Engine {
     const bool complete = co_await reconciler_.pull(source);
     pulling_ = false;
     caught_up_ = caught_up_ || complete;
-    next_pull_ = now() + (period(kNewsGap) / 4);
+    next_pull_ =
+        now() + std::max(period(kNewsGap) / 4, kRestForEachFact * static_cast<int64_t>(reconciler_.facts_compared()));
     if (const auto link = links_.find(source.address); link != links_.end() && !complete) {
       link->second.has_gap = true;
     }

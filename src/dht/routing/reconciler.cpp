@@ -32,6 +32,7 @@ Reconciler::Reconciler(transport::Rpc& rpc, FactStore& facts) : rpc_(rpc), facts
 bool Reconciler::in_bulk() const { return pulled_bytes_ > kBulkBytes; }
 
 Task<bool> Reconciler::pull(transport::Contact source) {
+  facts_compared_ = 0;
   const bool complete = co_await descend(source);
   pulled_bytes_ = 0;
   co_return complete;
@@ -55,6 +56,9 @@ Task<bool> Reconciler::descend(transport::Contact source) {
   for (size_t next = 0; next < nodes.size();) {
     const wire::Fetch request = fetch_request(nodes, next, count);
     facts_.counters.bytes_sent += request.ByteSizeLong();
+    for (const wire::Fetch::Leaf& leaf : request.leaves()) {
+      facts_compared_ += leaf.known_size();
+    }
     const auto reply = co_await rpc_.ask<wire::Fetched>(source, kFetchMethod, request, kCallTimeout);
     if (!reply || reply->leaves_done() == 0) {
       co_return false;

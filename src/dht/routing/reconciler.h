@@ -20,6 +20,8 @@ class Reconciler {
   Task<bool> pull(transport::Contact source);
   // Whether the running pull has brought so much that it cannot be news to the rest of the network.
   bool in_bulk() const;
+  // How many facts the latest pull had to name as known, which is what it cost both ends.
+  size_t facts_compared() const { return facts_compared_; }
 
  private:
   struct Difference {
@@ -39,6 +41,7 @@ class Reconciler {
   transport::Rpc& rpc_;
   FactStore& facts_;
   size_t pulled_bytes_ = 0;
+  size_t facts_compared_ = 0;
   TaskScope answering_;
 };
 
