@@ -70,3 +70,14 @@ picks one as a partner and reports it.
 
 Eight newcomers that were each other's contacts formed islands, and 7 of 40 foundings waited 8 s for a random probe to hit
 an address outside. Probes now go only to addresses that are not listed as alive, and start 200 ms apart.
+
+## Floods of news
+
+A partner that falls more than a log behind catches up by difference, and once a few thousand facts have changed nearly every
+leaf differs. Each such pull passes over whole tables, and a peer made two a second. With full-size tables and 1,000 new routes
+a second (`gossip_scale tables 60000`), 30 s cost two peers 0.39 s of CPU, and sixty share a core. A peer now rests 50 µs for
+each fact that a pull compared, which is 6 s at full size. The same flood costs 0.22 s, of which making the news is a part.
+
+The gap between messages on a link now reaches its 2 s at about 550 peers instead of 2,000. Among 480 peers any trickle of
+splits had cost 9 datagrams a second, and now costs 2 to 3. News reaches all of 1,000 peers in 7.1 s instead of 2.1, and the
+rows above for 60 and 1,000 peers are from before that.

@@ -30,14 +30,13 @@ We had guessed that "least loaded, nearest first" would form groups by itself. I
 
 Groups also help small networks: a search on 16 peers needs one peer of each of 4 groups. Their price is that a lost
 peer's ranges are refilled from 3 sources rather than 20, and that they wear away: repairs and moves choose by load
-alone, so after a day of churn the left column is the one to expect. Choosing replacements among existing neighbours is
-the next thing to try.
+alone, so after a day of churn the left column was the one to expect. Large networks now keep them ([teams](teams.md)).
 
 The roster window mattered too. With 12 candidates the busiest peer got 18 ranges against a mean of 6.8, because a
 window can hold just one peer of a region. With 48, 584 of 600 peers get 6 or 7.
 
 The longest batch wait was 500 ms, and publishes among 1,000 peers took 8 s at p99. We cut it to 270 ms, which is what 540
-peers had when their p99 was 2.0 s. The one large run since then was spoilt by a burst, so the cut's benefit is unproven.
+peers had when their p99 was 2.0 s. No single interval could be right, and there are now [two](wide-writes.md).
 
 ## Load is asked for, not gossiped
 

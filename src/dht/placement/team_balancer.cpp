@@ -22,11 +22,15 @@ constexpr double kHeavyRange = 0.5;
 // Where so many of the sampled peers are spares, they draw ranges from any team that carries more than this.
 constexpr size_t kSparesWorthAsking = 2;
 constexpr double kSharesWithSpares = 1.1;
+constexpr double kSimilarCapacity = 0.7;
+// A move must be clearly worth its copying, or ranges would follow noise.
+constexpr double kLeastGain = 0.3;
+// What is left of the peers from one second to the next.
 constexpr double kMassLoss = 0.99;
 constexpr Duration kRestAfterLoss = 20s;
+// The mean reads over their usual level, which may grow by the second of these each second.
 constexpr double kSurge = 2;
 constexpr double kUsualGrowth = 1.02;
-constexpr double kLeastGain = 0.3;
 // Data that changes by this share within the patience is being loaded or handed over, and will be elsewhere soon.
 constexpr double kSharpChange = 0.25;
 constexpr Duration kPatience = 4s;
@@ -93,7 +97,10 @@ bool TeamBalancer::is_overloaded() const {
 }
 
 bool TeamBalancer::is_spare(const wire::Load& load) const {
-  return load.ranges() == 0 || load.capacity() - loads_.share(load).largest() >= 1;
+  // A team carries what its smallest peer can, so a much smaller one would idle three others.
+  const double wanted = context_.options.capacity;
+  return load.ranges() == 0 ? load.capacity() >= kSimilarCapacity * wanted
+                            : load.capacity() - loads_.share(load).largest() >= wanted;
 }
 
 std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) const {
@@ -136,6 +143,7 @@ void TeamBalancer::watch() {
     misfit_since_.clear();
     rest_until_ = std::max(rest_until_, now + kPatience);
   }
+  usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
   // Repairs go first, and so do those after a loss elsewhere that is large enough to be felt everywhere.
   const auto peers = static_cast<double>(context_.directory.peer_count());
   const bool repairing = std::ranges::any_of(seats_.all(), [](const auto& entry) {
@@ -144,7 +152,6 @@ void TeamBalancer::watch() {
   if (peers < kMassLoss * std::exchange(peers_before_, peers) || repairing) {
     rest_until_ = std::max(rest_until_, now + context_.runtime.random.jitter(kRestAfterLoss));
   }
-  usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
   const std::map<Range, Time> before = std::exchange(misfit_since_, {});
   for (const Seat* seat : seats) {
     if (const Range range = seat->config.range; fitting_extra_holders(*seat)) {

@@ -167,6 +167,23 @@ TEST(Teams, NewcomersFormTeamsAndTakeTheirShare) {
   network.expect_nothing_lost();
 }
 
+TEST(Teams, AMuchSmallerPeerIsNotMadeToMendATeam) {
+  TestNetwork network(kPeers, kMachines);
+  leader_of_first_range(network).kill();
+  TestPeer& small = network.add();
+  small.kill();
+  small.options.machine = "small";
+  small.options.capacity = 0.1;
+  small.start();
+  network.world.run_for(30s);
+  const size_t from_repairs = held_by(small).size();
+  for (int second = 0; second < 120; ++second) {
+    network.world.run_for(1s);
+    ASSERT_LE(held_by(small).size(), from_repairs);
+  }
+  EXPECT_LE(held_by(small).size(), 1);
+}
+
 TEST(Teams, ABurstOfReadsMovesNothing) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(10s);
