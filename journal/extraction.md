@@ -106,6 +106,17 @@ kernels against OpenCV itself.
 On a busy machine a small photograph went from 95 to 41 ms. What is left is flat: libvips 21%, blurring 18%, descriptors
 15%, extrema 11%. A large photograph gains less, since 64% of its time is now decoding and reducing, which must not change.
 
+Pictures that we had not profiled gain less too. `bench/features.py` on a quiet machine, 8 peers and 10,000 images, three runs
+each in turn, in ms:
+
+| search | 2569852 | `ee0b85f` |
+| --- | --- | --- |
+| small copy, HTTP | 85, 131, 121 | 75, 54, 70 |
+| the same after a pause | 218, 180, 228 | 120, 100, 132 |
+| small copy, command | 197, 252, 256 | 121, 111, 120 |
+| photograph, HTTP | 214, 211, 237 | 169, 168, 180 |
+| photograph, command | 368, 353, 386 | 247, 219, 230 |
+
 ### Starting
 
 A command starts an extractor for its one picture, and so does a peer after 5 idle seconds, which a benchmark that sends
