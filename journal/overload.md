@@ -70,6 +70,14 @@ mean decayed between them to a fraction of the truth. Next, the lenient threshol
 every peer of a large network. One run each. Some answers are still partial, and the burst set off about 2,400 epochs in the next
 16 s, probably of ranges moving for load.
 
+## The queue before the door
+
+We saturated one peer of three, which holds every range and so runs each search to its end at once. At 3,000 searches a
+second, twice its capacity, it answered after up to 3.2 s, then refused nearly everything for 2 s, and began again. The backlog
+lay in the accept queue and in unread connections. The empty reads that were meant to show it came back so seldom that the
+silence between them counted as calm. Now the server accepts all waiting connections at once, and tells the door how long a
+request lay in its socket (`TCP_INFO`). The same run then answered or refused within 0.32 s, at a steady share. One run each.
+
 ## Open
 
 At 3,280 searches a second the door refused 0.35% while p99 was only 33 ms, so it is the door that sets the peak. We tried a threshold

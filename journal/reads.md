@@ -35,7 +35,7 @@ is still on its first guess of the distance.
   most undecided reads, scaled by a random factor from 1 to 2. Without the factor, ties on a hot range would always go to its first holder.
 - **Learn by region, remember exceptions by peer.** At full size a peer runs one search in 12 s and seldom meets a holder
   twice, so a round-trip time for each peer would never warm up.
-- **Hedge at the 97th percentile of the replies that came**, and never before 1.1 medians plus 2 ms. The first plan was to
+- **Hedge at the 97th percentile of the replies that came**, and never before 1.1 medians plus 1 ms (2 ms in the tables above; see [the tail](search-tail.md)). The first plan was to
   steer the delay until 5% of messages are hedged. On paper that fails under loss: a message of 7 datagrams is lost 7% of the time
   at 1% loss, so the delay would climb without end. Calls now outlive their search, so late replies are still measured, and lost ones never are.
 - **Memory of late peers** looked like a way to save messages. It turned out to guard the tail: in a small network one

@@ -52,6 +52,27 @@ do with a datagram. So the number of peers that a search wakes matters more than
 Timers are a heap of our own that only sets the timeout of `epoll_wait`. Nearly every timer (a hedge, a resend, a deadline)
 is cancelled, and this way that costs neither a system call nor a needless wake-up. They fire up to 1 ms late.
 
+## A datagram to a cold peer
+
+With 300 peers on 6 cores, a lookup and its reply cost 105 µs, five times the echo above. A quarter is the kernel waking and
+switching processes. The rest is spread thinly over cache and TLB misses: `malloc` takes 5% just to read the head of a free
+list, and `epoll_wait`'s own wrapper 2.5%. So we tried to make the process smaller and warmer. Networks of 120 peers ran side by
+side on the same cores, and each figure is the CPU for a datagram of a search, against the plain build, in two runs:
+
+| variant | CPU | private memory | kept |
+| --- | --- | --- | --- |
+| jemalloc | +1, +1% | 2.4 to 4.7 MiB | no. On 8 busy peers it saved about 5%, for 9 MiB |
+| mimalloc | +12, 0% | 2.4 to 5.0 MiB | no |
+| heap in huge pages | +3, -3% | 2.4 to 11 MiB | no |
+| code in huge pages | -4, -2% | | no: it needs `MADV_COLLAPSE` and a file cached in large pieces |
+| not position-independent | -6, -2% | | no: it gives up address randomization |
+| linked statically, likewise | -4, -9% | | no, and it cannot load the machine's name services |
+| static, with code and heap in huge pages | -15, -14% | 2.4 to 12 MiB | no |
+
+We had expected a better allocator to save most of `malloc`'s 10%. The misses only moved to whoever touched the memory next.
+What we kept is small: a search's messages leave in one `sendmmsg`, and a reply of one datagram to a search is not stored for
+resending. The cost falls only with the number of peers woken.
+
 ## Replay protection without a handshake
 
 Most of a large network's lookups are first contacts, so a handshake would double their latency. Considered, not built:

@@ -11,7 +11,7 @@ double highest_share(Duration work, Duration period) {
   Time now(1h);
   Duration used{};
   double highest = 0;
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 2000; ++round) {
     share.update(now += period - work, used);
     highest = std::max(highest, share.update(now += work, used += work));
   }

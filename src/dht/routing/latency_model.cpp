@@ -14,7 +14,7 @@ constexpr Duration kNearGuess = 2ms;
 constexpr Duration kFarGuess = 100ms;
 // A peer that has our label and yet is this far away is classed with others at its distance, to within a factor of two.
 constexpr Duration kFar = 20ms;
-constexpr Duration kLeastMargin = 2ms;
+constexpr Duration kLeastMargin = 1ms;
 
 constexpr Duration kNotableQueue = 500us;
 constexpr Duration kQueueReportLife = 100ms;

@@ -6,8 +6,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "runtime/real/time_slice.h"
-
 namespace mosaic::real {
 namespace {
 
@@ -39,9 +37,6 @@ void HelperThreads::add(Job job) {
 void HelperThreads::work() {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
-  if (options_.short_slices) {
-    ask_for_short_time_slices();
-  }
   while (true) {
     Job job;
     {

@@ -20,7 +20,6 @@ class HelperThreads {
     const char* name;
     size_t max_threads;
     int niceness;
-    bool short_slices = false;
     // Runs on a thread, once, when that has had no job for a few seconds.
     void (*when_idle)() = nullptr;
   };

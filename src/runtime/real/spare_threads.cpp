@@ -16,7 +16,8 @@ constexpr size_t kMaxJobsForEachThread = 2;
 constexpr Duration kLeastWork = 80us;
 // Below this, those wake-ups add more to a search than the shorter queue saves. See journal/spare-cores.md.
 constexpr double kLeastBusyShare = 0.7;
-constexpr Duration kBusyHalfLife = 5ms;
+// A burst is over before other threads could help with it.
+constexpr Duration kBusyHalfLife = 20ms;
 
 size_t allowed_cores() {
   cpu_set_t allowed;
@@ -44,7 +45,7 @@ double BusyShare::update(Time now, Duration processor_time) {
 SpareThreads::SpareThreads(EventLoop& loop, size_t cores)
     : loop_(loop),
       max_threads_(std::min((cores > 0 ? cores : allowed_cores()) - 1, kMaxThreads)),
-      threads_(loop, {.name = "mosaic-spare", .max_threads = max_threads_, .niceness = 0, .short_slices = true}) {}
+      threads_(loop, {.name = "mosaic-spare", .max_threads = max_threads_, .niceness = 0}) {}
 
 bool SpareThreads::would_help(Duration work) {
   return work >= kLeastWork && unfinished_ < kMaxJobsForEachThread * max_threads_ &&

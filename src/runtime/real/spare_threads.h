@@ -7,8 +7,8 @@
 
 namespace mosaic::real {
 
-// The share of the last few milliseconds for which a thread has computed. It is judged by processor time, so it stays
-// low however long the thread waits for a core that others share.
+// The share of the last 50 ms or so for which a thread has computed. It is judged by processor time, so it
+// stays low however long the thread waits for a core that others share.
 class BusyShare {
  public:
   // Takes a reading of the time and of the thread's processor time.
