@@ -91,3 +91,8 @@ Deciding all of a team's ranges in one round would save most of the rest. It was
 In `network_scale 600` the slowest write after such a loss took 6.4 s, though every epoch was decided within 4.2 s. We blamed
 gossip, and let the writer wait at the other holders for the successor. That gave 6.5 s. The real cause was that a parcel
 holds several ranges of one team, and the writer spent 2 s finding the same peer silent for each. Remembering it gave 4.5 s.
+
+A real publish has two steps, and after waiting out the first it still gathered for the second, and could meet another dead
+peer there. A writer that has just waited out a holder now sends promptly, and asks for a successor as soon as a reply is
+overdue. With 96 of 480 real peers killed at once, publish p99 went from 5.3 s to 4.6 and 4.5 s in two runs, and the slowest
+took 4.7 and 5.2 s.

@@ -31,8 +31,8 @@ has a parcel lost twice.
 The price is that a first holder does more than its three mates. Over spells of 15 to 20 s the busiest peer's CPU went from
 1.7 to 2.4 times the mean to 2.1 to 2.5 times, of a mean that is a third lower.
 
-A mistake: handovers were patient too at first, being wide. A new network's first word had then not retired by the end of a
-12 s preload, since it copies only 24 chunks at a time.
+A mistake: handovers were patient too at first, being wide. Some peers then still knew only a new network's first word
+after a 12 s preload, since it copies only 24 chunks at a time.
 
 ## Not built
 

@@ -21,6 +21,7 @@ constexpr Duration kCallTimeout = 8s;
 constexpr Duration kWatchInterval = 200ms;
 // A healthy holder may take a second to answer, because it gathers batches.
 constexpr Duration kRefreshInterval = 2s;
+constexpr Duration kHurryAfterStall = 1s;
 constexpr size_t kMaxSuperseded = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr int kBackOffDoublings = 6;
@@ -34,6 +35,12 @@ void merge(WriteResult& total, WriteResult part) {
       total.refusals.push_back(std::move(refusal));
     }
   }
+}
+
+bool has_unsaved_keys(transport::Method method, const std::string& answer) {
+  wire::WriteReply reply;
+  return method.id != method::kVersion.id && reply.ParseFromString(answer) &&
+         (reply.epoch_over() || !reply.unsaved_keys().empty());
 }
 
 Batch only_keys(const Batch& batch, const std::set<uint64_t>& keys) {
@@ -78,7 +85,8 @@ Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int att
   std::vector<Task<WriteResult>> deliveries;
   std::vector<Parcel> parcels = pack(batch);
   for (Parcel& parcel : parcels) {
-    parcel.patient = attempt == 0 && !options.background && parcels.size() > kParcelsInAWave;
+    parcel.patient =
+        attempt == 0 && !options.background && parcels.size() > kParcelsInAWave && context_.now() >= hurry_until_;
     const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
     deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
   }
@@ -168,9 +176,14 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
         }
         outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
       });
+  const Time began = context_.now();
   TaskScope watcher;
   watcher.spawn(watch_route(holder, key, expected_hold, deadline, outcome));
-  co_return co_await outcome.future();
+  std::optional<std::string> answer = co_await outcome.future();
+  if (context_.now() - began > kRefreshInterval && (!answer || has_unsaved_keys(method, *answer))) {
+    hurry_until_ = context_.now() + kHurryAfterStall;
+  }
+  co_return answer;
 }
 
 Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
@@ -181,7 +194,7 @@ Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Tim
   co_await Sleep(context_.clock(), suspect && context_.has_teams() ? 0s : expected_hold + kWatchInterval);
   std::vector<transport::Rpc::Call> asking;
   while (first_holder(key) == holder) {
-    if (context_.has_teams() && asking.empty() && context_.now() + kWatchInterval >= refresh_at) {
+    if (context_.has_teams() && asking.empty()) {
       asking = ask_for_successor(holder, key, outcome);
       // A search is now needed only if the other holders are gone too.
       refresh_at = context_.now() + kLease;

@@ -43,6 +43,8 @@ class Writer {
   Context& context_;
   // First holders that were silent until one of their ranges had another. The rest of their ranges soon follow.
   std::deque<Incarnation> superseded_;
+  // A write has just waited out a dead holder, so the next step of its publish has no time left to be patient.
+  Time hurry_until_{};
 };
 
 }  // namespace mosaic::dht
