@@ -312,8 +312,8 @@ Task<std::vector<Candidate>> Steward::find_candidates(Config config, Survey surv
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     // A team's repairs share their offers, so an idle peer would not show what it has just been given.
-    const double load = std::max(loads_.share(offer.load()).largest() / offer.load().capacity(),
-                                 context_.has_teams() ? kIdleEnough : 0);
+    const double load = std::max(loads_.share(offer.load()).largest(), context_.has_teams() ? kIdleEnough : 0) /
+                        offer.load().capacity();
     candidates.push_back({from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes});
   }
   co_return candidates;

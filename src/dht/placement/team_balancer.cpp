@@ -12,6 +12,7 @@ namespace mosaic::dht {
 namespace {
 
 // Shares of the mean peer's load. Every move is news for the whole network, so these are laxer than a small one's.
+constexpr double kSwampedTeam = 1.8;
 constexpr double kBusyTeam = 1.4;
 constexpr double kFairShare = 1.2;
 constexpr double kRoomForStrays = 1.3;
@@ -260,10 +261,11 @@ double TeamBalancer::worth(const Seat& seat, const Team& to) const {
     return 0;
   }
   const Share range = loads_.share(seat);
-  const Share mine = busiest(loads_.team());
   const Share after = busiest(filling, range);
   if (includes(to, context_.self)) {
-    const bool mends = is_stray(seat) && busiest(filling).largest() <= std::max(kBusyTeam, mine.largest());
+    // A mate may carry about what this peer does. One that is too small for that would only have the range moved on.
+    const double own = busiest({{context_.self, loads_.own()}}).largest();
+    const bool mends = is_stray(seat) && after.largest() <= std::max(kBusyTeam, kFairShare * own);
     return mends ? std::numeric_limits<double>::max() : 0;
   }
   const bool dissolving = is_stray(seat) && strays_since_ && context_.now() - *strays_since_ > kWaitForSpare;
@@ -271,9 +273,10 @@ double TeamBalancer::worth(const Seat& seat, const Team& to) const {
     return (1 + kRoomForStrays - after.largest()) / static_cast<double>(filling.size());
   }
   // Overloading the other team in either respect would only make it pass the range on, or back.
+  const Share mine = busiest(loads_.team());
   const Share relieved = busiest(loads_.team(), range * -1);
-  if (!is_overloaded() || after.data > std::max(kFairShare, relieved.data) ||
-      after.reads > std::max(kFairShare, relieved.reads)) {
+  const double fair = mine.largest() > kSwampedTeam ? kBusyTeam : kFairShare;
+  if (!is_overloaded() || after.data > std::max(fair, relieved.data) || after.reads > std::max(fair, relieved.reads)) {
     return 0;
   }
   const double gain = strain(mine, 1) - strain(relieved, 1) - (strain(after, 1) - strain(busiest(filling), 1));
