@@ -32,7 +32,8 @@ struct Options {
   double capacity = 1;
   // Whether ranges move from busy peers to idle ones, and hot ranges gain holders.
   bool balance = true;
-  // What this peer may send for others' repairs. Moves that are only for balance get a quarter of it.
+  // What this peer may send for others' repairs. Moves for balance get a quarter of it, and so does a leaver's
+  // while searches queue here.
   uint64_t repair_bytes_per_second = uint64_t{32} << 20;
 };
 

@@ -16,6 +16,7 @@ constexpr size_t kPageBytes = size_t{64} * 1024;
 constexpr size_t kMaxStretches = 64;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
 constexpr size_t kCostOfMoving = 4;
+constexpr Duration kQueueWorthSparing = 100us;
 constexpr Duration kPageTimeout = 4s;
 
 uint64_t hash_of(const Entry& entry) {
@@ -227,7 +228,10 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   reply.set_intact(context_.store_is_intact());
 
   const Seat* seat = seats_.containing(from_wire(request.at().range()).first);
-  const size_t cost = reply.entries().size() * (can_wait(seat->config, context_.directory) ? kCostOfMoving : 1);
+  // A leaver's ranges keep all their copies meanwhile, so they hurry only for as long as searches do not queue here.
+  const bool gently = can_wait(seat->config, context_.directory) || (seat->config.count(Role::serving) >= kHolders &&
+                                                                     context_.rpc.queue_delay() > kQueueWorthSparing);
+  const size_t cost = reply.entries().size() * (gently ? kCostOfMoving : 1);
   const Time now = context_.now();
   const Time send_at = std::max(paid_until_, now);
   paid_until_ = send_at + (Duration(1s) * cost / context_.options.repair_bytes_per_second);

@@ -90,25 +90,45 @@ TEST(Placement, PeersLeaveDownToThreeAndTheRestCanRestart) {
   network.expect_nothing_lost();
 }
 
-TEST(Placement, ALeaversRangeIsCopiedFromAllItsHoldersAtTheFullRepairRate) {
-  constexpr uint64_t kRate = 100'000;
+Task<> read_forever(TestPeer* reader) {
+  Clock& clock = reader->host.clock();
+  while (true) {
+    co_await reader->dht().reads().read(kGetValue, Key{1000}, {}, clock.now() + 1s);
+    co_await Sleep(clock, 20ms);
+  }
+}
+
+// As a share of the time that one holder would take to send the leaver's only range with data, at the full rate.
+double time_to_leave(bool searches_queue) {
+  constexpr uint64_t kRate = 200'000;
   TestNetwork network(8);
   for (TestPeer* peer : network.live()) {
     peer->kill();
     peer->options.repair_bytes_per_second = kRate;
+    peer->options.balance = false;
     peer->start();
   }
   network.settle();
   for (uint64_t key = 0; key < 400; ++key) {
-    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(10'000, '.')));
+    EXPECT_TRUE(network.put(network.peers[0], Key{key}, std::string(10'000, '.')));
   }
-  TestPeer& leaver = *network.holders(Key{}).back();
-  const Duration alone = Duration(1s) * static_cast<int64_t>(leaver.running->store.bytes_in({}) / kRate);
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  TaskScope readers;
+  readers.spawn(read_forever(&network.stranger_to(Key{})));
+  for (TestPeer* holder : holders) {
+    holder->host.clock().set_cost_of_reading(searches_queue ? 300us : 1us);
+  }
+  const auto alone = static_cast<double>(holders.back()->running->store.bytes_in({})) / kRate;
   const Time began = network.world.now();
-  ASSERT_EQ(leave(network, leaver), std::nullopt);
-  EXPECT_LT(network.world.now() - began, alone / 2);
+  EXPECT_EQ(leave(network, *holders.back()), std::nullopt);
+  const std::chrono::duration<double> taken = network.world.now() - began;
   network.expect_nothing_lost();
+  return taken.count() / alone;
 }
+
+TEST(Placement, ALeaversRangeIsCopiedFromAllItsHoldersAtTheFullRepairRate) { EXPECT_LT(time_to_leave(false), 0.5); }
+
+TEST(Placement, ALeaversRangeIsCopiedGentlyWhileSearchesQueue) { EXPECT_GT(time_to_leave(true), 0.5); }
 
 TEST(Placement, ANewcomerThatLeavesAtOnceLeavesNoSeatBehind) {
   TestNetwork network(5);
