@@ -33,7 +33,7 @@ struct Options {
   // Whether ranges move from busy peers to idle ones, and hot ranges gain holders.
   bool balance = true;
   // What this peer may send for others' repairs. Moves for balance get a quarter of it, and so does a leaver's
-  // while searches queue here.
+  // while searches queue here. Comparing copies reads at the same rates, unless under 3 holders serve.
   uint64_t repair_bytes_per_second = uint64_t{32} << 20;
 };
 

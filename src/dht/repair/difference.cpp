@@ -14,6 +14,8 @@ constexpr size_t kStretchEntries = 1024;
 constexpr size_t kStretchBytes = size_t{512} * 1024;
 constexpr size_t kPageBytes = size_t{64} * 1024;
 constexpr size_t kMaxStretches = 64;
+// Nothing waits for a comparison between serving holders, so it reads in short bursts.
+constexpr size_t kStretchesOfAComparison = 2;
 constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
 constexpr size_t kCostOfMoving = 4;
 constexpr Duration kQueueWorthSparing = 100us;
@@ -60,17 +62,16 @@ Difference::Difference(Context& context, Seats& seats) : context_(context), seat
 
 Difference::Stretch Difference::read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until) {
   Stretch stretch;
-  size_t bytes = 0;
   context_.store.scan(from.key, from.name, range.last(), [&](const Entry& entry) {
     if (!is_before(entry, until)) {
       return false;
     }
-    if (stretch.hashes.size() == kStretchEntries || bytes >= kStretchBytes) {
+    if (stretch.hashes.size() == kStretchEntries || stretch.bytes >= kStretchBytes) {
       stretch.next = {entry.key, std::string(entry.name)};
       return false;
     }
     stretch.hashes.push_back(hash_of(entry));
-    bytes += entry.value.size();
+    stretch.bytes += entry.name.size() + entry.value.size();
     return true;
   });
   return stretch;
@@ -83,30 +84,40 @@ Task<Difference::Digest> Difference::digest(Range range, Cursor from, std::optio
       co_await Sleep(context_.clock(), 0s);
     }
     Stretch stretch = read_stretch(range, *digest.next, until);
-    digest = {std::reduce(stretch.hashes.begin(), stretch.hashes.end(), digest.sum), std::move(stretch.next)};
+    digest = {std::reduce(stretch.hashes.begin(), stretch.hashes.end(), digest.sum), std::move(stretch.next),
+              digest.bytes + stretch.bytes};
   }
   co_return digest;
 }
 
-Task<std::optional<Difference::Cursor>> Difference::describe(Range range, Cursor cursor, size_t stretches,
-                                                             wire::DifferenceRequest& request) {
-  std::optional<Cursor> until;
+Task<Difference::Digest> Difference::describe(Range range, Cursor cursor, size_t stretches,
+                                              wire::DifferenceRequest& request) {
+  Digest held;
   if (stretches == 0) {
     Stretch stretch = read_stretch(range, cursor, std::nullopt);
     request.set_hashes(std::string(bytes_of_all<uint64_t>(stretch.hashes)));
-    until = std::move(stretch.next);
+    held = {.next = std::move(stretch.next), .bytes = stretch.bytes};
   } else {
-    Digest held = co_await digest(range, cursor, std::nullopt, stretches);
+    held = co_await digest(range, cursor, std::nullopt, stretches);
     request.set_digest(held.sum);
-    until = std::move(held.next);
   }
   request.set_stretches(stretches);
   *request.mutable_from() = position_of(cursor);
   request.clear_until();
-  if (until) {
-    *request.mutable_until() = position_of(*until);
+  if (held.next) {
+    *request.mutable_until() = position_of(*held.next);
   }
-  co_return until;
+  co_return held;
+}
+
+Duration Difference::rest_after_reading(const Seat& seat, size_t bytes) {
+  if (!seat.is_whole() && seat.config.count(Role::serving) < kMinCopies) {
+    return 0s;
+  }
+  const Time now = context_.now();
+  const size_t cost = bytes * (seat.is_whole() ? kCostOfMoving : 1);
+  read_until_ = std::max(read_until_, now) + (Duration(1s) * cost / context_.options.repair_bytes_per_second);
+  return bytes > 0 ? read_until_ - now : 0s;
 }
 
 Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from, Source source,
@@ -120,7 +131,8 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
   size_t stretches = 0;
   size_t unsynced_bytes = 0;
   while (true) {
-    const std::optional<Cursor> until = co_await describe(config.range, cursor, stretches, request);
+    const Digest held = co_await describe(config.range, cursor, stretches, request);
+    const std::optional<Cursor>& until = held.next;
     auto reply =
         co_await context_.rpc.ask<wire::DifferenceReply>(from.front(), method::kDifference, request, kPageTimeout);
     Seat* seat = seats_.containing(config.range.first);
@@ -148,7 +160,9 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
     bytes_received_ += entries->bytes().size();
     unsynced_bytes += entries->bytes().size();
     const bool agreed = !reply->differs() && entries->empty();
-    stretches = agreed ? std::clamp<size_t>(2 * stretches, 1, kMaxStretches) : 0;
+    stretches =
+        agreed ? std::clamp<size_t>(2 * stretches, 1, seat->is_whole() ? kStretchesOfAComparison : kMaxStretches) : 0;
+    const Duration rest = rest_after_reading(*seat, held.bytes);
 
     if (reply->has_resume()) {
       cursor = cursor_at(reply->resume());
@@ -156,6 +170,9 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
       cursor = *until;
     } else if (!reply->differs()) {
       co_return DiskRead{answering, reply->intact()};
+    }
+    if (rest > 0s) {
+      co_await Sleep(context_.clock(), rest);
     }
     // Syncing as we go keeps the store's memory, and the next writer's sync, small.
     if (unsynced_bytes >= kBytesBetweenSyncs) {

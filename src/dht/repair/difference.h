@@ -40,17 +40,21 @@ class Difference {
     std::vector<uint64_t> hashes;
     // Where the next one begins, unless there is nothing more.
     std::optional<Cursor> next;
+    size_t bytes = 0;
   };
   struct Digest {
     uint64_t sum = 0;
     std::optional<Cursor> next;
+    size_t bytes = 0;
   };
 
   // As much as can be read without keeping searches waiting. `until` is exclusive.
   Stretch read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until);
   Task<Digest> digest(Range range, Cursor from, std::optional<Cursor> until, size_t stretches);
-  // Says what this peer holds from `cursor` on, and returns where that ends.
-  Task<std::optional<Cursor>> describe(Range range, Cursor cursor, size_t stretches, wire::DifferenceRequest& request);
+  // Says what this peer holds from `cursor` on, and returns where that ends and how much was read.
+  Task<Digest> describe(Range range, Cursor cursor, size_t stretches, wire::DifferenceRequest& request);
+  // How long to rest after reading that much of this peer's own copy. The source reads as much, so this paces both.
+  Duration rest_after_reading(const Seat& seat, size_t bytes);
   Task<wire::DifferenceReply> answer(wire::DifferenceRequest request);
   wire::Verdict may_supply(const wire::DifferenceRequest& request) const;
   void find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply);
@@ -60,6 +64,8 @@ class Difference {
   uint64_t bytes_received_ = 0;
   // When what has been supplied so far fits within the repair rate.
   Time paid_until_{};
+  // The same for what pulls have read here.
+  Time read_until_{};
   TaskScope tasks_;
 };
 

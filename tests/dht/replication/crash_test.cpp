@@ -196,6 +196,27 @@ TEST(Crashes, AFillEndsAlthoughOneOfItsSourcesCannotBeReached) {
   EXPECT_TRUE(network.world.run_until([&] { return filler.stores(Key{399}); }, 60s));
 }
 
+TEST(Crashes, ComparingCopiesIsPacedUnlessTheRangeWaitsForIt) {
+  TestNetwork network(4);
+  for (uint64_t key = 0; key < 400; ++key) {
+    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(50'000, '.')));
+  }
+  const auto restart = [](TestPeer* peer) {
+    peer->kill();
+    peer->options.repair_bytes_per_second = 1'000'000;
+    peer->start();
+  };
+  const Time began = network.world.now();
+  restart(&network.peers[1]);
+  network.settle();
+  EXPECT_GT(network.world.now() - began, 10s);
+
+  std::ranges::for_each(network.live(), restart);
+  EXPECT_TRUE(network.world.run_until([&] { return network.peers[0].dht().status().ready; }, 10s));
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Crashes, ARestartCopiesOnlyTheDifference) {
   TestNetwork network(4);
   network.put_many(2000, 1000);
