@@ -5,8 +5,9 @@ PYTHONPATH=scripts python3 bench/one_peer.py [PEER_OPTION ...]
 
 import sys
 
-from local_network import running_network
 from tail import PEAK_COMPLETE_SHARE, PEAK_P99_MS, p99
+
+from local_network import running_network
 
 PEERS = 3
 IMAGES = 3000
