@@ -27,6 +27,10 @@ class MappedFile {
  public:
   virtual ~MappedFile() = default;
   virtual std::string_view bytes() const = 0;
+  // From now on, touching a byte that is not cached reads one page from the disk, and not megabytes around it.
+  virtual void expect_scattered_reads() const = 0;
+  // Starts to read what is not cached of `part`, which lies within `bytes`.
+  virtual void read_ahead(std::string_view part) const = 0;
 };
 
 // One peer's flat data folder. What it returns may be damaged, out of date or missing.

@@ -1,3 +1,8 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -92,6 +97,41 @@ TEST_F(RealProcess, MappingOutlivesItsFile) {
   EXPECT_EQ(runtime().disk.map("list")->bytes(), "");
   runtime().disk.remove("list");
   EXPECT_EQ(mapping->bytes(), "kept");
+}
+
+size_t cached_pages(std::string_view mapped) {
+  std::vector<unsigned char> cached(mapped.size() / getpagesize());
+  EXPECT_EQ(mincore(const_cast<char*>(mapped.data()), mapped.size(), cached.data()), 0);
+  return std::ranges::count_if(cached, [](unsigned char flags) { return (flags & 1) != 0; });
+}
+
+TEST_F(RealProcess, ScatteredReadFetchesOnePageAndReadAheadTheWholePart) {
+  constexpr size_t kBytes = size_t{32} << 20;
+  ASSERT_TRUE(wait(runtime().disk.replace("list", std::string(kBytes, 'x'))));
+  const int file = open((folder / "data/list").c_str(), O_RDONLY);
+  ASSERT_GE(file, 0);
+  posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+  close(file);
+  const auto mapping = runtime().disk.map("list");
+  const std::string_view bytes = mapping->bytes();
+  if (cached_pages(bytes) > 0) {
+    GTEST_SKIP() << "this file system keeps its files in memory";
+  }
+  mapping->expect_scattered_reads();
+  EXPECT_EQ(bytes[kBytes / 2], 'x');
+  EXPECT_EQ(cached_pages(bytes), 1);
+
+  mapping->read_ahead(bytes.substr(1, (kBytes / 2) - 1));
+  const auto disk_waits = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_majflt;
+  };
+  const auto waits_before = disk_waits();
+  EXPECT_EQ(bytes.substr(0, kBytes / 2).find('y'), std::string_view::npos);
+  // Without reading ahead, each of 4,096 pages would be one.
+  EXPECT_LT(disk_waits() - waits_before, 100);
+  EXPECT_EQ(cached_pages(bytes.substr(kBytes / 2)), 1);
 }
 
 TEST_F(RealProcess, NamesAMappedFileThatCannotBeRead) {

@@ -128,6 +128,7 @@ Task<std::shared_ptr<const CellTree>> FileWriter::write_tree(std::vector<std::sh
   const uint64_t seed = runtime_.random();
   const std::shared_ptr<const StoredFile> file = co_await write(
       files_.take_number(), FileKind::cells, 0, [segments = std::move(segments), length, seed](std::string& out) {
+        std::ranges::for_each(segments, &Segment::read_ahead);
         out = train_tree(sample_of(segments, tree_sample_size(length)), length, seed).bytes();
         return Progress::done;
       });

@@ -1,12 +1,16 @@
 #include "index/store/row_cursor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace mosaic::index {
 namespace {
 
 // The processor's own prefetcher cannot follow so many streams at once.
 constexpr uint32_t kRowsAhead = 12;
+// A stream asks the disk for more once it has gone this far, and again whenever it has gone as far again as before.
+constexpr uint32_t kRowsBeforeReadAhead = 32;
+constexpr uint32_t kMostRowsBetweenReadAheads = 2048;
 
 }  // namespace
 
@@ -42,6 +46,10 @@ bool RowCursor::step(Stream& stream) {
   while (stream.next_rank < count) {
     const uint32_t rank = stream.next_rank++;
     stream.place = place_at(rank);
+    if (++stream.steps >= kRowsBeforeReadAhead &&
+        (std::has_single_bit(stream.steps) || stream.steps % kMostRowsBetweenReadAheads == 0)) {
+      source.run->read_rows_ahead(stream.place, 2 * std::min(stream.steps, kMostRowsBetweenReadAheads));
+    }
     source.run->prefetch_row(place_at(std::min(rank + kRowsAhead, count - 1)));
     if (source.superseded->contains(stream.place)) {
       continue;

@@ -36,6 +36,7 @@ class RowCursor {
     Place place;
     uint32_t next_rank = 0;
     uint32_t source = 0;
+    uint32_t steps = 0;
   };
 
   // False at the stream's end.

@@ -58,6 +58,10 @@ class Run {
   // At least as many as the rows have distinct images.
   virtual uint32_t image_count() const = 0;
 
+  // These start to fetch from the disk what is about to be read: the whole run, or those of `count` rows that exist.
+  virtual void read_ahead() const {}
+  virtual void read_rows_ahead(Place /*first*/, uint32_t /*count*/) const {}
+
   // Whether every posting is in a cell yet. Only then may the cells be read.
   virtual bool has_cells() const { return true; }
   virtual void prefetch_cell(Cell cell) const = 0;

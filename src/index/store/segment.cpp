@@ -70,6 +70,17 @@ Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const Seg
 
 uint64_t Segment::stored_bytes() const { return Layout(trailer_).end; }
 
+void Segment::read_ahead() const {
+  file_->mapping->read_ahead(file_->body.substr(end_ - stored_bytes(), stored_bytes()));
+}
+
+void Segment::read_rows_ahead(Place first, uint32_t count) const {
+  if (const uint32_t rows = row_count(first.kind()); first.index() < rows) {
+    file_->mapping->read_ahead({reinterpret_cast<const char*>(&unchecked_row(first)),
+                                std::min(count, rows - first.index()) * row_bytes(first.kind())});
+  }
+}
+
 bool Segment::may_hold(HashedImage image) const {
   const uint64_t hash = image.hash;
   const FilterBlock& block = filter_[FilterBlock::block_of(hash, filter_.size())];
@@ -97,6 +108,9 @@ std::optional<Place> Segment::find(PostingId id) const {
 }
 
 std::span<const Place> Segment::overriding_rows() const {
+  if (!overriding_.empty()) {
+    file_->mapping->read_ahead(bytes_of_all(overriding_));
+  }
   if (static_cast<uint32_t>(hash64(bytes_of_all(overriding_))) != trailer_.overriding_checksum) {
     mark_damaged();
     return {};
@@ -137,6 +151,7 @@ void Segment::verify_cells() const {
 }
 
 void Segment::verify() const {
+  read_ahead();
   for (const RowKind kind : kRowKinds) {
     for (uint32_t index = 0; index < row_count(kind); ++index) {
       row({kind, index});

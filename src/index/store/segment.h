@@ -30,6 +30,8 @@ class Segment final : public Run {
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> /*known*/) const override { return nullptr; }
   std::span<const Place> overriding_rows() const override;
   uint32_t image_count() const override { return trailer_.image_count; }
+  void read_ahead() const override;
+  void read_rows_ahead(Place first, uint32_t count) const override;
   void prefetch_cell(Cell cell) const override { __builtin_prefetch(&cell_table_[cell]); }
   CellContents cell(Cell cell) const override;
   void check_cell(Cell cell, uint64_t sum) const override;

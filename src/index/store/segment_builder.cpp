@@ -48,6 +48,7 @@ SegmentBuilder::SegmentBuilder(const MergePlan& plan, FileNumber file)
       filter_((image_count_of(plan) / FilterBlock::kImages) + 1) {
   for (const MergePlan::Input& planned : plan.inputs) {
     const Run& run = *planned.run;
+    run.read_ahead();
     Input& input = inputs_.emplace_back();
     input.order = run.order(nullptr);
     for (const Place place : run.overriding_rows()) {

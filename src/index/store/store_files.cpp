@@ -44,6 +44,9 @@ StoreFiles::StoreFiles(Disk& disk, const StoreOptions& options) : disk_(disk), o
       continue;
     }
     const std::shared_ptr<const MappedFile> mapping = disk_.map(name);
+    if (mapping) {
+      mapping->expect_scattered_reads();
+    }
     const std::string_view bytes = mapping ? mapping->bytes() : std::string_view();
     if (const uint32_t version = format_version_of(bytes).value_or(0); version > kStoreFormatVersion) {
       throw std::runtime_error(
@@ -86,6 +89,9 @@ std::shared_ptr<const StoredFile> StoreFiles::open(FileNumber number, FileKind k
   const std::shared_ptr<const MappedFile> mapping = disk_.map(name_of(number, kind));
   if (!mapping || mapping->bytes().size() < kFileHeaderBytes) {
     return nullptr;
+  }
+  if (kind == FileKind::postings || kind == FileKind::values) {
+    mapping->expect_scattered_reads();
   }
   auto opened =
       std::make_shared<const StoredFile>(StoredFile{number, mapping, mapping->bytes().substr(kFileHeaderBytes)});

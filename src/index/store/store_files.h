@@ -22,7 +22,8 @@ using FileNumber = uint32_t;
 
 std::string file_header(uint32_t format_version);
 
-// A finished file. It stays on the disk while anyone holds this.
+// A finished file. It stays on the disk while anyone holds this. Postings and values may far exceed memory, so
+// whoever reads more than a page of them asks the mapping to read ahead.
 struct StoredFile {
   FileNumber number = 0;
   std::shared_ptr<const MappedFile> mapping;

@@ -7,6 +7,8 @@ namespace {
 
 // A draft that passes this size reserves all it expects to need, since growing would copy it on the peer's thread.
 constexpr size_t kSmallDraftBytes = size_t{64} * 1024;
+// A longer value is fetched from the disk in one request, and not page by page.
+constexpr size_t kLongValueBytes = 8192;
 // A key, a version, and the sizes in a dht::Batch, whose value here is the size of the entry's own.
 constexpr size_t kDirectoryEntryBytes = 8 + 8 + 4 + 4;
 
@@ -38,7 +40,9 @@ uint64_t ValueFile::entry_bytes(size_t name_size, size_t value_size) {
 bool ValueFile::read_directory(const StoredFile& file, const DirectoryVisitor& visit) {
   const size_t end = file.body.size() - std::min(file.body.size(), sizeof(uint32_t));
   const size_t size = std::min<size_t>(ByteReader(file.body.substr(end)).read<uint32_t>(), end);
-  const std::optional<std::string_view> bytes = unseal(file.body.substr(end - size, size), file.number);
+  const std::string_view directory = file.body.substr(end - size, size);
+  file.mapping->read_ahead(directory);
+  const std::optional<std::string_view> bytes = unseal(directory, file.number);
   if (!bytes) {
     return false;
   }
@@ -56,6 +60,7 @@ bool ValueFile::read_directory(const StoredFile& file, const DirectoryVisitor& v
 }
 
 bool ValueFile::is_intact(const StoredFile& file) {
+  file.mapping->read_ahead(file.body);
   bool values_intact = true;
   const bool directory_intact = read_directory(file, [&](const dht::Entry& entry, ValueExtent extent) {
     values_intact = values_intact && read_value(file.body, entry.key, entry.version, extent);
@@ -76,6 +81,9 @@ ValueExtent ValueFile::add(const dht::Entry& entry) {
 }
 
 std::optional<std::string_view> ValueFile::read(dht::Key key, dht::Version version, ValueExtent extent) const {
+  if (stored_ && extent.size > kLongValueBytes) {
+    stored_->mapping->read_ahead(stored_->body.substr(extent.offset, extent.size));
+  }
   return read_value(stored_ ? stored_->body : draft_->values, key, version, extent);
 }
 

@@ -142,6 +142,17 @@ class Mapping final : public MappedFile {
   }
 
   std::string_view bytes() const override { return {static_cast<const char*>(start_), size_}; }
+  void expect_scattered_reads() const override { madvise(start_, size_, MADV_RANDOM); }
+
+  void read_ahead(std::string_view part) const override {
+    // Linux cuts a request down to the disk's read-ahead size, which is seldom less than this.
+    constexpr size_t kMostAtOnce = size_t{128} * 1024;
+    const size_t first = part.data() - bytes().data();
+    const size_t end = first + part.size();
+    for (size_t at = first - (first % getpagesize()); at < end; at += kMostAtOnce) {
+      madvise(static_cast<char*>(start_) + at, std::min(kMostAtOnce, end - at), MADV_WILLNEED);
+    }
+  }
 
  private:
   void* start_;

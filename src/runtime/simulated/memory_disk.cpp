@@ -12,6 +12,8 @@ class Mapping final : public MappedFile {
  public:
   explicit Mapping(std::shared_ptr<const std::string> bytes) : bytes_(std::move(bytes)) {}
   std::string_view bytes() const override { return *bytes_; }
+  void expect_scattered_reads() const override {}
+  void read_ahead(std::string_view /*part*/) const override {}
 
  private:
   std::shared_ptr<const std::string> bytes_;
