@@ -164,6 +164,7 @@ std::vector<Query> read_queries(const Settings& settings, const vision::Centres&
 void search(DiskStore& store, std::vector<Query> queries, int effort, size_t lookups_per_call) {
   const StoreTotals before = store.totals();
   std::vector<Nearest> answers(vision::kMaxDescriptors);
+  const double began = microseconds(CLOCK_MONOTONIC);
   double time = 0;
   double true_hits = 0;
   double found = 0;
@@ -189,9 +190,11 @@ void search(DiskStore& store, std::vector<Query> queries, int effort, size_t loo
   }
   const auto lookups = static_cast<double>(store.totals().lookups - before.lookups);
   fmt::print(
-      "effort {:2}: {:.2f} us a lookup, {:5.0f} signatures, original first in {:.4f} of lookups, recall {:.3f}\n",
-      effort, time / lookups, static_cast<double>(store.totals().postings_scanned - before.postings_scanned) / lookups,
-      true_hits / lookups, found / static_cast<double>(queries.size()));
+      "effort {:2}: {:.2f} us a lookup ({:.0f} with waits for the disk), {:5.0f} signatures, "
+      "original first in {:.4f} of lookups, recall {:.3f}\n",
+      effort, time / lookups, (microseconds(CLOCK_MONOTONIC) - began) / lookups,
+      static_cast<double>(store.totals().postings_scanned - before.postings_scanned) / lookups, true_hits / lookups,
+      found / static_cast<double>(queries.size()));
 }
 
 Task<> measure(real::Process& process, const Settings& settings) {
