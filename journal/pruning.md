@@ -77,6 +77,10 @@ there the choice is no better than chance: its hard edits score 0.93 with 80 loo
 Once the order is good, the descriptors after the first 64 add little, and depth buys more than breadth for the same
 scanning. Depth also costs no messages. [search-cost.md](search-cost.md) settles the default on the real store.
 
+On the real store the likeliest quarter of the descriptors scans at effort 12, the next at 8 and the rest at 6. For the
+same modelled time as effort 8 throughout, recall on set 1 was 0.963, 0.968 and 0.976 with 40, 48 and 80 descriptors,
+against 0.959, 0.964 and 0.974.
+
 ## A second word near a border
 
 Recall, and in brackets the mean lookups. The margin is in sixteenths of a code's step.

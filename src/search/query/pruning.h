@@ -32,9 +32,9 @@ struct PlacedDescriptor {
   Words words;
 };
 
-// The descriptors and words likeliest to find an original from its edited copy, without repeats and, if the query has
-// enough others, without stop words. An unedited descriptor is certain to be found if it is among the first 16, or if
-// the budget is exhaustive.
+// The descriptors and words likeliest to find an original from its edited copy, likeliest first. Repeats are left out,
+// and so are stop words if the query has enough others. An unedited descriptor is certain to be found if it is among
+// the first 16, or if the budget is exhaustive.
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
                                                  const index::Vocabulary& vocabulary);
 

@@ -1,6 +1,7 @@
 #include "search/query/search_run.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "search/records/record_reader.h"
@@ -12,7 +13,8 @@ namespace {
 constexpr int kRoundSharePercent = 70;
 
 constexpr uint8_t kFirstHits = 4;
-constexpr uint8_t kEffort = 8;
+// For each quarter of the descriptors, likeliest first: a deeper scan pays where there is most to find.
+constexpr std::array<uint8_t, 4> kEfforts{12, 8, 6, 6};
 constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
@@ -103,12 +105,13 @@ Task<> SearchRun::run(Round round, Time deadline) {
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
     found.wanted_hits = found.wanted_hits == 0 ? kFirstHits : shortlist_.widened_hits(found);
+    const uint8_t effort = options_.exhaustive ? kExhaustiveEffort : kEfforts[i * kEfforts.size() / findings_.size()];
     for (const index::Word word : asked_[i].words) {
       owners.push_back(i);
       lookups->add({.word = word,
                     .code = query_.body.codes[found.descriptor],
                     .wanted_hits = found.wanted_hits,
-                    .effort = options_.exhaustive ? kExhaustiveEffort : kEffort});
+                    .effort = effort});
     }
   }
   co_await session.finish();
