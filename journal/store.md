@@ -44,6 +44,8 @@ their own checksums.
 
 ## What a write costs
 
+This is 0.1.0. [publish-cost.md](publish-cost.md) goes on from here, and [peer-memory.md](peer-memory.md) from the next part.
+
 `store_bench`, 8 million postings in 16 lists, with records, syncs and all merges until the store comes to rest:
 
 | step | µs a posting | on the peer's thread | private MiB, most | segments when writing ends |
