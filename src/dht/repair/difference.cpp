@@ -162,7 +162,8 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
     const bool agreed = !reply->differs() && entries->empty();
     stretches =
         agreed ? std::clamp<size_t>(2 * stretches, 1, seat->is_whole() ? kStretchesOfAComparison : kMaxStretches) : 0;
-    const Duration rest = rest_after_reading(*seat, held.bytes);
+    // The source paces a full page, and the rest of the stretch is then described again.
+    const Duration rest = rest_after_reading(*seat, reply->has_resume() ? 0 : held.bytes);
 
     if (reply->has_resume()) {
       cursor = cursor_at(reply->resume());

@@ -6,6 +6,8 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
+// The first try fails harmlessly if a source has yet to hear of the epoch.
+constexpr int kTriesWithAllSources = 2;
 // After the loss of a machine, hundreds of fills would start on each of the others just as stalled writes resume.
 constexpr Duration kSpreadRepairsOver = 12s;
 constexpr Duration kRoutineComparison = 6h;
@@ -57,7 +59,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   Difference::Cursor cursor{range.first, {}};
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
-  bool has_tried = false;
+  int tries = 0;
   while (const Seat* seat = filling(range, admitted)) {
     const Config config = seat->config;
     std::vector<PeerInfo> sources = config.peers(Role::serving);
@@ -70,7 +72,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
     } else {
       std::ranges::shuffle(sources, context_.runtime.random);
       // One that cannot be reached spoils every pull that it is part of, so later tries make do with fewer.
-      sources.resize(std::exchange(has_tried, true) ? 1 + context_.runtime.random.below(sources.size())
+      sources.resize(++tries > kTriesWithAllSources ? 1 + context_.runtime.random.below(sources.size())
                                                     : sources.size());
       std::vector<transport::Contact> contacts;
       std::ranges::transform(sources, std::back_inserter(contacts), &PeerInfo::contact);

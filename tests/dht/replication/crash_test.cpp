@@ -217,6 +217,20 @@ TEST(Crashes, ComparingCopiesIsPacedUnlessTheRangeWaitsForIt) {
   network.expect_nothing_lost();
 }
 
+TEST(Crashes, WhatAFillerHoldsAheadOfItsCursorDoesNotSlowItDown) {
+  TestNetwork network(4);
+  for (uint64_t key = 0; key < 400; ++key) {
+    ASSERT_TRUE(network.put(network.peers[0], Key{key}, std::string(50'000, '.')));
+  }
+  TestPeer& filler = network.peers[1];
+  filler.kill();
+  std::erase_if(filler.disk.entries, [](const auto& entry) { return entry.first.first < Key{380}; });
+  filler.options.repair_bytes_per_second = 1'000'000;
+  filler.start();
+  network.settle(15s);
+  EXPECT_TRUE(filler.stores(Key{379}));
+}
+
 TEST(Crashes, ARestartCopiesOnlyTheDifference) {
   TestNetwork network(4);
   network.put_many(2000, 1000);
