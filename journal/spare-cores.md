@@ -33,7 +33,7 @@ In the simulator a job runs at one moment and is reported at a later one, up to 
 
 ## When to hand over
 
-By the thread's processor time over the last few milliseconds. Wall time would call a peer busy that is only waiting for a
+By the thread's processor time over the recent past. Wall time would call a peer busy that is only waiting for a
 shared core, which is when more threads do harm.
 
 We expected every hand-over to help the tail while cores are idle. **It does not.** 16 peers on a 32-core virtual machine,
@@ -47,8 +47,10 @@ We expected every hand-over to help the tail while cores are idle. **It does not
 | always | 3.49 | 11.8 | 5.17 |
 
 A job is 100 to 300 µs, and waking a halted virtual core twice costs about as much as the queue that it avoids. At 2,800
-searches a second and more, that machine had no idle cores left, and helpers were no gain either. So the threshold is 70%:
-spare cores raise the rate at which one peer saturates, and do nothing below it.
+searches a second and more, that machine had no idle cores left, and helpers were no gain either. So we set the threshold to 70%.
+A trace then showed helpers, woken for a burst, preempting the very thread that they were to relieve. The busy share now has a
+half-life of 20 ms instead of 3 to 5, and helpers no longer ask for short time slices. Spare cores raise the rate at which
+one peer saturates, and do nothing below it.
 
 ## Results
 
@@ -61,3 +63,11 @@ Searches alone on four peers, 6,000 images, the same machine, one run of 2 s eac
 | 6,500/s | 53%, 202 ms | 97%, 31 ms |
 
 A search then takes 1.5 ms of CPU instead of 1.1. Two thirds of it is on the helpers, so three times the rate is the limit.
+
+As built, `bench/one_peer.py` on six cores that the generator and other jobs shared, two runs each:
+
+| | peak of one peer, searches a second |
+| --- | --- |
+| `2569852` | 1,008, 1,210 |
+| `--max-cores 1` | 1,210, 840 |
+| default | 3,010, 1,742 |

@@ -71,7 +71,8 @@ side on the same cores, and each figure is the CPU for a datagram of a search, a
 
 We had expected a better allocator to save most of `malloc`'s 10%. The misses only moved to whoever touched the memory next.
 What we kept is small: a search's messages leave in one `sendmmsg`, and a reply of one datagram to a search is not stored for
-resending. The cost falls only with the number of peers woken.
+resending. **Together they saved nothing that we could measure**: 53.2 µs a datagram against 53.5. The cost falls only with the
+number of peers woken.
 
 ## Replay protection without a handshake
 
