@@ -14,7 +14,7 @@ from .record import read_record
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
 
-LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16))  # peers, machines
+LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
 
 
 def _parse() -> argparse.Namespace:
@@ -25,7 +25,7 @@ def _parse() -> argparse.Namespace:
     run.add_argument("--machines", type=int, help="3 or more (default: one a peer)")
     run.add_argument("--faults", nargs="+", default=[], help="names from faults.py (default: all)")
     run.add_argument("--partitions", action="store_true", help="give each machine a network namespace; needs root")
-    long = commands.add_parser("long", help="`run --partitions` on 3, 5, 12 and 32 peers at once")
+    long = commands.add_parser("long", help="`run --partitions` on 3, 5, 12, 32 and 104 peers at once")
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)

@@ -39,10 +39,6 @@ def _complete_searches(record: Record) -> list[Call]:
     return [call for call in _answered(record, "search") if not call.answer["partial"]]
 
 
-def _is_by_name(call: Call) -> bool:
-    return call.request.startswith("DELETE /v1/listings")
-
-
 def _ids(search: Call) -> list[str]:
     return [result["id"] for result in search.answer["results"]]
 
@@ -66,6 +62,14 @@ def saved_on_three(record: Record, listings: Listings) -> Verdicts:
             needed = SAVED_COPIES - sum(s.peers for s in strikes if s.end > since and s.start < audit.end)
             kept = audit.answer["postings"] == audit.descriptors and audit.answer["min_copies"] >= needed
             yield _verdict(audit, kept, f"needs {audit.descriptors} postings on {needed} peers")
+    yield from _silent_holders_are_not_missing(record, listings)
+
+
+def _silent_holders_are_not_missing(record: Record, listings: Listings) -> Verdicts:
+    for spell in record.events_of("silence"):
+        for audit in _answered(record, "audit"):
+            if spell.start < audit.start and audit.end < spell.end and listings.must_exist(audit.image, audit):
+                yield _verdict(audit, audit.answer["min_copies"] >= SAVED_COPIES, "counts silent holders as missing")
 
 
 def saved_only_with_three(record: Record, _: Listings) -> Verdicts:
@@ -143,15 +147,17 @@ def removals_count_right(record: Record, listings: Listings) -> Verdicts:
         if call.status not in (200, 404):
             continue
         counts = call.answer if call.status == 200 else {"removed": 0}
-        allowed = listings.allowed(call.image, call)
-        own = {key for key in allowed if key[0] == call.publisher and call.name in ("", key[1])}
-        counted = {"removed": own}
-        if not _is_by_name(call):
-            counted["other_listings"] = allowed.keys() - own
-        for field, keys in counted.items():
-            least = sum(None not in allowed[key] for key in keys)
+        if call.removes_by_name:
+            counted = {"removed": listings.allowed_under((call.publisher, call.name), call)}
+        else:
+            allowed = listings.allowed(call.image, call)
+            own = {key for key in allowed if key[0] == call.publisher and call.name in ("", key[1])}
+            counted = {"removed": [allowed[key] for key in own]}
+            counted["other_listings"] = [allowed[key] for key in allowed.keys() - own]
+        for field, registers in counted.items():
+            least = sum(None not in titles for titles in registers)
             # A write that overlaps this removal may add a listing back before the rest are counted.
-            most = sum(bool(allowed[key] - {None}) for key in (keys if field == "removed" else allowed))
+            most = sum(bool(titles - {None}) for titles in (registers if field == "removed" else allowed.values()))
             yield _verdict(call, least <= counts.get(field, -1) <= most, f"{field} should be from {least} to {most}")
 
 
@@ -190,7 +196,8 @@ def searches_account_for_words(record: Record, _: Listings) -> Verdicts:
 def refusals_are_explicit(record: Record, _: Listings) -> Verdicts:
     for call in record.calls:
         if call.status > 0 and (call.status != 200 or not call.authorized):
-            codes = {503: "busy"} | ({404: "not_found"} if call.kind in ("get", "audit") or _is_by_name(call) else {})
+            may_miss = call.kind in ("get", "audit") or call.removes_by_name
+            codes = {503: "busy"} | ({404: "not_found"} if may_miss else {})
             code = (codes if call.authorized else {401: "unauthorized"}).get(call.status)
             explained = (
                 isinstance(call.answer, dict) and call.answer.get("error") == code and call.answer.get("message")

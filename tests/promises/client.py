@@ -60,11 +60,10 @@ class Client:
         call = replace(self._about("remove", at, number), name=name, authorized=authorized)
         return self._send(call, "DELETE", f"/v1/images/{call.image}", query | ({"name": name} if name else {}))
 
-    def remove_by_name(self, at: Endpoint, number: int, name: str) -> Call:
-        """Requires that no other image ever has a listing of this name."""
-        return self._send(
-            replace(self._about("remove", at, number), name=name), "DELETE", "/v1/listings", {"name": name}
-        )
+    def remove_by_name(self, at: Endpoint, number: int, name: str, **query: Any) -> Call:
+        """`number` is one of the images that may have this name."""
+        call = replace(self._about("remove", at, number), name=name)
+        return self._send(call, "DELETE", "/v1/listings", {"name": name, **query})
 
     def search(self, at: Endpoint, number: int, one_changed: bool = False, **query: Any) -> Call:
         twin = twin_of(number)
@@ -76,9 +75,9 @@ class Client:
         call = self._about("get", at, number)
         return self._send(call, "GET", f"/v1/images/{call.image}", {})
 
-    def audit(self, at: Endpoint, number: int) -> Call:
+    def audit(self, at: Endpoint, number: int, **query: Any) -> Call:
         call = self._about("audit", at, number)
-        return self._send(call, "GET", f"/v1/images/{call.image}/audit", {})
+        return self._send(call, "GET", f"/v1/images/{call.image}/audit", query)
 
     def status(self, at: Endpoint) -> Call:
         call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {}, None, 5)
@@ -88,14 +87,12 @@ class Client:
         self.recorder.add(call)
         return call
 
-    def members_of_ranges(self, at: Endpoint) -> set[str] | None:
-        """The addresses that hold or vote in this peer's ranges. The long answer is not recorded."""
+    def ranges(self, at: Endpoint) -> list[Any] | None:
+        """This peer's views of its ranges. The long answer is not recorded."""
         call = self._exchange(
             Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {"detail": "true"}, None, 5
         )
-        if call.status != 200:
-            return None
-        return {peer for r in call.answer["ranges"] for peer in r["serving"] + r["filling"] + r["witnesses"]}
+        return list(call.answer["ranges"]) if call.status == 200 else None
 
     def catalogue(self, at: Endpoint) -> Call:
         """Reads all the pages, and records them as one call."""

@@ -11,12 +11,13 @@ from contextlib import contextmanager
 
 from .client import Endpoint
 from .hosts import Namespaces
-from .observer import Observer
+from .observer import COPIES, Observer
 from .processes import Process, Processes
 from .record import Event
 from .workload import Workload
 
 LEASE_S = 3.0
+BLINK_S = 1.2
 SMALLEST_NETWORK = 3
 
 
@@ -31,7 +32,9 @@ class Faults:
     def menu(self) -> list[Callable[[], None]]:
         menu = [
             self.kill_two,
+            self.kill_holders,
             self.pause,
+            self.blink,
             self.old_folders,
             self.empty_folders,
             self.damaged_files,
@@ -39,6 +42,7 @@ class Faults:
             self.kill_all_but_two,
             self.kill_for_good,
             self.join_and_leave,
+            self.leave_at_once,
             self.overload,
             self.flurry,
             self.lose_machine,
@@ -55,14 +59,31 @@ class Faults:
         return bool(dead)
 
     def kill_two(self) -> None:
-        victims = self._some(2)
-        self._kill("kill", victims)
-        self._expect_service_without(victims)
+        self._kill_for_a_while(self._partners(2))
+
+    def kill_holders(self) -> None:
+        """As many holders of one range as it must work through, and then all four."""
+        self._kill_for_a_while(self._partners(self._crashes_tolerated()))
+        self._observer.expect_recovery()
+        victims = self._partners(min(COPIES, len(self._network.peers)))
+        self._kill("kill every holder", victims)
         self._let_time_pass()
         self._restart(victims)
 
+    def blink(self) -> None:
+        """Half the peers fall silent, too briefly to lose a seat, while the others are asked for audits."""
+        victims = self._some((len(self._network.peers) + 1) // 2)
+        auditors = self._endpoints([peer for peer in self._network.peers if peer not in victims])[:2]
+        start = self._recorder.now()
+        self._signal("blink", victims, signal.SIGSTOP)
+        self._workload.audit_at(auditors, deadline_ms=300)
+        time.sleep(max(0, start + BLINK_S - self._recorder.now()))
+        for peer in victims:
+            peer.signal(signal.SIGCONT)
+        self._recorder.add(Event("silence", start, start + BLINK_S))
+
     def pause(self) -> None:
-        victims = self._some(self._chance.choice([1, 2]))
+        victims = self._partners(self._chance.choice([1, 2]))
         self._signal("pause", victims, signal.SIGSTOP)
         time.sleep(LEASE_S * self._chance.uniform(1.2, 4))
         # These wait in the sockets, and are the first thing that a peer sees on waking with a lapsed lease.
@@ -72,7 +93,7 @@ class Faults:
             peer.signal(signal.SIGCONT)
 
     def old_folders(self) -> None:
-        victims = self._some(self._bad_disks_allowed())
+        victims = self._partners(self._bad_disks_allowed())
         for peer in victims:
             if not peer.old_copy.exists():
                 self._signal("pause for a copy", [peer], signal.SIGSTOP)
@@ -82,13 +103,13 @@ class Faults:
         self._restart_after("old folder", victims, Process.restore_old_copy)
 
     def empty_folders(self) -> None:
-        self._restart_after("empty folder", self._some(self._bad_disks_allowed()), Process.empty_folder)
+        self._restart_after("empty folder", self._partners(self._bad_disks_allowed()), Process.empty_folder)
 
     def damaged_files(self) -> None:
         def damage(peer: Process) -> None:
             self._recorder.mark("strike", what=peer.damage_files(self._chance))
 
-        self._restart_after("damaged files", self._some(self._bad_disks_allowed()), damage)
+        self._restart_after("damaged files", self._partners(self._bad_disks_allowed()), damage)
 
     def kill_all(self) -> None:
         """The page cache survives this, so some disks go back in time instead, as many as are allowed."""
@@ -113,7 +134,7 @@ class Faults:
         self._restart(victims)
 
     def kill_for_good(self) -> None:
-        victims = self._some(min(2, self._crashes_tolerated()))
+        victims = self._partners(min(2, self._crashes_tolerated()))
         self._kill("kill for good", victims)
         self._expect_service_without(victims)
         newcomers = [self._network.join_in_place_of(peer) for peer in victims]
@@ -152,19 +173,31 @@ class Faults:
         wait(calls)
 
     def join_and_leave(self) -> None:
-        (leaver,) = self._some(1)
+        (leaver,) = self._partners(1)
         if len(self._network.peers) == SMALLEST_NETWORK:
             refused = self._network.command(leaver, "leave").returncode != 0
             self._recorder.mark("expectation", what="the third peer may not leave", met=refused)
         newcomer = self._network.join_in_place_of(leaver)
-        if not self._observer.admit([newcomer.address]):
-            return
-        with self._strike(f"{newcomer.name} has joined, {leaver.name} leaves", 0):
+        if self._observer.admit([newcomer.address]):
+            self._leave(leaver)
+
+    def leave_at_once(self) -> None:
+        """A newcomer leaves just as ranges are recruiting it."""
+        for wait_s in (0, 0.5, 2):
+            newcomer = self._network.join_in_place_of(self._some(1)[0])
+            if self._observer.admit([newcomer.address]):
+                time.sleep(wait_s)
+                self._leave(newcomer)
+
+    def _leave(self, leaver: Process) -> None:
+        with self._strike(f"{leaver.name} leaves", 0):
             left = self._network.command(leaver, "leave")
             answer = " ".join(left.stdout.split())
             self._recorder.mark("expectation", what=f"leave succeeds: {answer}", met=left.returncode == 0)
             if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
                 self._forget([leaver])
+                time.sleep(LEASE_S / 3)
+                self._observer.expect_no_seat(leaver.address)
 
     def partition(self) -> None:
         few, many = self._two_sides()
@@ -213,6 +246,13 @@ class Faults:
     def _some(self, count: int) -> list[Process]:
         return self._chance.sample(self._network.peers, count)
 
+    def _partners(self, count: int) -> list[Process]:
+        """Holders of one range, as far as it has them. In a large network, peers drawn at random seldom share one."""
+        peers = self._some(len(self._network.peers))
+        views = self._observer.views_of_ranges()
+        holders = random.choice(views)["serving"] if views else []
+        return sorted(peers, key=lambda peer: peer.address not in holders)[:count]
+
     def _endpoints(self, peers: Sequence[Process]) -> list[Endpoint]:
         return [at for at in self._workload.endpoints if at.address in {peer.address for peer in peers}]
 
@@ -257,6 +297,12 @@ class Faults:
 
     def _kill(self, what: str, victims: Sequence[Process], number: signal.Signals = signal.SIGKILL) -> None:
         self._signal(f"{what} ({number.name})", victims, number)
+
+    def _kill_for_a_while(self, victims: Sequence[Process]) -> None:
+        self._kill("kill", victims)
+        self._expect_service_without(victims)
+        self._let_time_pass()
+        self._restart(victims)
 
     def _restart(self, victims: Sequence[Process]) -> None:
         for peer in victims:

@@ -3,6 +3,9 @@
 Each (image, publisher, name) is a register that holds a title or nothing. A read may see a write that began before the
 read ended, unless it was overridden: an acknowledged write began after it ended, and ended before the read began.
 That one rule covers acknowledged writes, and those that "may still take effect, but never override a later one".
+
+A removal by name, and a publish that replaces, also write nothing to that name's registers in all other images. A 404
+to a removal by name writes nothing at all, but rules out the publishes that ended before it.
 """
 
 from __future__ import annotations
@@ -22,19 +25,17 @@ Allowed = dict[Key, set[str | None]]  # None stands for no listing.
 @dataclass(frozen=True)
 class _Write:
     call: Call
+    title: str | None
 
     @property
     def end(self) -> float:
         """A write that got no answer counts as still running. Only a lost machine may leave one."""
         return math.inf if self.call.status == ABANDONED else self.call.end
 
-    @property
-    def title(self) -> str | None:
-        return self.call.title if self.call.kind == "publish" else None
-
 
 class _Register:
-    def __init__(self, writes: list[_Write]) -> None:
+    def __init__(self, writes: list[_Write], misses: list[Call]) -> None:
+        self._misses = misses
         self._by_end = sorted(writes, key=lambda write: write.end)
         self._ends = [write.end for write in self._by_end]
         starts = (write.call.start if write.call.status == 200 else -math.inf for write in self._by_end)
@@ -43,27 +44,37 @@ class _Register:
     def allowed(self, read: Call) -> set[str | None]:
         horizon = self._latest_acknowledged_start[bisect.bisect_left(self._ends, read.start)]
         standing = self._by_end[bisect.bisect_left(self._ends, horizon) :]
-        titles = {write.title for write in standing if write.call.start <= read.end and write.call is not read}
+        missed = max((miss.start for miss in self._misses if miss.end < read.start), default=-math.inf)
+        titles = {
+            write.title
+            for write in standing
+            if write.call.start <= read.end and write.call is not read and (write.title is None or write.end >= missed)
+        }
         return titles | {None} if horizon == -math.inf else titles
 
 
 class Listings:
     def __init__(self, record: Record) -> None:
-        writes: dict[str, list[_Write]] = defaultdict(list)
+        by_image: dict[str, list[Call]] = defaultdict(list)
+        by_name: dict[Key, list[Call]] = defaultdict(list)
         for call in record.calls_of("publish", "remove"):
-            if call.authorized and call.status in (200, *UNDECIDED):
-                writes[call.image].append(_Write(call))
-        self._registers = {image: self._registers_of(its_writes) for image, its_writes in writes.items()}
-
-    @staticmethod
-    def _registers_of(writes: list[_Write]) -> dict[Key, _Register]:
-        keys = {(write.call.publisher, write.call.name) for write in writes if write.call.kind == "publish"}
-        return {
-            (publisher, name): _Register(
-                [w for w in writes if w.call.publisher == publisher and w.call.name in ("", name)]
-            )
-            for publisher, name in keys
-        }
+            if call.authorized and call.status in (200, 404, *UNDECIDED):
+                if not call.removes_by_name:
+                    by_image[call.image].append(call)
+                if call.removes_by_name or call.replaces:
+                    by_name[call.publisher, call.name].append(call)
+        self._registers: dict[str, dict[Key, _Register]] = {}
+        self._images_under: dict[Key, list[str]] = defaultdict(list)
+        for image, calls in by_image.items():
+            self._registers[image] = {}
+            for key in {(call.publisher, call.name) for call in calls if call.kind == "publish"}:
+                own = [call for call in calls if call.publisher == key[0] and call.name in ("", key[1])]
+                wide = [call for call in by_name[key] if call.removes_by_name or call.image != image]
+                writes = [_Write(call, call.title if call.kind == "publish" else None) for call in own]
+                writes += [_Write(call, None) for call in wide]
+                misses = [call for call in wide if call.status == 404]
+                self._registers[image][key] = _Register([w for w in writes if w.call.status != 404], misses)
+                self._images_under[key].append(image)
 
     @property
     def images(self) -> list[str]:
@@ -71,6 +82,10 @@ class Listings:
 
     def allowed(self, image: str, read: Call) -> Allowed:
         return {key: register.allowed(read) for key, register in self._registers.get(image, {}).items()}
+
+    def allowed_under(self, key: Key, read: Call) -> list[set[str | None]]:
+        """For each image that was ever published under this publisher and name."""
+        return [self._registers[image][key].allowed(read) for image in self._images_under[key]]
 
     def must_exist(self, image: str, read: Call) -> bool:
         return any(None not in titles for titles in self.allowed(image, read).values())

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from .client import Client, Endpoint
+from .ranges import members, seats_of, share_in_teams
 from .record import Call, Event
 from .workload import Workload, listing_names
 
@@ -68,10 +69,23 @@ class Observer:
 
     def expect_replaced(self, addresses: set[str]) -> None:
         def replaced_at(at: Endpoint) -> bool:
-            members = self._client.members_of_ranges(at)
-            return members is not None and not members & addresses
+            views = self._client.ranges(at)
+            return views is not None and not any(members(view) & addresses for view in views)
 
         self.expect("the dead are replaced in every range", lambda: all(map(replaced_at, self._workload.endpoints)))
+
+    def views_of_ranges(self) -> list[Any]:
+        return [view for at in self._workload.endpoints for view in self._client.ranges(at) or []]
+
+    def expect_no_seat(self, address: str) -> None:
+        """Looks once, since waiting would also pass a leaver that was only replaced as dead."""
+        views = self.views_of_ranges()
+        seats = seats_of(address, views)
+        what = " ".join(["the leaver has no seat", *sorted(seats)])
+        self._recorder.mark("expectation", what=what, met=bool(views) and not seats)
+
+    def expect_teams(self) -> None:
+        self.expect("most holders are in teams", lambda: share_in_teams(self.views_of_ranges()) > 0.5)
 
     def expect_recovery(self) -> bool:
         """Each peer has been seen ready and with no repair. Under load, ranges are always moving somewhere."""

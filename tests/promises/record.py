@@ -44,6 +44,14 @@ class Call:
     title: str = ""  # Unique to one publish, so that a listing shows which write it came from.
     authorized: bool = True
 
+    @property
+    def removes_by_name(self) -> bool:
+        return self.request.startswith("DELETE /v1/listings")
+
+    @property
+    def replaces(self) -> bool:
+        return "replace=true" in self.request
+
 
 @dataclass(frozen=True)
 class Event:
@@ -51,6 +59,7 @@ class Event:
 
     strike:      a fault began, which may take `peers` peers' copies out of reach.
     outnumbered: all this while, the peers whose addresses are in `what` could reach fewer than 3 live peers.
+    silence:     some peers were paused all this while, which was too short for them to lose a seat.
     recovered:   every earlier fault is over and repaired.
     expectation: the driver waited for `what`, and `met` says whether it came.
     rest:        faults and load have ended on `peers` peers and `machines` machines. The final sweep follows.

@@ -31,7 +31,9 @@ def _explain(verdict: Verdict, record: Record) -> None:
     subject = verdict.subject
     print(f"  at {subject.start:.1f} s: {verdict.fault}")
     if isinstance(subject, Call):
-        writes = [c for c in record.calls_of("publish", "remove") if c.image == verdict.image and c.start < subject.end]
+        earlier = [call for call in record.calls_of("publish", "remove") if call.start < subject.end]
+        names = {call.name for call in earlier if call.image == verdict.image} - {""}
+        writes = [call for call in earlier if call.image == verdict.image or call.name in names]
         for write in sorted(writes, key=lambda call: call.end)[-WRITES_PER_EXAMPLE:]:
             print(f"      {_describe(write)}")
         print(f"    > {_describe(subject)}")

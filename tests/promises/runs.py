@@ -16,6 +16,7 @@ from .record import OUTSIDE_FAULTS, Event, Recorder
 from .workload import Workload
 
 RECORD_FILE = "record.jsonl"
+TEAMS_FROM_PEERS = 96
 CALM_S = 2.0  # Before each fault, so that there is something new to lose.
 
 
@@ -33,6 +34,8 @@ def run_with_faults(network: Processes, peers: int, seed: int, rate: float, roun
             if not observer.admit([peer.address for peer in network.peers]):
                 return
             network.renew_invite(network.peers[0])
+            if peers >= TEAMS_FROM_PEERS:
+                observer.expect_teams()
             workload.start()
             try:
                 for fault in plan:

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from .checks import CHECKS, judge
+from .ranges import seats_of, share_in_teams
 from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
 
@@ -28,6 +29,14 @@ def remove(at, removed=1, others=0, **fields):
 
 def unmatched_name(at):
     return call("remove", at, NOT_FOUND, 404, name="a", request="DELETE /v1/listings?name=a")
+
+
+def remove_name(at, removed, **fields):
+    return call("remove", at, {"removed": removed}, name="a", request="DELETE /v1/listings?name=a", **fields)
+
+
+def replacing(at, **fields):
+    return publish(at, "t2", image="y", request="POST /v1/images?name=a&replace=true", **fields)
 
 
 def listing(title="t1", publisher="ann"):
@@ -78,6 +87,7 @@ TWO_KILLED = Event("strike", 2, 2, peers=2)
 ALONE = Event("outnumbered", 0, 9, "p q")
 REST = Event("rest", 2, 2, peers=5, machines=5)
 LOST = Event("strike", 2, 3, OUTSIDE_FAULTS)
+SILENT = [Event("strike", 2, 2, peers=3), Event("silence", 2, 6)]
 HALF_SAVED = [publish(0, status=503), REST]
 COPY = hit(match="copy", score=0.9)
 TWIN = hit(image="y", match="copy", score=0.8)
@@ -89,6 +99,8 @@ CASES = [
     ("saved_on_three", [*SAVED, TWO_KILLED], audit(5, copies=1), audit(5, copies=0)),
     ("saved_on_three", [TWO_KILLED, publish(3)], audit(5, copies=3), audit(5, copies=2)),
     ("saved_on_three", [*SAVED, TWO_KILLED, Event("recovered", 4, 4)], audit(5, copies=3), audit(5, copies=2)),
+    ("saved_on_three", [*SAVED, *SILENT], audit(3, status=503), audit(3, copies=2)),
+    ("saved_on_three", [*SAVED, *SILENT], audit(5.5, copies=2), audit(4.5, copies=2)),
     ("saved_only_with_three", [ALONE], publish(1, peer="p", status=503), publish(1, peer="p")),
     ("saved_only_with_three", [ALONE], publish(8.5, peer="p"), publish(7.5, peer="q")),
     ("stores_hold_every_copy", [*SAVED, Event("rest", 9, 9, peers=5)], status(5, 40), status(5, 39)),
@@ -135,6 +147,13 @@ CASES = [
     ("catalogue_is_current", REMOVED, catalogue(5), catalogue(5, "t1")),
     ("removed_is_gone", [LOST, publish(2, status=ABANDONED), remove(4)], search(6, hit()), search(0, hit())),
     ("removed_is_gone", [publish(0, took=5), remove(2), remove(6)], search(5, hit()), search(8, hit())),
+    ("removed_is_gone", [publish(0, status=503), unmatched_name(2)], get(5), get(5, listing())),
+    ("removed_is_gone", [publish(0, status=503), remove_name(2, 0, image="y")], get(5), get(5, listing())),
+    ("removed_is_gone", [publish(0, status=503), replacing(2)], get(5), get(5, listing())),
+    ("saved_is_known", [publish(0, took=3), unmatched_name(1)], get(5, listing()), get(5)),
+    ("saved_is_known", [*SAVED, replacing(2, publisher="bob")], get(5, listing()), get(5)),
+    ("saved_is_known", [replacing(0, status=503), publish(2)], get(5, listing()), get(5)),
+    ("removals_count_right", [*SAVED, publish(0, "t2", image="y")], remove_name(2, 2), remove_name(2, 1)),
     ("removals_count_right", SAVED, unmatched_name(0.5), unmatched_name(2)),
     ("removals_count_right", SAVED, remove(2), remove(2, removed=0)),
     ("removals_count_right", REMOVED, remove(5, removed=0), remove(5)),
@@ -176,6 +195,21 @@ def test_one_wrong_step_fails_the_check(check, before, right, wrong):
 
 def test_every_check_is_shown_to_fail():
     assert {case[0] for case in CASES} == {check.__name__ for check in CHECKS}
+
+
+def view(prefix, epoch, serving, witnesses=""):
+    return {"range": prefix, "epoch": epoch, "serving": list(serving), "filling": [], "witnesses": list(witnesses)}
+
+
+def test_a_seat_counts_until_a_later_epoch_of_that_range_is_known():
+    old = view("8000000000000000/1", 1, "abcd", witnesses="z")
+    assert seats_of("z", [old, view("4000000000000000/2", 2, "abcd")]) == {"8000000000000000/1"}
+    assert seats_of("z", [old, view("c000000000000000/2", 2, "abcd")]) == set()
+
+
+def test_holders_with_more_than_three_partners_are_in_no_team():
+    assert share_in_teams([view("", 1, team) for team in ("abcd", "abcd", "efgh")]) == 1
+    assert share_in_teams([view("", 1, team) for team in ("abcd", "efgh", "abef", "cdgh")]) == 0
 
 
 def test_a_record_in_which_a_check_never_applies_fails(capsys):

@@ -82,6 +82,12 @@ class Workload:
             for number in (self.new_number() for _ in range(4)):
                 self._spawn(self.client.publish, endpoint, number, listing_names(number)[0])
 
+    def audit_at(self, endpoints: Iterable[Endpoint], **query: Any) -> None:
+        """Audits the latest writes at these peers, without waiting."""
+        for endpoint in endpoints:
+            for number in set(self._lately_written.copy()):
+                self._spawn(partial(self.client.audit, endpoint, number, **query))
+
     def flood(self, endpoint: Endpoint) -> list[Future[Any]]:
         return [self._spawn(self._publish_and_search_at, endpoint) for _ in range(FLOOD_CALLS)]
 
@@ -104,6 +110,7 @@ class Workload:
             self._publish_new: 20,
             self._contest: 14,
             self._overtake_hurried_write: 6,
+            self._move_name: 4,
             self._revive: 3,
             self._write_without_token: 1,
             self._read_any: 56,
@@ -206,6 +213,27 @@ class Workload:
             remove()
         time.sleep(0.2)
         self._read(number)
+
+    def _move_name(self) -> None:
+        """Two images share a name. Replacing or removing it must cover both, however their publishes ended."""
+        even = self._any_image() // 2 * 2 - 2
+        old, new = self._chance.sample([even, even + 1], 2)
+        name = f"{even}s"
+        send = partial(self._anywhere, publisher=self._chance.choice(self.endpoints).publisher)
+
+        def perhaps_hurried() -> dict[str, Any]:
+            return {"deadline_ms": self._hurry_ms()} if self._chance.random() < 0.5 else {}
+
+        send(self.client.publish, old, name, **perhaps_hurried())
+        if self._chance.random() < 0.5:
+            send(self.client.publish, new, name, replace="true", **perhaps_hurried())
+        else:
+            send(self.client.publish, new, name, **perhaps_hurried())
+            send(self.client.remove_by_name, new, name, **perhaps_hurried())
+        if self._chance.random() < 0.3:
+            send(self.client.publish, old, name)
+        self._anywhere(self.client.get, old)
+        self._read(new)
 
     def _write_without_token(self) -> None:
         number = self._any_image()

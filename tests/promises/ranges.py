@@ -1,0 +1,36 @@
+"""Reads the `ranges` of `/v1/status?detail=true`. Each is one peer's view of a range, and may be out of date."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any
+
+KEY_BITS = 64
+
+
+def members(view: Any) -> set[str]:
+    return {*view["serving"], *view["filling"], *view["witnesses"]}
+
+
+def _overlap(one: Any, other: Any) -> bool:
+    (first, depth), (other_first, other_depth) = one["range"].split("/"), other["range"].split("/")
+    return (int(first, 16) ^ int(other_first, 16)) >> (KEY_BITS - min(int(depth), int(other_depth))) == 0
+
+
+def seats_of(address: str, views: Sequence[Any]) -> set[str]:
+    """The ranges whose newest known epoch names this peer."""
+    return {
+        view["range"]
+        for view in views
+        if address in members(view)
+        and not any(other["epoch"] > view["epoch"] and _overlap(view, other) for other in views)
+    }
+
+
+def share_in_teams(views: Sequence[Any]) -> float:
+    """The share of holders that have the same three partners in all their ranges."""
+    partners: dict[str, set[str]] = {}
+    for view in views:
+        for holder in view["serving"]:
+            partners.setdefault(holder, set()).update(view["serving"])
+    return sum(len(team) == 4 for team in partners.values()) / len(partners)
