@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dht/context.h"
+#include "search/records/layout.h"
 #include "search/records/stored_record.h"
 #include "tests/simulator/simulation.h"
 
@@ -27,6 +28,14 @@ void cut_power_everywhere(Cluster& cluster) {
 void expect_recovery(Simulation& simulation) {
   simulation.require_full_recovery();
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+void expect_three_copies_at_every_peer(Simulation& simulation, const Image& image) {
+  for (Peer* peer : simulation.cluster.running()) {
+    const auto audit = simulation.world.run(peer->node->audit(image.picture.id, peer->host.clock().now() + 2s));
+    ASSERT_TRUE(audit);
+    EXPECT_EQ(audit->min_copies, 3);
+  }
 }
 
 TEST(Network, FounderOnAnEmptyDiskFoundsNoSecondNetworkWithNewcomers) {
@@ -187,11 +196,33 @@ TEST(Network, PublishThatOnlyAReturningHolderStoredIsFinished) {
   simulation.run_for(60s);
   simulation.world.fabric().heal();
   simulation.run_for(90s);
-  for (Peer* peer : cluster.running()) {
-    const auto audit = simulation.world.run(peer->node->audit(image.picture.id, peer->host.clock().now() + 2s));
-    ASSERT_TRUE(audit);
-    EXPECT_EQ(audit->min_copies, 3);
+  expect_three_copies_at_every_peer(simulation, image);
+}
+
+TEST(Network, NamedPublishThatOnlyAReturningHolderStoredIsFinished) {
+  Simulation simulation(1, {.peers = 3});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  const auto slot = search::layout::Slot::of(cluster.peer(0).node->publisher().id(), "a");
+  const dht::Key catalogue = search::layout::catalogue_key(slot.publisher, search::layout::catalogue_shard(slot.name));
+  Image* image = &simulation.users.new_image();
+  while (cluster.holders_of(image->picture.id.key).front() == cluster.holders_of(catalogue).front()) {
+    image = &simulation.users.new_image();
   }
+  // The intent goes through another first holder, and is saved. The listing gets no further than this one.
+  Peer& cut_off = *cluster.holders_of(image->picture.id.key).front();
+  simulation.censor.forbid({.method = dht::method::kForward, .from = cut_off.host.address()});
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(cluster.peer(0), *image, "a", 100ms)), Answer::busy);
+  for (Peer* peer : cluster.running()) {
+    ASSERT_EQ(search::StoredRecord::read(peer->node->store(), image->picture.id).has_live_listing(), peer == &cut_off);
+  }
+  simulation.world.fabric().isolate(cut_off.host.address());
+  simulation.censor.allow_all();
+  simulation.run_for(60s);
+  simulation.world.fabric().heal();
+  simulation.run_for(90s);
+  expect_three_copies_at_every_peer(simulation, *image);
+  expect_recovery(simulation);
 }
 
 // The checks must be able to fail. These go beyond what the network tolerates.
