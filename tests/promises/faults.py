@@ -196,8 +196,9 @@ class Faults:
             self._recorder.mark("expectation", what=f"leave succeeds: {answer}", met=left.returncode == 0)
             if left.returncode == 0 and self._observer.expect("the leaver exits", lambda: leaver.exit_code() == 0):
                 self._forget([leaver])
-                time.sleep(LEASE_S / 3)
-                self._observer.expect_no_seat(leaver.address)
+        if leaver not in self._network.peers:
+            time.sleep(LEASE_S / 3)
+            self._observer.expect_no_seat(leaver.address)
 
     def partition(self) -> None:
         few, many = self._two_sides()
