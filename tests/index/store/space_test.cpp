@@ -80,6 +80,17 @@ TEST(StoreSpace, RemovedPostingsAndThenTheirTombstonesLeaveTheDisk) {
   EXPECT_TRUE(rig.contents() == rig.model);
 }
 
+TEST(StoreSpace, ACalendarThatJumpsAheadExpiresNoTombstone) {
+  StoreRig rig;
+  const std::vector<Posting> postings = rig.save_images(kWord, 1000, 10);
+  rig.save_tombstones(kWord, postings);
+  rig.settle();
+  rig.host.clock().set_calendar_error(24h);
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(rig.store->version_of(kWord, PostingName(postings[0].id).view()), dht::Version{2});
+}
+
 TEST(StoreSpace, AnExpiredTombstoneStaysWhileItHidesAnOlderRow) {
   StoreOptions options = small_files();
   options.tombstone_lifetime = 1s;
