@@ -172,14 +172,14 @@ Task<bool> Janitor::delete_image(StoredRecord record) {
 
 Task<bool> Janitor::settle_listings(StoredRecord record) {
   const ImageId id = record.id;
-  const std::vector<StoredListing> listings = unsettled_listings(record);
-  if (listings.empty()) {
-    co_return true;
-  }
+  std::vector<StoredListing> listings = unsettled_listings(record);
   const bool any_live = std::ranges::any_of(listings, &StoredListing::live);
   const std::optional<Body> body = any_live ? record.read_body(store_) : std::nullopt;
-  if (any_live && !body) {
-    // Nothing to finish it from. The write was torn, so it was never acknowledged.
+  if (!body) {
+    // Nothing to finish them from. The write was torn, so it was never acknowledged.
+    std::erase_if(listings, [](const StoredListing& listing) { return listing.live; });
+  }
+  if (listings.empty()) {
     co_return true;
   }
   // This holder may be the only one that has them. If they died with it, nobody would ever delete the postings or

@@ -1,7 +1,7 @@
 // A removed image's postings must leave every disk, although their tombstones are not kept for good.
 #include <gtest/gtest.h>
 
-#include "search/records/layout.h"
+#include "search/records/stored_record.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -33,6 +33,32 @@ class Leftovers : public testing::Test {
     publish(5);
   }
 
+  // Leaves every holder with the summary and listing of the other publisher, and the earlier body.
+  void tear_another_publish(Image& image) {
+    Peer& full = *cluster.holders_of(image.picture.id.key).front();
+    full.host.disk().set_capacity(index::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
+    ASSERT_EQ(full.node->store().room_bytes(), 0);
+    image.picture.features.keypoints.resize(image.picture.codes.size());
+    image.picture.features.width = image.picture.features.height = 100;
+    const auto version_of = [&](char kind) {
+      return full.node->store().version_of(image.picture.id.key, search::layout::part_name(kind, image.picture.id));
+    };
+    const auto is_torn = [&] {
+      return version_of(search::layout::kSummaryKind) > version_of(search::layout::kBodyKind);
+    };
+    (void)users.publish(cluster.peer(1), image, "");
+    ASSERT_TRUE(simulation.run_until(is_torn, 1s));
+    (void)simulation.world.run(full.node->store().sync());
+    // Every disk is then read, and the summary spreads.
+    full.host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+    for (Peer* peer : cluster.members()) {
+      cluster.crash(*peer);
+      cluster.start(*peer);
+    }
+    simulation.require_settling();
+    ASSERT_TRUE(is_torn());
+  }
+
   void expect_none_after_restoring() {
     cluster.crash(restored);
     restored.host.disk().restore(backup);
@@ -59,30 +85,31 @@ TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
 
 TEST_F(Leftovers, APublishThatAFullDiskToreSpoilsNeitherTheEarlierOneNorItsRemoval) {
   Image& image = simulation.images.front();
-  Peer& full = *cluster.holders_of(image.picture.id.key).front();
-  full.host.disk().set_capacity(index::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
-  ASSERT_EQ(full.node->store().room_bytes(), 0);
-  image.picture.features.keypoints.resize(image.picture.codes.size());
-  image.picture.features.width = image.picture.features.height = 100;
-  const auto version_of = [&](char kind) {
-    return full.node->store().version_of(image.picture.id.key, search::layout::part_name(kind, image.picture.id));
-  };
-  const auto is_torn = [&] { return version_of(search::layout::kSummaryKind) > version_of(search::layout::kBodyKind); };
-  (void)users.publish(full, image, "");
-  ASSERT_TRUE(simulation.run_until(is_torn, 1s));
-  (void)simulation.world.run(full.node->store().sync());
-  // Every disk is then read, and the summary spreads.
-  full.host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
-  for (Peer* peer : cluster.members()) {
-    cluster.crash(*peer);
-    cluster.start(*peer);
-  }
-  simulation.require_settling();
-  ASSERT_TRUE(is_torn());
-  EXPECT_EQ(simulation.world.run(users.get(full, image)), Answer::complete);
+  tear_another_publish(image);
+  EXPECT_EQ(simulation.world.run(users.get(cluster.peer(0), image)), Answer::complete);
   for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
     ASSERT_EQ(simulation.world.run(users.remove(cluster.peer(publisher), image)), Answer::complete);
   }
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+TEST_F(Leftovers, ATornPublishDoesNotKeepARemovedListingInItsCatalogue) {
+  Image& image = simulation.images.front();
+  tear_another_publish(image);
+  // The remover dies before it reaches the catalogue, and its second try finds no listing to take out of it.
+  Peer& first_holder = *cluster.holders_of(image.picture.id.key).front();
+  Peer& remover = cluster.peer(&first_holder == &cluster.peer(0) ? 2 : 0);
+  const auto live_listings = [&] {
+    return std::ranges::count(search::StoredRecord::read(first_holder.node->store(), image.picture.id).listings, true,
+                              &search::StoredListing::live);
+  };
+  (void)users.remove(remover, image);
+  ASSERT_TRUE(simulation.run_until([&] { return live_listings() == 1; }, 1s));
+  cluster.crash(remover);
+  cluster.start(remover);
+  simulation.require_settling();
+  ASSERT_EQ(simulation.world.run(users.remove(remover, image)), Answer::complete);
   simulation.require_full_recovery();
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
