@@ -166,11 +166,11 @@ class Observer:
 
     def _auditors(self, number: int) -> list[Endpoint]:
         """An audit reads the record at one holder, so it takes many to show that the holders agree."""
-        # An image's order is fixed, so that a peer that was asked before is asked again.
-        endpoints = random.Random(number).sample(self._workload.endpoints, len(self._workload.endpoints))
+        endpoints = self._workload.endpoints
         if number in self._unsettled:
-            return endpoints[:AUDITS_ONCE_UNSETTLED] * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
-        return endpoints[: AUDITS_IN_DOUBT if number in self._client.in_doubt else 1]
+            return endpoints * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
+        count = AUDITS_IN_DOUBT if number in self._client.in_doubt else 1
+        return random.sample(endpoints, min(count, len(endpoints)))
 
     def _read_catalogues(self) -> bool:
         return all(self._client.catalogue(at).status == 200 for at in self._one_of_each_publisher())
