@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "search/records/guard.h"
 #include "search/records/statement.h"
@@ -228,7 +229,7 @@ Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<I
   if (in_flight.over(kMaxInFlight)) {
     co_return overloaded(kMaxInFlight);
   }
-  Removal total{.wrote = false};
+  std::map<ImageId, Removal> by_image;
   // In this order, a publish that enters the catalogue between the two reads cannot escape both.
   for (const bool open_intents : {true, false}) {
     CatalogueQuery query{.publisher = id(), .name = name, .open_intents = open_intents};
@@ -245,12 +246,17 @@ Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<I
         if (!removal) {
           co_return removal;
         }
-        total.removed += removal->removed;
-        total.other_listings += removal->other_listings;
-        total.wrote = true;
+        // An image that is being published again can turn up in both reads, and still has one listing of this name.
+        Removal& counted = by_image[item.id];
+        counted = {.removed = std::max(counted.removed, removal->removed), .other_listings = removal->other_listings};
       }
       query.after = page->next;
     } while (!query.after.empty());
+  }
+  Removal total{.wrote = !by_image.empty()};
+  for (const auto& [image, removal] : by_image) {
+    total.removed += removal.removed;
+    total.other_listings += removal.other_listings;
   }
   co_return total;
 }

@@ -82,6 +82,29 @@ TEST_F(RemovalByName, CoversABusyPublishOfAnImageThatWasRemovedBefore) {
   }
 }
 
+Task<> keep_publishing(RecordNetwork* network, size_t peer) {
+  while (true) {
+    co_await network->node(peer).publisher().publish(made_up_image(1), {.name = "a"}, network->in(10s, peer));
+  }
+}
+
+TEST_F(RemovalByName, CountsAListingOnceThoughItIsPublishedAgainMeanwhile) {
+  // A whole publish fits between two steps of the removal.
+  world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 30 * kDelay : kDelay};
+  });
+  TaskScope publishing;
+  publishing.spawn(keep_publishing(&network, 0));
+  size_t most_removed = 0;
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const Outcome<Removal> removal =
+        world.run(network.node(kOurs).publisher().remove_named("a", std::nullopt, network.in(10s, kOurs)));
+    ASSERT_TRUE(removal);
+    most_removed = std::max<size_t>(most_removed, removal->removed);
+  }
+  EXPECT_EQ(most_removed, 1);
+}
+
 TEST_F(RemovalByName, NoListingIsSentWhileTheCatalogueCannotBeWritten) {
   const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
   const size_t keeper =
