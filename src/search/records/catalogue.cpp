@@ -38,7 +38,9 @@ std::optional<std::string_view> label_to_show(index::DiskStore& store, const dht
   if (!entry.name.starts_with(layout::kIntentKind)) {
     return layout::catalogue_label(entry.value);
   }
-  const bool open = store.version_of(entry.key, layout::catalogue_name_of_intent(entry.name)) < entry.version;
+  // Only a removal closes it. A live entry may be at this holder alone, and missing from the one that is read next.
+  const std::optional<index::StoredValue> listed = store.get(entry.key, layout::catalogue_name_of_intent(entry.name));
+  const bool open = !listed || listed->version < entry.version || !listed->value.empty();
   return open ? std::optional(std::string_view()) : std::nullopt;
 }
 

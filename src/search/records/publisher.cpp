@@ -230,7 +230,7 @@ Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<I
     co_return overloaded(kMaxInFlight);
   }
   std::map<ImageId, Removal> by_image;
-  // In this order, a publish that enters the catalogue between the two reads cannot escape both.
+  // Intents lead to every listing but those published by version 0.1.0, which wrote none.
   for (const bool open_intents : {true, false}) {
     CatalogueQuery query{.publisher = id(), .name = name, .open_intents = open_intents};
     do {

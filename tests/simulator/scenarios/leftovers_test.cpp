@@ -114,6 +114,21 @@ TEST_F(Leftovers, ATornPublishDoesNotKeepARemovedListingInItsCatalogue) {
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
+// Otherwise a removal by name could see the entry where it reads the intents, and not where it reads the catalogue.
+TEST_F(Leftovers, OnlyARemovalClosesAnIntent) {
+  Image& image = users.new_image();
+  Peer& peer = cluster.peer(0);
+  const auto open_intents = [&] {
+    const search::CatalogueQuery query{
+        .publisher = simulation.checker.publisher_id(0), .name = own_name_of(image), .open_intents = true};
+    return simulation.world.run(peer.node->catalogues().list(query, peer.host.clock().now() + 1s))->items.size();
+  };
+  ASSERT_EQ(simulation.world.run(users.publish(peer, image, own_name_of(image))), Answer::complete);
+  EXPECT_EQ(open_intents(), 1);
+  ASSERT_EQ(simulation.world.run(users.remove_by_name(peer, image)), Answer::complete);
+  EXPECT_EQ(open_intents(), 0);
+}
+
 TEST_F(Leftovers, ACalendarThatJumpsAheadExpiresNoTombstone) {
   back_up_and_remove_all();
   for (Peer* peer : cluster.running()) {
