@@ -21,8 +21,9 @@ def is_idle(network: Network) -> bool:
 
 def measure(network: Network, images: int, queries: int) -> str:
     recall = ("recall", "--images", images, "--sample", queries, "--concurrency", 4)
-    # The first pass maps the files' pages.
+    # The first pass maps the files' pages, and sets off the merges that only lookups make worthwhile.
     network.load(*recall)
+    wait_for(lambda: is_idle(network), "merges to end", timeout_s=600)
     summary = network.load(*recall)
     shares = ", ".join(f"{edit} {of['share']:.4f}" for edit, of in summary["recall"].items())
     words = network.peers[0].status()["vocabulary"]["words"]
@@ -48,7 +49,6 @@ def main() -> None:
             if not is_loaded:
                 network.load("preload", "--images", images)
             network.settle(timeout_s=600)
-            wait_for(lambda: is_idle(network), "merges to end", timeout_s=600)
             print(measure(network, images, args.queries), flush=True)
 
 
