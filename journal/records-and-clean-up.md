@@ -102,8 +102,8 @@ listing before it can be live, or every reader asks the catalogue.
 | an intent beside the body, and the listing beside the postings | hides the step, but a publish refused with 413 would already have replaced the thumbnail and keypoints |
 | **an intent, saved before the record** | one more small write in a row, for named publishes only |
 
-An intent carries the publish's version and is open until the catalogue's entry reaches that version, so it needs no
-write to close it and no clean-up. A removal's tombstone has a higher version than any publish that has ended, so it works
+An intent carries the publish's version and is open until the catalogue's entry is a removal of at least that version, so it
+needs no write to close it and no clean-up. At first a live entry closed it too, which was [wrong](simulator.md). A removal's tombstone has a higher version than any publish that has ended, so it works
 whether the listing has arrived or not. Finding nothing is final too: a publish that ended without its intent never sent
 its listing. The test ends a publish at every 5 ms of its life, and requires that all three cases occur.
 

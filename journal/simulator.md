@@ -24,27 +24,107 @@ of the kinds of fault so that the others pile up.
 | 1 of about 800 | a range never left its epoch | One proposal dropped two live holders. The voter withheld each lease only until that one's promise ended, so they renewed in turn. |
 | 2 of about 5,700 | a range waits for an operator | Two live holders were dropped as unheard, and then the other two died. Three disks of that set never come. One that has not restarted now suffices. |
 
-Postings of removed images are counted, not required to be gone: 28 of 38,380 remained in seeds 1 to 60. All three images
-concerned were removed within seconds of a split, which drops tombstones. We did not trace them further.
-In 888 other seeds, 3 of 420,556 remained.
+Postings of removed images were at first only counted: 28 of 38,380 remained in seeds 1 to 60, and 1,879 of 8.7 million
+at `8fbc6db`. Once three causes were fixed, we required none, at every holder and after each recovery. That check found a
+fourth within 13,000 seeds, and behind it something worse than a leak (below).
 
-About 7,000 seeds have run, on successive builds, 120 of them with 40 peers, and another 40 under the sanitizers. That is far
-from the 100,000 that we aimed for. The last campaign was 1,343 seeds: 292,646 acknowledged writes, 591,689 complete
-reads and no failure. No seed has given a wrong answer. That says less than it seems to, as the next two sections show.
+The first 7,000 seeds gave no wrong answer, which says less than it seems to, as the next sections show. Campaigns of 8 and
+15 minutes, on 22 to 30 cores, then found five more stuck recoveries in leaving ([replication](replication.md)) and two in
+handovers ([handover](handover.md)). One of 19,560 seeds at `8fbc6db` left two failures in leaving (319298 and 319397),
+which recruits' consent has since closed, and one fault of the checker.
 
-Campaigns of 8 and 15 minutes, on 22 to 30 cores, then found five more stuck recoveries in leaving
-([replication](replication.md)) and two in handovers ([handover](handover.md)). All seven seeds pass now.
+## A fault of the checker
 
-They also show a fault of the checker, about once in 10,000 seeds (213144 and 218615 at `47c1b2a`, 309243 at
-`8fbc6db`). Injected damage lies unnoticed on one holder until the checker's own read of that store finds it. The holder
-then reports it, as it should, but the checker has already counted the postings as missing. The checker is unchanged, so a
-long campaign can end in that failure. It should wait for the repair and look again.
+About once in 10,000 seeds (213144, 218615, 309243) the check of every posting reported a loss that was none. After a storm
+the simulator scans each damaged store, so that damage does not pile up. But a scan reads only rows, and a search for one
+posting reads more of the file, such as its filter. So the checker's own read met the injected byte, the holder discarded the
+segment and stopped answering, as it should, and the checker counted the postings as missing.
 
-The last campaign, at `8fbc6db`, ran 19,560 seeds in 15 minutes on 30 cores, with 8.6 million complete reads and no wrong
-answer. Besides that fault of the checker, **two seeds still fail** (319298 and 319397). In each a newcomer leaves while
-faults hold up the proposal that recruits it for longer than it waits, and restarts then leave a range of 6 voters without a
-quorum. A fixed wait cannot close this. The newcomer should be told of the proposal, and stay until it is settled.
-Of 8.7 million postings of removed images, 1,879 were still stored.
+| option | verdict |
+| --- | --- |
+| Skip holders whose disk was damaged | No: those are the holders most likely to lose something. |
+| Read everything first, settle, and then check | No: the repair that follows refills the range, and would hide a real loss of another word in it. |
+| Excuse only the word whose read reported the damage, then settle and check everything again | Kept. |
+
+The excuse also needs a disk that the storm damaged and a holder that has stopped answering, and is given once.
+`posting_check_test.cpp` shows six ways in which the check still fails, two of them beside real damage. What it cannot see is a
+silent loss in the very word, at the very holder, that the damage also hit.
+
+## Making 100,000 seeds affordable
+
+A seed cost 0.8 s on one core of a Zen 4 EPYC, for 160 simulated seconds and 120,000 datagrams. We wanted a third of that with
+no change to what a seed does, and **got about half**. We had guessed at the checker, the pictures and the simulated disk.
+
+| part of the profile | share | what we did |
+| --- | --- | --- |
+| `malloc` and `free` | 18% | free lists by size, in huge pages |
+| Ed25519, AES and its key derivation | 15% | checksums in their place, at link time |
+| the checks | 7% | nothing: too little to risk their strictness for |
+| simulated disk, pictures | under 2% | nothing |
+| the peers' own code, with no function above 2% | the rest | link-time and profile-guided optimisation |
+
+Seeds 101 to 160 at `028d741`, twice each on 4 cores of a busy machine, took 58 and 61 s of CPU in `mosaic-simulate`, and
+32 and 33 s in `mosaic-campaign`: 1.8 times as fast, and 110 seeds a minute for each core.
+Moving the program's code into huge pages, with `-O3` at link time, gave
+1 to 3%, within the noise, and was dropped. What is left is the protocol itself, as flat as before. More would have to come
+from shorter storms or fewer heartbeats, which is to say from testing less.
+
+The stand-ins replace library functions, so the product has no seam for them and cannot be shipped with them. `make test`
+and the mutations use the real ones. The proof that nothing else changed is the verbose log, which times every request and
+decision to the microsecond and ends with the count of datagrams: the build compares it between the two programs. Fused
+multiply-add is turned off so that both round alike.
+
+## A campaign beside the day's changes
+
+While the store, transport, writes and placement were being changed, fresh seeds ran on each new build.
+
+| build | seeds | failed |
+| --- | --- | --- |
+| `2569852` (0.1.0) | 7,009 | 400797 |
+| `930f04f` and `0f37e83` | 23,515 | 706582 |
+| two builds leading to `2a152be`, the check of removed postings | 12,293 | 716651, 722905 |
+| six from `ee0b85f` to `fc2c7be` | 30,415 | none |
+| `629e048` | 7,376 | 751953 |
+| `e88a01c` | 4,623 | 756531 |
+
+That is 85,231 seeds, 324 of them with 100 peers. A seed replays only on its own build.
+
+| seed | what | cause |
+| --- | --- | --- |
+| 400797 | two deaths among five peers stranded three ranges | They had four voters. Each range invited a newcomer once, lost that message, and went back to its 60 s pause. The pause is now 4 s while a known peer could vote. The simulator had called such a network settled, and no longer does. |
+| 706582, 716651 | a range stayed with one dead holder and six idle witnesses | Only holders suspected holders. A review found the same at the same time. These seeds came up only once offers could be lost selectively. |
+| 722905 | all postings of a removed image stayed | A full disk takes small entries, so that removals work. It took the summary of a second publish and refused its body, and clean-up wanted both at one version. The scenario for it then showed that, had that publish added keypoints, the acknowledged image could never be read again. No simulated picture had keypoints; a fifth do now. |
+| 751953 | a removed listing stayed in its catalogue | The same torn record. With a live listing and no body to finish it from, the janitor gave up on the dead listings too. We should have read every use of the body the first time. The torn listing itself is still never finished. |
+| 756531 | **a wrong answer**: a listing was returned after its removal by name | The removal read the intents at a holder that had a catalogue entry not yet acknowledged, which closed the intent, and then the catalogue at one that lacked it. Two reads may go back in time unless what the first saw was acknowledged. Only a removal closes an intent now. |
+
+The last was in code an hour old, and took about 70,000 seeds of a workload that removes by name. The other causes were in
+0.1.0. None came up more than once in 7,000 seeds, so the 60 or 100 that run before a change lands would not have found them.
+
+## Do the faults happen?
+
+A storm skips a fault that would pass its budget, so a kind might never strike in a small network. Each campaign now prints
+how many of each took effect. In 100 seeds for each size (`--seeds 900001..900100 --peers N`):
+
+| peers at the start | 3 | 4 | 5 | 6 | 7 | 8 | 16 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| lost datagrams | 35,649 | 57,602 | 52,588 | 101,596 | 138,995 | 125,031 | 210,158 | 597,024 |
+| duplicated datagrams | 14,615 | 26,952 | 17,052 | 43,824 | 43,660 | 63,969 | 107,690 | 166,634 |
+| late datagrams | 15,697 | 25,349 | 20,907 | 31,322 | 44,315 | 60,634 | 74,402 | 254,702 |
+| one-way partitions | 190 | 169 | 201 | 149 | 181 | 201 | 181 | 205 |
+| pauses | 182 | 195 | 194 | 171 | 210 | 170 | 206 | 190 |
+| drifts | 220 | 179 | 207 | 192 | 242 | 193 | 238 | 210 |
+| power cuts everywhere | 124 | 123 | 141 | 175 | 126 | 124 | 100 | 141 |
+| torn files | 463 | 515 | 627 | 829 | 759 | 803 | 1,272 | 3,184 |
+| old disks | 91 | 114 | 103 | 100 | 88 | 119 | 97 | 98 |
+| empty disks | 82 | 91 | 112 | 92 | 108 | 96 | 105 | 93 |
+| damaged disks | 86 | 85 | 96 | 113 | 90 | 90 | 88 | 105 |
+| full disks | 128 | 129 | 123 | 169 | 129 | 116 | 126 | 155 |
+| new addresses | 86 | 104 | 89 | 89 | 84 | 97 | 96 | 93 |
+| leaves | 28 | 75 | 122 | 100 | 119 | 139 | 127 | 119 |
+| deaths | 20 | 45 | 66 | 74 | 72 | 75 | 65 | 80 |
+
+Three peers may not lose one, so their leaves and deaths come after a join. The size that a seed draws is at most 16, and
+ranges move between teams only from 96 peers on: that code needs `--peers 100`, at about 8 s a seed.
 
 ## What it missed
 

@@ -34,8 +34,8 @@ struct CatalogueQuery {
   std::string after;
   // From 1 to kMaxItems. A page may have fewer and still not be the last.
   size_t limit = kMaxItems;
-  // In place of the listings, the publishes that have begun and have been neither entered nor removed. Their labels
-  // are empty. REQUIRES: a name.
+  // In place of the listings, the publishes that have begun and have not been removed. Their labels are empty.
+  // REQUIRES: a name.
   bool open_intents = false;
 };
 
