@@ -19,3 +19,53 @@
 - Publish p99 misses its target of 5 s, and not for want of CPU. Holders gather writes for up to 500 ms at this size, and a publish
   waits for several such steps in a row.
 - The balance of lookups was measured before any word had split for traffic, so it shows the skew of the load and not where it settles.
+
+## 1,920 peers, with teams and patient writes
+
+`bench/many_peers.py --peers 1920 --images-each 2 --seconds 12` on a quiet 32-core machine. The two commits ran in turn, and
+all three runs of each are shown. They differ in much besides [teams](teams.md) and [patient writes](wide-writes.md).
+
+| | `2569852` | `23dd4bf` |
+| --- | --- | --- |
+| idle, 20 s after the preload: datagrams a second | 14.9, 15.3, 34.6 | 9.9, 8.7, 8.2 |
+| their share of the load: search p99, ms | 20.8, 30.4, 23.2 | 14.2, 16.7, 17.5 |
+| search p99.9, ms | 103, 89, 75 | 86, 110, 90 |
+| publish p99, s | 2.4, 2.4, 2.4 | 1.4, 1.5, 1.7 |
+| CPU for a peer's second, ms | 7.9, 8.9, 6.0 | 5.2, 4.8, 5.0 |
+| ten times the searches: p50, ms | 156, 235, 409 | **486, 610, 651** |
+| p99, ms | 340, 644, 844 | **758, 854, 941** |
+| their share again: complete | 100%, 84.9%, 100% | 100% in all |
+| search p99, ms | 43, 1,420, 51 | 15.9, 13.3, 14.7 |
+| publish p99, s | 6.6, 8.2, 8.4 | 1.4, 1.5, 1.3 |
+| CPU for a peer's second, ms | 11.4, 11.9, 12.0 | 4.8, 4.8, 4.7 |
+| datagrams for a peer's second | 127, 124, 143 | 50, 49, 50 |
+| busiest peer over the mean: CPU | 3.0, 4.2, 2.7 | 2.9, 3.0, 3.5 |
+| lookups | 8.7, 35.2, 5.3 | 5.6, 4.6, 8.2 |
+| postings | 2.4, 2.2, 2.8 | 2.0, 2.1, 2.0 |
+
+- The burst itself is slower than before, at no more CPU for each search. It takes the machine to about its limit, and we did
+  not find the cause. Hot words now split about 10 s sooner, which puts their copying and gossip inside the burst.
+- Balance misses its target of 2 in runs this short and with so few images.
+- In the third old run the first word had not retired 20 s after the preload.
+
+## 6,000 simulated peers
+
+`network_scale 6000`, one run, shortly before `23dd4bf`. Computing takes no time there, so it shows traffic and cannot show
+an overload.
+
+| | seconds | a peer's second: datagrams | KB | epochs |
+| --- | --- | --- | --- | --- |
+| all start, knocking at one peer | 20 | 23 | 28 | 0 |
+| founding, until all are ready | 9 | 115 | 135 | 0 |
+| idle | 20 | 7.9 | 1.3 | 0 |
+| two machines lost, until repaired; the slowest write took 3.9 s | 16 | 33 | 28 | 3,589 |
+| a tenth joins, until ready | 2 | 51 | 54 | 0 |
+| afterwards; 188 of the 600 were given ranges | 90 | 13 | 5.6 | 4,309 |
+| a third cut off | 20 | 138 | 122 | 38,434 |
+| the first second after the heal | 1 | 488 | 623 | 0 |
+
+The last two rows are the danger. Among 600 peers they were 31 and 81 KB: every change is news for every peer, so a fault that
+touches a share of the network costs each peer in proportion to the network's size.
+
+60,000 whole peers do not fit the simulator. Dealing their 131,072 ranges takes the founder 0.36 s (`network_scale deal 60000`).
+It used to serialize every member's configurations beforehand, about 440 MB by our estimate, and now builds each as it is sent.
