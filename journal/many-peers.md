@@ -44,7 +44,7 @@ all three runs of each are shown. They differ in much besides [teams](teams.md) 
 | postings | 2.4, 2.2, 2.8 | 2.0, 2.1, 2.0 |
 
 - The burst itself is slower than before, at no more CPU for each search. It takes the machine to about its limit, and we did
-  not find the cause. Hot words now split about 10 s sooner, which puts their copying and gossip inside the burst.
+  not find the cause. An untested guess: hot words now split about 10 s sooner, so their copying falls inside the burst.
 - Balance misses its target of 2 in runs this short and with so few images.
 - In the third old run the first word had not retired 20 s after the preload.
 
@@ -64,7 +64,7 @@ an overload.
 | a third cut off | 20 | 138 | 122 | 38,434 |
 | the first second after the heal | 1 | 488 | 623 | 0 |
 
-The last two rows are the danger. Among 600 peers they were 31 and 81 KB: every change is news for every peer, so a fault that
+We stopped the run there, so it does not show a recovery. The last two rows are the danger. Among 600 peers they were 31 and 81 KB: every change is news for every peer, so a fault that
 touches a share of the network costs each peer in proportion to the network's size.
 
 60,000 whole peers do not fit the simulator. Dealing their 131,072 ranges takes the founder 0.36 s (`network_scale deal 60000`).
