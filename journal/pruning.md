@@ -120,6 +120,8 @@ Set 1, 100,000 images, 246,000 words scanned whole, recall by votes:
   fits better than the own word, whose path may hug three more borders.
 - The product code on another vocabulary of that size gave 0.958 for 174 lookups, where the old rule took 237. How a
   budget is divided matters little: 100, 120 or 140 descriptors in 162 lookups gave 0.954 to 0.955.
+- Through 8 peers with about 6,000 images of set 2 and 246,000 words, the old rule gave 0.964 for 250 lookups and the
+  new one 0.972 for 179.
 - The likeliest word is not always the own word, where an unedited descriptor lies. So the first 16 descriptors ask that
   too.
 - Short paths look better than long ones, so the walk opened nearly every descriptor. Marking a path down for the splits

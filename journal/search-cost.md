@@ -1,96 +1,107 @@
 # What a search costs, beside Faiss
 
 The target was half of Faiss's CPU at the same hard recall, at 0.96 and at 0.98, summed over 8 peers with HTTP and
-encryption. **It is missed, narrowly: we take 0.60 of Faiss at 0.96, and 0.55 at 0.98.**
+encryption. **It is missed: we take 0.53 of Faiss at 0.96, and 0.68 at 0.98.**
+
+We once reported 0.60 and 0.55, and have become a quarter cheaper since. Those figures flattered us. They were at
+slightly lower recall, a third of our queries matched nothing, and Faiss's present index is better: it reaches 0.98 with
+a setting that then gave 0.976. Measured as below, the first release takes 0.74 of Faiss at 0.96.
 
 ## Method
 
-Both sides searched copy set 2 (100,000 images, 30 million descriptors, 1,079 easy and 1,079 hard queries) at the same
-time, on a shared 32-core AMD EPYC virtual machine whose load average was 70 to 130. All times are CPU times, and are
-inflated by that crowding.
+Both sides searched copy set 2 (100,000 images, 30 million descriptors, 1,079 easy and 1,079 hard queries) in turn, five
+times, on the same cores of a shared AMD EPYC (Zen 4) virtual machine. Other work ran on its other cores. Times are CPU,
+as the mean of easy and hard.
 
-**Ours.** `mosaic cluster up --peers 8` on ext4, `mosaic load preload --copy-set`, a restart with `--no-adapt` so that
-no range moved during the runs, and then `mosaic load recall --concurrency 4`. The time is the sum over the peers. A
-third of that command's searches match nothing and seldom read a record, which flatters us by a few percent.
+**Ours**, at `6f9fed5`. `mosaic cluster up --peers 8` on ext4, `mosaic load preload --copy-set`, a restart with
+`--no-adapt` on three cores, and `bench/search_cpu.py` on a fourth, with 4 searches in flight. The time is the sum over
+the peers.
 
-**Faiss 1.15**, built from its repository with AVX-512, with Debian's OpenBLAS, huge pages and one thread, in process.
-The index is `OPQ32,IVF16384,PQ32x4fs` over RootSIFT, with the rotation trained for 4-bit codes and fast-scan
-implementation 10. Lists are assigned by `HNSW16,SQfp16`. A query finds its lists through `IVF128,PQ<m>x4fs,RFlat` with
-p probes, written C(m,p). Its first descriptors each fetch k neighbours and vote (d_k - d) / d_k, once for each image,
-and votes are divided by the root of the image's size. The time runs from bytes to the top ten, as the mean of easy and
-hard. Faiss gives no verdict, keeps one copy in memory, and always returns ten results.
+**Faiss 1.15**, built from its repository with AVX-512, with Debian's OpenBLAS on its AVX-512 kernels, huge pages and one
+thread, in process. The index is `OPQ32,IVF16384,PQ32x4fs` over RootSIFT, with the rotation trained for 4-bit codes and
+fast-scan implementation 10. Lists are assigned by `HNSW16,SQfp16`. A query finds its lists through
+`IVF128,PQ32x4fs,RFlat` with 4 probes. Its first descriptors each fetch k neighbours and vote (d_k - d) / d_k, once for
+each image, and votes are divided by the root of the image's size. The time runs from bytes to the top ten. Faiss gives
+no verdict, keeps one copy in memory, and always returns ten results.
+
+Each side's setting is the cheapest of some twenty that reached the recall on this set. Our weights and efforts were
+chosen on set 1.
 
 ## Results
 
-Medians and ranges of 9 runs of ours and 3 of Faiss.
+| | hard recall@1: mean (range) | CPU, ms: median (range) |
+| --- | --- | --- |
+| Mosaic, `max_words=36` | 0.964 (0.960 to 0.968) | 0.88 (0.83 to 1.11) |
+| Faiss, 1 list, k 6, 176 descriptors | 0.961 | 1.65 (1.63 to 1.71) |
+| Mosaic, `max_words=104` | 0.981 (0.980 to 0.982) | 1.61 (1.49 to 1.77) |
+| Faiss, 2 lists, k 4, 192 descriptors | 0.980 | 2.37 (2.33 to 2.57) |
+| Mosaic, default | 0.976 (0.975 to 0.979) | 1.38 (1.27 to 1.40) |
+| Mosaic, `exhaustive` (one run) | 0.987 | 5.4 |
+| `2569852` on the same files, `max_words=40` (three runs, afterwards) | 0.965 | 1.23 (1.21 to 1.31) |
+| the same, default (four runs) | 0.974 | 1.74 (1.69 to 1.75) |
 
-| | hard recall@1 | CPU, ms | datagrams | KB |
-| --- | --- | --- | --- | --- |
-| Mosaic, `max_words=36` | 0.953 to 0.968, mean 0.958 | 1.23 (1.03 to 1.32) | 10 | 12 |
-| Mosaic, default | 0.975 to 0.983, mean 0.979 | 1.97 (1.61 to 2.03) | 14 | 17 |
-| Mosaic, `exhaustive` (one run) | 0.987 | 7.0 | 69 | 92 |
-| Mosaic, default, a tenth of the images | 0.986 to 0.990 | 1.55 (1.47 to 1.70) | 20 | 23 |
-| Faiss C(32,4), 1 list, k 6, 192 descriptors | 0.961 | 2.04 (1.95 to 2.69) | | |
-| Faiss C(32,4), 2 lists, k 6, 192 descriptors | 0.976 | 2.74 (2.62 to 3.00) | | |
-| Faiss C(64,4), 2 lists, k 8, 224 descriptors | 0.980 | 3.58 (3.46 to 4.12) | | |
-| Faiss C(64,6), 3 lists, k 8, 192 descriptors | 0.985 | 4.33 (3.89 to 4.55) | | |
+- With 16 searches in flight the two settings took 0.88 and 1.50 ms. One of those ten runs was told `busy`, and ended.
+- Easy recall was 1.000, except that 36 words lost up to three queries. Our recall varies between runs, probably because
+  each holder has cells of its own.
+- Recall is so flat near 0.98 that 0.004, which is its standard error, costs a sixth more CPU.
 
-- Easy recall by default was 1.000 in seven runs, and lost one query of 1,079 in two. With 36 words it lost up to three.
-  Our recall varies between runs, probably because each holder has cells of its own.
-- Straight after loading, with no restart and no options, one run gave 0.980 for 2.4 ms.
-- An earlier series at effort 6, on another load of the same set, gave 0.965 for 1.52 ms with 40 words and 0.977 for
-  2.18 ms with 80, beside Faiss's 2.60, 3.42 and 4.58. With 24 searches in flight instead of 4 it took a tenth less.
-- Ten times the images cost 1.27 times the CPU, against a target of 1.5. The smaller network reads more records for its
-  queries that match nothing, which flatters the ratio: the signatures compared rise by 61%, as cells fill up between
-  trainings.
-- Loading cost us 6.0 ms an image for four durable copies (7.1 to 7.7 in earlier loads). Faiss adds one copy in memory
-  in 2.2 to 2.5 ms through C(32,4), or 6.4 to 6.9 through HNSW. So the target for publishing, no more than the former,
-  is missed by a factor of 2.5.
-- The choice of descriptors and the effort were tuned on copy set 1. The votes that vouch for a faint match
-  ([scores.md](scores.md)) were chosen with both sets in view; they move recall by up to 0.005.
+## As the collection grows
+
+`bench/growth.py` on synthetic images, with files in memory. Medians and ranges of two or three runs:
+
+| peers | images | words | CPU, ms | signatures | hard recall | false alarms in 2,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 10,000 | 15 | 1.07 (1.03 to 1.23) | 77,000 | 0.910 | 0 |
+| 8 | 100,000 | 15 | 1.35 (1.33 to 1.38) | 95,000 | 0.888 | 0 |
+| 3 | 15,000 | 8 | 0.91 (0.89 to 1.05) | 89,000 | 0.913 | 0 |
+| 3 | 150,000 | 56 | 1.44 (1.29 to 1.48) | 106,000 | 0.869 | 0 |
+
+- The target is 1.5 times the CPU. Eight peers take 1.27. Three peers send no messages, so nothing dilutes their cache
+  misses, and run by run they take 1.37, 1.41 and 1.67.
+- The first searches after loading 100,000 images took 4.6 ms, with 137,000 signatures. Lookups set off merges that a
+  bulk load puts off, and the script now waits for those.
+- Ten times the images cost 2 to 4 points of synthetic hard recall. Synthetic descriptors survive at random, so
+  [pruning](pruning.md) cannot choose among them. The first release had 0.921 at 10,000, in one run on a load of its own.
 
 ## Choosing the default
 
-On copy set 1 through 8 peers, with an earlier rule for faint matches that lost about 0.003:
-
-| effort, in 150 signatures | 32 words | 40 | 48 | 64 | 96 | all |
-| --- | --- | --- | --- | --- | --- | --- |
-| 4 | | 0.944 | | 0.968 | 0.969 | |
-| 8 | | 0.960 | | 0.970 | 0.977 | 0.981 |
-| 16 | 0.958 | | 0.968 | 0.974 | | 0.981 |
-| 24 | 0.962 | | 0.968 | 0.975 | | |
-
-The idealised index suggested few and deep lookups. The real one gains little beyond effort 8, probably because it ranks
-only ten postings by their codes however many it scans. We first chose 80 words at effort 6. Set 2 gave 0.977 with
-that, but a later check on set 1 gave 0.968 to 0.972, with no margin over the target of 0.97. Three runs each, on set 1:
-
-| words, effort | 80, 6 | **80, 8** | 96, 6 | 96, 8 | 128, 4 | 128, 6 |
-| --- | --- | --- | --- | --- | --- | --- |
-| hard recall | 0.969 | 0.974 | 0.972 | 0.973 | 0.972 | 0.976 |
-| CPU, ms | 1.9 | 2.1 | 2.1 | 2.3 | 2.1 | 2.6 |
-
-So the default is 80 words at effort 8, which also sends the fewest messages. `exhaustive` uses 12, and gives 0.987 on
-set 1 too.
+On set 1, 80 words at effort 8 gave 0.974 where 80 at effort 6 gave 0.969, with no margin over the target of 0.97. More
+words at less effort cost the same and send more messages. The idealised index had suggested few and deep lookups. The
+real one gains little beyond effort 12.
 
 ## Where the time goes
 
-The two settings imply about 17 us a lookup and 0.6 ms a search whatever it asks. With 40 words at effort 6, by `perf`:
+A search takes about 0.5 ms whatever it asks, and 11 us for each descriptor. With 40 words, by `perf`:
 
 | part | share |
 | --- | --- |
-| lookups in the store, almost all of it waiting for memory | 27 to 36% |
-| the kernel: sockets, wake-ups and switches | 17% |
-| the allocator, from many callers | 6% |
-| comparing candidates with the query | 5% |
-| the query's id (sorting and BLAKE2b) | 5% |
-| encoding, quantizing and pruning | 5% |
-| the rest: HTTP, JSON, routing, records, encryption | no function above 1.5% |
+| lookups in the store; with 80 words it is 45% | 31% |
+| the kernel: sockets, wake-ups and switches | 16% |
+| comparing the best candidate with the query | 8% |
+| the allocator, from many callers | 5 to 9% |
+| choosing descriptors and words, before its last speed-up | 6% |
+| the query's id, of which BLAKE2b is 3% | 5% |
+| the rest: HTTP, JSON, routing, records, encryption | no function above 2% |
 
-No part is large. Every wake-up begins with cold caches on so crowded a machine, which a loop inside one process never
-suffers, so a quiet machine should favour us; that is not measured.
+A lookup reads about 40 KB, half centres and half signatures, as fast as this processor reads scattered memory
+([cells.md](cells.md)). So only fewer bytes would help, and the one design we know for that, two copies of each
+signature, does not fit the disk's budget. Most queries that we miss bring no hit of their original at all, so neither
+votes nor verdicts can recover them.
 
-What did pay, in order: choosing descriptors by promise, which halves the lookups ([pruning.md](pruning.md)); comparing
-images in tiles, from 400 to 80 us; and reading fewer candidates that only chance had raised ([scores.md](scores.md)).
+What paid: choosing descriptors by promise, which halves the lookups ([pruning.md](pruning.md)); comparing images in
+tiles, from 400 to 80 us; prefetching whole cells, a fifth of a lookup; and reading fewer candidates that only chance had
+raised ([scores.md](scores.md)).
+
+What did not:
+
+| idea | result |
+| --- | --- |
+| votes fitted by logistic regression, with up to seven features | within 0.004 of the squared distinction, either way |
+| huge pages for the heap, no address randomisation, no fast bins in `malloc` | lost in a noise of 5% |
+| jemalloc or mimalloc | about 5% on busy peers, for memory that we lack ([transport.md](transport.md)) |
+| prefetching centres two parents ahead | 1% |
+| computing the id only when a hit has distance 0 | not built: it would save 6%, and make the promise to find an identical image rest on postings alone |
+| stopping once a copy is certain | not built: see [pruning.md](pruning.md) |
 
 Two things misled us. We began on tmpfs, which caches files in small pages, where ext4 can use large ones: with files
 written in aligned 2 MiB pieces a dependent random read took 300 ns, against 470 with pieces of 256 KiB. And bursts of a
@@ -98,7 +109,7 @@ few seconds at 1,500 searches a second used to set off splits for traffic, which
 
 ## Kernels
 
-Nanoseconds on the same busy machine, best of 15. The results are the same bit for bit.
+Nanoseconds on a busy machine, best of 15. The results are the same bit for bit.
 
 | | AVX-512 VNNI | AVX2 | portable |
 | --- | --- | --- | --- |
