@@ -22,6 +22,10 @@ several hundred times its share of the full load, and ends with 9.4 million post
 | centres read from the vocabulary's file | 18.7 | 60.7 | 63.3 | 43.9 |
 | long lists trained one at a time; the peer has spare threads | 19.1 | 61.3 | 66.0 | 44.2 |
 | tails reuse memory | 19.2 | 56.6 | 60.0 | 44.4 |
+| the same half an hour of commits later (`82aa0ac`), three runs | 19.1 to 19.2 | 60.0, 61.1, 62.9 | 63.0, 63.2, **65.0** | 42.9 to 45.6 |
+
+So 8 million postings fit, in bulk and at rest. Under the mix, with 18% more postings, one run in three passes 64 MiB,
+and the single run of 60.0 may have been luck.
 
 It keeps 182 bytes of disk a posting, with the vocabulary's file. The copy set has no thumbnails: each kilobyte of
 thumbnail adds 3.4 bytes a posting, so a collection with thumbnails above 5 KB passes 200.

@@ -2,10 +2,22 @@
 
 **Problem.** A publish on 8 peers, with four durable copies and word splits, should cost no more CPU than Faiss takes to
 add one image in memory. `bench/store/publish_cost.py` counts from an empty network until the peers are at rest again,
-so work that is put off still counts. **The target is missed**, and the profile below shows that it would be missed with
-a store that cost nothing.
+so work that is put off still counts. **The target is missed**, by a factor of two. By the profile below, a store that cost
+nothing would only bring it level.
 
-RESULTS
+Milliseconds of CPU an image. The two programs ran in turn, and every run is shown.
+
+| | 0.1.0 | now | Faiss |
+| --- | --- | --- | --- |
+| 30,000 images of copy set 2, on 4 cores of a crowded machine (`23dd4bf`) | 5.64, 5.26, 5.49 | 4.85, 4.64, 5.02 | 1.96 to 2.48 |
+| 25,000 synthetic images, on 32 quiet cores | 7.58, 6.77, 6.24 | 6.08, 5.74, 6.51 | |
+| the same with 256 publishes in flight, not 32 | 7.50, 6.80, 6.12 | 5.45, 5.78, 5.75 | |
+| the store alone, 8 million postings, in µs a posting (`82aa0ac`) | 2.40, 2.39, 2.17 | 1.66, 1.55, 1.62 | |
+
+The quiet runs are from a build shortly before `23dd4bf`. Faiss is the index of [search-cost.md](search-cost.md); with
+HNSW to assign its lists it takes 4.2 to 7.0. We do not know why the quiet machine is dearer: it may be the images, or
+that peers with cores of their own sleep and wake more. "Now" includes all other changes since 0.1.0, one of which
+gives a named publish one more write.
 
 ## Where the time went
 
@@ -56,7 +68,8 @@ tight: over eight seeds, each start in the table failed at least one of them.
 **Tidying for nobody.** A list that is trained and merged during a bulk load is trained and merged again before anyone
 reads it. Waiting longer saves less than it seems to, because the last training is the largest and has to be done
 anyway. A search that comes straight after the last write pays little more than it did: at effort 8, 2,888 signatures
-against 2,594, with recall 0.981 in both. At rest they are 1,057 and 1,049.
+against 2,594, with recall 0.981 in both. At rest they are 1,057 and 1,049. That was one run, which ended its load
+with 196 segments. Others ended with up to 536, where 0.1.0 has about 200, and their first lookups were not timed.
 
 One mistake: once long lists were trained one at a time, to save memory, those still waiting were first merged and then
 rewritten for their new tree. A list that is due for training no longer merges.
@@ -72,9 +85,8 @@ rewritten for their new tree. A list that is due for training no longer merges.
 | reuse the buffers of value files | 2% | 2.5 MiB, which a [full-size peer](peer-memory.md) cannot spare |
 | write new logs over old ones | 5% | changes what a power cut can leave behind |
 
-These shares are estimates from the profile. The largest lever that we measured is outside the store: with 256
-publishes in flight instead of 32, batches grow, and there are 0.7 syncs an image instead of 2.4. Holding syncs back
-would do the same at 32, but by making every publish wait.
+These shares are estimates from the profile. I also thought that holding syncs back would gain a fifth, since one
+run with 256 publishes in flight did. On the quiet machine a quarter of the syncs saved only 5%.
 
 ## A very large peer
 
