@@ -13,6 +13,8 @@ constexpr Duration kTrustedLease = kLease * 95 / 100;
 constexpr Duration kLate = 300ms;
 constexpr Duration kFirstRetry = 20ms;
 constexpr Duration kReplyTimeout = 2s;
+// For each heartbeat, so that a path which has become longer for good does not count as congested for good.
+constexpr Duration kRoundTripAgeing = 2ms;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
@@ -65,7 +67,7 @@ void Leases::beat() {
   }
   send(std::move(round));
   if (!retry_.pending()) {
-    retry_.set(now + kLate, [this] { renew_short_leases(); });
+    retry_.set(now + kLate + (2 * context_.congestion.delay()), [this] { renew_short_leases(); });
   }
 }
 
@@ -130,7 +132,7 @@ void Leases::renew_short_leases() {
   }
   last_hurried_ = context_.now();
   retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
-  retry_.set(last_hurried_ + retry_after_, [this] { renew_short_leases(); });
+  retry_.set(last_hurried_ + retry_after_ + (2 * context_.congestion.delay()), [this] { renew_short_leases(); });
   // Asking a slow voter again would only make it slower.
   std::erase_if(round, [this](const auto& entry) {
     const auto voter = neighbours_.find(entry.second.to.incarnation);
@@ -166,7 +168,14 @@ Task<> Leases::exchange(Message message) {
       std::cmp_not_equal(answered.verdicts_size(), message.claims.size())) {
     co_return;
   }
-  neighbours_[reply->from] = {.heard = context_.now(), .last_used = context_.now()};
+  Neighbour& replier = neighbours_[reply->from];
+  const Duration round_trip = context_.now() - asked_at;
+  if (replier.quickest_round_trip != Duration::max()) {
+    context_.congestion.observe(context_.has_teams() ? std::max(round_trip - replier.quickest_round_trip, 0us) : 0us);
+  }
+  replier = {.heard = context_.now(),
+             .last_used = context_.now(),
+             .quickest_round_trip = std::min(replier.quickest_round_trip, round_trip) + kRoundTripAgeing};
   loads_.heard(message.to.address, answered.load());
   seats_.adopt(answered.newer());
   for (size_t i = 0; i < message.claims.size(); ++i) {

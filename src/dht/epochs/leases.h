@@ -48,6 +48,7 @@ class Leases {
     Time last_used{};
     std::optional<Time> unanswered_since;
     Time awaited_until{};
+    Duration quickest_round_trip = Duration::max();
   };
 
   void add_routine_claims(Round& round, Seat& seat);

@@ -292,7 +292,8 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
   // Dead peers are likely among them, so a large sample does not wait for its last few.
   const size_t enough = contacts.size() - (contacts.size() / (context_.has_teams() ? 4 : 6));
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
-      context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(), kOfferTimeout,
+      context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(),
+      kOfferTimeout + (2 * context_.congestion.delay()),
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });
   std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
   for (const wire::Offer& offer : offers) {

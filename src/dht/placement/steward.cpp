@@ -87,6 +87,15 @@ void Steward::review() {
       next_review = std::min(next_review, when);
     }
   }
+  if (const Duration gap = context_.congestion.gap_between_efforts(); gap > 0s && !to_attend.empty()) {
+    // The range that has waited longest goes first, so that one which is stuck cannot take every turn.
+    const auto rested_since = [this](const Config& config) {
+      return efforts_[{config.range, config.epoch}].rest_until;
+    };
+    std::iter_swap(to_attend.begin(), std::ranges::min_element(to_attend, {}, rested_since));
+    to_attend.resize(now >= last_effort_ + gap ? 1 : 0);
+    next_review = std::min(next_review, (to_attend.empty() ? last_effort_ : now) + gap);
+  }
   // Anything later is seen by the review that follows each heartbeat, which saves an idle peer a wake-up.
   if (next_review < now + kHeartbeatInterval) {
     timer_.set(next_review, [this] { review(); });
@@ -132,7 +141,8 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
       turns_before_mine += member < *seat.place && silence(seat, member) < 2 * kHeartbeatInterval ? 1 : 0;
     }
   }
-  const Time suspect_at = context_.now() - longest_silence + kLease + (turns_before_mine * paced(kTurn));
+  const Time suspect_at = context_.now() - longest_silence + kLease + context_.congestion.benefit_of_doubt() +
+                          (turns_before_mine * (paced(kTurn) + context_.congestion.gap_between_efforts()));
   return std::min(earliest.value_or(suspect_at), suspect_at);
 }
 
@@ -150,12 +160,16 @@ bool Steward::has_own_business(const Seat& seat) const {
 bool Steward::must_end_epoch(const Seat& seat) const { return seat.resigned || (seat.consented && context_.leaving); }
 
 bool Steward::has_dead_voter(const Seat& seat) const {
-  return std::ranges::any_of(
-      seat.config.members, [this](const Member& member) { return leases_.unanswered_for(member) > kWitnessDeadAfter; });
+  return std::ranges::any_of(seat.config.members, [this](const Member& member) { return is_dead_witness(member); });
+}
+
+bool Steward::is_dead_witness(const Member& member) const {
+  return leases_.unanswered_for(member) > kWitnessDeadAfter + context_.congestion.benefit_of_doubt();
 }
 
 void Steward::wish(const Seat& seat, const Wish& wish) {
-  if (!efforts_[{seat.config.range, seat.config.epoch}].under_way && context_.now() >= seat.contested_until) {
+  if (!efforts_[{seat.config.range, seat.config.epoch}].under_way && context_.now() >= seat.contested_until &&
+      context_.congestion.delay() == 0s) {
     tasks_.spawn(attend(seat.config, wish));
   }
 }
@@ -163,6 +177,7 @@ void Steward::wish(const Seat& seat, const Wish& wish) {
 Task<> Steward::attend(Config config, Wish wish) {
   Efforts& efforts = efforts_[{config.range, config.epoch}];
   efforts.under_way = true;
+  last_effort_ = context_.now();
   if (context_.now() > efforts.rest_until + (2 * kHeartbeatInterval)) {
     efforts.trying_since = context_.now();
   }
@@ -264,9 +279,8 @@ bool Steward::apply_findings(Draft& draft, const Seat& seat, const Survey& surve
       }
     } else if (!reply) {
       // Only the first holder listens for witnesses.
-      const Duration silent_for = seat.leads() ? leases_.unanswered_for(member) : 0s;
-      if (silent_for > kWitnessDeadAfter) {
-        draft.dismiss(place, silent_for > kSeatForfeitAfter);
+      if (seat.leads() && is_dead_witness(member)) {
+        draft.dismiss(place, leases_.unanswered_for(member) > kSeatForfeitAfter);
       }
     } else if (const PeerInfo run = from_wire(reply->peer()); run != member.peer) {
       draft.readmit(place, run);

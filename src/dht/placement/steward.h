@@ -29,7 +29,7 @@ class Steward {
 
   // Looks over all the seats, after the current callback.
   void review_soon();
-  // Tried once. Ignored if something else is under way for the range.
+  // Tried once. Ignored if something else is under way for the range, or the network is congested.
   void wish(const Seat& seat, const Wish& wish);
 
   // Only the first holder can tell.
@@ -55,6 +55,7 @@ class Steward {
   bool has_own_business(const Seat& seat) const;
   // Even if nothing changes.
   bool must_end_epoch(const Seat& seat) const;
+  bool is_dead_witness(const Member& member) const;
   Duration paced(Duration wait) const;
   Duration silence(const Seat& seat, size_t member) const;
 
@@ -74,6 +75,7 @@ class Steward {
   Proposer proposer_;
   std::map<EpochOfRange, Efforts> efforts_;
   size_t peers_at_last_review_ = 0;
+  Time last_effort_ = Time::min();
   Timer timer_;
   TaskScope tasks_;
 };

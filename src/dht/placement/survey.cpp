@@ -54,7 +54,8 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
     return reply;
   }
   for (size_t member = 0; member < config.members.size(); ++member) {
-    if (config.members[member].holds() && context_.now() - leases_.last_heard(*seat, member) >= kLease) {
+    if (config.members[member].holds() &&
+        context_.now() - leases_.last_heard(*seat, member) >= kLease + context_.congestion.benefit_of_doubt()) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
@@ -88,7 +89,7 @@ Task<Survey> Surveyor::survey(Config config, bool patient) {
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, seats_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
-      patient ? kPatientTimeout : kSurveyTimeout, is_enough);
+      (patient ? kPatientTimeout : kSurveyTimeout) + (2 * context_.congestion.delay()), is_enough);
   for (const wire::SurveyReply& reply : replies) {
     seats_.adopt(reply.newer());
   }

@@ -29,6 +29,9 @@ constexpr size_t kReferrals = 8;
 
 constexpr Duration kCallTimeout = 2s;
 constexpr int kFailuresToGiveUp = 3;
+constexpr size_t kMostSilentAtOnce = 2;
+// From this size on, mistaken reports of gone peers can be many enough to crowd out other news.
+constexpr size_t kLargeNetwork = 96;
 constexpr Duration kKeepAlive = 4s;
 constexpr Duration kClientPoll = 1s;
 constexpr Duration kFollowFor = 3 * kKeepAlive;
@@ -289,8 +292,8 @@ class Gossip::Engine {
         link.failing_since = now();
       }
       if (link.long_shot || link.failures >= kFailuresToGiveUp) {
-        // A peer that hears nobody has no grounds to blame this one.
-        const bool blame = !link.long_shot && !client_only_ && last_heard_ > link.failing_since;
+        const bool blame = !link.long_shot && !client_only_ && is_to_blame(link);
+        last_given_up_ = link.long_shot ? last_given_up_ : now();
         links_.erase(contact.address);
         if (blame) {
           partners_->unreachable(contact);
@@ -298,6 +301,14 @@ class Gossip::Engine {
       }
     }
     advance();
+  }
+
+  // A peer that hears nobody has no grounds to blame a silent one. Nor has one that finds most of a large network
+  // silent: it is on the small side of a partition, whose reports would flood the other side when it heals.
+  bool is_to_blame(const Link& silent) const {
+    const size_t doubtful = count_links([](const Link& link) { return !link.healthy() && !link.long_shot; });
+    const bool widespread = doubtful > kMostSilentAtOnce || last_given_up_ > silent.failing_since;
+    return last_heard_ > silent.failing_since && !(widespread && partners_->network_size() >= kLargeNetwork);
   }
 
   // Null if the caller gets no lasting link.
@@ -381,6 +392,7 @@ class Gossip::Engine {
 
   std::map<Address, Link> links_;
   Time last_heard_ = Time::min();
+  Time last_given_up_ = Time::min();
   // An exchange ends by calling `advance`, so the news that it brings needs no wake-up.
   bool in_exchange_ = false;
   int attempts_ = 0;

@@ -210,5 +210,39 @@ TEST(Teams, AKeyThatStaysHotGainsHoldersAndLosesThemWhenItCools) {
   EXPECT_EQ(network.holders(kHot).size(), 4);
 }
 
+TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  const TestPeer& silent = leader_of_first_range(network);
+  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.run_for(8s);
+  const uint64_t before = epochs_decided(network);
+  network.world.fabric().isolate(silent.host.address());
+  network.world.run_for(4500ms);
+  network.world.fabric().heal();
+  network.world.run_for(20s);
+  EXPECT_EQ(epochs_decided(network), before);
+
+  leader_of_first_range(network).kill();
+  network.settle(600s);
+}
+
+TEST(Teams, TheSmallSideOfAPartitionReportsFewOfTheOthersGone) {
+  constexpr size_t kAll = 240;
+  TestNetwork network(kAll, 10);
+  network.world.run_for(20s);
+  std::array<std::vector<Address>, 2> sides;
+  for (size_t i = 0; i < kAll; ++i) {
+    sides.at(i % 10 == 0 ? 0 : 1).push_back(network.peers[i].host.address());
+  }
+  network.world.fabric().partition(sides[0], sides[1]);
+  network.world.run_for(25s);
+  for (size_t i = 0; i < kAll; i += 10) {
+    EXPECT_GT(network.peers[i].dht().directory().peer_count(), kAll * 9 / 10);
+  }
+  network.world.fabric().heal();
+  network.settle();
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
