@@ -17,7 +17,7 @@ class Congestion {
   Duration delay() const { return std::max(smoothed_ - kOrdinary, Duration::zero()); }
   // How much longer than a lease a holder must be silent to count as dead.
   Duration benefit_of_doubt() const { return kDoubtForDelay * delay(); }
-  // The least time between this peer's efforts to change an epoch.
+  // The least time between this peer's efforts to change an epoch, or to catch up with a flood of news.
   Duration gap_between_efforts() const { return std::min(kGapForDelay * delay(), kLongestGap); }
 
  private:

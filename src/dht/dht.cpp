@@ -77,6 +77,8 @@ struct Dht::Parts {
       seats.tick();
       loads.tick();
       leases.beat();
+      reads.set_congestion(context.congestion.delay());
+      gossip.set_extra_rest(context.congestion.gap_between_efforts());
       filler.tick();
       balancer.tick();
       steward.review_soon();

@@ -73,22 +73,25 @@ bool Admission::take_turn_to_probe() {
   return true;
 }
 
-// The share refused rises from none at the lane's threshold to all at three times that.
+bool Admission::draws_refusal(Duration delay, Duration threshold) {
+  const Duration excess = delay - threshold;
+  return excess > 0us && Duration(random_.below(2 * threshold.count())) < excess;
+}
+
 bool Admission::refuses(const Lane& lane, size_t running_elsewhere) {
   if (queued_samples_ < kStandingSamples || queue_seen_at_ < queue_since_ + kStanding) {
     return false;
   }
   const Duration threshold =
       std::max(lane.crowded, lane.alone / static_cast<int64_t>(lane.running + running_elsewhere + 1));
-  const Duration excess = delay() - threshold;
-  return excess > 0us && Duration(random_.below(2 * threshold.count())) < excess;
+  return draws_refusal(delay(), threshold);
 }
 
 Admission::Ticket Admission::admit_search(size_t network_size) {
   ++searches_unobserved_;
   const size_t limit = delay() > searches_.crowded ? kMaxSearchesInQueue : kMaxSearches;
   const size_t elsewhere = std::min(kMaxSearchesElsewhere, network_size / kPeersForEachSearchElsewhere);
-  if (searches_.running >= limit || refuses(searches_, elsewhere)) {
+  if (searches_.running >= limit || refuses(searches_, elsewhere) || draws_refusal(congestion_, searches_.congested)) {
     search_refused_at_ = clock_.now();
     return nullptr;
   }
@@ -96,6 +99,9 @@ Admission::Ticket Admission::admit_search(size_t network_size) {
 }
 
 Task<Admission::Ticket> Admission::admit_write(Time deadline) {
+  if (draws_refusal(congestion_, writes_.congested)) {
+    co_return nullptr;
+  }
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = count(waiting_writes_);
   while (refuses(writes_, 0)) {

@@ -22,7 +22,10 @@ class Admission {
 
   // How long one read lately waited in some peer's queue.
   void observe(Duration queue_delay);
-  // The recent mean of those.
+  // What dht/congestion.h makes of this peer's heartbeats. In a large network a peer starts too little work to see
+  // queues by itself, and nothing would be refused.
+  void set_congestion(Duration delay) { congestion_ = delay; }
+  // The recent mean of the observed waits.
   Duration delay() const;
   // Whether a search was refused a moment ago.
   bool overloaded() const;
@@ -35,19 +38,24 @@ class Admission {
     Duration alone;
     // ...and ever earlier the more is running, down to this.
     Duration crowded;
+    // They also begin at this congestion.
+    Duration congested;
     size_t running = 0;
   };
 
   static Ticket count(size_t& counter);
+  // The share rises from none at the threshold to all at three times that.
+  bool draws_refusal(Duration delay, Duration threshold);
   bool refuses(const Lane& lane, size_t running_elsewhere);
 
   Clock& clock_;
   Random& random_;
-  Lane searches_{80ms, 12ms};
-  Lane writes_{20ms, 3ms};
+  Lane searches_{80ms, 12ms, 150ms};
+  Lane writes_{20ms, 3ms, 25ms};
   size_t waiting_writes_ = 0;
   size_t searches_unobserved_ = 0;
 
+  Duration congestion_{};
   Duration smoothed_delay_{};
   Time observed_at_;
   // Since when there has been a queue worth the name.

@@ -45,6 +45,9 @@ constexpr Duration kFirstLongShot = 200ms;
 // Under a flood of news every pull passes over whole tables. This keeps that to a few thousandths of a peer's time.
 constexpr Duration kRestForEachFact = 50us;
 
+// News reaches each peer three or four times over, and a pull brings it once.
+constexpr uint64_t kFloodFacts = 64;
+
 // A period that grows with the network, as the news does, so that a peer's share of the messages stays level.
 struct Period {
   Duration for_each_peer;
@@ -100,6 +103,8 @@ class Gossip::Engine {
 
   FactStore& facts() { return facts_; }
   bool caught_up() const { return caught_up_; }
+
+  void set_extra_rest(Duration rest) { extra_rest_ = rest; }
 
   void start(Partners& partners) {
     partners_ = &partners;
@@ -226,7 +231,8 @@ class Gossip::Engine {
     if (reconciler_.in_bulk() && link.told != 0) {
       news.set_from(link.told);
     } else {
-      const bool whole = facts_.log.reaches(link.told);
+      const bool whole =
+          facts_.log.reaches(link.told) && (extra_rest_ == 0s || facts_.log.end() - link.told <= kFloodFacts);
       if (whole) {
         facts_.log.pack_news(link.told, link.echoes, packed);
       }
@@ -361,8 +367,9 @@ class Gossip::Engine {
     if (pulling_ || link == links_.end()) {
       return Time::max();
     }
-    if (next_pull_ > now()) {
-      return next_pull_;
+    // A peer that has yet to catch up can do nothing without it.
+    if (const Time due = next_pull_ + (caught_up_ ? extra_rest_ : 0s); due > now()) {
+      return std::min(due, std::max(next_pull_, now() + kKeepAlive));
     }
     link->second.has_gap = false;
     last_source_ = link->first;
@@ -405,6 +412,7 @@ class Gossip::Engine {
   bool caught_up_ = false;
   Address last_source_;
   Time next_pull_ = Time::min();
+  Duration extra_rest_{};
 
   Time wake_at_;
   Timer timer_;
@@ -428,6 +436,7 @@ void Gossip::removed(TopicId id, Key place, std::string_view fact) {
 }
 
 void Gossip::announce(TopicId id, std::string_view fact) { engine_->spread(id, fact, hash64(fact)); }
+void Gossip::set_extra_rest(Duration rest) { engine_->set_extra_rest(rest); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 const Gossip::Counters& Gossip::counters() const { return engine_->facts().counters; }

@@ -53,6 +53,9 @@ class Gossip {
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
   void announce(TopicId id, std::string_view fact);
 
+  // While this is not zero, floods of news are not passed on, and catching up with them waits so much longer.
+  void set_extra_rest(Duration rest);
+
   // Called once, by the directory.
   void start(Partners& partners);
   // Whether this run has, at least once, fetched all that another peer knew.

@@ -77,6 +77,8 @@ Task<Reads::Ticket> Reads::admit_write(Time deadline) {
 
 void Reads::note_wait(Duration waited) { parts_->admission.observe(waited); }
 
+void Reads::set_congestion(Duration delay) { parts_->admission.set_congestion(delay); }
+
 Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline) {
   std::optional<std::string> result;
   ReadSession session(*this, deadline,

@@ -86,6 +86,9 @@ class Reads {
   // Tells the door how long a client's request queued before it got there.
   void note_wait(Duration waited);
 
+  // The door closes as this grows.
+  void set_congestion(Duration delay);
+
   // Nothing if no holder answered by the deadline.
   Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
   // One result for each holder of the key's newest route, or none if no route was found. A silent holder is given up
