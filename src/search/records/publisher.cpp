@@ -186,19 +186,27 @@ Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> 
 
 Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std::string> name, Time deadline) {
   // The read only supplies the counts and the names. The tombstone is written whatever it shows.
-  const std::optional<Record> before = co_await records_.read(RecordQuery::of(id), deadline);
+  const std::optional<Record> before =
+      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), deadline);
   if (!before) {
     co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; it is safe to repeat"};
   }
-  std::vector<std::string> names;
+  std::vector<layout::Slot> slots;
   for (const Listing& listing : before->listings) {
     if (listing.publisher == key_.id() && (!name || *name == listing.label.name)) {
-      names.push_back(listing.label.name);
+      slots.push_back(layout::Slot::of(key_.id(), listing.label.name));
     }
   }
-  const Removal removal{.removed = names.size(), .other_listings = before->listings.size() - names.size()};
+  const Removal removal{.removed = slots.size(), .other_listings = before->listings.size() - slots.size()};
+  // An earlier attempt may have ended listings without getting as far as the catalogue.
+  const layout::Slot named = layout::Slot::of(key_.id(), name.value_or(""));
+  for (const std::string& bytes : before->ended_slots) {
+    if (const auto slot = ByteReader(bytes).read<layout::Slot>(); slot.publisher == named.publisher) {
+      slots.push_back(slot);
+    }
+  }
   if (name) {
-    names = {*name};
+    slots = {named};
   }
 
   while (const std::optional<dht::Version> version = co_await dht_.take_version(id.key, deadline)) {
@@ -213,10 +221,10 @@ Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std:
       break;
     }
     dht::Batch catalogue_entries;
-    for (const std::string& removed : names) {
-      layout::add_catalogue_entry(catalogue_entries, id, layout::Slot::of(key_.id(), removed), *version, std::nullopt);
+    for (const layout::Slot& slot : slots) {
+      layout::add_catalogue_entry(catalogue_entries, id, slot, *version, std::nullopt);
     }
-    if (!names.empty() && !co_await save(std::move(catalogue_entries), deadline)) {
+    if (!slots.empty() && !co_await save(std::move(catalogue_entries), deadline)) {
       break;
     }
     co_return removal;

@@ -43,7 +43,7 @@ struct Body {
   std::vector<vision::Keypoint> keypoints;
 };
 
-// Unless `live`, only `cleaned_at` means anything.
+// Unless `live`, only `cleaned_at` and `ended_slots` mean anything.
 struct Record {
   ImageId id;
   std::vector<Listing> listings;
@@ -58,6 +58,8 @@ struct Record {
   // Empty unless asked for.
   Body body;
   std::string thumbnail;
+  // The bytes of the layout::Slot of listings that are no longer live, whether or not others are.
+  std::vector<std::string> ended_slots;
 
   bool live() const { return !listings.empty(); }
 };

@@ -10,6 +10,8 @@ namespace {
 constexpr dht::ServiceId kRecordService{16};
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
+// Keeps an answer within one message. The janitor sees to any others.
+constexpr int kMostEndedSlots = 512;
 
 std::string encode_question(const RecordQuery& query) {
   wire::RecordQuestion question;
@@ -18,6 +20,7 @@ std::string encode_question(const RecordQuery& query) {
   }
   question.set_body(query.extra == RecordQuery::Extra::body);
   question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
+  question.set_ended_slots(query.extra == RecordQuery::Extra::ended_slots);
   return question.SerializeAsString();
 }
 
@@ -33,8 +36,16 @@ std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
   return ids;
 }
 
-wire::RecordAnswer describe_live(index::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question) {
-  wire::RecordAnswer answer;
+void describe_ended(const StoredRecord& record, wire::RecordAnswer& answer) {
+  for (const StoredListing& listing : record.listings) {
+    if (!listing.live && answer.ended_slots_size() < kMostEndedSlots) {
+      answer.add_ended_slots(std::string(bytes_of(listing.slot)));
+    }
+  }
+}
+
+void describe_live(index::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question,
+                   wire::RecordAnswer& answer) {
   answer.set_key(static_cast<uint64_t>(record.id.key));
   answer.set_tail(record.id.tail);
   answer.set_summary(std::string(bytes_of(*record.summary)));
@@ -53,24 +64,27 @@ wire::RecordAnswer describe_live(index::DiskStore& store, StoredRecord record, c
       answer.set_thumbnail(std::move(thumbnail->value));
     }
   }
-  return answer;
 }
 
 wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::RecordQuestion& question) {
   const std::vector<ImageId> ids =
       question.has_tail() ? std::vector<ImageId>{{key, question.tail()}} : images_under(store, key);
-  wire::RecordAnswer gone;
+  wire::RecordAnswer answer;
   for (const ImageId id : ids) {
     StoredRecord record = StoredRecord::read(store, id);
+    if (question.ended_slots()) {
+      describe_ended(record, answer);
+    }
     if (record.summary && record.has_live_listing()) {
-      return describe_live(store, std::move(record), question);
+      describe_live(store, std::move(record), question, answer);
+      break;
     }
     // Not the fence: until that is saved a listing may yet prove live, and only then is the summary deleted.
     if (!record.summary && !question.has_tail() && ids.size() == 1) {
-      gone.set_cleaned_at(static_cast<uint64_t>(record.body_version));
+      answer.set_cleaned_at(static_cast<uint64_t>(record.body_version));
     }
   }
-  return gone;
+  return answer;
 }
 
 }  // namespace
@@ -99,8 +113,9 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
       !answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
     return std::nullopt;
   }
+  std::vector<std::string> ended_slots(answer.ended_slots().begin(), answer.ended_slots().end());
   if (answer.listings().empty()) {
-    return Record{.cleaned_at = dht::Version{answer.cleaned_at()}};
+    return Record{.cleaned_at = dht::Version{answer.cleaned_at()}, .ended_slots = std::move(ended_slots)};
   }
   const std::optional<layout::Summary> summary = layout::Summary::parse(answer.summary());
   if (!summary) {
@@ -111,7 +126,8 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
                 .width = summary->width,
                 .height = summary->height,
                 .has_keypoints = summary->keypoint_count > 0,
-                .thumbnail = std::move(*answer.mutable_thumbnail())};
+                .thumbnail = std::move(*answer.mutable_thumbnail()),
+                .ended_slots = std::move(ended_slots)};
   for (const wire::Statement& statement : answer.listings()) {
     std::optional<Label> label = layout::parse_label(statement.label());
     if (!label) {

@@ -82,6 +82,17 @@ TEST_F(RemovalByName, CoversABusyPublishOfAnImageThatWasRemovedBefore) {
   }
 }
 
+TEST_F(RemovalByName, FindsNothingOnceARemovalByIdThatWasBusyHasBeenRepeated) {
+  world.fabric().set_all_links({.delay = kDelay});
+  bool acknowledged = false;
+  for (uint32_t step = 1; !acknowledged; ++step) {
+    const ImageId id = *network.publish(kOurs, made_up_image(step), {.name = std::to_string(step)});
+    acknowledged = static_cast<bool>(network.remove(kOurs, id, std::nullopt, step * kDelay / 2));
+    ASSERT_TRUE(network.remove(kRemover, id));
+    EXPECT_TRUE(network.list(kOurs).empty()) << step;
+  }
+}
+
 Task<> keep_publishing(RecordNetwork* network, size_t peer) {
   while (true) {
     co_await network->node(peer).publisher().publish(made_up_image(1), {.name = "a"}, network->in(10s, peer));
