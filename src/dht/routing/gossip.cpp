@@ -44,6 +44,8 @@ constexpr Duration kFirstLongShot = 200ms;
 
 // Under a flood of news every pull passes over whole tables. This keeps that to a few thousandths of a peer's time.
 constexpr Duration kRestForEachFact = 50us;
+// In a large network it is the datagrams that count, and this keeps them to about seven a second.
+constexpr Duration kLongRestForEachFact = 400us;
 
 // News reaches each peer three or four times over, and a pull brings it once.
 constexpr uint64_t kFloodFacts = 64;
@@ -382,8 +384,9 @@ class Gossip::Engine {
     const bool complete = co_await reconciler_.pull(source);
     pulling_ = false;
     caught_up_ = caught_up_ || complete;
-    next_pull_ =
-        now() + std::max(period(kNewsGap) / 4, kRestForEachFact * static_cast<int64_t>(reconciler_.facts_compared()));
+    const Duration rest =
+        complete && partners_->network_size() >= kLargeNetwork ? kLongRestForEachFact : kRestForEachFact;
+    next_pull_ = now() + std::max(period(kNewsGap) / 4, rest * static_cast<int64_t>(reconciler_.facts_compared()));
     if (const auto link = links_.find(source.address); link != links_.end() && !complete) {
       link->second.has_gap = true;
     }
