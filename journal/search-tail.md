@@ -56,6 +56,19 @@ The later trace recognizes more of the write path, which the first counted under
 We had guessed long turns of the loop first, then the wake-ups of halted cores, and then that idle cores would absorb the queue.
 Shorter turns, polling and eager helpers each tested one guess, and none helped.
 
+## Result
+
+`bench/tail.py --peak 2734` and `make bench` on the 32-core machine, the two commits in turn. The last column is how long the
+virtual cores waited for real ones during that turn. Waits are in ms, and every answer was complete.
+
+| commit | calm p50 | calm p99 | `make bench` p50 | `make bench` p99 | waited, s |
+| --- | --- | --- | --- | --- | --- |
+| `2569852` | 2.6, 3.0, 3.0 | 8.1, 9.1, 8.6 | 2.05, 2.16, 1.96 | 3.84, 3.88, 3.84 | 7, 126, 2 |
+| `6f9fed5` | 2.5, 5.1, 2.5 | 8.5, 20.1, 7.4 | 2.14, 1.84, 1.63 | 5.92, 5.49, 3.30 | 251, 171, 3 |
+
+In the one pair that the host left alone, both p99s fell by 14%. In the other two pairs the new commit was worse, and was also
+disturbed more. So these runs show no gain, and do not rule out a loss at light load.
+
 ## Left to try
 
 - The coordinator of a publish sends its 16 parcels in one turn, which was 0.5 ms of the slowest searches. Spreading them would
