@@ -20,15 +20,29 @@ class SpareCores {
   virtual Future<> run(std::function<void()> work) = 0;
 
   // The result of `function`, which runs on a spare core if that helps, and otherwise at once. It must own its input.
+  // Nothing if a spare core still has it at the deadline.
   template <typename Function, typename Result = std::invoke_result_t<Function&>>
-  Task<Result> compute(Duration work, Function function) {
+  Task<std::optional<Result>> compute(Clock* clock, Time deadline, Duration work, Function function) {
     if (!would_help(work)) {
       co_return function();
     }
     const auto result = std::make_shared<std::optional<Result>>();
     Future<> done = run([result, function = std::move(function)]() mutable { result->emplace(function()); });
+    const Promise<bool> in_time(*clock);
+    Timer limit(*clock);
+    limit.set(deadline, [in_time] { in_time.set(false); });
+    TaskScope waiting;
+    waiting.spawn(report(std::move(done), in_time));
+    if (!co_await in_time.future()) {
+      co_return std::nullopt;
+    }
+    co_return std::move(*result);
+  }
+
+ private:
+  static Task<> report(Future<> done, Promise<bool> in_time) {
     co_await done;
-    co_return std::move(**result);
+    in_time.set(true);
   }
 };
 

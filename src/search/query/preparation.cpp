@@ -43,9 +43,9 @@ Outcome<QueryImage> crop(QueryImage image, const Region& region) {
 
 }  // namespace
 
-Task<Outcome<PreparedQuery>> prepare_query(SpareCores& spare_cores, const index::Index& index,
-                                           std::variant<vision::Features, QueryImage> source,
-                                           const SearchOptions& options) {
+Task<std::optional<Outcome<PreparedQuery>>> prepare_query(Runtime& runtime, const index::Index& index,
+                                                          std::variant<vision::Features, QueryImage> source,
+                                                          const SearchOptions& options, Time deadline) {
   auto prepare = [source = std::move(source), options, words = index.vocabulary().rough_word_count(),
                   loan = index.lend_vocabulary()]() mutable -> Outcome<PreparedQuery> {
     auto* features = std::get_if<vision::Features>(&source);
@@ -64,7 +64,7 @@ Task<Outcome<PreparedQuery>> prepare_query(SpareCores& spare_cores, const index:
     });
     return query;
   };
-  return spare_cores.compute(kUsualTime, std::move(prepare));
+  return runtime.spare_cores.compute(&runtime.clock, deadline, kUsualTime, std::move(prepare));
 }
 
 }  // namespace mosaic::search

@@ -17,8 +17,9 @@ struct PreparedQuery {
 };
 
 // Describes the features, crops to the options' region and chooses the lookups, on a spare core if that helps.
-Task<Outcome<PreparedQuery>> prepare_query(SpareCores& spare_cores, const index::Index& index,
-                                           std::variant<vision::Features, QueryImage> source,
-                                           const SearchOptions& options);
+// Nothing if that is not done by the deadline.
+Task<std::optional<Outcome<PreparedQuery>>> prepare_query(Runtime& runtime, const index::Index& index,
+                                                          std::variant<vision::Features, QueryImage> source,
+                                                          const SearchOptions& options, Time deadline);
 
 }  // namespace mosaic::search

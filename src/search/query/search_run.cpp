@@ -38,6 +38,7 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
 }
 
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
+  deadline_ = deadline;
   std::vector<Candidate> candidates;
   Round round = first_round();
   // Each round reads new records or widens lookups, and there are only so many hits, so this ends.
@@ -152,11 +153,12 @@ Standing SearchRun::take_record(dht::Key image, std::optional<Record> record) {
 
 Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
   const Duration work = record.body.codes.empty() ? 0us : kComparisonTime;
-  Task<Verdicts::Compared> comparing =
-      spare_cores_.compute(work, [query = shared_query_, record = std::move(record)]() mutable {
+  Task<std::optional<Verdicts::Compared>> comparing =
+      spare_cores_.compute(&clock_, deadline_, work, [query = shared_query_, record = std::move(record)]() mutable {
         return Verdicts::compare(*query, std::move(record));
       });
-  shortlist_.set_standing(image, verdicts_.add(co_await comparing));
+  std::optional<Verdicts::Compared> compared = co_await comparing;
+  shortlist_.set_standing(image, compared ? verdicts_.add(std::move(*compared)) : Standing::unreadable);
   done.set();
 }
 

@@ -77,6 +77,8 @@ class SearchRun {
   const std::shared_ptr<const QueryImage> shared_query_;
   const QueryImage& query_ = *shared_query_;
   const SearchOptions options_;
+  // Of the whole search, and not of a round.
+  Time deadline_;
 
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;

@@ -65,8 +65,13 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   } else {
     source = std::get<vision::Features>(std::move(query.image));
   }
-  Outcome<PreparedQuery> prepared =
-      co_await prepare_query(runtime_.spare_cores, index_, std::move(source), query.options);
+  std::optional<Outcome<PreparedQuery>> in_time =
+      co_await prepare_query(runtime_, index_, std::move(source), query.options, deadline);
+  if (!in_time) {
+    co_return Failure{.kind = Failure::Kind::busy,
+                      .message = "this peer could not begin the search in time; try again"};
+  }
+  Outcome<PreparedQuery>& prepared = *in_time;
   if (!prepared) {
     co_return prepared.failure();
   }

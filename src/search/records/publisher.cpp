@@ -125,9 +125,14 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   if (!ticket) {
     co_return Failure{Failure::Kind::busy, "the network is overloaded, and searches go first; try again shortly"};
   }
-  Task<Draft> drafting = runtime_.spare_cores.compute(
-      kDraftTime, [features = std::move(features)]() mutable { return Draft::of(std::move(features)); });
-  Draft draft = co_await drafting;
+  Task<std::optional<Draft>> drafting = runtime_.spare_cores.compute(
+      &runtime_.clock, deadline, kDraftTime,
+      [features = std::move(features)]() mutable { return Draft::of(std::move(features)); });
+  std::optional<Draft> drafted = co_await drafting;
+  if (!drafted) {
+    co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
+  }
+  Draft& draft = *drafted;
   // The record goes first: postings without one could never be found again, to be finished or deleted.
   const Outcome<dht::Version> version = co_await save_record(&draft, label, deadline);
   if (!version) {

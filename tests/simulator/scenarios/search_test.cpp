@@ -62,6 +62,24 @@ class Searching : public testing::Test {
   Descriptors original = fresh(100);
 };
 
+TEST_F(Searching, AStalledSpareCoreHoldsNoRequestPastItsDeadline) {
+  const Descriptors image = fresh(100);
+  const ImageId id = publish(image);
+  simulated::Host& host = simulation.cluster.peer(2).host;
+  host.spare_cores().set_habits({.share_taken = 0.4, .least_wait = 60s, .most_wait = 60s});
+  size_t incomplete = 0;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const Time began = host.clock().now();
+    const search::Outcome<SearchAnswer> answer = ask(copy_of(image), {.time_limit = 1s});
+    const bool complete = answer && !answer->partial();
+    incomplete += complete ? 0 : 1;
+    EXPECT_TRUE(!complete || (!answer->results.empty() && answer->results.front().record.id == id));
+    simulation.world.run(node(2).publisher().publish({.descriptors = fresh(20)}, {}, host.clock().now() + 1s));
+    EXPECT_LT(host.clock().now() - began, 2100ms);
+  }
+  EXPECT_GT(incomplete, 0);
+}
+
 TEST_F(Searching, FindsTheImageThenItsNearTwinSupersetAndSubset) {
   Descriptors twin = original;
   twin[0] = fresh(1)[0];
