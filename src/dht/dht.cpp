@@ -147,6 +147,11 @@ std::optional<Epoch> Dht::leads(Key key) const {
   return seat != nullptr && seat->leads() ? std::optional(seat->config.epoch) : std::nullopt;
 }
 
+size_t Dht::holder_count(Key key) const {
+  const Seat* seat = parts_->seats.containing(key);
+  return seat != nullptr ? seat->config.holder_count() : 0;
+}
+
 Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->seats.containing(key)); }
 
 Future<bool> Dht::write_as_first_holder(const Batch& batch) {

@@ -118,6 +118,8 @@ class Dht {
   std::vector<Range> led_ranges() const;
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
+  // Serving or filling, as far as this peer has a part in the key's range.
+  size_t holder_count(Key key) const;
   // Higher than every version that this peer has handed out. REQUIRES: leads(key).
   Version next_version(Key key);
   // Stores the entries before returning, past the guards, so that a check of the store and this write are one step.

@@ -21,6 +21,7 @@ constexpr Duration kPause = 50ms;
 constexpr size_t kWordsAtOnce = 32;
 constexpr size_t kMostRoundTrips = 16;
 
+using Answers = std::vector<std::pair<dht::PeerInfo, wire::AuditAnswer>>;
 using Ordinals = std::vector<uint32_t>;
 
 // The best found for one posting. During a handover it may be in the word, in the successor or in both.
@@ -71,17 +72,24 @@ class Inquiry {
     co_return true;
   }
 
-  // Silence is not a lack of copies: holders fall silent under load, and while their range changes its epoch. So too
+  // Silence is not a lack of copies: holders fall silent under load, while they fill, and between epochs. So too
   // few answers count only if they are from all the holders that there are.
-  Task<std::optional<std::vector<dht::HolderAnswer>>> ask_holders(Word word, std::string question) {
+  Task<std::optional<Answers>> ask_holders(Word word, std::string question) {
     while (true) {
-      std::vector<dht::HolderAnswer> answers = co_await reads_.read_all(kAuditService, word, question, deadline_);
-      const size_t silent = std::erase_if(answers, [](const dht::HolderAnswer& one) { return !one.answer; });
+      const std::vector<dht::HolderAnswer> replies = co_await reads_.read_all(kAuditService, word, question, deadline_);
+      Answers answers;
+      size_t holders = std::max<size_t>(replies.size(), 1);
+      for (const auto& [holder, bytes] : replies) {
+        if (wire::AuditAnswer answer; bytes && answer.ParseFromString(*bytes)) {
+          holders = std::max<size_t>(holders, answer.holders());
+          answers.emplace_back(holder, std::move(answer));
+        }
+      }
       if (answers.size() >= dht::kMinCopies) {
         co_return answers;
       }
       if (clock_.now() + kPause >= patience_) {
-        co_return silent > 0 || answers.empty() ? std::nullopt : std::optional(std::move(answers));
+        co_return answers.size() < holders ? std::nullopt : std::optional(std::move(answers));
       }
       co_await Sleep(clock_, kPause);
     }
@@ -95,11 +103,7 @@ class Inquiry {
     if (!answers) {
       co_return false;
     }
-    for (const auto& [holder, bytes] : *answers) {
-      wire::AuditAnswer answer;
-      if (!bytes || !answer.ParseFromString(*bytes)) {
-        co_return false;
-      }
+    for (const auto& [holder, answer] : *answers) {
       for (const uint32_t ordinal : answer.stored_ordinals()) {
         audit.machines[ordinal].insert(holder.machine);
       }
@@ -121,8 +125,8 @@ class Inquiry {
 
 }  // namespace
 
-Auditor::Auditor(Clock& clock, dht::Reads& reads, DiskStore& store, const Vocabulary& vocabulary)
-    : clock_(clock), reads_(reads), store_(store), vocabulary_(vocabulary) {
+Auditor::Auditor(Clock& clock, dht::Dht& dht, DiskStore& store, const Vocabulary& vocabulary)
+    : clock_(clock), dht_(dht), reads_(dht.reads()), store_(store), vocabulary_(vocabulary) {
   reads_.serve(kAuditService, {.answer = [this](Word word, std::string_view question, std::string& out) {
                  answer(word, question, out);
                }});
@@ -182,6 +186,7 @@ void Auditor::answer(Word word, std::string_view question, std::string& out) {
   if (const std::optional<Fate> fate = stored_fate(store_, word)) {
     answer.set_fate(fate->bytes());
   }
+  answer.set_holders(dht_.holder_count(word));
   answer.AppendToString(&out);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "dht/dht.h"
 #include "dht/routing/reads.h"
 #include "index/reports.h"
 #include "index/store/disk_store.h"
@@ -14,15 +15,17 @@ namespace mosaic::index {
 // Both sides of an audit, which counts the copies of an image's postings by asking every holder.
 class Auditor {
  public:
-  Auditor(Clock& clock, dht::Reads& reads, DiskStore& store, const Vocabulary& vocabulary);
+  Auditor(Clock& clock, dht::Dht& dht, DiskStore& store, const Vocabulary& vocabulary);
 
-  // Yields to searches as a publish does. Nothing under overload, or if silent holders leave a count too low.
+  // Yields to searches as a publish does. Nothing under overload, or if silent or filling holders leave a count too
+  // low.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
 
  private:
   void answer(Word word, std::string_view question, std::string& out);
 
   Clock& clock_;
+  dht::Dht& dht_;
   dht::Reads& reads_;
   DiskStore& store_;
   const Vocabulary& vocabulary_;

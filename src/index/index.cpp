@@ -18,7 +18,7 @@ struct Index::Parts {
         vocabulary(runtime.disk, dht.gossip()),
         traffic(runtime.clock.now()),
         lookup_service(dht.reads(), store, traffic),
-        auditor(runtime.clock, dht.reads(), store, vocabulary.known()),
+        auditor(runtime.clock, dht, store, vocabulary.known()),
         writer(runtime, dht, vocabulary),
         handovers(runtime, dht, store, vocabulary, writer, options.handover_postings_per_second),
         census(runtime.clock, rpc, dht, store, traffic, handovers),

@@ -14,7 +14,7 @@ struct Node::Parts {
         catalogues(dht.reads(), store),
         janitor(runtime, dht, store, index),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed, options.upload_bytes_per_second),
-        searcher(runtime, dht.reads(), index, records) {
+        searcher(runtime, dht.reads(), index, records, options.upload_bytes_per_second) {
     rpc.limit_upload(options.upload_bytes_per_second);
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "search/in_flight.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
 
@@ -21,26 +22,6 @@ constexpr Duration kDoneMarkDelay = 2s;
 constexpr uint64_t kBytesOfAPublish = uint64_t{64} * 1024;
 // More publishes than the link carries in this time would slow each other until all missed their deadlines.
 constexpr uint64_t kSecondsToSend = 4;
-
-// Counts a request for as long as it runs, even if it is cancelled.
-class InFlight {
- public:
-  explicit InFlight(size_t& count) : count_(++count) {}
-  InFlight(const InFlight&) = delete;
-  InFlight& operator=(const InFlight&) = delete;
-  ~InFlight() { --count_; }
-
-  bool over(size_t limit) const { return count_ > limit; }
-
- private:
-  size_t& count_;
-};
-
-size_t publishes_that_fit(uint64_t upload_bytes_per_second) {
-  const uint64_t fitting = upload_bytes_per_second / (kBytesOfAPublish / kSecondsToSend);
-  return upload_bytes_per_second == 0 ? Publisher::kMaxInFlight
-                                      : std::clamp<size_t>(fitting, 1, Publisher::kMaxInFlight);
-}
 
 Failure overloaded(size_t limit) {
   return {Failure::Kind::busy,
@@ -111,7 +92,8 @@ Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, Recor
       records_(records),
       catalogues_(catalogues),
       key_(seed),
-      max_in_flight_to_publish_(publishes_that_fit(upload_bytes_per_second)) {}
+      max_in_flight_to_publish_(
+          requests_that_fit(upload_bytes_per_second, kBytesOfAPublish / kSecondsToSend, kMaxInFlight)) {}
 
 Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label, Time deadline) {
   if (std::optional<Failure> failure = check_limits(features, label)) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "dht/context.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -32,6 +33,22 @@ TEST(Audit, IsBusyWhileItCannotHearEnoughHoldersToCountTheCopies) {
   const auto healed = audit(simulation, asker, image);
   ASSERT_TRUE(healed);
   EXPECT_EQ(healed->min_copies, 4);
+}
+
+TEST(Audit, IsBusyWhileTheThirdCopyIsAtAHolderThatStillFills) {
+  Simulation simulation(1, {.peers = 3});
+  simulation.require_settling();
+  Cluster& cluster = simulation.cluster;
+  simulation.censor.forbid({.method = dht::method::kDifference});
+  cluster.crash(cluster.peer(2));
+  cluster.peer(2).host.disk().wipe();
+  cluster.start(cluster.peer(2));
+  simulation.run_for(15s);
+  Image& image = simulation.users.new_image();
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(cluster.peer(0), image)), Answer::complete);
+  const auto counted = audit(simulation, cluster.peer(0), image);
+  ASSERT_FALSE(counted) << "it counted " << counted->min_copies << " copies";
+  EXPECT_EQ(counted.failure().kind, search::Failure::Kind::busy);
 }
 
 TEST(Audit, CountsTwoCopiesWhereOnlyTwoHoldersAreLeft) {
