@@ -69,3 +69,34 @@ touches a share of the network costs each peer in proportion to the network's si
 
 60,000 whole peers do not fit the simulator. Dealing their 131,072 ranges takes the founder 0.36 s (`network_scale deal 60000`).
 It used to serialize every member's configurations beforehand, about 440 MB by our estimate, and now builds each as it is sent.
+
+## One core or two, on separate machines
+
+`machine_floor` sends what Mosaic would, with no work behind it: 60 processes on each machine chatter, and five times a
+second one asks many others and waits for the last. The machines are virtual, their traffic passes through tunnels on
+their own cores, and their speeds differ by up to two times. One run each.
+
+| machines, cores | asked at once | bare datagrams: p50, p99 in ms | a sync: p50, p99 | Mosaic's search: p50, p99 |
+| --- | --- | --- | --- | --- |
+| 10, one (`ccee761`) | | not measured | | 51, 308 |
+| 8, two (`09ed6c0`) | 80 | 4.2, 8.6 | 1.7, 5.1 | 6.8, 17.9 |
+| 90, two (`629e048`) | 100 | 10.0, 47.9, beside the idle peers | 1.8, 14.5 | 16.7, 60.8; a later run 21.7, 94.7; searches alone 14.1, 34.6 |
+
+We chose two cores: 90 machines were 40 to 48% busy, so one core would have had no slack. At that size bare datagrams alone
+take nearly the 50 ms that a search is allowed. A search waits for the slowest of a hundred machines, and some are always
+short of their host's time.
+
+We did not go on to 1,000 machines. The step before it had [collapsed](overload-collapse.md) under a partition, still missed
+its p99 and its balance, and showed a cost that grows with the network.
+
+## Losing machines
+
+Two of ten machines lost power under load (`43d9770`). Nothing was lost and ranges were whole in about 12 s, but for 8 s the
+others were saturated: search p99 1.4 s, publishes up to 9.1 s. That led to the cheaper repairs in [teams](teams.md).
+
+## A million images on eleven machines
+
+44 peers took 956,000 synthetic images at 680 a second, and then stalled at about 20 GB for each machine's 8 GiB of memory,
+with the fullest peer at 1.44 times the mean. We think that it had reached its disk limit. Its ranges did not move within the generator's
+minute, and we do not know why the load had stayed so uneven. Straight afterwards, while merges and splits ran and most data was
+[not cached](cold-reads.md), 87% of searches were complete, with a p99 of 1.2 s.
