@@ -62,6 +62,55 @@ For the late catalogue entry we found one cause by reading: a new first holder g
 of 20 s if the image had other listings. That is fixed. A seed does not repeat the timing, so the passing run does not
 prove that it was the cause.
 
+## The second check
+
+After the last changes, a second author, who also read no source, compared the manual with the check and added:
+
+| what | why | shown to fail by |
+| --- | --- | --- |
+| Removing and replacing by name, across two images, after `busy` publishes | Every name had one image, and `replace` was never sent | 0.1.0: 66 wrong listings in 15 s |
+| A 404 by name rules out earlier publishes | Counting it as a removal would also have excused the loss of a publish that overlaps it, so it only narrows what a read may see | the same run |
+| Audits while half the peers pause for 1.2 s | Every fault had excused the copies that it hid | 0.1.0: 22 audits counted silent holders as missing |
+| A leaver has no seat a second after it exits; newcomers leave at once | Waiting would also pass a leaver that was replaced as dead | a made-up view |
+| 104 peers, and faults aimed at one range's holders | Teams begin at 96, where two random peers seldom share a range | made-up views, for the share in teams |
+
+It found three more faults, all in the system. None lost an image or gave a search a wrong answer.
+
+| | what the record showed | outcome |
+| --- | --- | --- |
+| 6 | A removal by name that overlapped a slow publish of that name answered `removed: 2` for one listing | fixed in 6f9fed5. It did not recur in 624 quick overlaps before the fix, so no run here proves the fix |
+| 7 | A removal was cut off, its repetition was acknowledged, and the catalogue showed the listing 12 s later | fixed in bd46560. A hurried removal and its repetition left the entry for up to 3 s in about half of 200 tries, and then in none |
+| 8 | An audit straight after a publish waited 5 s and counted 2 copies, while the third holder was filling | fixed in 7cf1ecf: it is `busy`. Promise 1 had held: frozen just after each of 17 acknowledgements, the filler's files named the image at least as often as a serving holder's |
+
+Finding 8 needs a fill of over 5 s. It came out only because builds were competing for the peers' cores.
+Finding 7 has the symptom of the late entry at 8e1059c, so the cause given for that one may have been wrong.
+
+Each run below has every fault, partitions too, at 60 stories a second. They shared 6 to 8 cores, with the sizes and seeds of `long --seed 8`.
+
+| commit | 3 peers | 5 | 12 | 32 | 104 | requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6f9fed5 | **finding 7** | kept | kept | kept | kept | 254,462 |
+| bd46560 | **finding 8** | **finding 8** | **finding 8** | kept | kept | 345,049 |
+| 58637d6, killed after about 330 s | no verdict | no verdict | **finding 8** | no verdict | no verdict | 225,370 |
+| 7cf1ecf | kept | kept | kept | kept | kept | 320,909 |
+
+The killed records lack the writes that were in flight. On 3, 5 and 32 peers, 16 verdicts on reads of their last 3 s are
+violations, as unrecorded writes would make them. No earlier read is.
+
+A rehearsal on 104 peers gave finding 6. It also failed "every image is read back": other jobs starved its two cores, one
+sweep took 215 s, and 3 of its audits counted 3 copies. Asking fewer peers was tried and taken back, since the sweep was
+slow and not wrong. In that run some ranges had their 4 copies on 3 of 13 machines for about 40 s after a mass restart.
+
+### Tests that their own authors changed
+
+| change | judgement |
+| --- | --- |
+| 0819102, a newcomer inherits a key | Sound. The 47 images and 3,440 postings left at each peer are exactly those that searches at rest showed under the lost key |
+| `PublishThatOnlyAReturningHolderStoredIsFinished` publishes without a name | As strict for records and postings, but the named case was lost. It is back as a scenario of its own, which also checks the catalogue |
+| The simulator's workload has three names, and its censor 13 methods for 10 | Wider. Each earlier method is lost a quarter less often |
+| The check of every posting excuses injected damage that it is the first to read | Narrow: once for a holder and word, which must stop answering, and the whole check is repeated |
+| The tests of pruning | Rewritten for a real vocabulary, with more assertions. The budget's growth, 80 to 50, follows the manual |
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each
