@@ -71,8 +71,8 @@ TEST_F(VocabularyTest, StartsWithOneWordAndNoBorder) {
 TEST_F(VocabularyTest, APlanThatItsFileDamagesIsUnknownUntilItIsLearnedAgain) {
   struct ChangingFile : MappedFile {
     std::string_view bytes() const override { return contents; }
-  void expect_scattered_reads() const override {}
-  void read_ahead(std::string_view /*part*/) const override {}
+    void expect_scattered_reads() const override {}
+    void read_ahead(std::string_view /*part*/) const override {}
     std::string contents;
   };
   const Plan top = split(kFirstWord);
