@@ -36,6 +36,9 @@ the queue. `mosaic publish` of 40 images met the same fate:
 | 50 kB/s | gave up after 72 s, with 12 saved and 3.8 MB sent | 47 s, 2.4 MB, 50.8 kB/s with Ethernet's headers |
 | 100 kB/s | 27 s, 2.8 MB, 104.5 kB/s | 24 s, 2.4 MB, 101.6 kB/s |
 
+Searches had the same fault: twenty at once through 100 kB/s need most of their 2 s just to be sent, and a test got a partial
+answer on a crowded machine. They are now limited in the same way.
+
 A peer now runs only as many publishes as its line carries in 4 s. Refusing by the length of the upload queue was the first idea,
 but a publish sends almost nothing in its first two steps, so a whole burst would pass before the queue showed it. Refusals fall
 on jobs at random, and one could be unlucky for a minute, so a command's patience starts again whenever another file gets done.

@@ -78,7 +78,7 @@ It found three more faults, all in the system. None lost an image or gave a sear
 
 | | what the record showed | outcome |
 | --- | --- | --- |
-| 6 | A removal by name that overlapped a slow publish of that name answered `removed: 2` for one listing | fixed in 6f9fed5. It did not recur in 624 quick overlaps before the fix, so no run here proves the fix |
+| 6 | A removal by name that overlapped a slow publish of that name answered `removed: 2` for one listing | fixed in 6f9fed5. It did not recur in 624 quick overlaps before the fix, so no run here proves the fix. A simulated test fails without it |
 | 7 | A removal was cut off, its repetition was acknowledged, and the catalogue showed the listing 12 s later | fixed in bd46560. A hurried removal and its repetition left the entry for up to 3 s in about half of 200 tries, and then in none |
 | 8 | An audit straight after a publish waited 5 s and counted 2 copies, while the third holder was filling | fixed in 7cf1ecf: it is `busy`. Promise 1 had held: frozen just after each of 17 acknowledgements, the filler's files named the image at least as often as a serving holder's |
 
@@ -93,6 +93,10 @@ Each run below has every fault, partitions too, at 60 stories a second. They sha
 | bd46560 | **finding 8** | **finding 8** | **finding 8** | kept | kept | 345,049 |
 | 58637d6, killed after about 330 s | no verdict | no verdict | **finding 8** | no verdict | no verdict | 225,370 |
 | 7cf1ecf | kept | kept | kept | kept | kept | 320,909 |
+
+The same check ran on 10 separate machines with two peers each, at bd46560 and at 7cf1ecf, and kept every promise both times
+(67,141 and 67,427 answered requests). Its 470 s of faults were power losses of one machine and of all, pauses, a split into
+halves, a one-way partition, an old disk, an empty disk, and a machine destroyed and replaced.
 
 The killed records lack the writes that were in flight. On 3, 5 and 32 peers, 16 verdicts on reads of their last 3 s are
 violations, as unrecorded writes would make them. No earlier read is.

@@ -100,6 +100,13 @@ That is 85,231 seeds, 324 of them with 100 peers. A seed replays only on its own
 The last was in code an hour old, and took about 70,000 seeds of a workload that removes by name. The other causes were in
 0.1.0. None came up more than once in 7,000 seeds, so the 60 or 100 that run before a change lands would not have found them.
 
+## 100,000 seeds
+
+Seeds 1000000 to 1099999 ran on `6f9fed5`: 16 million simulated seconds, 22 million acknowledged writes and no wrong answer.
+Seven failed, all in one way: a publish with a short limit was answered late. We traced the first, 1025409, to a wait for a
+spare core that ignored the deadline, and all seven are seeds that use spare cores. That wait now ends at the deadline, and
+the seven pass, though later changes may have shifted their timing.
+
 ## Do the faults happen?
 
 A storm skips a fault that would pass its budget, so a kind might never strike in a small network. Each campaign now prints
