@@ -12,6 +12,7 @@ class Congestion {
  public:
   // By how much a heartbeat's round trip exceeded the quickest to the same neighbour.
   void observe(Duration excess) { smoothed_ += (std::min(excess, kLongestSample) - smoothed_) / kSamplesToFollow; }
+  void forget() { smoothed_ = {}; }
 
   // Zero in a healthy network.
   Duration delay() const { return std::max(smoothed_ - kOrdinary, Duration::zero()); }

@@ -65,6 +65,10 @@ void Leases::beat() {
   for (auto& [first, seat] : seats_.all()) {
     add_routine_claims(round, seat);
   }
+  // A peer that has lost its ranges would otherwise keep its last impression for good.
+  if (round.empty()) {
+    context_.congestion.forget();
+  }
   send(std::move(round));
   if (!retry_.pending()) {
     retry_.set(now + kLate + (2 * context_.congestion.delay()), [this] { renew_short_leases(); });

@@ -227,6 +227,29 @@ TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) {
   network.settle(600s);
 }
 
+TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  const TestPeer& dropped = leader_of_first_range(network);
+  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.run_for(8s);
+  network.world.fabric().isolate(dropped.host.address());
+  network.world.fabric().set_all_links({});
+  network.world.run_for(10s);
+  // It hears of its dismissal while replies are still slow.
+  network.world.fabric().set_links([slow = dropped.host.address()](Address from, Address to) {
+    return from == slow || to == slow ? simulated::Link{.delay = 200ms} : simulated::Link{};
+  });
+  network.world.fabric().heal();
+  network.world.run_for(3s);
+  ASSERT_TRUE(held_by(dropped).empty());
+  network.world.fabric().set_all_links({});
+  network.world.run_for(2s);
+  for (int search = 0; search < 50; ++search) {
+    ASSERT_TRUE(dropped.dht().reads().admit());
+  }
+}
+
 TEST(Teams, TheSmallSideOfAPartitionReportsFewOfTheOthersGone) {
   constexpr size_t kAll = 240;
   TestNetwork network(kAll, 10);
