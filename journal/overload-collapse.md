@@ -83,6 +83,8 @@ machines. "Short" is the peers' own count of ranges under repair, in which each 
 | eight times the rest between pulls (`bd46560`) | 1,600; 180 | 88% | 92% of 120 s | recovers under load |
 
 In the last run searches were partial until about 45 s after the heal. After 90 s about one in a hundred was still refused.
+That was probably a fault that the simulator found later: a peer that had lost its ranges sent no heartbeats, and so kept its
+last measure for good. It now forgets it, but the partition was not repeated on those machines.
 Publishes are nearly all `busy` during the partition, since each touches some range on the other side.
 
 The constants are first guesses that worked. Nothing here applies below 96 peers, where we had not seen such a collapse.

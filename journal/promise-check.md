@@ -93,6 +93,7 @@ Each run below has every fault, partitions too, at 60 stories a second. They sha
 | bd46560 | **finding 8** | **finding 8** | **finding 8** | kept | kept | 345,049 |
 | 58637d6, killed after about 330 s | no verdict | no verdict | **finding 8** | no verdict | no verdict | 225,370 |
 | 7cf1ecf | kept | kept | kept | kept | kept | 320,909 |
+| 2dd65aa, which changes nothing below 96 peers | | | | | kept | |
 
 The same check ran on 10 separate machines with two peers each, at bd46560 and at 7cf1ecf, and kept every promise both times
 (67,141 and 67,427 answered requests). Its 470 s of faults were power losses of one machine and of all, pauses, a split into

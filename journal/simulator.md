@@ -105,7 +105,10 @@ The last was in code an hour old, and took about 70,000 seeds of a workload that
 Seeds 1000000 to 1099999 ran on `6f9fed5`: 16 million simulated seconds, 22 million acknowledged writes and no wrong answer.
 Seven failed, all in one way: a publish with a short limit was answered late. We traced the first, 1025409, to a wait for a
 spare core that ignored the deadline, and all seven are seeds that use spare cores. That wait now ends at the deadline, and
-the seven pass, though later changes may have shifted their timing.
+the seven pass, though later changes may have shifted their timing. With that fix, 20,000 further seeds all passed.
+
+Of 120 seeds with 100 peers, 1200100 and 1200103 then got incomplete answers from a settled network: a peer had kept its
+[congestion](overload-collapse.md) after losing its ranges. All 120 pass at `2dd65aa`.
 
 ## Do the faults happen?
 
