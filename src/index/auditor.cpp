@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "dht/epochs/config.h"
+#include "dht/routing/reads.h"
 #include "index/fate.h"
 #include "index/index.pb.h"
 #include "index/services.h"
@@ -126,14 +127,14 @@ class Inquiry {
 }  // namespace
 
 Auditor::Auditor(Clock& clock, dht::Dht& dht, DiskStore& store, const Vocabulary& vocabulary)
-    : clock_(clock), dht_(dht), reads_(dht.reads()), store_(store), vocabulary_(vocabulary) {
-  reads_.serve(kAuditService, {.answer = [this](Word word, std::string_view question, std::string& out) {
-                 answer(word, question, out);
-               }});
+    : clock_(clock), dht_(dht), store_(store), vocabulary_(vocabulary) {
+  dht_.reads().serve(kAuditService, {.answer = [this](Word word, std::string_view question, std::string& out) {
+                       answer(word, question, out);
+                     }});
 }
 
 Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
-  const dht::Reads::Ticket ticket = co_await reads_.admit_write(deadline);
+  const dht::Reads::Ticket ticket = co_await dht_.reads().admit_write(deadline);
   if (!ticket) {
     co_return std::nullopt;
   }
@@ -142,7 +143,7 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
   for (uint32_t ordinal = 0; ordinal < codes.size(); ++ordinal) {
     open[vocabulary_.word_for(codes[ordinal], image)].push_back(ordinal);
   }
-  Inquiry inquiry(clock_, reads_, image, deadline);
+  Inquiry inquiry(clock_, dht_.reads(), image, deadline);
   while (!open.empty()) {
     std::vector<WordAudit> audits;
     for (auto& [word, ordinals] : std::exchange(open, {})) {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "dht/dht.h"
-#include "dht/routing/reads.h"
 #include "index/reports.h"
 #include "index/store/disk_store.h"
 #include "index/vocabulary.h"
@@ -26,7 +25,6 @@ class Auditor {
 
   Clock& clock_;
   dht::Dht& dht_;
-  dht::Reads& reads_;
   DiskStore& store_;
   const Vocabulary& vocabulary_;
 };
