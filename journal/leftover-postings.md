@@ -38,10 +38,25 @@ Deleting whatever the source lacks would race with writes that reach the filler 
 of an hour, when its copy was last current, and a copy older than tombstones last is deleted at the moment of admission. That
 uses the calendar, but only for a copy that the history does not list, so a wrong one costs a longer fill or some dead postings.
 
-A listed copy is never deleted. So an old backup still brings dead postings back while fewer than 3 other holders serve,
-which in a network of 3 is always. Searches delete those that they meet.
+A listed copy is never deleted. So an old backup brings dead postings back while fewer than 3 other holders serve,
+which in a network of 3 is always. Part 4 deals with that.
 
 Our first test of this passed without the fix. It kept a holder switched off for an hour, and such a peer loses its seat
 and deletes its copy anyway. Only the mutation showed that.
 
 The simulator now requires that none is left at any holder, after every recovery.
+
+## 4. A network of three cannot spare the old copy
+
+| option | why not, or why |
+| --- | --- |
+| delete the copy if 2 others serve | A peer that was only switched off for an hour looks the same, and until it had filled, two crashes would lose data. |
+| give a tombstone to whatever the source lacks | A posting that is on its way to the source would be killed everywhere. |
+| read each posting's record over the network | Exact, but after a long power cut every peer would make a read for each of its postings. |
+| **check each posting against the peer's own records** | Chosen. With 3 or 4 peers each has all of them, and a deleted summary is a final fact. |
+
+Only the last was built. The sweep runs 5 minutes after every start, so it needs no note on disk that a crash or the next
+restore could lose. It costs one pass over the postings, which the fill has just made too.
+
+With 5 peers or more, an old backup that is admitted while fewer than 3 other holders serve can still bring dead postings
+back. Searches delete those that they meet.

@@ -105,6 +105,9 @@ violations, as unrecorded writes would make them. No earlier read is.
 A rehearsal on 104 peers gave finding 6. It also failed "every image is read back": other jobs starved its two cores, one
 sweep took 215 s, and 3 of its audits counted 3 copies. Asking fewer peers was tried and taken back, since the sweep was
 slow and not wrong. In that run some ranges had their 4 copies on 3 of 13 machines for about 40 s after a mass restart.
+That breaks no promise: losing the doubled machine is two crashes at once. We read the cause from the code, and did not
+trace it. A repair takes the best of the peers that answer, since a fourth copy beside another is better than none, and
+the first holder then looks for a better place with pauses that double up to a minute.
 
 ### Tests that their own authors changed
 

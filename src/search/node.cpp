@@ -1,6 +1,7 @@
 #include "search/node.h"
 
 #include "search/records/janitor.h"
+#include "search/records/leftover_sweep.h"
 
 namespace mosaic::search {
 
@@ -16,6 +17,7 @@ struct Node::Parts {
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed, options.upload_bytes_per_second),
         searcher(runtime, dht.reads(), index, records, options.upload_bytes_per_second) {
     rpc.limit_upload(options.upload_bytes_per_second);
+    sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 
   transport::Rpc rpc;
@@ -27,6 +29,7 @@ struct Node::Parts {
   Janitor janitor;
   Publisher publisher;
   Searcher searcher;
+  TaskScope sweeping;
 };
 
 Node::Node(Runtime& runtime, const NodeOptions& options) : parts_(std::make_unique<Parts>(runtime, options)) {}

@@ -110,7 +110,7 @@ Task<> Janitor::sweep(dht::Range range) {
           // A removed listing leaves the catalogue at once, even if the image has others.
           const StoredRecord record = StoredRecord::read(store_, id);
           const bool may_be_publishing =
-              record.has_live_listing() && std::ranges::all_of(unsettled_listings(record), &StoredListing::live);
+              record.has_live_listing() && std::ranges::all_of(record.unsettled_listings(store_), &StoredListing::live);
           check_later(id, may_be_publishing ? kPublishGrace : kRemovalGrace);
         }
       }
@@ -172,7 +172,7 @@ Task<bool> Janitor::delete_image(StoredRecord record) {
 
 Task<bool> Janitor::settle_listings(StoredRecord record) {
   const ImageId id = record.id;
-  std::vector<StoredListing> listings = unsettled_listings(record);
+  std::vector<StoredListing> listings = record.unsettled_listings(store_);
   const bool any_live = std::ranges::any_of(listings, &StoredListing::live);
   const std::optional<Body> body = any_live ? record.read_body(store_) : std::nullopt;
   if (!body) {
@@ -237,17 +237,6 @@ Task<bool> Janitor::save_everywhere(dht::Batch batch) {
     co_await Sleep(runtime_.clock, runtime_.random.jitter(kTick));
   }
   co_return false;
-}
-
-std::vector<StoredListing> Janitor::unsettled_listings(const StoredRecord& record) {
-  std::vector<StoredListing> unsettled;
-  for (const StoredListing& listing : record.listings) {
-    if (store_.version_of(record.id.key, layout::slot_name(layout::kDoneKind, record.id, listing.slot)) <
-        listing.version) {
-      unsettled.push_back(listing);
-    }
-  }
-  return unsettled;
 }
 
 dht::WriteOptions Janitor::in_background() const {

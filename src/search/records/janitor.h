@@ -37,7 +37,6 @@ class Janitor {
   // For entries that end a job. Once this peer has stored them it sees no job left, so it must not give up at the
   // first failure. REQUIRES: they have one key.
   Task<bool> save_everywhere(dht::Batch batch);
-  std::vector<StoredListing> unsettled_listings(const StoredRecord& record);
   dht::WriteOptions in_background() const;
 
   Runtime& runtime_;

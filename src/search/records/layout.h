@@ -75,7 +75,7 @@ std::string catalogue_prefix(char kind, Tag name);
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);
-// Says that a listing of this version may exist. It is open until its catalogue entry reaches that version.
+// Says that a listing of this version may exist. It is open until its catalogue entry is a removal that covers it.
 void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version);
 std::string catalogue_name_of_intent(std::string_view intent_name);
 // Of a catalogue entry or an intent.

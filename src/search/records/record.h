@@ -58,7 +58,7 @@ struct Record {
   // Empty unless asked for.
   Body body;
   std::string thumbnail;
-  // The bytes of the layout::Slot of listings that are no longer live, whether or not others are.
+  // The bytes of the layout::Slot of listings that are no longer live, but may still be in their catalogues.
   std::vector<std::string> ended_slots;
 
   bool live() const { return !listings.empty(); }

@@ -24,20 +24,8 @@ std::string encode_question(const RecordQuery& query) {
   return question.SerializeAsString();
 }
 
-// Nearly always one, or none.
-std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
-  std::vector<ImageId> ids;
-  store.scan_names(layout::kSummaryKind, key, key, [&](const dht::Entry& entry) {
-    if (const auto name = layout::parse_name(entry)) {
-      ids.push_back(name->id);
-    }
-    return true;
-  });
-  return ids;
-}
-
-void describe_ended(const StoredRecord& record, wire::RecordAnswer& answer) {
-  for (const StoredListing& listing : record.listings) {
+void describe_ended(index::DiskStore& store, const StoredRecord& record, wire::RecordAnswer& answer) {
+  for (const StoredListing& listing : record.unsettled_listings(store)) {
     if (!listing.live && answer.ended_slots_size() < kMostEndedSlots) {
       answer.add_ended_slots(std::string(bytes_of(listing.slot)));
     }
@@ -73,16 +61,15 @@ wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::Re
   for (const ImageId id : ids) {
     StoredRecord record = StoredRecord::read(store, id);
     if (question.ended_slots()) {
-      describe_ended(record, answer);
+      describe_ended(store, record, answer);
     }
     if (record.summary && record.has_live_listing()) {
       describe_live(store, std::move(record), question, answer);
-      break;
+      return answer;
     }
-    // Not the fence: until that is saved a listing may yet prove live, and only then is the summary deleted.
-    if (!record.summary && !question.has_tail() && ids.size() == 1) {
-      answer.set_cleaned_at(static_cast<uint64_t>(record.body_version));
-    }
+  }
+  if (!question.has_tail()) {
+    answer.set_cleaned_at(static_cast<uint64_t>(cleaned_at(store, key)));
   }
   return answer;
 }

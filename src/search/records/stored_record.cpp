@@ -57,6 +57,14 @@ StoredRecord StoredRecord::read(index::DiskStore& store, ImageId id) {
 
 bool StoredRecord::has_live_listing() const { return std::ranges::any_of(listings, &StoredListing::live); }
 
+std::vector<StoredListing> StoredRecord::unsettled_listings(index::DiskStore& store) const {
+  std::vector<StoredListing> unsettled;
+  std::ranges::copy_if(listings, std::back_inserter(unsettled), [&](const StoredListing& listing) {
+    return store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, listing.slot)) < listing.version;
+  });
+  return unsettled;
+}
+
 std::optional<Body> StoredRecord::read_body(index::DiskStore& store) const {
   const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
   return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
@@ -66,6 +74,28 @@ std::vector<vision::Code> StoredRecord::read_codes(index::DiskStore& store) cons
   const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
   return summary && body ? layout::parse_body(body->value, *summary).value_or(Body()).codes
                          : std::vector<vision::Code>();
+}
+
+std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
+  std::vector<ImageId> ids;
+  store.scan_names(layout::kSummaryKind, key, key, [&](const dht::Entry& entry) {
+    if (const auto name = layout::parse_name(entry)) {
+      ids.push_back(name->id);
+    }
+    return true;
+  });
+  return ids;
+}
+
+dht::Version cleaned_at(index::DiskStore& store, dht::Key key) {
+  const std::vector<ImageId> ids = images_under(store, key);
+  if (ids.size() != 1) {
+    return dht::Version::none;
+  }
+  // Not the fence alone: until that is saved a listing may yet prove live, and only then is the summary deleted.
+  const std::optional<dht::Version> summary = store.version_of(key, layout::part_name(layout::kSummaryKind, ids[0]));
+  const std::optional<dht::Version> fence = store.version_of(key, layout::part_name(layout::kFenceKind, ids[0]));
+  return summary && summary == fence ? *summary : dht::Version::none;
 }
 
 bool is_settled(index::DiskStore& store, ImageId id) {

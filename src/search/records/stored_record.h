@@ -34,11 +34,20 @@ struct StoredRecord {
 
   static StoredRecord read(index::DiskStore& store, ImageId id);
   bool has_live_listing() const;
+  // Those whose postings or catalogue entry may not reflect them yet.
+  std::vector<StoredListing> unsettled_listings(index::DiskStore& store) const;
   // Nothing unless the body is there, and was written together with the summary.
   std::optional<Body> read_body(index::DiskStore& store) const;
   // From the body of any publish, since all have the same. Empty if there is no body or no summary.
   std::vector<vision::Code> read_codes(index::DiskStore& store) const;
 };
+
+// The version below which all postings with this key are dead. None unless the key has one image, and that has been
+// cleaned up. It never touches the disk.
+dht::Version cleaned_at(index::DiskStore& store, dht::Key key);
+
+// Nearly always one, or none. Images that have been cleaned up count.
+std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key);
 
 // True only if nothing is left to finish or clean up, and nearly always then. It looks at names and versions alone,
 // so it never touches the disk.

@@ -93,6 +93,14 @@ TEST_F(RemovalByName, FindsNothingOnceARemovalByIdThatWasBusyHasBeenRepeated) {
   }
 }
 
+TEST_F(RemovalByName, ARemovalByIdLeavesSettledCatalogueEntriesAlone) {
+  const ImageId id = *network.publish(kOurs, made_up_image(1), {.name = "a"});
+  ASSERT_TRUE(network.remove(kOurs, id));
+  EXPECT_EQ(network.read(id, RecordQuery::Extra::ended_slots).ended_slots.size(), 1);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.read(id, RecordQuery::Extra::ended_slots).ended_slots.empty());
+}
+
 Task<> keep_publishing(RecordNetwork* network, size_t peer) {
   while (true) {
     co_await network->node(peer).publisher().publish(made_up_image(1), {.name = "a"}, network->in(10s, peer));

@@ -1,6 +1,7 @@
 // A removed image's postings must leave every disk, although their tombstones are not kept for good.
 #include <gtest/gtest.h>
 
+#include "search/records/leftover_sweep.h"
 #include "search/records/stored_record.h"
 #include "tests/simulator/simulation.h"
 
@@ -9,7 +10,9 @@ namespace {
 
 class Leftovers : public testing::Test {
  protected:
-  Leftovers() {
+  explicit Leftovers(size_t peers = 4)
+      : simulation(1, {.peers = peers, .store = {.log_file_bytes = 4096}, .index = {.frozen = true}}),
+        restored(cluster.peer(peers - 1)) {
     simulation.require_settling();
     publish(30);
     simulation.run_for(5s);
@@ -59,20 +62,24 @@ class Leftovers : public testing::Test {
     ASSERT_TRUE(is_torn());
   }
 
-  void expect_none_after_restoring() {
+  void restore() {
     cluster.crash(restored);
     restored.host.disk().restore(backup);
     cluster.start(restored);
     simulation.require_settling();
+  }
+
+  void expect_none_after_restoring() {
+    restore();
     EXPECT_EQ(restored.node->store().totals().postings, live_postings);
     simulation.require_full_recovery();
     EXPECT_EQ(simulation.checker.violation(), std::nullopt);
   }
 
-  Simulation simulation{1, {.peers = 4, .store = {.log_file_bytes = 4096}, .index = {.frozen = true}}};
+  Simulation simulation;
   Cluster& cluster = simulation.cluster;
   Users& users = simulation.users;
-  Peer& restored = cluster.peer(3);
+  Peer& restored;
   simulated::MemoryDisk::Snapshot backup;
   size_t live_postings = 0;
 };
@@ -81,6 +88,28 @@ TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
   back_up_and_remove_all();
   simulation.run_for(dht::kDeletionsKeptFor + 10min);
   expect_none_after_restoring();
+}
+
+class LeftoversAmongThreePeers : public Leftovers {
+ protected:
+  LeftoversAmongThreePeers() : Leftovers(3) {}
+};
+
+TEST_F(LeftoversAmongThreePeers, ThoseOfAnOldBackupAreSweptAwayAndLivePostingsStay) {
+  back_up_and_remove_all();
+  Image& published_again = simulation.images.front();
+  ASSERT_EQ(simulation.world.run(users.publish(cluster.peer(0), published_again, "")), Answer::complete);
+  live_postings += published_again.picture.codes.size();
+  simulation.run_for(dht::kDeletionsKeptFor + 10min);
+  restore();
+  ASSERT_GT(restored.node->store().totals().postings, live_postings);
+
+  simulation.run_for(search::kLeftoverSweepDelay + 10s);
+  for (Peer* peer : cluster.running()) {
+    EXPECT_EQ(peer->node->store().totals().postings, live_postings);
+  }
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
 TEST_F(Leftovers, APublishThatAFullDiskToreSpoilsNeitherTheEarlierOneNorItsRemoval) {

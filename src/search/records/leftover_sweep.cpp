@@ -1,0 +1,83 @@
+#include "search/records/leftover_sweep.h"
+
+#include <algorithm>
+#include <map>
+
+#include "dht/epochs/config.h"
+#include "dht/routing/directory.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+namespace {
+
+// Together they leave nearly all of the peer's thread to searches.
+constexpr size_t kPostingsPerTurn = 256;
+constexpr Duration kPauseBetweenTurns = 4ms;
+constexpr Duration kWriteTime = 30s;
+
+struct Turn {
+  std::map<dht::Key, std::vector<index::FoundPosting>> leftovers_by_image;
+  // The name at which the word's next turn begins.
+  std::optional<std::string> next;
+};
+
+Turn find_leftovers(index::DiskStore& store, index::Word word, std::string_view from) {
+  Turn turn;
+  std::vector<index::Posting> postings;
+  store.scan(word, from, word, [&](const dht::Entry& entry) {
+    const std::optional<index::Posting> posting = index::Posting::parse(entry);
+    if (posting && postings.size() == kPostingsPerTurn) {
+      turn.next = entry.name;
+    } else if (posting) {
+      postings.push_back(*posting);
+    }
+    return posting && !turn.next;
+  });
+  for (const index::Posting& posting : postings) {
+    if (posting.value && posting.version < cleaned_at(store, posting.id.image)) {
+      turn.leftovers_by_image[posting.id.image].push_back({posting.id.ordinal, posting.value->code, word});
+    }
+  }
+  return turn;
+}
+
+// False if the word has no leftovers.
+Task<bool> sweep_word(Clock* clock, index::DiskStore* store, index::Index* index, index::Word word) {
+  bool found = false;
+  for (std::optional<std::string> from = std::string(1, index::kPostingKind); from;) {
+    Turn turn = find_leftovers(*store, word, *from);
+    from = std::move(turn.next);
+    std::vector<Task<bool>> erasures;
+    for (auto& [image, postings] : turn.leftovers_by_image) {
+      found = true;
+      erasures.push_back(index->erase_found(image, cleaned_at(*store, image), std::move(postings),
+                                            {.deadline = clock->now() + kWriteTime, .background = true}));
+    }
+    co_await when_all(*clock, std::move(erasures));
+    co_await Sleep(*clock, kPauseBetweenTurns);
+  }
+  co_return found;
+}
+
+}  // namespace
+
+Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, index::DiskStore* store, index::Index* index) {
+  // Erasures can fail and handovers move postings, so only a pass that finds nothing is the last.
+  for (bool again = true; again;) {
+    co_await Sleep(*clock, kLeftoverSweepDelay);
+    if (dht->directory().peer_count() > dht::kHolders) {
+      co_return;
+    }
+    // Until this peer has caught up, its records are as old as its postings.
+    if (!dht->status().ready) {
+      continue;
+    }
+    again = false;
+    for (const index::ListSummary& list : store->lists_in(dht::Range{})) {
+      again |= co_await sweep_word(clock, store, index, list.word);
+    }
+  }
+}
+
+}  // namespace mosaic::search

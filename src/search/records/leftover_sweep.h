@@ -1,0 +1,16 @@
+// A backup that is older than postings' tombstones last has postings that nothing contradicts any more. A larger
+// network deletes such a copy before filling it. The smallest cannot spare it, but there every peer has every record.
+#pragma once
+
+#include "dht/dht.h"
+#include "index/index.h"
+
+namespace mosaic::search {
+
+inline constexpr Duration kLeftoverSweepDelay = 5min;
+
+// Once after a start, erases at every holder the postings in this peer's store whose image has been cleaned up.
+// Does nothing in a network with more peers than a range has holders.
+Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, index::DiskStore* store, index::Index* index);
+
+}  // namespace mosaic::search
