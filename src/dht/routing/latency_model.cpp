@@ -14,7 +14,6 @@ constexpr Duration kNearGuess = 2ms;
 constexpr Duration kFarGuess = 100ms;
 // A peer that has our label and yet is this far away is classed with others at its distance, to within a factor of two.
 constexpr Duration kFar = 20ms;
-constexpr Duration kLeastMargin = 1ms;
 
 constexpr Duration kNotableQueue = 500us;
 constexpr Duration kQueueReportLife = 100ms;
@@ -32,18 +31,22 @@ void RunningQuantile::add(Duration sample) {
   micros_ *= 1 + (kStep * (std::max(sample, kShortestQuantile) > value() ? quantile_ : quantile_ - 1));
 }
 
-LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
-  const bool foreign = peer.region != own_region_;
-  const Duration round_trip = foreign ? 0us : rpc_.round_trip(peer.address).value_or(0us);
+LatencyModel::RegionId LatencyModel::region_id(const PeerInfo& peer) const {
+  const Duration round_trip = peer.region != own_region_ ? 0us : rpc_.round_trip(peer.address).value_or(0us);
   const uint64_t distance_class = std::bit_width(static_cast<uint64_t>(round_trip / kFar));
-  const uint64_t id = (distance_class << 32) | peer.region;
+  return (distance_class << 32) | peer.region;
+}
+
+LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
+  const RegionId id = region_id(peer);
   if (const auto known = std::ranges::find(regions_, id, &Region::id); known != regions_.end()) {
     return *known;
   }
   if (regions_.size() == kMaxRegions) {
     regions_.pop_back();
   }
-  const Duration guess = foreign ? kFarGuess : std::max(kNearGuess, round_trip);
+  const bool foreign = peer.region != own_region_;
+  const Duration guess = foreign ? kFarGuess : std::max(kNearGuess, rpc_.round_trip(peer.address).value_or(0us));
   return regions_.emplace_back(Region{id, foreign, {0.5, guess}, {kTailQuantile, 2 * guess}});
 }
 
@@ -72,8 +75,7 @@ Duration LatencyModel::patience(const PeerInfo& peer) {
   return std::max(region.tail.value(), (region.median.value() * 11 / 10) + kLeastMargin);
 }
 
-void LatencyModel::answered(const PeerInfo& peer, Duration took, Duration queue_delay) {
-  const bool in_time = took <= patience(peer);
+void LatencyModel::answered(const PeerInfo& peer, bool in_time, Duration queue_delay) {
   if (in_time && queue_delay < kNotableQueue) {
     exceptions_.erase(peer.id);
   } else {
@@ -82,6 +84,9 @@ void LatencyModel::answered(const PeerInfo& peer, Duration took, Duration queue_
     known.queue_delay = queue_delay;
     known.strikes = in_time ? 0 : known.strikes;
   }
+}
+
+void LatencyModel::measured(const PeerInfo& peer, Duration took) {
   Region& region = region_of(peer);
   if (region.guessed) {
     region = {region.id, false, {0.5, took}, {kTailQuantile, took}};

@@ -29,18 +29,26 @@ class LatencyModel {
   LatencyModel(const Clock& clock, const transport::Rpc& rpc, uint32_t own_region)
       : clock_(clock), rpc_(rpc), own_region_(own_region) {}
 
+  // A label, and above it a class of measured distance.
+  using RegionId = uint64_t;
+  // No message is late before it has taken this much longer than its like.
+  static constexpr Duration kLeastMargin = 1ms;
+
+  RegionId region_id(const PeerInfo& peer) const;
   Duration expected(const PeerInfo& peer);
   // After how long a message to the peer is late.
   Duration patience(const PeerInfo& peer);
 
-  void answered(const PeerInfo& peer, Duration took, Duration queue_delay);
+  // Tells of the peer's region.
+  void measured(const PeerInfo& peer, Duration took);
+  // Tells of the peer itself.
+  void answered(const PeerInfo& peer, bool in_time, Duration queue_delay);
   // The peer is passed over for a while, which grows fourfold until it answers in time.
   void late(const PeerInfo& peer);
 
  private:
   struct Region {
-    // A label, and above it a class of measured distance.
-    uint64_t id;
+    RegionId id;
     // Whether the quantiles rest on nothing but the label's being foreign.
     bool guessed;
     RunningQuantile median;

@@ -1,6 +1,7 @@
 #include "dht/routing/read_run.h"
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
 #include <tuple>
 #include <utility>
 
@@ -111,15 +112,19 @@ void ReadRun::advance() {
     }
     return;
   }
-  Time due = deadline_;
+  Time earliest = deadline_;
   for (const Attempt& attempt : attempts_) {
-    due = std::min(due, attempt.due);
+    earliest = std::min(earliest, due(attempt));
   }
-  if (!timer_.pending() || due < timer_due_) {
-    timer_due_ = due;
+  if (!timer_.pending() || earliest < timer_due_) {
+    timer_due_ = earliest;
     // If this peer was itself held up, the replies are waiting in its socket. The second timer lets them in first.
-    timer_.set(due, [this] { timer_.set(context_.clock.now(), [this] { on_timer(); }); });
+    timer_.set(earliest, [this] { timer_.set(context_.clock.now(), [this] { on_timer(); }); });
   }
+}
+
+Time ReadRun::due(const Attempt& attempt) const {
+  return attempt.volley ? volleys_[*attempt.volley].due() : attempt.due;
 }
 
 void ReadRun::on_timer() {
@@ -135,7 +140,7 @@ void ReadRun::on_timer() {
     queued_.clear();
   } else {
     for (uint32_t attempt = 0; attempt < attempts_.size(); ++attempt) {
-      if (attempts_[attempt].due <= now) {
+      if (due(attempts_[attempt]) <= now) {
         move_on(attempt);
       }
     }
@@ -146,6 +151,7 @@ void ReadRun::on_timer() {
 void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
   attempt.due = Time::max();
+  attempt.volley.reset();
   const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
   const auto waits = [&](uint32_t read) { return !reads_[read].ended && reads_[read].attempt == index; };
   const auto waiting = static_cast<double>(std::ranges::count_if(reads, waits));
@@ -188,7 +194,8 @@ void ReadRun::dispatch() {
   std::ranges::transform(order, batch.begin(), [](uint64_t packed) { return static_cast<uint32_t>(packed); });
 
   const uint32_t first_new = attempts_.size();
-  std::optional<SendTogether> together(context_.network);
+  std::vector<uint32_t> remote;
+  remote.reserve(batch.size());
   for (size_t start = 0, end = 0; start < batch.size(); start = end) {
     for (size_t bytes = 0; end < batch.size() && order[end] >> 40 == order[start] >> 40 && bytes < kMaxRequestBytes;) {
       bytes += kQuestionHeaderBytes + reads_[batch[end++]].question_size;
@@ -199,11 +206,11 @@ void ReadRun::dispatch() {
     if (!holder) {
       rest(attempt);
     } else if (holder->id != context_.directory.self().id) {
-      context_.counters.hedge_messages += repeats ? 1 : 0;
-      send(attempt);
+      remote.push_back(attempt);
     }
   }
-  together.reset();
+  context_.counters.hedge_messages += repeats ? remote.size() : 0;
+  send_all(remote);
   // Last, so that the other holders work meanwhile.
   for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
     if (const auto& holder = attempts_[attempt].holder; holder && holder->id == context_.directory.self().id) {
@@ -260,21 +267,54 @@ std::string ReadRun::request_of(const Attempt& attempt) const {
   return request;
 }
 
-void ReadRun::send(uint32_t index) {
+void ReadRun::send_all(std::span<const uint32_t> attempts) {
+  const auto holder_of = [this](uint32_t attempt) { return attempts_[attempt].holder.value_or(PeerInfo{}); };
+  boost::container::flat_map<LatencyModel::RegionId, std::vector<uint32_t>> by_region;
+  for (const uint32_t attempt : attempts) {
+    by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
+  }
+  const SendTogether together(context_.network);
+  for (const auto& [region, alike] : by_region) {
+    const bool is_volley = alike.size() >= Volley::kLeastMessages;
+    const Duration patience = context_.patience(holder_of(alike.front()));
+    for (const uint32_t attempt : alike) {
+      send(attempt, patience, is_volley);
+    }
+    if (is_volley) {
+      const bool can_afford_haste = context_.hedge_budget > kMaxHedgeBudget / 2;
+      volleys_.emplace_back(alike.size(), patience, can_afford_haste ? LatencyModel::kLeastMargin : patience,
+                            context_.clock.now());
+    }
+  }
+}
+
+void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
   Attempt& attempt = attempts_[index];
   const PeerInfo holder = attempt.holder.value_or(PeerInfo{});
   const Time sent = context_.clock.now();
-  const Duration patience = context_.patience(holder);
-  attempt.due = sent + patience;
+  if (in_volley) {
+    attempt.volley = volleys_.size();
+  } else {
+    attempt.due = sent + patience;
+  }
   ++context_.counters.messages;
 
   const auto call = context_.calls.emplace(context_.calls.end());
-  const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent,
+  const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent, in_volley,
                          index](const std::optional<transport::Reply>& reply) {
     if (reply) {
-      context.latency.answered(holder, context.clock.now() - sent, reply->queue_delay);
+      const std::shared_ptr<ReadRun> run = weak.lock();
+      // The wait in this peer's own socket says nothing of holders.
+      const Duration took = context.clock.now() - sent - context.network.waited();
+      const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
+      const bool in_time = in_volley ? volley != nullptr : took <= context.latency.patience(holder);
+      context.latency.answered(holder, in_time, reply->queue_delay);
+      // Only the first reply to a volley has not queued behind the others.
+      if (!in_volley || (in_time && !volley->has_replies())) {
+        context.latency.measured(holder, took);
+      }
       context.admission.observe(std::max(reply->queue_delay, context.rpc.queue_delay()));
-      if (const std::shared_ptr<ReadRun> run = weak.lock()) {
+      if (run) {
         run->on_reply(index, reply->body);
       }
     }
@@ -284,7 +324,15 @@ void ReadRun::send(uint32_t index) {
   *call = context_.rpc.start(holder.contact(), kReadMethod, request_of(attempt), options, on_reply);
 }
 
+const Volley* ReadRun::volley_awaiting(uint32_t index) const {
+  const std::optional<uint32_t> volley = attempts_[index].volley;
+  return volley ? &volleys_[*volley] : nullptr;
+}
+
 void ReadRun::on_reply(uint32_t index, std::string_view reply) {
+  if (const std::optional<uint32_t> volley = std::exchange(attempts_[index].volley, std::nullopt)) {
+    volleys_[*volley].note_reply(context_.clock.now());
+  }
   will_advance_ = true;
   take_reply(index, reply);
   advance();

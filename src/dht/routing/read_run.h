@@ -14,6 +14,7 @@
 #include "dht/routing/latency_model.h"
 #include "dht/routing/read_server.h"
 #include "dht/routing/reads.h"
+#include "dht/routing/volley.h"
 
 namespace mosaic::dht {
 
@@ -71,8 +72,10 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     // Their indexes are in `attempted_`.
     uint32_t first = 0;
     uint32_t count = 0;
-    // When to move on. Time::max() once that is settled.
+    // When to move on. Time::max() once that is settled, or while a volley decides it.
     Time due = Time::max();
+    // The index of its volley, until it is answered or late.
+    std::optional<uint32_t> volley{};
     bool over_budget = false;
   };
 
@@ -83,7 +86,11 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void dispatch();
   uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
   std::string request_of(const Attempt& attempt) const;
-  void send(uint32_t attempt);
+  void send_all(std::span<const uint32_t> attempts);
+  void send(uint32_t attempt, Duration patience, bool in_volley);
+  // Null if the attempt went alone, or is already late.
+  const Volley* volley_awaiting(uint32_t attempt) const;
+  Time due(const Attempt& attempt) const;
   void answer_locally(uint32_t attempt);
   void rest(uint32_t attempt);
   void on_reply(uint32_t attempt, std::string_view reply);
@@ -100,6 +107,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<uint32_t> queued_;
   std::vector<Attempt> attempts_;
   std::vector<uint32_t> attempted_;
+  std::vector<Volley> volleys_;
   size_t open_reads_ = 0;
   Duration next_rest_;
   // Whether `advance` is sure to run soon.

@@ -230,6 +230,46 @@ TEST_F(ReadsTest, ReadAllNamesEveryHolderAndWhatItSaid) {
   EXPECT_EQ(answers[3].answer, std::nullopt);
 }
 
+// Enough peers that a search sends a volley.
+class WideReads : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network.grow(200));
+    ASSERT_TRUE(network.deal(8));
+  }
+  const ReadCounters& counters() { return network[0].reads.counters(); }
+  void delay_replies(const std::function<Duration(Address from)>& delay) {
+    network.world().fabric().set_links([delay, asker = network.address(0)](Address from, Address to) {
+      return simulated::Link{.delay = to == asker ? delay(from) : 100us};
+    });
+  }
+
+  RoutingNetwork network{6};
+};
+
+TEST_F(WideReads, AStallOfTheAskerCausesNoHedgesAndDelaysNoLaterOnes) {
+  delay_replies([](Address) { return 30ms; });
+  slowest_of(network, 0, 1);
+  EXPECT_EQ(counters().hedge_messages, 0);
+
+  delay_replies([](Address from) { return from.host % 20 == 0 ? 1s : 100us; });
+  EXPECT_LT(slowest_of(network, 0, 1), 3ms);
+  EXPECT_GT(counters().hedge_messages, 0);
+}
+
+TEST_F(WideReads, AreSeldomHedgedWhenAllHoldersHaveQueues) {
+  delay_replies([this](Address) { return network.world().random().between(0ms, 15ms); });
+  slowest_of(network, 0, 20);
+  EXPECT_LT(counters().hedge_messages, counters().messages / 20);
+}
+
+TEST_F(WideReads, HedgePastAThirdOfTheNetwork) {
+  for (size_t dead = 1; dead < network.size(); dead += 3) {
+    network.crash(dead);
+  }
+  EXPECT_LT(slowest_of(network, 0, 5), 50ms);
+}
+
 TEST(Reads, AStalePeerFindsAKeyWhoseKnownHoldersAreAllDead) {
   RoutingNetwork network(2);
   ASSERT_TRUE(network.grow(12));

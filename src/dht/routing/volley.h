@@ -1,0 +1,35 @@
+// Many messages that left together for equally distant holders. Most of their delay is the asker's own, and differs
+// from one search to the next, so they are judged against each other and not against the past.
+#pragma once
+
+#include <cstddef>
+
+#include "runtime/clock.h"
+
+namespace mosaic::dht {
+
+class Volley {
+ public:
+  // Fewer say too little about each other.
+  static constexpr size_t kLeastMessages = 16;
+
+  // `patience` is that for a lone message. The last few messages get at least `least_grace` more than the others took.
+  Volley(size_t messages, Duration patience, Duration least_grace, Time now);
+
+  void note_reply(Time now);
+  bool has_replies() const { return unanswered_ < messages_; }
+  // When those that are still unanswered are late.
+  Time due() const { return due_; }
+
+ private:
+  void wait_for_more(Time now);
+
+  size_t messages_;
+  size_t unanswered_;
+  Duration patience_;
+  Duration least_grace_;
+  Time half_answered_at_;
+  Time due_;
+};
+
+}  // namespace mosaic::dht
