@@ -277,7 +277,8 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
   for (const auto& [region, alike] : by_region) {
     const bool is_volley = alike.size() >= Volley::kLeastMessages;
     const Duration patience = context_.patience(holder_of(alike.front()));
-    for (const uint32_t attempt : alike) {
+    for (uint32_t place = 0; const uint32_t attempt : alike) {
+      attempts_[attempt].place_in_volley = place++;
       send(attempt, patience, is_volley);
     }
     if (is_volley) {
@@ -331,7 +332,7 @@ const Volley* ReadRun::volley_awaiting(uint32_t index) const {
 
 void ReadRun::on_reply(uint32_t index, std::string_view reply) {
   if (const std::optional<uint32_t> volley = std::exchange(attempts_[index].volley, std::nullopt)) {
-    volleys_[*volley].note_reply(context_.clock.now());
+    volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
   }
   will_advance_ = true;
   take_reply(index, reply);

@@ -76,6 +76,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     Time due = Time::max();
     // The index of its volley, until it is answered or late.
     std::optional<uint32_t> volley{};
+    uint32_t place_in_volley = 0;
     bool over_budget = false;
   };
 

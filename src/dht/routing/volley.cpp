@@ -5,7 +5,8 @@ namespace {
 
 // While replies keep coming, only the last one in this many can be late.
 constexpr size_t kMessagesForEachStraggler = 8;
-// The more of a volley is silent, the likelier it is that the asker's own machine has stalled, and no hedge helps then.
+// Until one of the last quarter to be sent has its reply, silence may be a stall of the asker's own machine, and no
+// hedge helps then.
 constexpr Duration kOwnStall = 40ms;
 
 }  // namespace
@@ -15,7 +16,8 @@ Volley::Volley(size_t messages, Duration patience, Duration least_grace, Time no
   wait_for_more(now);
 }
 
-void Volley::note_reply(Time now) {
+void Volley::note_reply(size_t place, Time now) {
+  rear_has_answered_ = rear_has_answered_ || place >= messages_ * 3 / 4;
   if (--unanswered_ == messages_ / 2) {
     half_answered_at_ = now;
   }
@@ -29,8 +31,7 @@ void Volley::note_reply(Time now) {
 }
 
 void Volley::wait_for_more(Time now) {
-  const double silent = static_cast<double>(unanswered_) / static_cast<double>(messages_);
-  due_ = now + patience_ + std::chrono::duration_cast<Duration>(kOwnStall * silent * silent);
+  due_ = now + patience_ + (rear_has_answered_ ? 0us : kOwnStall);
 }
 
 }  // namespace mosaic::dht

@@ -16,7 +16,8 @@ class Volley {
   // `patience` is that for a lone message. The last few messages get at least `least_grace` more than the others took.
   Volley(size_t messages, Duration patience, Duration least_grace, Time now);
 
-  void note_reply(Time now);
+  // `place` counts the messages that were sent before this one.
+  void note_reply(size_t place, Time now);
   bool has_replies() const { return unanswered_ < messages_; }
   // When those that are still unanswered are late.
   Time due() const { return due_; }
@@ -28,6 +29,7 @@ class Volley {
   size_t unanswered_;
   Duration patience_;
   Duration least_grace_;
+  bool rear_has_answered_ = false;
   Time half_answered_at_;
   Time due_;
 };

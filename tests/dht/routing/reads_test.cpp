@@ -267,7 +267,7 @@ TEST_F(WideReads, HedgePastAThirdOfTheNetwork) {
   for (size_t dead = 1; dead < network.size(); dead += 3) {
     network.crash(dead);
   }
-  EXPECT_LT(slowest_of(network, 0, 5), 50ms);
+  EXPECT_LT(slowest_of(network, 0, 5), 20ms);
 }
 
 TEST(Reads, AStalePeerFindsAKeyWhoseKnownHoldersAreAllDead) {
