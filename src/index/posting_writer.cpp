@@ -1,6 +1,7 @@
 #include "index/posting_writer.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <utility>
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxFrozenPlans = 1024;
 constexpr size_t kMaxPlansOffered = 512;
+// An offer to hundreds of holders takes about a second, and a full-size seed needs over a hundred offers.
+constexpr size_t kMaxOffersAtOnce = 8;
 constexpr size_t kTombstonesInABatch = 4096;
 // About the time that saving a plan takes.
 constexpr Duration kUndecidedWait = 20ms;
@@ -76,15 +79,29 @@ Task<bool> PostingWriter::spread(std::vector<Posting> tombstones, Plan plan, dht
 }
 
 Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
-  // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
+  std::vector<Task<bool>> lanes;
+  while (lanes.size() < kMaxOffersAtOnce && lanes.size() * kMaxPlansOffered < plans.size()) {
+    lanes.push_back(offer_in_turn(plans, deadline));
+  }
+  co_return std::ranges::all_of(co_await when_all(runtime_.clock, std::move(lanes)), std::identity());
+}
+
+Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadline) {
+  std::vector<Plan> offered;
   while (true) {
-    std::erase_if(plans, [this](const Plan& plan) { return ending_of(plan.word()) != nullptr; });
-    if (plans.empty()) {
+    // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
+    std::erase_if(offered, [this](const Plan& plan) { return ending_of(plan.word()) != nullptr; });
+    for (; offered.size() < kMaxPlansOffered && !waiting.empty(); waiting.pop_back()) {
+      if (ending_of(waiting.back().word()) == nullptr) {
+        offered.push_back(std::move(waiting.back()));
+      }
+    }
+    if (offered.empty()) {
       co_return true;
     }
     // A proposal travels as a write of the fate. The first holder's guard takes it up, and always refuses the entry.
     dht::Batch batch;
-    for (const Plan& plan : std::span(plans).last(std::min(plans.size(), kMaxPlansOffered))) {
+    for (const Plan& plan : offered) {
       batch.add(Fate{plan}.as_entry());
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});

@@ -31,6 +31,8 @@ class PostingWriter {
   Task<bool> propose(std::vector<Plan> plans, Time deadline);
 
  private:
+  // Takes plans from `waiting`, which several of these may share, until each one's word is ending.
+  Task<bool> offer_in_turn(std::vector<Plan>& waiting, Time deadline);
   Word word_for(const RoutedPosting& routed) const;
   // Null unless the word is known to be frozen or retired.
   const Plan* ending_of(Word word) const;

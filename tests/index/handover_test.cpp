@@ -294,5 +294,19 @@ TEST(Seeding, AnImportGivesTheSameWordsAndEmptyOnesDoNotMerge) {
   network.expect_stored_exactly();
 }
 
+TEST(Seeding, ASeedOfManyOffersArrivesWhole) {
+  IndexNetwork network(7, kPeers, kManual);
+  Vocabulary elsewhere;
+  const std::vector<Plan> seed = many_splits(5000, network.world.random());
+  for (const Plan& plan : seed) {
+    elsewhere.add(plan);
+  }
+  network.begin_proposal(3, seed);
+  network.world.run_for(1min);
+  network.settle();
+  EXPECT_EQ(network.peer(0).index.status().splits, seed.size());
+  EXPECT_EQ(network.peer(0).index.status().digest, elsewhere.digest());
+}
+
 }  // namespace
 }  // namespace mosaic::index
