@@ -163,8 +163,8 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   write_secret(folder_ / kPublisherKeyFile, search::to_hex(bytes_of(derive(folder_, kPublisherKeyFile))));
 
   try {
-    // On many machines, only the common contacts are sure to lead to the founder.
-    const std::string joining = invite(whole_network ? file_.peers : std::vector<ClusterPeer>{});
+    // On many machines, only the common contacts are sure to lead to the founder, and the first peer here spares them.
+    const std::string joining = invite(whole_network ? file_.peers : std::vector{file_.peers.front()});
     if (founding_peers > 0) {
       initialize_founder(founding_peers, joining);
     }
@@ -240,7 +240,7 @@ void Cluster::make_peers(size_t count, uint16_t first_port, bool skip_taken_port
 
 std::string Cluster::invite(const std::vector<ClusterPeer>& local_contacts) const {
   Invite invite{.secret = derive(folder_, "network")};
-  const size_t most_remote = local_contacts.empty() ? Invite::kMaxContacts : Invite::kMaxContacts / 2;
+  const size_t most_remote = Invite::kMaxContacts - std::min(local_contacts.size(), Invite::kMaxContacts / 2);
   for (size_t i = 0; i < std::min(file_.remote_contacts.size(), most_remote); ++i) {
     invite.contacts.push_back(Address::parse(file_.remote_contacts[i]).value());
   }
