@@ -24,6 +24,8 @@ namespace {
 using testing::RoutingNetwork;
 using testing::RoutingPeer;
 
+constexpr size_t kPeersOnAMachine = 60;
+
 double seconds(Duration length) { return std::chrono::duration<double>(length).count(); }
 double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 double heap_mib() { return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd) / (1 << 20); }
@@ -74,7 +76,8 @@ class LightPeer : public Topic, public Partners {
   static constexpr size_t kFactBytes = 45;
 
   LightPeer(simulated::Host& host, NewsRecord& record)
-      : random_(host.runtime().random),
+      : index_(record.contacts.size()),
+        random_(host.runtime().random),
         record_(record),
         rpc_(host.runtime(), {}, host.address()),
         gossip_(host.runtime(), rpc_, false) {
@@ -99,7 +102,7 @@ class LightPeer : public Topic, public Partners {
 
   void scan(Range places, const Visitor& visit) const override {
     for (const uint32_t number : record_.by_slice[static_cast<uint64_t>(places.first) >> 54]) {
-      if (number < known_.size() && known_[number]) {
+      if (number < known_.size() && known_[number] && places.contains(Key{place_of(number)})) {
         visit(fact_of(number));
       }
     }
@@ -113,9 +116,25 @@ class LightPeer : public Topic, public Partners {
   std::optional<transport::Contact> seed() override { return random_partner(); }
   std::optional<transport::Contact> long_shot() override { return std::nullopt; }
   void unreachable(transport::Contact /*contact*/) override {}
-  void introduce(size_t /*others*/, const Visitor& /*visit*/) override {}
+  void introduce(const Visitor& /*visit*/) override {}
+  void refer(uint32_t /*machine*/, const Visitor& /*visit*/) override {}
+
+  uint32_t machine() const override { return index_ / kPeersOnAMachine; }
+  size_t machine_count() const override { return (network_size() + kPeersOnAMachine - 1) / kPeersOnAMachine; }
+  size_t mate_count() const override { return kPeersOnAMachine; }
+  bool is_gateway() const override { return rank() == 0; }
+  std::optional<transport::Contact> parent(bool /*any*/) override {
+    return is_gateway() ? std::nullopt : std::optional(record_.contacts[index_ - rank() + ((rank() - 1) / 4)]);
+  }
+  std::optional<transport::Contact> random_gateway() override {
+    const size_t other = random_.below(machine_count());
+    return other != machine() ? std::optional(record_.contacts[other * kPeersOnAMachine]) : std::nullopt;
+  }
 
  private:
+  size_t rank() const { return index_ % kPeersOnAMachine; }
+
+  size_t index_;
   Random& random_;
   NewsRecord& record_;
   transport::Rpc rpc_;
@@ -169,7 +188,8 @@ void measure_tables(size_t peers) {
   Directory& source = network[network.add()].directory;
   std::vector<PeerInfo> absent(peers);
   for (PeerInfo& peer : absent) {
-    peer = {PeerId{random()}, Incarnation{random()}, network.world().new_address()};
+    peer = {PeerId{random()}, Incarnation{random()}, network.world().new_address(),
+            static_cast<uint32_t>(1 + random.below(1 + (peers / kPeersOnAMachine)))};
   }
   std::deque<Range> ranges{Range{}};
   for (; ranges.size() < 2 * peers; ranges.pop_front()) {

@@ -1,9 +1,11 @@
 #include "dht/routing/address_book.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string>
 #include <utility>
 
+#include "dht/epochs/config.h"
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
 
@@ -13,6 +15,10 @@ namespace {
 constexpr const char* kFileName = "addresses";
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxRemembered = 64;
+constexpr size_t kStrangersReferred = 8;
+constexpr size_t kMatesReferred = 64;
+constexpr uint64_t kKnocksAtHome = 2;
+constexpr size_t kChildren = 4;
 // Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
 constexpr Duration kLongestSaveGap = 10min;
 
@@ -41,6 +47,7 @@ AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address
       last_saved_(runtime.clock.now()),
       save_timer_(runtime.clock) {
   std::erase(contacts_, peers.self().address);
+  std::ranges::sort(contacts_);
   std::erase(remembered_, peers.self().address);
 }
 
@@ -96,6 +103,12 @@ std::optional<transport::Contact> AddressBook::random_partner() {
 // Remembered addresses go first, so that a network that restarts does not descend on the invite's contacts.
 std::optional<transport::Contact> AddressBook::seed() {
   const bool contact_turn = ++seeds_given_ % 3 == 0 && !contacts_.empty();
+  // So does a contact that may be the gateway of this machine.
+  const auto above = std::ranges::lower_bound(contacts_, peers_.self().address);
+  if (seeds_given_ <= kKnocksAtHome && remembered_.empty() && above != contacts_.begin() &&
+      std::prev(above)->host == peers_.self().address.host) {
+    return transport::Contact{*std::prev(above)};
+  }
   const std::vector<Address>& pool = contact_turn || remembered_.empty() ? contacts_ : remembered_;
   if (pool.empty()) {
     return std::nullopt;
@@ -133,13 +146,48 @@ void AddressBook::unreachable(transport::Contact contact) {
   }
 }
 
-void AddressBook::introduce(size_t others, const Topic::Visitor& visit) {
+void AddressBook::introduce(const Topic::Visitor& visit) {
   if (const PeerRow* self = peers_.find(peers_.self().id)) {
     visit(self->fact());
   }
-  for (const PeerInfo& peer : peers_.sample(others)) {
-    visit(peers_.find(peer.id)->fact());
+}
+
+void AddressBook::refer(uint32_t machine, const Topic::Visitor& visit) {
+  if (machine == peers_.self().machine) {
+    for (const auto& [address, id] : peers_.mates() | std::views::take(kMatesReferred)) {
+      visit(peers_.find(id)->fact());
+    }
+  } else if (const PeerRow* gateway = peers_.first_on(machine)) {
+    visit(gateway->fact());
   }
+  for (const PeerInfo& peer : peers_.sample(kStrangersReferred)) {
+    visit((peers_.count() >= kLeastPeersForTeams ? peers_.first_on(peer.machine) : peers_.find(peer.id))->fact());
+  }
+}
+
+bool AddressBook::is_gateway() const {
+  return peers_.mates().empty() || peers_.mates().begin()->first >= peers_.self().address;
+}
+
+std::optional<transport::Contact> AddressBook::parent(bool any) {
+  const PeerTable::Mates& mates = peers_.mates();
+  const auto rank = static_cast<size_t>(std::distance(mates.begin(), mates.lower_bound({peers_.self().address, {}})));
+  if (rank == 0) {
+    return std::nullopt;
+  }
+  // Leaving out the nearer half keeps the tree shallow.
+  const size_t chosen =
+      any ? runtime_.random.below(std::min(rank, std::max(2 * kChildren, rank / 2))) : (rank - 1) / kChildren;
+  return peers_.find(std::next(mates.begin(), static_cast<ptrdiff_t>(chosen))->second)->info.contact();
+}
+
+std::optional<transport::Contact> AddressBook::random_gateway() {
+  for (const PeerInfo& peer : peers_.sample(kStrangersReferred)) {
+    if (peer.machine != machine()) {
+      return peers_.first_on(peer.machine)->info.contact();
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace mosaic::dht

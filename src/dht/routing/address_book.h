@@ -23,7 +23,15 @@ class AddressBook : public Partners {
   std::optional<transport::Contact> seed() override;
   std::optional<transport::Contact> long_shot() override;
   void unreachable(transport::Contact contact) override;
-  void introduce(size_t others, const Topic::Visitor& visit) override;
+  void introduce(const Topic::Visitor& visit) override;
+  void refer(uint32_t machine, const Topic::Visitor& visit) override;
+
+  uint32_t machine() const override { return peers_.self().machine; }
+  size_t machine_count() const override { return peers_.machine_count(); }
+  size_t mate_count() const override { return peers_.mates().size(); }
+  bool is_gateway() const override;
+  std::optional<transport::Contact> parent(bool any) override;
+  std::optional<transport::Contact> random_gateway() override;
 
  private:
   void save();

@@ -8,6 +8,11 @@
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
+namespace {
+
+constexpr Duration kFillingTime = 3min;
+
+}  // namespace
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
   check(fact.size() <= kMaxFactBytes, "a fact fits its limit");
@@ -27,62 +32,64 @@ std::string_view DigestTree::children(uint32_t node) const {
   return bytes_of_all(std::span<const uint64_t>(digests_).subspan(first_child(node), kFanOut));
 }
 
-void Echoes::add(uint64_t hash) {
-  if (hashes_.size() < kMaxHashes) {
-    hashes_.push_back(hash);
-    sorted_ = false;
-  }
-}
-
-bool Echoes::contains(uint64_t hash) {
-  if (!sorted_) {
-    std::ranges::sort(hashes_);
-    sorted_ = true;
-  }
-  return std::ranges::binary_search(hashes_, hash);
-}
-
-void NewsLog::add(TopicId topic, std::string_view fact, uint64_t hash) {
-  Item& item = items_.emplace_back(Item{hash, {}});
-  pack_fact(item.packed, topic, fact);
-  bytes_ += item.packed.size();
-  while (bytes_ > kMaxBytes) {
-    bytes_ -= items_.front().packed.size();
+void NewsLog::add(Item item) {
+  items_.push_back(item);
+  if (items_.size() > kMostItems) {
     items_.pop_front();
     ++first_;
   }
 }
 
-bool NewsLog::has_news(uint64_t from, Echoes& echoes) const {
-  for (size_t index = from - first_; index < items_.size(); ++index) {
-    if (!echoes.contains(items_[index].hash)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-void NewsLog::pack_news(uint64_t from, Echoes& echoes, std::string& out) const {
-  for (size_t index = from - first_; index < items_.size(); ++index) {
-    if (!echoes.contains(items_[index].hash)) {
-      out += items_[index].packed;
-    }
+void NewsLog::forget_before(uint64_t position) {
+  for (; first_ + kSpareItems < position; ++first_) {
+    items_.pop_front();
   }
 }
 
-void FactStore::merge(std::string_view packed, Echoes* echoes) {
-  ByteReader reader(packed);
-  while (!reader.done()) {
+void NewsLog::cut() {
+  first_ = end() + 1;
+  items_.clear();
+}
+
+uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
+
+void FactStore::added(TopicId id, Key place, std::string_view fact) {
+  Shelf& shelf = (*this)[static_cast<size_t>(id)];
+  const uint64_t hash = hash64(fact);
+  shelf.digests.toggle(place, hash);
+  const bool grows = ++shelf.count > shelf.highest_count;
+  shelf.highest_count = std::max(shelf.highest_count, shelf.count);
+  if (shelf.count >= 2 * shelf.count_when_doubled) {
+    shelf.count_when_doubled = shelf.count;
+    shelf.filling_until = clock_.now() + kFillingTime;
+  }
+  shelf.log.add({place, static_cast<uint32_t>(hash), source_of(fact), grows && is_filling(static_cast<size_t>(id))});
+}
+
+void FactStore::removed(TopicId id, Key place, std::string_view fact) {
+  Shelf& shelf = (*this)[static_cast<size_t>(id)];
+  shelf.digests.toggle(place, hash64(fact));
+  --shelf.count;
+}
+
+void FactStore::announce(TopicId id, Key place, std::string_view fact) {
+  (*this)[static_cast<size_t>(id)].log.add({place, short_hash(fact), source_of(fact), false});
+}
+
+size_t FactStore::merge(std::string_view packed, transport::Incarnation source) {
+  size_t merged = 0;
+  merging_source_ = source_tag(source);
+  for (ByteReader reader(packed); !reader.done();) {
     Topic* owner = topic(reader.read<uint8_t>());
-    const std::string_view fact = reader.take(reader.read<uint16_t>());
-    if (owner != nullptr && reader.ok() && fact.size() <= kMaxFactBytes) {
-      ++counters.facts_received;
-      if (echoes != nullptr) {
-        echoes->add(hash64(fact));
-      }
-      owner->merge(fact);
+    merging_ = reader.take(reader.read<uint16_t>());
+    if (owner != nullptr && reader.ok() && merging_.size() <= kMaxFactBytes) {
+      ++merged;
+      owner->merge(merging_);
     }
   }
+  merging_ = {};
+  counters_.facts_received += merged;
+  return merged;
 }
 
 }  // namespace mosaic::dht

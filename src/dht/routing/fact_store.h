@@ -1,15 +1,17 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "dht/routing/gossip.h"
 
 namespace mosaic::dht {
+
+using Topics = std::bitset<kTopicCount>;
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact);
 
@@ -36,55 +38,86 @@ class DigestTree {
   std::array<uint64_t, kNodeCount> digests_{};
 };
 
-// The facts that a partner has lately sent, and that therefore need not be sent to it.
-class Echoes {
- public:
-  void add(uint64_t hash);
-  bool contains(uint64_t hash);
-  void clear() { hashes_ = {}; }
-
- private:
-  static constexpr size_t kMaxHashes = 2048;
-
-  std::vector<uint64_t> hashes_;
-  bool sorted_ = true;
-};
-
-// The latest facts that were news to this peer. Positions count them from 1.
+// Names the facts that were news to this peer, for as long as some link has yet to pass them on. Positions count them
+// from 1. The facts themselves stay with their topic, so one that is outdated before its turn is never sent.
 class NewsLog {
  public:
-  void add(TopicId topic, std::string_view fact, uint64_t hash);
+  struct Item {
+    Key place;
+    uint32_t hash;
+    // See `source_tag`. Zero if no partner sent it.
+    uint32_t source : 31;
+    // It made a table that is being filled larger than ever.
+    bool fills : 1;
+  };
+
+  void add(Item item);
   uint64_t end() const { return first_ + items_.size(); }
   bool reaches(uint64_t position) const { return first_ <= position && position <= end(); }
-  // Both REQUIRE: reaches(from).
-  bool has_news(uint64_t from, Echoes& echoes) const;
-  void pack_news(uint64_t from, Echoes& echoes, std::string& out) const;
+  // REQUIRES: reaches(position), and it is not the end.
+  const Item& at(uint64_t position) const { return items_[position - first_]; }
+  // Keeps a few earlier items, for clients and for messages that were lost.
+  void forget_before(uint64_t position);
+  // Makes every partner catch up by difference.
+  void cut();
 
  private:
   // A partner that is further behind than this catches up by difference.
-  static constexpr size_t kMaxBytes = size_t{48} * 1024;
-
-  struct Item {
-    uint64_t hash;
-    std::string packed;
-  };
+  static constexpr size_t kMostItems = size_t{1} << 18;
+  static constexpr size_t kSpareItems = 2048;
 
   std::deque<Item> items_;
   uint64_t first_ = 1;
-  size_t bytes_ = 0;
 };
 
-// The topics, and what gossip keeps beside them.
-struct FactStore {
-  // Null until the topic's owner has registered it.
-  std::array<Topic*, kTopicCount> topics{};
-  std::array<DigestTree, kTopicCount> digests;
-  NewsLog log;
-  Gossip::Counters counters;
+inline uint32_t source_tag(transport::Incarnation run) {
+  return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 33) | 1;
+}
+uint32_t short_hash(std::string_view fact);
 
-  Topic* topic(uint32_t id) const { return id < kTopicCount ? topics[id] : nullptr; }
-  // Hands packed facts to their topics, and notes them in `echoes` unless it is null.
-  void merge(std::string_view packed, Echoes* echoes);
+// A topic, and what gossip keeps beside it.
+struct Shelf {
+  // Null until the topic's owner has registered it.
+  Topic* topic = nullptr;
+  DigestTree digests;
+  NewsLog log;
+  size_t count = 0;
+  size_t highest_count = 0;
+  size_t count_when_doubled = 0;
+  Time filling_until = Time::min();
+  // A pull is bringing so much that it cannot be news to the rest of the network.
+  bool in_bulk = false;
+};
+
+class FactStore {
+ public:
+  explicit FactStore(const Clock& clock) : clock_(clock) {}
+
+  // REQUIRES: id < kTopicCount.
+  Shelf& operator[](size_t id) { return shelves_.at(id); }
+  Topic* topic(uint32_t id) const { return id < kTopicCount ? shelves_.at(id).topic : nullptr; }
+  // Whether the table has lately doubled, as when a peer or a network starts. That cannot happen often, so budgets
+  // make an exception for it.
+  bool is_filling(size_t id) const { return clock_.now() < shelves_.at(id).filling_until; }
+
+  // As in Gossip.
+  void added(TopicId id, Key place, std::string_view fact);
+  void removed(TopicId id, Key place, std::string_view fact);
+  void announce(TopicId id, Key place, std::string_view fact);
+
+  // Hands packed facts to their topics, and returns how many there were.
+  size_t merge(std::string_view packed, transport::Incarnation source);
+
+  Gossip::Counters& counters() { return counters_; }
+
+ private:
+  uint32_t source_of(std::string_view fact) const { return fact == merging_ ? merging_source_ : 0; }
+
+  const Clock& clock_;
+  std::array<Shelf, kTopicCount> shelves_;
+  std::string_view merging_;
+  uint32_t merging_source_ = 0;
+  Gossip::Counters counters_;
 };
 
 }  // namespace mosaic::dht

@@ -28,8 +28,10 @@ class Topic {
   virtual ~Topic() = default;
   // Facts arrive in any order, repeated, and perhaps malformed. Report what changes to `Gossip::added` and `removed`.
   virtual void merge(std::string_view fact) = 0;
-  // Visits the facts whose place is in `places`, about a thousandth of the ring, in any order.
+  // Visits the facts whose place is in `places`, a thousandth of the ring or less, in any order.
   virtual void scan(Range places, const Visitor& visit) const = 0;
+  // Visits the facts at one place, to pass them on as news. It may visit others too.
+  virtual void recall(Key place, const Visitor& visit) const { scan(Range::around(place, Range::kMaxDepth), visit); }
 };
 
 class Gossip {
@@ -51,9 +53,9 @@ class Gossip {
   // The topic no longer holds a fact that was `added`.
   void removed(TopicId id, Key place, std::string_view fact);
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
-  void announce(TopicId id, std::string_view fact);
+  void announce(TopicId id, Key place, std::string_view fact);
 
-  // While this is not zero, floods of news are not passed on, and catching up with them waits so much longer.
+  // While this is not zero, news flows more slowly, and catching up by difference waits so much longer.
   void set_extra_rest(Duration rest);
 
   // Called once, by the directory.

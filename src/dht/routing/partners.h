@@ -22,8 +22,21 @@ class Partners {
   virtual std::optional<transport::Contact> long_shot() = 0;
   // This run stayed silent while others answered.
   virtual void unreachable(transport::Contact contact) = 0;
-  // Visits the facts of the peers topic for this peer and up to `others` more.
-  virtual void introduce(size_t others, const Topic::Visitor& visit) = 0;
+  // Visits the fact of the peers topic for this peer.
+  virtual void introduce(const Topic::Visitor& visit) = 0;
+  // Visits those of a few peers that a newcomer on that machine might turn to.
+  virtual void refer(uint32_t machine, const Topic::Visitor& visit) = 0;
+
+  // The peers of a machine, its mates, are ranked by address. The first is its gateway.
+  virtual uint32_t machine() const = 0;
+  virtual size_t machine_count() const = 0;
+  // With this peer.
+  virtual size_t mate_count() const = 0;
+  virtual bool is_gateway() const = 0;
+  // The mate above this peer in an even tree, or else any that ranks before it. Nothing for a gateway.
+  virtual std::optional<transport::Contact> parent(bool any) = 0;
+  // That of another machine.
+  virtual std::optional<transport::Contact> random_gateway() = 0;
 };
 
 }  // namespace mosaic::dht

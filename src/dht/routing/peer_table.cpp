@@ -98,17 +98,69 @@ void PeerTable::answer_claim_about_self(PeerRow claim) {
 void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && !old->gone()) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
-    --alive_;
+    count_out(old->info);
   }
   if (row.gone()) {
-    gossip_.announce(TopicId::peers, row.fact());
+    gossip_.announce(TopicId::peers, place_of(row), row.fact());
   } else {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
-    ++alive_;
+    count_in(row.info);
   }
   rows_.put(row);
   if (on_change_) {
     on_change_();
+  }
+}
+
+void PeerTable::count_in(const PeerInfo& peer) {
+  ++alive_;
+  const Mates::value_type rank{peer.address, peer.id};
+  Machine& machine = machines_[peer.machine];
+  if (machine.alive++ == 0 || (machine.first && rank < *machine.first)) {
+    machine.first = rank;
+  }
+  if (peer.machine == self_.machine) {
+    mates_.insert(rank);
+  }
+}
+
+void PeerTable::count_out(const PeerInfo& peer) {
+  --alive_;
+  const Mates::value_type rank{peer.address, peer.id};
+  Machine& machine = machines_.at(peer.machine);
+  if (--machine.alive == 0) {
+    machines_.erase(peer.machine);
+  } else if (machine.first == rank) {
+    machine.first.reset();
+  }
+  mates_.erase(rank);
+}
+
+const PeerRow* PeerTable::first_on(uint32_t machine) {
+  const auto known = machines_.find(machine);
+  if (known == machines_.end()) {
+    return nullptr;
+  }
+  std::optional<Mates::value_type>& first = known->second.first;
+  if (!first) {
+    rows_.ascend({}, [&](const PeerRow& row) {
+      const Mates::value_type rank{row.info.address, row.info.id};
+      if (row.info.machine == machine && !row.gone() && (!first || rank < *first)) {
+        first = rank;
+      }
+      return true;
+    });
+  }
+  return first ? find(first->second) : nullptr;
+}
+
+void PeerTable::recall(Key place, const Visitor& visit) const {
+  if (const PeerRow* row = find(PeerId{static_cast<uint64_t>(place)})) {
+    // A tombstone counts only with those who have heard of the peer.
+    if (row->gone()) {
+      visit(PeerRow{row->info, row->stamp}.fact());
+    }
+    visit(row->fact());
   }
 }
 

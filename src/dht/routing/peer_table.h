@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,10 +32,13 @@ struct PeerRow {
 // The peers topic: the newest known run of every peer that is not a client.
 class PeerTable : public Topic {
  public:
+  using Mates = std::set<std::pair<Address, PeerId>>;
+
   PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only, std::function<void()> on_change);
 
   void merge(std::string_view fact) override;
   void scan(Range places, const Visitor& visit) const override;
+  void recall(Key place, const Visitor& visit) const override;
 
   // Lists a peer that is not listed yet, until its own word arrives.
   void mention(const PeerInfo& peer);
@@ -49,6 +54,11 @@ class PeerTable : public Topic {
   size_t count() const { return alive_; }
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
+  size_t machine_count() const { return machines_.size(); }
+  // The peers of this machine.
+  const Mates& mates() const { return mates_; }
+  // The peer of that machine with the lowest address, or null.
+  const PeerRow* first_on(uint32_t machine);
   // Takes a pass over the table.
   std::optional<PeerInfo> at_address(Address address) const;
 
@@ -56,6 +66,14 @@ class PeerTable : public Topic {
   std::optional<PeerInfo> sample_gone() const;
 
  private:
+  struct Machine {
+    uint32_t alive = 0;
+    // Nothing if it has gone, until somebody asks for the next.
+    std::optional<Mates::value_type> first;
+  };
+
+  void count_in(const PeerInfo& peer);
+  void count_out(const PeerInfo& peer);
   uint32_t age_seconds() const;
   void consider(PeerRow claim);
   void answer_claim_about_self(PeerRow claim);
@@ -69,6 +87,8 @@ class PeerTable : public Topic {
   std::function<void()> on_change_;
   RingTable<PeerRow> rows_;
   size_t alive_ = 0;
+  boost::unordered_flat_map<uint32_t, Machine> machines_;
+  Mates mates_;
 };
 
 }  // namespace mosaic::dht

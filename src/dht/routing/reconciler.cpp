@@ -2,46 +2,50 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "dht/routing/methods.h"
 #include "runtime/bytes.h"
-#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
 
 constexpr Duration kCallTimeout = 4s;
-constexpr size_t kBulkBytes = size_t{16} * 1024;
+constexpr size_t kBulkFacts = 256;
 constexpr size_t kMaxLeavesPerFetch = 256;
-constexpr size_t kMaxHashesPerFetch = 8192;
+constexpr size_t kMaxHashesPerFetch = 2048;
 // A reply takes no further leaf once it is this long.
 constexpr size_t kFetchedBytes = size_t{64} * 1024;
 // A leaf that is larger still is cut short, and later pulls bring the rest.
 constexpr size_t kMaxFetchedBytes = transport::kMaxMessageBytes - (2 * kMaxFactBytes);
 
-uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
+// These keep a pull to a few hundredths of a core.
+constexpr Duration kRestForEachHash = 10us;
+constexpr Duration kRestForEachFact = 30us;
+constexpr Duration kLongestSavings = 5min;
 
 }  // namespace
 
-Reconciler::Reconciler(transport::Rpc& rpc, FactStore& facts) : rpc_(rpc), facts_(facts) {
+Reconciler::Reconciler(Clock& clock, transport::Rpc& rpc, FactStore& facts) : clock_(clock), rpc_(rpc), facts_(facts) {
   const auto handler = [this](transport::Contact /*from*/, auto request) { return answer(std::move(request)); };
   rpc.answer<wire::Compare>(kCompareMethod, answering_, handler);
   rpc.answer<wire::Fetch>(kFetchMethod, answering_, handler);
 }
 
-bool Reconciler::in_bulk() const { return pulled_bytes_ > kBulkBytes; }
-
-Task<bool> Reconciler::pull(transport::Contact source) {
-  facts_compared_ = 0;
-  const bool complete = co_await descend(source);
-  pulled_bytes_ = 0;
+Task<bool> Reconciler::pull(transport::Contact source, Topics topics) {
+  const bool complete = co_await descend(source, topics);
+  for (size_t topic = 0; topic < kTopicCount; ++topic) {
+    if (std::exchange(facts_[topic].in_bulk, false)) {
+      facts_[topic].log.cut();
+    }
+  }
   co_return complete;
 }
 
-Task<bool> Reconciler::descend(transport::Contact source) {
+Task<bool> Reconciler::descend(transport::Contact source, Topics topics) {
   Differences nodes;
   for (uint32_t topic = 0; topic < kTopicCount; ++topic) {
-    if (facts_.topic(topic) != nullptr) {
+    if (topics[topic] && facts_.topic(topic) != nullptr) {
       nodes.push_back({topic, 0, false});
     }
   }
@@ -52,23 +56,45 @@ Task<bool> Reconciler::descend(transport::Contact source) {
     }
     nodes = std::move(*children);
   }
+  co_return co_await fetch(source, std::move(nodes));
+}
+
+Task<bool> Reconciler::fetch(transport::Contact source, Differences leaves) {
+  std::array<size_t, kTopicCount> gained{};
   size_t count = kMaxLeavesPerFetch;
-  for (size_t next = 0; next < nodes.size();) {
-    const wire::Fetch request = fetch_request(nodes, next, count);
-    facts_.counters.bytes_sent += request.ByteSizeLong();
-    for (const wire::Fetch::Leaf& leaf : request.leaves()) {
-      facts_compared_ += leaf.known_size();
-    }
+  for (size_t next = 0; next < leaves.size();) {
+    const wire::Fetch request = fetch_request(leaves, next, count);
+    facts_.counters().bytes_sent += request.ByteSizeLong();
     const auto reply = co_await rpc_.ask<wire::Fetched>(source, kFetchMethod, request, kCallTimeout);
     if (!reply || reply->leaves_done() == 0) {
       co_return false;
     }
-    pulled_bytes_ += reply->facts().size();
-    facts_.merge(reply->facts(), nullptr);
+    Shelf& shelf = facts_[request.topic()];
+    const size_t before = shelf.count;
+    Duration rest = kRestForEachFact * facts_.merge(reply->facts(), source.incarnation);
+    gained.at(request.topic()) += std::max(shelf.count, before) - before;
+    shelf.in_bulk |= gained.at(request.topic()) > std::max(kBulkFacts, shelf.count / 2);
     next += reply->leaves_done();
     count = std::min(kMaxLeavesPerFetch, size_t{2} * reply->leaves_done());
+    for (const wire::Fetch::Leaf& leaf : request.leaves()) {
+      rest += kRestForEachHash * leaf.known_size();
+    }
+    if (pace_) {
+      co_await Sleep(clock_,
+                     pay(*pace_, request.topic(), request.ByteSizeLong() + reply->facts().size(), rest) - clock_.now());
+    }
   }
   co_return true;
+}
+
+// Returns when the next call may start.
+Time Reconciler::pay(Pace pace, uint32_t topic, size_t bytes, Duration rest) {
+  const Time rested = clock_.now() + rest + pace.rest_between_calls;
+  if (facts_.is_filling(topic)) {
+    return rested;
+  }
+  paid_at_ = std::max(paid_at_, clock_.now() - kLongestSavings) + Duration(1s) * bytes / pace.bytes_per_second;
+  return std::max(rested, paid_at_);
 }
 
 Task<std::optional<Reconciler::Differences>> Reconciler::differing_children(transport::Contact source,
@@ -78,9 +104,9 @@ Task<std::optional<Reconciler::Differences>> Reconciler::differing_children(tran
     wire::Compare::Node& node = *request.add_nodes();
     node.set_topic(difference.topic);
     node.set_index(difference.node);
-    node.set_digest(facts_.digests[difference.topic].digest(difference.node));
+    node.set_digest(facts_[difference.topic].digests.digest(difference.node));
   }
-  facts_.counters.bytes_sent += request.ByteSizeLong();
+  facts_.counters().bytes_sent += request.ByteSizeLong();
   const auto reply = co_await rpc_.ask<wire::Compared>(source, kCompareMethod, request, kCallTimeout);
   if (!reply || reply->children_size() != request.nodes_size()) {
     co_return std::nullopt;
@@ -91,7 +117,7 @@ Task<std::optional<Reconciler::Differences>> Reconciler::differing_children(tran
     ByteReader reader(reply->children(index));
     for (uint32_t offset = 0; offset < DigestTree::kFanOut && !reader.done(); ++offset) {
       const uint32_t child = DigestTree::first_child(parent.node) + offset;
-      if (const auto digest = reader.read<uint64_t>(); digest != facts_.digests[parent.topic].digest(child)) {
+      if (const auto digest = reader.read<uint64_t>(); digest != facts_[parent.topic].digests.digest(child)) {
         children.push_back({parent.topic, child, digest == 0});
       }
     }
@@ -126,11 +152,11 @@ Task<wire::Compared> Reconciler::answer(wire::Compare request) const {
   for (const wire::Compare::Node& node : request.nodes()) {
     std::string& children = *reply.add_children();
     if (facts_.topic(node.topic()) != nullptr && node.index() < DigestTree::kFirstLeaf &&
-        facts_.digests[node.topic()].digest(node.index()) != node.digest()) {
-      children = facts_.digests[node.topic()].children(node.index());
+        facts_[node.topic()].digests.digest(node.index()) != node.digest()) {
+      children = facts_[node.topic()].digests.children(node.index());
     }
   }
-  facts_.counters.bytes_sent += reply.ByteSizeLong();
+  facts_.counters().bytes_sent += reply.ByteSizeLong();
   co_return reply;
 }
 
@@ -151,7 +177,7 @@ Task<wire::Fetched> Reconciler::answer(wire::Fetch request) {
     });
     reply.set_leaves_done(reply.leaves_done() + 1);
   }
-  facts_.counters.bytes_sent += out.size();
+  facts_.counters().bytes_sent += out.size();
   co_return reply;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -37,7 +36,9 @@ class RingTable {
       slice.reserve(slice.size() + (slice.size() / 8) + 1);
     }
     slice.insert(slice.begin() + index, std::move(row));
-    ++size_;
+    if (++size_ > kRowsInASlice * slices_.size()) {
+      halve_slices();
+    }
   }
 
   // REQUIRES: find(order).
@@ -59,7 +60,7 @@ class RingTable {
   // Visits the rows from `order` up, for as long as `visit` returns true. Returns false if it was stopped.
   template <typename Visit>
   bool ascend(RingOrder order, Visit visit) const {
-    for (size_t index = slice_of(order); index < kSlices; ++index) {
+    for (size_t index = slice_of(order); index < slices_.size(); ++index) {
       const Slice& slice = slices_[index];
       for (auto row = lower_bound(slice, order); row != slice.end(); ++row) {
         if (!visit(*row)) {
@@ -86,14 +87,28 @@ class RingTable {
 
  private:
   using Slice = std::vector<Row>;
-  static constexpr size_t kSlices = 256;
+  static constexpr size_t kRowsInASlice = 64;
 
-  static size_t slice_of(RingOrder order) { return order.first >> 56; }
+  void halve_slices() {
+    std::vector<Slice> halves;
+    halves.reserve(2 * slices_.size());
+    --shift_;
+    for (Slice& slice : slices_) {
+      const auto middle = lower_bound(slice, {uint64_t{halves.size() + 1} << shift_, 0});
+      halves.emplace_back(slice.cbegin(), middle);
+      halves.emplace_back(middle, slice.cend());
+      slice = Slice();
+    }
+    slices_ = std::move(halves);
+  }
+
+  size_t slice_of(RingOrder order) const { return order.first >> shift_; }
   static Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) {
     return std::partition_point(slice.begin(), slice.end(), [&](const Row& row) { return row.order() < order; });
   }
 
-  std::array<Slice, kSlices> slices_;
+  std::vector<Slice> slices_ = std::vector<Slice>(2);
+  int shift_ = 63;
   size_t size_ = 0;
 };
 

@@ -80,6 +80,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
     many_holders_[range].assign(ids.begin(), ids.end());
   }
   rows_.put(row);
+  shallowest_ = std::min(shallowest_, row.depth);
   gossip_.added(TopicId::routes, row.first, fact(row));
   erase_if_covered_around(range);
   on_change_();
@@ -87,7 +88,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
 }
 
 const RouteRow* RouteTable::deepest_around(Key key, uint8_t max_depth) const {
-  for (;;) {
+  while (max_depth >= shallowest_) {
     const RouteRow* before = nullptr;
     rows_.descend({static_cast<uint64_t>(key), max_depth + 1}, [&](const RouteRow& row) {
       before = &row;
@@ -100,6 +101,7 @@ const RouteRow* RouteTable::deepest_around(Key key, uint8_t max_depth) const {
     max_depth = std::countl_zero(static_cast<uint64_t>(before->first) ^ static_cast<uint64_t>(key));
     key = Range::around(key, max_depth).first;
   }
+  return nullptr;
 }
 
 bool RouteTable::covered(Range range, uint8_t depth, Epoch epoch) const {

@@ -60,6 +60,8 @@ class RouteTable : public Topic {
   std::function<void()> on_change_;
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
+  // No row has ever been wider.
+  uint8_t shallowest_ = Range::kMaxDepth;
   // Once true, it stays so.
   mutable bool covers_ring_ = false;
 };
