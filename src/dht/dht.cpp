@@ -166,6 +166,13 @@ Gossip& Dht::gossip() { return parts_->gossip; }
 
 Load Dht::mean_load() const { return parts_->loads.mean(); }
 
+std::optional<double> Dht::team_reads_per_second() const {
+  const Loads& loads = parts_->loads;
+  return loads.team().empty() ? std::nullopt : std::optional(loads.share(loads.team()).reads * loads.typical_reads());
+}
+
+Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
+
 Status Dht::status() const {
   Status status{.epochs_decided = parts_->steward.epochs_decided(),
                 .repair_bytes_received = parts_->filler.bytes_received()};

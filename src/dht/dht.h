@@ -131,6 +131,10 @@ class Dht {
   Gossip& gossip();
   // The mean over a sample of the network's peers.
   Load mean_load() const;
+  // Takes a larger sample at once. The usual one is up to half a minute old.
+  Task<> refresh_mean_load();
+  // The mean over this peer and the rest of its team, for a capacity of 1. Nothing in a network too small for teams.
+  std::optional<double> team_reads_per_second() const;
   Status status() const;
 
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.

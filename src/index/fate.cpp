@@ -49,6 +49,8 @@ std::optional<Fate> stored_fate(DiskStore& store, Word word) {
   return stored ? Fate::parse(stored->value) : std::nullopt;
 }
 
+bool has_retired(DiskStore& store, Word word) { return store.version_of(word, kFateName) == dht::Version::final; }
+
 std::vector<Word> ending_words(DiskStore& store) { return words_with_fate(store, false); }
 
 std::vector<Word> retired_words(DiskStore& store) { return words_with_fate(store, true); }

@@ -33,6 +33,8 @@ struct Fate {
 
 // Nothing while the word is live, as far as this store knows.
 std::optional<Fate> stored_fate(DiskStore& store, Word word);
+// As far as this store knows. It costs less than reading the fate.
+bool has_retired(DiskStore& store, Word word);
 // The words whose stored fates are short of retirement, and the others.
 std::vector<Word> ending_words(DiskStore& store);
 std::vector<Word> retired_words(DiskStore& store);

@@ -26,8 +26,8 @@ constexpr double kAskedAsEver = 0.9;
 // While a holder serves no more than this over the mean, placement is coping and its words need not split.
 constexpr double kBurdenedPeer = 1.2;
 constexpr Duration kMaxHotPatience = 10min;
-// A shorter list is cheap to serve and to give more holders, and splitting it would only cost recall.
-constexpr uint64_t kLeastPostingsToSplitHot = 1000;
+// A sample of peers may have had no reads at all.
+constexpr double kLeastMeanReads = 0.1;
 constexpr Duration kPollLife = 30s;
 constexpr Duration kAskTimeout = 5s;
 constexpr int kSurveysPerPatience = 3;
@@ -146,19 +146,20 @@ Task<> Gardener::divide(ListSummary list) {
 }
 
 Task<> Gardener::divide_hot_words() {
-  const double limit = limits().most.lookups_per_second;
+  const Limits limits = this->limits();
   const Time now = runtime_.clock.now();
   const bool burdened = tools_.traffic.total_per_second() > kBurdenedPeer * tools_.dht.mean_load().reads_per_second;
   const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
   for (const auto& [word, traffic] : tools_.traffic.words()) {
-    if (burdened && traffic.per_second >= limit && traffic.per_second_lately >= kStillAsked * traffic.per_second) {
+    if (burdened && traffic.per_second >= limits.most.lookups_per_second &&
+        traffic.per_second_lately >= kStillAsked * traffic.per_second) {
       const Duration patience = kHotPatience + (tools_.store.list_length(word) * kHotPatiencePerPosting);
       hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now + patience, patience});
     }
   }
   for (auto& [word, heat] : hot_) {
     const uint64_t length = tools_.store.list_length(word);
-    if (length < kLeastPostingsToSplitHot || !is_live(word)) {
+    if (length < limits.least_hot_postings || !is_live(word)) {
       continue;
     }
     const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
@@ -172,15 +173,42 @@ Task<> Gardener::divide_hot_words() {
     }
     heat.patience = std::min(2 * heat.patience, kMaxHotPatience);
     heat.split_after = now + heat.patience;
+    if (!co_await needs_relief_from(word)) {
+      continue;
+    }
     if (std::optional<Plan> plan = plan_for_traffic(word, length, *sample, runtime_.random())) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
     }
   }
 }
 
+Task<bool> Gardener::needs_relief_from(Word word) {
+  const auto needs_it = [this, word] {
+    std::vector<Member> live;
+    for (const auto& [asked, traffic] : tools_.traffic.words()) {
+      if (is_live(asked)) {
+        live.push_back({asked, {.lookups_per_second = traffic.per_second}});
+      }
+    }
+    const double share = tools_.dht.team_reads_per_second().value_or(0) /
+                         std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+    return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), share), word) > 0;
+  };
+  if (!tools_.dht.team_reads_per_second()) {
+    co_return true;
+  }
+  if (!needs_it()) {
+    co_return false;
+  }
+  // When the whole network gets busier, every peer is far above a mean that is some seconds old.
+  co_await tools_.dht.refresh_mean_load();
+  co_return needs_it();
+}
+
 Task<> Gardener::tend_families() {
   while (true) {
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(options_.merge_patience / kSurveysPerPatience));
+    const Duration patience = merge_patience(tools_.dht.directory().peer_count(), options_);
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(patience / kSurveysPerPatience));
     std::vector<const Plan*> divisions;
     for (const Word word : retired_words(tools_.store)) {
       const Plan* plan = tools_.vocabulary.retirement_of(word);
@@ -199,7 +227,7 @@ Task<> Gardener::tend_families() {
       const auto before = shrunk_before.find(division->word());
       const Time since = before == shrunk_before.end() ? runtime_.clock.now() : before->second;
       shrunk_since_.emplace(division->word(), since);
-      if (runtime_.clock.now() - since >= options_.merge_patience) {
+      if (runtime_.clock.now() - since >= patience) {
         std::vector<Plan> plans;
         plans.reserve(merging.size());
         for (const Word word : merging) {

@@ -44,6 +44,8 @@ class Gardener {
   // Splits or stripes the word, together with a neighbour if their border is crowded.
   Task<> divide(ListSummary list);
   Task<> divide_hot_words();
+  // Whether this holder's team cannot cope unless the word splits. In a small network every hot word counts as such.
+  Task<bool> needs_relief_from(Word word);
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;

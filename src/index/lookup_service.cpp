@@ -31,7 +31,8 @@ LookupService::LookupService(dht::Reads& reads, DiskStore& store, TrafficMeter& 
       {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
        .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
        .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
-       .time_for_each = kLookupTime});
+       .time_for_each = kLookupTime,
+       .is_obsolete = [this](Word word) { return has_retired(store_, word); }});
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {
@@ -54,7 +55,9 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
   if (!lookup) {
     return;
   }
-  traffic_.count(word, lookup->code);
+  if (!has_retired(store_, word)) {
+    traffic_.count(word, lookup->code);
+  }
   // The fate is read after the list, so that a list which has been deleted is never taken for an empty one.
   const auto reply = [&](const Nearest& nearest) {
     append_answer(out, nearest, lookup->code, stored_fate(store_, word));

@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "dht/epochs/config.h"
+
 namespace mosaic::index {
 namespace {
 
@@ -18,6 +20,13 @@ constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
 constexpr double kMostPostings = 4e6;
 // Over the whole network. A few searches a second trouble no holder.
 constexpr double kQuietLookupsPerSecond = 500;
+// More holders cost a team its few neighbours, so there a shorter list is split.
+constexpr uint64_t kLeastHotPostings = 1000;
+constexpr uint64_t kLeastHotPostingsInTeams = 200;
+// Every retirement is news for every peer. A large network therefore bears with a team up to this share of the mean
+// peer's reads, and is slow to undo a split: half an hour among 60,000.
+constexpr double kCopingShare = 1.75;
+constexpr Duration kMergePatienceForEachPeer = 30ms;
 // A split is fruitless if one successor takes more than this.
 constexpr double kMostKeptByLength = 0.9;
 constexpr double kMostKeptByTraffic = 0.6;
@@ -68,6 +77,7 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
                options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
       .lasting_postings = length(kShareOfMeanPeer * mean_peer.postings),
       .quiet = quiet,
+      .least_hot_postings = peers < dht::kLeastPeersForTeams ? kLeastHotPostings : kLeastHotPostingsInTeams,
   };
 }
 
@@ -115,6 +125,26 @@ std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, s
     return std::nullopt;
   }
   return most->first;
+}
+
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share) {
+  std::ranges::sort(words, std::greater(),
+                    [](const Member& member) { return std::pair(member.load.lookups_per_second, member.word); });
+  double left = total_of(words).lookups_per_second;
+  std::vector<Word> hottest;
+  for (const Member& member : words) {
+    if (reads_share * left <= kCopingShare * lookups_per_second) {
+      break;
+    }
+    hottest.push_back(member.word);
+    left -= member.load.lookups_per_second;
+  }
+  return hottest;
+}
+
+Duration merge_patience(size_t peers, const IndexOptions& options) {
+  const bool large = peers >= dht::kLeastPeersForTeams;
+  return std::max(options.merge_patience, large ? kMergePatienceForEachPeer * static_cast<int64_t>(peers) : 0s);
 }
 
 bool has_shrunk(std::span<const Member> members, const Limits& limits) {

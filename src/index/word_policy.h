@@ -29,6 +29,8 @@ struct Limits {
   double lasting_postings = 0;
   // Whether there are so few lookups that they say nothing about which words are hot.
   bool quiet = false;
+  // A shorter list is not split for traffic: it is cheap to give more holders, and splitting it would cost recall.
+  uint64_t least_hot_postings = 0;
 };
 
 // Eight, or more for a list so large a part of the whole that its successors would only have to split again.
@@ -48,6 +50,12 @@ struct Member {
   WordLoad load;
 };
 
+// Of a holder's live words, the fewest whose splitting would let its team cope. The team has `reads_share` times the
+// mean peer's reads, while the holder serves `lookups_per_second`. Both still include words that are ending.
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share);
+
+// How long the successors of a word must have weighed little before they merge.
+Duration merge_patience(size_t peers, const IndexOptions& options);
 // Whether these successors of one word weigh little enough for any of them to merge.
 bool has_shrunk(std::span<const Member> members, const Limits& limits);
 // Which of the live successors of a split or stripe should merge into their pool, whose load is given if some have

@@ -51,6 +51,23 @@ TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
   EXPECT_LT(Limits::from({}, peer, 8, {}).share({.lookups_per_second = 2000}), 1);
 }
 
+TEST_F(WordPolicyTest, ATeamSplitsOnlyItsHottestWordsAndOnlyUntilItCopes) {
+  const std::vector<Member> words = members_with({{0, 6}, {0, 14}, {0, 2}, {0, 8}});
+  EXPECT_EQ(words_to_relieve(words, 30, 1.6), std::vector<Word>{});
+  EXPECT_EQ(words_to_relieve(words, 30, 3), std::vector{Word{1}});
+  EXPECT_EQ(words_to_relieve(words, 30, 5), (std::vector{Word{1}, Word{3}}));
+}
+
+TEST_F(WordPolicyTest, AWordThatIsEndingAlreadySparesTheOthers) {
+  EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3), std::vector<Word>{});
+}
+
+TEST_F(WordPolicyTest, ALargeNetworkIsSlowToMerge) {
+  EXPECT_EQ(merge_patience(8, {.merge_patience = 100ms}), 100ms);
+  EXPECT_EQ(merge_patience(600, {}), 30s);
+  EXPECT_EQ(merge_patience(60'000, {}), 30min);
+}
+
 TEST_F(WordPolicyTest, IdenticalCodesAreStripedAndOthersSplit) {
   std::vector<vision::Code> codes(950, random_code(random));
   EXPECT_EQ(plan_for_length(kFirstWord, 5000, 8, codes, 1).rule(), Rule::stripe);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/placement/moves.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -48,16 +49,13 @@ void Balancer::tick() {
     fruitless_tries_ = 0;
     rest_until_ = context_.now() + kPatience;
   }
-  std::vector<const Seat*> movable;
-  bool moving = shedding_;
-  for (const auto& [first, seat] : seats_.all()) {
-    moving |= seat.holds() && seat.me()->retiring;
-    if (!seat.is_settled()) {
-      continue;
-    }
-    movable.push_back(&seat);
-    if (const std::optional<Wish> wish = seat.leads() ? reshape(seat) : std::nullopt) {
-      steward_.wish(seat, *wish);
+  const bool moving = shedding_ || std::ranges::any_of(seats_.all(), [](const auto& entry) {
+                        return entry.second.holds() && entry.second.me()->retiring;
+                      });
+  const std::vector<const Seat*> movable = settled();
+  for (const Seat* seat : movable) {
+    if (const std::optional<Wish> wish = seat->leads() ? reshape(*seat) : std::nullopt) {
+      steward_.wish(*seat, *wish);
     }
   }
   if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_) {
@@ -91,19 +89,14 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   return std::nullopt;
 }
 
-void Balancer::split_heaviest() {
-  const Seat* heaviest = nullptr;
-  double heaviest_share = kHeavyRange;
+std::vector<const Seat*> Balancer::settled() const {
+  std::vector<const Seat*> found;
   for (const auto& [first, seat] : seats_.all()) {
-    if (seat.is_settled() && may_split_for_load(seat.config, context_.directory.peer_count()) &&
-        loads_.share(seat).largest() > heaviest_share) {
-      heaviest = &seat;
-      heaviest_share = loads_.share(seat).largest();
+    if (seat.is_settled()) {
+      found.push_back(&seat);
     }
   }
-  if (heaviest != nullptr) {
-    steward_.wish(*heaviest, {.split = true});
-  }
+  return found;
 }
 
 double Balancer::own_share() const { return loads_.share(loads_.own()).largest() / context_.options.capacity; }
@@ -117,20 +110,11 @@ bool Balancer::wants_to_shed() const {
 
 double Balancer::gain(const Seat& seat, const wire::Offer& offer) const {
   const Share range = loads_.share(seat);
-  const Share mine = loads_.share(loads_.own());
-  const Share theirs = loads_.share(offer.load());
-  const double capacity = offer.load().capacity();
-  const double burden = strain(theirs + range, capacity) - strain(theirs, capacity);
+  const Carrier taker{loads_.share(offer.load()), offer.load().capacity()};
   if (context_.store.room_bytes() == 0) {
-    return kLeastGain + (range.data / (1 + burden));
+    return kLeastGain + (range.data / (1 + added_strain(taker, range)));
   }
-  // Overloading the other peer in either respect would only make it pass the range on, or back.
-  const Share after = (theirs + range) * (1 / capacity);
-  const Share relieved = (mine + (range * -1)) * (1 / context_.options.capacity);
-  if (after.data > std::max(kFairShare, relieved.data) || after.reads > std::max(kFairShare, relieved.reads)) {
-    return 0;
-  }
-  return strain(mine, context_.options.capacity) - strain(mine + (range * -1), context_.options.capacity) - burden;
+  return gain_of_move(range, {loads_.share(loads_.own()), context_.options.capacity}, taker, kFairShare);
 }
 
 Task<> Balancer::shed(Config config) {
@@ -143,20 +127,18 @@ Task<> Balancer::shed(Config config) {
   // A peer's ranges lie close together on the ring, so the offers for one of them will do for the others.
   double best_gain = kLeastGain;
   std::optional<Candidate> successor;
-  for (const auto& [first, seat] : seats_.all()) {
+  for (const Seat* seat : settled()) {
     for (const wire::Offer& offer : offers) {
       const PeerInfo peer = from_wire(offer.peer());
-      const std::optional<size_t> its_seat = seat.config.seat_of(peer);
-      // The slack keeps a range from moving to a peer that it would fill.
-      if (!seat.is_settled() || offer.settling() || (its_seat && seat.config.members[*its_seat].holds()) ||
-          static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(seat).bytes ||
-          !keeps_spread(seat.config, context_.self, peer)) {
+      const std::optional<size_t> its_seat = seat->config.seat_of(peer);
+      if (offer.settling() || (its_seat && seat->config.members[*its_seat].holds()) ||
+          !has_room_for(offer, loads_.of(*seat)) || !keeps_spread(seat->config, context_.self, peer)) {
         continue;
       }
-      if (const double gained = gain(seat, offer); gained > best_gain) {
+      if (const double gained = gain(*seat, offer); gained > best_gain) {
         best_gain = gained;
         successor = Candidate{peer};
-        config = seat.config;
+        config = seat->config;
       }
     }
   }
@@ -167,8 +149,9 @@ Task<> Balancer::shed(Config config) {
   if (successor && own_share() < kSwampedPeer && context_.store.room_bytes() > 0) {
     rest_until_ += kPatience;
   }
-  if (fruitless_tries_ >= kTriesBeforeSplit) {
-    split_heaviest();
+  if (const Seat* heaviest = heaviest_to_split(settled(), loads_, context_.directory.peer_count(), kHeavyRange);
+      heaviest != nullptr && fruitless_tries_ >= kTriesBeforeSplit) {
+    steward_.wish(*heaviest, {.split = true});
   }
   if (successor && co_await loads_.reserve(successor->peer)) {
     if (const Seat* seat = seats_.at(config)) {

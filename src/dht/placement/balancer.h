@@ -17,7 +17,7 @@ class Balancer {
  private:
   // For the first holder: the change of shape that the range needs, if any.
   std::optional<Wish> reshape(const Seat& seat) const;
-  void split_heaviest();
+  std::vector<const Seat*> settled() const;
   double own_share() const;
   bool wants_to_shed() const;
   Task<> shed(Config config);

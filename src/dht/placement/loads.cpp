@@ -43,10 +43,6 @@ double holders_sharing_reads(const Seat& seat) {
 
 }  // namespace
 
-double strain(Share share, double capacity) {
-  return capacity * (std::pow(share.data / capacity, 4) + std::pow(share.reads / capacity, 4));
-}
-
 Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
   own_.set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
@@ -81,12 +77,21 @@ Share Loads::share(const Seat& seat) const {
   return share(load);
 }
 
+Share Loads::share(const std::vector<Mate>& team, Share extra) const {
+  Share whole;
+  for (const Mate& mate : team) {
+    const Share one = (share(mate.load) + extra) * (1 / mate.load.capacity());
+    whole = {std::max(whole.data, one.data), whole.reads + (one.reads / static_cast<double>(team.size()))};
+  }
+  return whole;
+}
+
 void Loads::tick() {
   const Time now = context_.now();
   measure_own(now - std::exchange(last_tick_, now));
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
-  average_samples();
   find_team();
+  average_samples();
   if (now >= next_sample_ && !context_.options.client_only) {
     next_sample_ = now + kSampleInterval;
     for (const PeerInfo& peer : context_.directory.random_peers(1)) {
@@ -127,7 +132,12 @@ void Loads::average_samples() {
   Load total;
   double ranges = 0;
   double capacity = 0;
+  // Among so few samples a busy team's own four would raise the mean, and hide how busy it is.
+  const bool has_others = samples_.size() >= team_.size() + kHolders;
   for (const auto& [address, sample] : samples_) {
+    if (has_others && std::ranges::count(team_, address, [](const Mate& mate) { return mate.peer.address; }) > 0) {
+      continue;
+    }
     total.bytes += sample.load.bytes();
     total.reads_per_second += sample.load.reads_per_second();
     ranges += sample.load.ranges();

@@ -24,9 +24,6 @@ struct Mate {
   wire::Load load;
 };
 
-// Grows steeply, so that evening out the largest loads counts for most.
-double strain(Share share, double capacity);
-
 // Measures this peer's load, samples other peers', and trades offers to take on ranges.
 class Loads {
  public:
@@ -45,6 +42,9 @@ class Loads {
   // Not divided by the peer's capacity.
   Share share(const wire::Load& load) const;
   Share share(const Seat& seat) const;
+  // For their capacities, with `extra` on top of each: the most data that any of the peers has, and their mean reads.
+  // Readers favour the quickest holder, and no move would change that.
+  Share share(const std::vector<Mate>& team, Share extra = {}) const;
   // The lowest share for its capacity among the sampled peers.
   double idlest() const { return idlest_; }
   // How many of them hold nothing.

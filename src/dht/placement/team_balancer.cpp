@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "dht/common_wire.h"
+#include "dht/placement/moves.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -15,6 +16,8 @@ namespace {
 constexpr double kSwampedTeam = 1.8;
 constexpr double kBusyTeam = 1.4;
 constexpr double kFairShare = 1.2;
+// Reads are far noisier than bytes, and more uneven: a sixth of all teams begin above kBusyTeam.
+constexpr double kBusyWithReads = 1.75;
 constexpr double kRoomForStrays = 1.3;
 constexpr double kHotRange = 1.2;
 constexpr double kSharedOutRange = 0.6;
@@ -37,6 +40,8 @@ constexpr double kSharpChange = 0.25;
 constexpr Duration kPatience = 4s;
 // Outlasts a burst. It also gives a hot word time to split, which spreads its reads without making any new neighbours.
 constexpr Duration kReadPatience = 25s;
+// Of its peak. A smoothed rate takes longer than the patience to forget a very hot word that has split.
+constexpr double kSharpFall = 0.6;
 constexpr Duration kLongestRest = 30s;
 // A team that has lost a peer waits this long for a spare, since dissolving it copies three times as much.
 constexpr Duration kWaitForSpare = 60s;
@@ -75,26 +80,27 @@ std::vector<const Seat*> TeamBalancer::led() const {
   return found;
 }
 
-Share TeamBalancer::busiest(const Team& team, Share extra) const {
-  Share most;
-  for (const Mate& mate : team) {
-    const Share share = (loads_.share(mate.load) + extra) * (1 / mate.load.capacity());
-    most = {std::max(most.data, share.data), std::max(most.reads, share.reads)};
-  }
-  return most;
-}
-
 bool TeamBalancer::is_stray(const Seat& seat) const {
   return seat.config.extra_holders == 0 && std::ranges::any_of(seat.config.members, [this](const Member& member) {
            return member.holds() && !includes(loads_.team(), member.peer);
          });
 }
 
+TeamBalancer::Spell TeamBalancer::Spell::extend(std::optional<Spell> before, double reads, Time now) {
+  const bool goes_on = before && reads >= kSharpFall * before->peak;
+  return goes_on ? Spell{before->since, std::max(before->peak, reads)} : Spell{now, reads};
+}
+
+bool TeamBalancer::has_lasted(Spell spell) const { return context_.now() - spell.since > kReadPatience; }
+
+bool TeamBalancer::is_busy() const {
+  const Share share = loads_.share(loads_.team());
+  return share.data > kBusyTeam || (high_reads_ && has_lasted(*high_reads_) && share.reads > kBusyWithReads);
+}
+
 bool TeamBalancer::is_overloaded() const {
-  const Share share = busiest(loads_.team());
-  const bool reads_count = reads_high_since_ && context_.now() - *reads_high_since_ > kReadPatience;
-  return (reads_count ? share.largest() : share.data) >
-         (loads_.spares_heard() >= kSparesWorthAsking ? kSharesWithSpares : kBusyTeam);
+  return is_busy() ||
+         (loads_.spares_heard() >= kSparesWorthAsking && loads_.share(loads_.team()).data > kSharesWithSpares);
 }
 
 bool TeamBalancer::is_spare(const wire::Load& load) const {
@@ -111,7 +117,8 @@ std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) cons
     return extra / 2;
   }
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  if (share.reads > kHotRange && share.data < 1 && extra < kMaxExtraHolders) {
+  if (share.reads > kHotRange && share.data < 1 && extra < kMaxExtraHolders &&
+      loads_.share(loads_.team()).reads > kBusyWithReads) {
     const double holders = std::ceil(static_cast<double>(kHolders + extra) * share.reads / kSharedOutRange);
     return std::min(kMaxExtraHolders, static_cast<size_t>(holders) - kHolders);
   }
@@ -119,9 +126,8 @@ std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) cons
 }
 
 std::optional<size_t> TeamBalancer::wanted_extra_holders(const Seat& seat) const {
-  const auto since = misfit_since_.find(seat.config.range);
-  const bool lasted = since != misfit_since_.end() && context_.now() - since->second > kReadPatience;
-  return lasted ? fitting_extra_holders(seat) : std::nullopt;
+  const auto misfit = misfits_.find(seat.config.range);
+  return misfit != misfits_.end() && has_lasted(misfit->second) ? fitting_extra_holders(seat) : std::nullopt;
 }
 
 bool TeamBalancer::has_work() const {
@@ -131,17 +137,17 @@ bool TeamBalancer::has_work() const {
 
 void TeamBalancer::watch() {
   const Time now = context_.now();
-  const auto track = [now](std::optional<Time>& since, bool holds) {
-    since = holds ? std::optional(since.value_or(now)) : std::nullopt;
-  };
   const std::vector<const Seat*> seats = led();
-  track(strays_since_, std::ranges::any_of(seats, [this](const Seat* seat) { return is_stray(*seat); }));
-  track(reads_high_since_, busiest(loads_.team()).reads > kFairShare);
+  const bool has_strays = std::ranges::any_of(seats, [this](const Seat* seat) { return is_stray(*seat); });
+  strays_since_ = has_strays ? std::optional(strays_since_.value_or(now)) : std::nullopt;
+  high_reads_ = loads_.share(loads_.team()).reads > kBusyTeam
+                    ? std::optional(Spell::extend(high_reads_, loads_.own().reads_per_second(), now))
+                    : std::nullopt;
   // A surge of the whole network's reads is the worst time to add copying to them.
   if (loads_.typical_reads() > kSurge * usual_reads_) {
     usual_reads_ = loads_.typical_reads();
-    reads_high_since_.reset();
-    misfit_since_.clear();
+    high_reads_.reset();
+    misfits_.clear();
     rest_until_ = std::max(rest_until_, now + kPatience);
   }
   usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
@@ -153,10 +159,13 @@ void TeamBalancer::watch() {
   if (peers < kMassLoss * std::exchange(peers_before_, peers) || repairing) {
     rest_until_ = std::max(rest_until_, now + context_.runtime.random.jitter(kRestAfterLoss));
   }
-  const std::map<Range, Time> before = std::exchange(misfit_since_, {});
+  const std::map<Range, Spell> before = std::exchange(misfits_, {});
   for (const Seat* seat : seats) {
     if (const Range range = seat->config.range; fitting_extra_holders(*seat)) {
-      misfit_since_[range] = before.contains(range) ? before.at(range) : now;
+      // A cool range only gets cooler, so its rate is of no interest.
+      const double reads = loads_.share(*seat).reads > kHotRange ? loads_.of(*seat).reads_per_second : 0;
+      misfits_[range] =
+          Spell::extend(before.contains(range) ? std::optional(before.at(range)) : std::nullopt, reads, now);
     }
   }
 }
@@ -202,23 +211,19 @@ Task<bool> TeamBalancer::reshape_or_move() {
   const std::vector<Team> teams =
       teams_among(co_await loads_.ask_near({.range = led().front()->config.range}, {}, kCandidatesAsked));
   Move best;
-  const Seat* heaviest = nullptr;
   for (const Seat* seat : led()) {
     for (const Team& team : teams) {
       if (const double gained = worth(*seat, team); gained > best.worth) {
         best = {seat->config, team, gained};
       }
     }
-    if (may_split_for_load(seat->config, context_.directory.peer_count()) &&
-        loads_.share(*seat).largest() > (heaviest != nullptr ? loads_.share(*heaviest).largest() : kHeavyRange)) {
-      heaviest = seat;
-    }
   }
   if (best.worth > 0) {
     co_return co_await make(std::move(best));
   }
   // Having found no move twice, a busy team probably has a range that is too heavy to move whole.
-  if (heaviest != nullptr && rest_ > 0s && is_overloaded() && busiest(loads_.team()).largest() > kBusyTeam) {
+  if (const Seat* heaviest = heaviest_to_split(led(), loads_, context_.directory.peer_count(), kHeavyRange);
+      heaviest != nullptr && rest_ > 0s && is_busy()) {
     steward_.wish(*heaviest, {.split = true});
   }
   co_return false;
@@ -261,10 +266,10 @@ double TeamBalancer::worth(const Seat& seat, const Team& to) const {
     return 0;
   }
   const Share range = loads_.share(seat);
-  const Share after = busiest(filling, range);
+  const Share after = loads_.share(filling, range);
   if (includes(to, context_.self)) {
     // A mate may carry about what this peer does. One that is too small for that would only have the range moved on.
-    const double own = busiest({{context_.self, loads_.own()}}).largest();
+    const double own = loads_.share(Team{{context_.self, loads_.own()}}).largest();
     const bool mends = is_stray(seat) && after.largest() <= std::max(kBusyTeam, kFairShare * own);
     return mends ? std::numeric_limits<double>::max() : 0;
   }
@@ -272,15 +277,10 @@ double TeamBalancer::worth(const Seat& seat, const Team& to) const {
   if (dissolving && after.largest() <= kRoomForStrays) {
     return (1 + kRoomForStrays - after.largest()) / static_cast<double>(filling.size());
   }
-  // Overloading the other team in either respect would only make it pass the range on, or back.
-  const Share mine = busiest(loads_.team());
-  const Share relieved = busiest(loads_.team(), range * -1);
+  const Share mine = loads_.share(loads_.team());
   const double fair = mine.largest() > kSwampedTeam ? kBusyTeam : kFairShare;
-  if (!is_overloaded() || after.data > std::max(fair, relieved.data) || after.reads > std::max(fair, relieved.reads)) {
-    return 0;
-  }
-  const double gain = strain(mine, 1) - strain(relieved, 1) - (strain(after, 1) - strain(busiest(filling), 1));
-  return gain > kLeastGain ? gain : 0;
+  const double gain = gain_of_move(range, {mine}, {loads_.share(filling)}, fair);
+  return is_overloaded() && gain > kLeastGain ? gain : 0;
 }
 
 Task<bool> TeamBalancer::make(Move move) {
@@ -291,8 +291,7 @@ Task<bool> TeamBalancer::make(Move move) {
   const std::vector<std::optional<wire::Offer>> offers = co_await when_all(context_.clock(), std::move(asking));
   const Seat* seat = seats_.at(move.config);
   for (const std::optional<wire::Offer>& offer : offers) {
-    // The slack keeps a range from moving to a peer that it would fill.
-    if (seat == nullptr || !offer || static_cast<double>(offer->room_bytes()) <= 2 * loads_.of(*seat).bytes) {
+    if (seat == nullptr || !offer || !has_room_for(*offer, loads_.of(*seat))) {
       co_return false;
     }
     // The run that answered may be newer than the one that its team mate named.

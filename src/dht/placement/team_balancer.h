@@ -26,14 +26,23 @@ class TeamBalancer {
     Team to;
     double worth = 0;
   };
+  // A rate of reads that has been out of place for some time.
+  struct Spell {
+    Time since;
+    double peak = 0;
+
+    // The spell up to now. It begins anew when the rate has fallen sharply, since its cause is then probably gone.
+    static Spell extend(std::optional<Spell> before, double reads, Time now);
+  };
 
   // The settled ranges that this peer leads.
   std::vector<const Seat*> led() const;
-  // The most that any of the team would carry with `extra` on top, for its capacity.
-  Share busiest(const Team& team, Share extra = {}) const;
   bool is_stray(const Seat& seat) const;
   // Notes since when reads have been uneven and strays have been about, and puts off moves at a bad time.
   void watch();
+  bool has_lasted(Spell spell) const;
+  // Whether the team carries too much even where there are no spares to relieve it.
+  bool is_busy() const;
   bool is_overloaded() const;
   bool is_spare(const wire::Load& load) const;
   std::optional<size_t> fitting_extra_holders(const Seat& seat) const;
@@ -56,9 +65,9 @@ class TeamBalancer {
   Time rest_until_{};
   Duration rest_{};
   std::optional<Time> strays_since_;
-  std::optional<Time> reads_high_since_;
+  std::optional<Spell> high_reads_;
   // The ranges that are too hot for their holders, or too cool for their extra ones.
-  std::map<Range, Time> misfit_since_;
+  std::map<Range, Spell> misfits_;
   // What this peer held when it last saw that change sharply.
   double steady_bytes_ = 0;
   // The mean peer's reads, following it slowly upwards.

@@ -155,7 +155,9 @@ Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::string& out
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.
     if (out.size() - start <= kMaxAnswerBytes && replicas_.can_answer(key)) {
-      replicas_.count_read(key);
+      if (!service->is_obsolete || !service->is_obsolete(key)) {
+        replicas_.count_read(key);
+      }
       ++counters_.reads_served;
       return Verdict::answered;
     }

@@ -43,6 +43,9 @@ struct ReadService {
   std::function<Task<>(std::span<const Question>)> prepare_aside{};
   // Roughly, of the work that `prepare_aside` hands over.
   Duration time_for_each{};
+  // Optional. True if the key is read only by peers that lack some news. Such reads will stop, and are no reason to
+  // move a range.
+  std::function<bool(Key)> is_obsolete{};
 };
 
 struct HolderAnswer {

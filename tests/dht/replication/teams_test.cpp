@@ -197,6 +197,18 @@ TEST(Teams, ABurstOfReadsMovesNothing) {
   EXPECT_EQ(epochs_decided(network), before);
 }
 
+// As when a hot word splits.
+TEST(Teams, AVeryHotKeyThatCoolsWithinThePatienceMovesNothing) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(10s);
+  const uint64_t before = epochs_decided(network);
+  for (const Time until = network.world.now() + 15s; network.world.now() < until;) {
+    ASSERT_EQ(network.get(network.peers[network.world.random().below(kPeers)], Key{42}), "");
+  }
+  network.world.run_for(60s);
+  EXPECT_EQ(epochs_decided(network), before);
+}
+
 TEST(Teams, AKeyThatStaysHotGainsHoldersAndLosesThemWhenItCools) {
   constexpr Key kHot{42};
   TestNetwork network(kPeers, kMachines);
