@@ -45,6 +45,7 @@ void SharedVocabulary::learn(Plan retirement) {
 
 void SharedVocabulary::leave_centres_to_file() {
   if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName)) {
+    mapping->expect_scattered_reads();
     const size_t first = vocabulary_.retirements().size() - plan_ends_.size();
     for (size_t i = 0; i < plan_ends_.size(); ++i) {
       vocabulary_.leave_centres_to(first + i, mapping, plan_ends_[i]);
