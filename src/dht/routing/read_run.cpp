@@ -43,6 +43,8 @@ Duration ReadContext::patience(const PeerInfo& holder) {
   return std::max(latency.patience(holder), 2 * admission.delay());
 }
 
+bool ReadContext::can_afford_haste() const { return hedge_budget > kMaxHedgeBudget / 2 && !admission.overloaded(); }
+
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)
     : context_(context),
       deadline_(deadline),
@@ -282,8 +284,7 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
       send(attempt, patience, is_volley);
     }
     if (is_volley) {
-      const bool can_afford_haste = context_.hedge_budget > kMaxHedgeBudget / 2;
-      volleys_.emplace_back(alike.size(), patience, can_afford_haste ? LatencyModel::kLeastMargin : patience,
+      volleys_.emplace_back(alike.size(), patience, context_.can_afford_haste() ? LatencyModel::kLeastMargin : patience,
                             context_.clock.now());
     }
   }
@@ -336,6 +337,10 @@ void ReadRun::on_reply(uint32_t index, std::string_view reply) {
   }
   will_advance_ = true;
   take_reply(index, reply);
+  if (nearly_done_ && !volleys_.empty() && std::ranges::all_of(volleys_, &Volley::awaits_only_stragglers) &&
+      context_.can_afford_haste()) {
+    std::exchange(nearly_done_, nullptr)();
+  }
   advance();
 }
 

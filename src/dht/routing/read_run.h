@@ -24,6 +24,8 @@ struct ReadContext {
 
   // After how long a message to the holder is hedged.
   Duration patience(const PeerInfo& holder);
+  // Whether to spend messages on saving a little time.
+  bool can_afford_haste() const;
 
   Clock& clock;
   Network& network;
@@ -49,6 +51,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer);
 
   void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  void when_nearly_done(std::function<void()> callback) { nearly_done_ = std::move(callback); }
   Future<> finish();
 
  private:
@@ -103,6 +106,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   ReadContext& context_;
   const Time deadline_;
   ReadSession::AnswerHandler on_answer_;
+  std::function<void()> nearly_done_;
   std::string question_bytes_;
   std::vector<Read> reads_;
   std::vector<uint32_t> queued_;

@@ -124,6 +124,8 @@ void ReadSession::add(ServiceId service, Key key, std::string_view question, uin
   run_->add(service, key, question, tag);
 }
 
+void ReadSession::when_nearly_done(std::function<void()> callback) { run_->when_nearly_done(std::move(callback)); }
+
 Future<> ReadSession::finish() { return run_->finish(); }
 
 }  // namespace mosaic::dht

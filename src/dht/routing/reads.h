@@ -119,6 +119,9 @@ class ReadSession {
 
   // Copies the question. REQUIRES: it is within kMaxQuestionBytes.
   void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  // Runs `callback` when reads that went to many peers await only their slowest few, unless load is high. Reads that
+  // it adds then overlap with that wait. It runs at most once, and must not destroy the session.
+  void when_nearly_done(std::function<void()> callback);
   // Ready once every read added so far, or meanwhile, has ended. The session can then be used again.
   Future<> finish();
 

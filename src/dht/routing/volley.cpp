@@ -30,8 +30,8 @@ void Volley::note_reply(size_t place, Time now) {
   }
 }
 
-void Volley::wait_for_more(Time now) {
-  due_ = now + patience_ + (rear_has_answered_ ? 0us : kOwnStall);
-}
+bool Volley::awaits_only_stragglers() const { return unanswered_ <= messages_ / kMessagesForEachStraggler; }
+
+void Volley::wait_for_more(Time now) { due_ = now + patience_ + (rear_has_answered_ ? 0us : kOwnStall); }
 
 }  // namespace mosaic::dht

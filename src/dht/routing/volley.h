@@ -19,6 +19,7 @@ class Volley {
   // `place` counts the messages that were sent before this one.
   void note_reply(size_t place, Time now);
   bool has_replies() const { return unanswered_ < messages_; }
+  bool awaits_only_stragglers() const;
   // When those that are still unanswered are late.
   Time due() const { return due_; }
 

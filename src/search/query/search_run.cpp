@@ -47,7 +47,7 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     const Time now = clock_.now();
     co_await run(std::move(round), brings_hits ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
     if (shortlist_.mark_overlays(findings_) || brings_hits) {
-      candidates = count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
+      candidates = count_candidates();
     }
     round = next_round(candidates);
   } while (!round.empty() && clock_.now() < deadline);
@@ -59,6 +59,10 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     shortlist_.set_standing(image, Standing::unreadable);
   }
   co_return conclude(candidates);
+}
+
+std::vector<Candidate> SearchRun::count_candidates() const {
+  return count_votes(findings_, query_.body.keypoints, Shortlist::kFaintVotes);
 }
 
 SearchRun::Round SearchRun::first_round() const {
@@ -99,6 +103,15 @@ Task<> SearchRun::run(Round round, Time deadline) {
       read_record(session, image);
     }
   });
+
+  if (!round.lookups.empty()) {
+    session.when_nearly_done([&] {
+      shortlist_.mark_overlays(findings_);
+      for (const dht::Key image : shortlist_.worth_reading(count_candidates(), findings_)) {
+        read_record(session, image);
+      }
+    });
+  }
 
   for (const dht::Key image : round.records) {
     read_record(session, image);

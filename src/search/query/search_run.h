@@ -2,7 +2,8 @@
 //
 // The first round sends the lookups and the read of the query's own record. Later rounds read the candidates' records,
 // and ask for more hits where copies or removed images filled a lookup's answer. A candidate that is obvious early is
-// read at once, so that a slow lookup and the read overlap.
+// read at once, so that a slow lookup and the read overlap. In a large network so are all that look worth reading when
+// only a few lookups are left.
 #pragma once
 
 #include <cstdint>
@@ -58,6 +59,7 @@ class SearchRun {
     bool empty() const { return lookups.empty() && records.empty(); }
   };
 
+  std::vector<Candidate> count_candidates() const;
   Round first_round() const;
   Round next_round(std::span<const Candidate> candidates) const;
 

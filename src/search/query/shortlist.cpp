@@ -89,8 +89,8 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   for (const Candidate& candidate : candidates) {
     const Standing known = standing(candidate.image);
     if (candidate.votes >= reach.likely_votes) {
-      has_likely =
-          has_likely || (known == Standing::unread || known == Standing::unreadable || known == Standing::convincing);
+      has_likely = has_likely || (known == Standing::unread || known == Standing::reading ||
+                                  known == Standing::unreadable || known == Standing::convincing);
     } else if (known == Standing::convincing) {
       reach.places += kPlacesPerWeakCopy;
     } else if (is_withheld(known)) {

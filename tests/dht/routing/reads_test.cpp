@@ -263,6 +263,26 @@ TEST_F(WideReads, AreSeldomHedgedWhenAllHoldersHaveQueues) {
   EXPECT_LT(counters().hedge_messages, counters().messages / 20);
 }
 
+TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
+  delay_replies([](Address from) { return from.host % 20 == 0 ? 1s : 100us; });
+  size_t answered = 0;
+  std::vector<size_t> answered_when_told;
+  ReadSession session(network[0].reads, network.after(0, 2s),
+                      [&](uint64_t, std::optional<std::string_view> answer) { answered += answer ? 1 : 0; });
+  session.when_nearly_done([&] {
+    answered_when_told.push_back(answered);
+    session.add(kEcho, Key{}, "", 0);
+  });
+  for (int read = 0; read < 128; ++read) {
+    session.add(kEcho, Key{network.world().random()()}, "", 0);
+  }
+  network.world().run(session.finish());
+  EXPECT_EQ(answered, 129);
+  ASSERT_EQ(answered_when_told.size(), 1);
+  EXPECT_GT(answered_when_told.front(), 96);
+  EXPECT_LT(answered_when_told.front(), 128);
+}
+
 TEST_F(WideReads, HedgePastAThirdOfTheNetwork) {
   for (size_t dead = 1; dead < network.size(); dead += 3) {
     network.crash(dead);
