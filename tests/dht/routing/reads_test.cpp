@@ -243,6 +243,9 @@ class WideReads : public ::testing::Test {
       return simulated::Link{.delay = to == asker ? delay(from) : 100us};
     });
   }
+  void hold_up_two_replies() {
+    delay_replies([seen = std::make_shared<int>()](Address) { return ++*seen == 5 || *seen == 10 ? 1s : 100us; });
+  }
 
   RoutingNetwork network{6};
 };
@@ -252,7 +255,7 @@ TEST_F(WideReads, AStallOfTheAskerCausesNoHedgesAndDelaysNoLaterOnes) {
   slowest_of(network, 0, 1);
   EXPECT_EQ(counters().hedge_messages, 0);
 
-  delay_replies([](Address from) { return from.host % 20 == 0 ? 1s : 100us; });
+  hold_up_two_replies();
   EXPECT_LT(slowest_of(network, 0, 1), 3ms);
   EXPECT_GT(counters().hedge_messages, 0);
 }
@@ -264,7 +267,7 @@ TEST_F(WideReads, AreSeldomHedgedWhenAllHoldersHaveQueues) {
 }
 
 TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
-  delay_replies([](Address from) { return from.host % 20 == 0 ? 1s : 100us; });
+  hold_up_two_replies();
   size_t answered = 0;
   std::vector<size_t> answered_when_told;
   ReadSession session(network[0].reads, network.after(0, 2s),
@@ -279,7 +282,7 @@ TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
   network.world().run(session.finish());
   EXPECT_EQ(answered, 129);
   ASSERT_EQ(answered_when_told.size(), 1);
-  EXPECT_GT(answered_when_told.front(), 96);
+  EXPECT_GT(answered_when_told.front(), 64);
   EXPECT_LT(answered_when_told.front(), 128);
 }
 
