@@ -68,4 +68,5 @@ On a third set it was 89.3% again, whatever `k` or `exhaustive`. The second pain
 about 0.15, and was dropped as faint. Scores below a copy's now measure how nearly the spread sufficed, which gave 96.0%.
 Since that set had then shaped the score, we ran a fourth once, on photographs never edited in tuning: every edit
 was found first for 96% or more, 99.7% of easy ones were called copies, and 1 of 6,000 gave a false copy. After later
-changes to the shortlist's thresholds a fifth set, which docs/matching.md reports, gave 95.3%, 99.3% and 6 of 6,000.
+changes to the shortlist's thresholds a fifth set gave 95.3%, 99.3% and 6 of 6,000. Version 0.2.0, on a set made again
+with that seed, gave 95.0%, 99.7% and 1 of 6,000, which docs/matching.md reports.
