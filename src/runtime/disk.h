@@ -31,6 +31,8 @@ class MappedFile {
   virtual void expect_scattered_reads() const = 0;
   // Starts to read what is not cached of `part`, which lies within `bytes`.
   virtual void read_ahead(std::string_view part) const = 0;
+  // Whether touching this one of `bytes` would not wait for the disk, just now.
+  virtual bool is_cached(const char* byte) const = 0;
 };
 
 // One peer's flat data folder. What it returns may be damaged, out of date or missing.

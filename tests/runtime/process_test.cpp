@@ -120,6 +120,8 @@ TEST_F(RealProcess, ScatteredReadFetchesOnePageAndReadAheadTheWholePart) {
   mapping->expect_scattered_reads();
   EXPECT_EQ(bytes[kBytes / 2], 'x');
   EXPECT_EQ(cached_pages(bytes), 1);
+  EXPECT_TRUE(mapping->is_cached(&bytes[(kBytes / 2) + 1]));
+  EXPECT_FALSE(mapping->is_cached(&bytes[(kBytes / 2) - 1]));
 
   mapping->read_ahead(bytes.substr(1, (kBytes / 2) - 1));
   const auto disk_waits = [] {

@@ -65,7 +65,6 @@ CellTree::CellTree(const TreeShape& shape, std::shared_ptr<const StoredFile> fil
   for (uint32_t node = 0; node < first_leaf_; ++node) {
     CentreBlock::append(blocks_, std::span(shape.centres).subspan(shape.first_child[node], child_count(node)));
     if (node >= first_twig_) {
-      twig_of_leaf_.insert(twig_of_leaf_.end(), child_count(node), static_cast<Cell>(twigs_.size()));
       twigs_.push_back({shape.centres[node], shape.spreads[node - first_twig_]});
     }
   }

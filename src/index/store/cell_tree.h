@@ -62,8 +62,9 @@ class CellTree {
   std::span<Leaf> leaves_near(const vision::Code& code, std::span<const Cell> twigs, std::span<Leaf> leaves) const;
   void prefetch_twig(Cell twig) const;
 
-  size_t cell_count(Grain grain) const { return grain == Grain::twigs ? twigs_.size() : twig_of_leaf_.size(); }
-  Cell twig_of(Cell cell, Grain grain) const { return grain == Grain::twigs ? cell : twig_of_leaf_[cell]; }
+  size_t cell_count(Grain grain) const {
+    return grain == Grain::twigs ? twigs_.size() : nodes_.back().first_child - first_leaf_;
+  }
   // A twig's cells are those from its first to the next twig's first. The twig may be one past the last.
   Cell first_cell(Cell twig, Grain grain) const {
     return grain == Grain::twigs ? twig : static_cast<Cell>(nodes_[first_twig_ + twig].first_child - first_leaf_);
@@ -101,7 +102,6 @@ class CellTree {
   uint32_t first_twig_;
   uint32_t first_leaf_;
   std::vector<Twig> twigs_;
-  std::vector<Cell> twig_of_leaf_;
   uint64_t trained_length_;
   std::shared_ptr<const StoredFile> file_;
 };

@@ -29,6 +29,14 @@ constexpr uint32_t kBystanders = 8;
 constexpr size_t kStretchesAhead = 3;
 constexpr uint32_t kMostPrefetchedSignatures = 512;
 
+// The smaller the part, the longer it stays cached as a store outgrows memory.
+struct ColdParts {
+  ColdReads cell_entries;
+  ColdReads cells;
+  ColdReads rows;
+};
+thread_local ColdParts cold_parts;
+
 // Keeps the nearest `wanted` hits, one for each image.
 void add_hit(Nearest& answer, const Hit& hit, size_t wanted, uint64_t draw) {
   const auto is_nearer = [draw](const Hit& a, const Hit& b) {
@@ -103,7 +111,9 @@ void ListSearch::choose_cells_of(const Descent& descent) {
   const auto add_stretches = [&](Grain grain, Cell cell, size_t twig_place, bool home) {
     for (const Run* run : list_->runs()) {
       if (run->tree().get() == &tree && run->grain() == grain) {
-        run->prefetch_cell(cell);
+        const std::string_view entry = run->cell_entry(cell);
+        __builtin_prefetch(entry.data());
+        run->announce(entry, cold_parts.cell_entries);
         stretches_.push_back({.run = run,
                               .cell = cell,
                               .home = home,
@@ -140,6 +150,10 @@ void ListSearch::locate_cells() {
     if (count == 0) {
       stretch.run->check_cell(stretch.cell, 0);
     } else if (stretch.home || compared_ + count <= wanted_leaves_ * kMaxSignaturesPerLeaf) {
+      // A whole cell's row indexes follow its signatures.
+      stretch.run->announce({reinterpret_cast<const char*>(stretch.contents.signatures),
+                             count * (stretch.sampled ? sizeof(Signature) : kCellBytesPerPosting)},
+                            cold_parts.cells);
       stretch.position = compared_;
       compared_ += count;
       stretches_[kept++] = stretch;
@@ -196,7 +210,9 @@ void ListSearch::locate_candidates() {
     const Run& run = *candidate.stretch->run;
     candidate.row_index = candidate.stretch->contents.row_indexes[candidate.slot];
     if (candidate.row_index < run.row_count(RowKind::posting)) {
-      run.prefetch_row({RowKind::posting, candidate.row_index});
+      const Place place(RowKind::posting, candidate.row_index);
+      run.prefetch_row(place);
+      run.announce({reinterpret_cast<const char*>(&run.unchecked_row(place)), sizeof(PostingRow)}, cold_parts.rows);
     }
   }
 }

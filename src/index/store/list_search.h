@@ -10,7 +10,8 @@
 namespace mosaic::index {
 
 // One lookup. Each stage asks for the memory that the next will read, so a caller that takes several searches through
-// the stages side by side waits for memory far less. The list must not change meanwhile. An object can be reused.
+// the stages side by side waits for memory and for the disk far less. The list must not change meanwhile. An object can
+// be reused.
 class ListSearch {
  public:
   struct Scanned {

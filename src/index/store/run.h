@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "index/store/cell_tree.h"
+#include "index/store/cold_reads.h"
 #include "index/store/row.h"
 #include "index/store/signature.h"
 
@@ -42,8 +43,9 @@ class Run {
  public:
   static constexpr size_t kCodesAtOnce = 256;
 
-  Run(dht::Key word, std::shared_ptr<const CellTree> tree, Grain grain)
-      : word_(word), tree_(std::move(tree)), grain_(grain) {}
+  // `mapping` is null for a run in memory.
+  Run(dht::Key word, std::shared_ptr<const CellTree> tree, Grain grain, const MappedFile* mapping = nullptr)
+      : word_(word), tree_(std::move(tree)), grain_(grain), mapping_(mapping) {}
   virtual ~Run() = default;
 
   // Seldom true for an image that has no row here.
@@ -61,10 +63,17 @@ class Run {
   // These start to fetch from the disk what is about to be read: the whole run, or those of `count` rows that exist.
   virtual void read_ahead() const {}
   virtual void read_rows_ahead(Place /*first*/, uint32_t /*count*/) const {}
+  // `part` is some of this run's bytes.
+  void announce(std::string_view part, ColdReads& reads) const {
+    if (mapping_ != nullptr) {
+      reads.announce(*mapping_, part);
+    }
+  }
 
   // Whether every posting is in a cell yet. Only then may the cells be read.
   virtual bool has_cells() const { return true; }
-  virtual void prefetch_cell(Cell cell) const = 0;
+  // The bytes that `cell` reads to find where the cell is.
+  virtual std::string_view cell_entry(Cell cell) const = 0;
   virtual CellContents cell(Cell cell) const = 0;
   // Marks the run as damaged unless `sum` is the right `signature_sum` for the cell.
   virtual void check_cell(Cell cell, uint64_t sum) const = 0;
@@ -116,6 +125,7 @@ class Run {
   dht::Key word_;
   std::shared_ptr<const CellTree> tree_;
   Grain grain_;
+  const MappedFile* mapping_;
   ByRowKind<const char*> rows_{};
   ByRowKind<uint32_t> row_counts_{};
   mutable std::atomic<bool> damaged_ = false;

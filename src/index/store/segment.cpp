@@ -54,7 +54,7 @@ uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
 
 Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
                  std::shared_ptr<const CellTree> tree)
-    : Run(trailer.word, std::move(tree), static_cast<Grain>(trailer.grain)),
+    : Run(trailer.word, std::move(tree), static_cast<Grain>(trailer.grain), file->mapping.get()),
       file_(std::move(file)),
       end_(end),
       trailer_(trailer) {

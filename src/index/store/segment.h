@@ -32,7 +32,7 @@ class Segment final : public Run {
   uint32_t image_count() const override { return trailer_.image_count; }
   void read_ahead() const override;
   void read_rows_ahead(Place first, uint32_t count) const override;
-  void prefetch_cell(Cell cell) const override { __builtin_prefetch(&cell_table_[cell]); }
+  std::string_view cell_entry(Cell cell) const override { return bytes_of_all(std::span(cell_table_ + cell, 2)); }
   CellContents cell(Cell cell) const override;
   void check_cell(Cell cell, uint64_t sum) const override;
 

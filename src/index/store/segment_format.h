@@ -46,7 +46,9 @@ inline uint32_t cell_checksum(uint32_t first, uint32_t end, uint64_t signature_s
 
 // One block of a Bloom filter over image keys, which spares a new image's postings a search through the rows.
 struct FilterBlock {
-  static constexpr uint32_t kImages = 16;
+  // For each block, when writing. A false match costs a search through rows that may be on the disk, and every new
+  // posting is tried against all the segments of its list.
+  static constexpr uint32_t kImages = 10;
 
   // Each image sets one bit in each.
   std::array<uint32_t, 7> words{};

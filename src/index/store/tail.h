@@ -23,7 +23,7 @@ class Tail final : public Run {
   std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> known) const override;
   std::span<const Place> overriding_rows() const override { return overriding_; }
   uint32_t image_count() const override { return image_count_; }
-  void prefetch_cell(Cell cell) const override { __builtin_prefetch(&blocks_[cell]); }
+  std::string_view cell_entry(Cell cell) const override { return bytes_of_all(std::span(blocks_.data() + cell, 1)); }
   CellContents cell(Cell cell) const override;
   void check_cell(Cell /*cell*/, uint64_t /*sum*/) const override {}
 

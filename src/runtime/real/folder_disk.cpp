@@ -154,6 +154,12 @@ class Mapping final : public MappedFile {
     }
   }
 
+  bool is_cached(const char* byte) const override {
+    const size_t at = byte - bytes().data();
+    unsigned char flags = 0;
+    return mincore(static_cast<char*>(start_) + (at - (at % getpagesize())), 1, &flags) == 0 && (flags & 1) != 0;
+  }
+
  private:
   void* start_;
   size_t size_;
