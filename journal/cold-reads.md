@@ -33,10 +33,42 @@ We did not build a switch between the two. A peer cannot tell from free memory w
 Whatever reads a file through now says so first: merges, training, scrubbing, long records and directories. A scan of a list
 asks for twice what it has read so far, so that a short one asks for nothing.
 
-## What is left
+## Asking for a lookup's pages together
 
-A cold lookup still waits for its pages one after another, on the peer's thread. Its stages already know every address in
-advance, for the processor's cache, so the same places could ask the disk.
+A cold lookup then waited for its pages one after another. Its stages already knew every address in advance, for the
+processor's cache, so the same places now ask the disk: a group of up to eight lookups waits three times in all.
+
+Asking is a system call, and a cached lookup takes 3 µs, so it must not ask always. Each of the three kinds of read
+checks one part in 251 with `mincore`, and asks ahead only while such checks miss.
+
+`store_bench`, 60 million postings (11 GB) in 130 lists, three lookups a call, after emptying the cache. Four virtual
+machines with one core and 4 GiB ran each program three times in turn. Their disks are quick, perhaps cached by the host.
+
+| µs a lookup | one page at a time | asking ahead (chosen) |
+| --- | --- | --- |
+| with its waits | 376 to 691, median 436 | 104 to 152, median 117 |
+| CPU | 204 to 367, median 251 | 82 to 125, median 104 |
+
+The CPU fell too, which I had not expected. Probably it is the sleep and the interrupt that each single page had cost.
+With everything cached, the checks are about 3% of a lookup in a profile. Timings on a busy machine were too noisy to
+confirm that: the medians of two series went from 3.1 to 3.2 µs, and from 3.5 to 3.9.
+
+| not built | why |
+| --- | --- |
+| hand cold lookups to other threads | It frees the peer's thread, but each still waits page by page, and 60 peers on two cores have no threads to spare. |
+| count the thread's major faults to detect cold | Asking ahead stops them, so the signal would switch itself off. |
+| stop a merge from asking twice for its rows | The second is one call for 2,048 rows, and fetches again what was pushed out meanwhile. |
+| check before asking ahead for a long record | The check is a system call too. |
+
+## Writes that read
+
+A new posting is tried against the image filter of every segment of its list, of which a bulk load leaves 20 to 40. A
+false match costs a search through rows that have left the cache, on the peer's thread. At 16 images a block, one trial
+in 360 was false by calculation. At 10 it is about one in 3,200, for 1.2 more bytes a posting. Readers take the number of
+blocks from the file, so the format is the same.
+
+In the load above, two machines each, the peer's thread waited for 289,000 and 302,000 pages before, and 61,000 and
+60,000 after. It took 221 and 241 s before, and 200 and 140 after, on machines whose speeds differ by as much.
 
 ## Wrong guesses
 
