@@ -55,7 +55,7 @@ class Gossip {
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
   void announce(TopicId id, Key place, std::string_view fact);
 
-  // While this is not zero, news flows more slowly, and catching up by difference waits so much longer.
+  // While this is not zero, news flows more slowly in a large network, and so does catching up.
   void set_extra_rest(Duration rest);
 
   // Called once, by the directory.
