@@ -1,8 +1,9 @@
 // Measures gossip and the directory in the simulator, with the real transport.
 //
 //   gossip_scale start PEERS   all join at once through one contact, and then idle
-//   gossip_scale news PEERS    steady news at the rate of that many peers; each keeps one bit a fact, so that 60,000
-//   fit gossip_scale tables PEERS  one peer fetches the tables of that many peers and twice as many ranges
+//   gossip_scale news PEERS    steady news at the rate of that many peers, sixty to a machine. Each keeps one bit a
+//                              fact, so that 60,000 fit
+//   gossip_scale tables PEERS  one peer fetches the tables of that many peers and twice as many ranges
 #include <fmt/core.h>
 #include <malloc.h>
 
@@ -210,23 +211,6 @@ void measure_tables(size_t peers) {
              joiner.directory.peer_count(), joiner.directory.routes().rows().size(), heap_mib() - heap_before,
              static_cast<double>(network[0].gossip.counters().bytes_sent) / (1 << 20),
              seconds(network.world().now().time_since_epoch()), cpu_seconds() - cpu_before);
-
-  // More news than a log holds, as when many words split or many peers join.
-  constexpr int kSeconds = 30;
-  constexpr int kRoutesASecond = 1000;
-  const double cpu_before_surge = cpu_seconds();
-  Route latest;
-  for (Epoch epoch = 2; epoch < 2 + (kSeconds * kRoutesASecond); ++epoch) {
-    latest = source.route(Key{random()}).value();
-    latest.epoch = epoch;
-    source.learn(latest);
-    network.world().run_for(Duration(1s) / kRoutesASecond);
-  }
-  const Time surge_ended = network.world().now();
-  check(network.world().run_until([&] { return joiner.directory.route(latest.range.first)->epoch == latest.epoch; }),
-        "the joiner hears the last route");
-  fmt::print("{} new routes a second for {} s: {:.2f} s of CPU, and the last arrived after {:.1f} s\n", kRoutesASecond,
-             kSeconds, cpu_seconds() - cpu_before_surge, seconds(network.world().now() - surge_ended));
 }
 
 }  // namespace

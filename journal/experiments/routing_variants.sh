@@ -1,5 +1,6 @@
 #!/bin/bash
 # Builds and runs the variants in ../gossip.md and ../reads.md. Run it from the root of a clean checkout, after `make`.
+# The gossip variants need the code from before ../gossip-budget.md.
 set -e
 variant() {
   echo "== $1"
