@@ -103,6 +103,8 @@ Time Links::review() {
   const auto is_stopgap = [this](const Link& link) { return is_kept(link) && !fits(link) && !is_on_errand(link); };
   const bool lacking = count(is_proper) < links_wanted();
   release_oldest_beyond(links_wanted(), is_proper);
+  // A mate that ranks later may well have all its news from here.
+  release_oldest_beyond(0, [&](const Link& link) { return is_stopgap(link) && link.is_mate; });
   release_oldest_beyond(lacking ? kKeptLinks : 0, is_stopgap);
   if (!lacking) {
     attempts_ = 0;
@@ -175,11 +177,16 @@ void Links::keep(std::optional<Contact> contact, Purpose purpose) {
   }
 }
 
-bool Links::has_room_for(const wire::News& news) const {
+bool Links::make_room_for(Address caller, const wire::News& news) {
   const bool is_mate = is_large() && news.machine() == partners_.machine();
-  const size_t followed =
-      count([&](const Link& link) { return !link.kept_since && (is_large() && link.is_mate) == is_mate; });
-  return followed < (is_mate ? kMaxFollowedMates : kMaxFollowedLinks);
+  const auto is_rival = [&](const Link& link) { return !link.kept_since && (is_large() && link.is_mate) == is_mate; };
+  if (count(is_rival) < (is_mate ? kMaxFollowedMates : kMaxFollowedLinks)) {
+    return true;
+  }
+  // The mate that ranks last has the most other parents to choose from.
+  const auto last =
+      std::find_if(links_.rbegin(), links_.rend(), [&](const auto& entry) { return is_rival(entry.second); });
+  return is_mate && caller < last->first && links_.erase(Address(last->first)) > 0;
 }
 
 Link* Links::accept(Contact caller, const wire::News& news) {
@@ -188,7 +195,7 @@ Link* Links::accept(Contact caller, const wire::News& news) {
   }
   auto place = links_.find(caller.address);
   if (place == links_.end()) {
-    if (news.link() != wire::News::KEEP || !has_room_for(news)) {
+    if (news.link() != wire::News::KEEP || !make_room_for(caller.address, news)) {
       return nullptr;
     }
     place = links_.try_emplace(caller.address).first;

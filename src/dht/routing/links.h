@@ -110,7 +110,7 @@ class Links {
   std::optional<transport::Contact> next_candidate(bool has_stopgaps);
   void rotate();
   void keep(std::optional<transport::Contact> contact, Link::Purpose purpose);
-  bool has_room_for(const wire::News& news) const;
+  bool make_room_for(Address caller, const wire::News& news);
   bool is_to_blame(const Link& silent) const;
 
   template <typename Test>

@@ -134,6 +134,23 @@ TEST(GossipBudget, AMachineOutlivesItsGatewayAndTheTopOfItsTree) {
   }
 }
 
+// The second peer of a machine has only one possible parent.
+TEST(GossipBudget, APeerThatStartsLateFindsAParentThoughOthersHaveTakenItsPlace) {
+  LargeNetwork network(8, 60);
+  network.crash(61);
+  ASSERT_TRUE(network.all_count(kPeers - 1, 3s));
+  network.start(61);
+  ASSERT_TRUE(network.all_count(kPeers, 3s));
+  for (size_t index = 0; index < kPeers; ++index) {
+    if (index != 60) {
+      network.world().fabric().block(network.address(index), network.address(61));
+    }
+  }
+  network[60].directory.learn({{}, 1, {network.info(60)}});
+  network.world().run_for(1s);
+  EXPECT_TRUE(network[61].directory.covers_ring());
+}
+
 TEST(GossipBudget, PartitionsHealWhetherTheyPassBetweenMachinesOrThroughThem) {
   for (const size_t stripe : {1, 30}) {
     LargeNetwork network(5, 30);
