@@ -116,7 +116,7 @@ class Gossip::Engine {
 
   Time call_due(Link& link) {
     Time due = link.kept_since ? link.last_called + (client_only_ ? kClientPoll : kKeepAlive) : Time::max();
-    if (link.failures > 0) {
+    if (link.failures > 0 || link.purpose == Link::Purpose::farewell) {
       due = now();
     } else if (link.feed.has_news(facts_)) {
       due = std::min(due, link.last_told + news_gap(link));
@@ -168,6 +168,8 @@ class Gossip::Engine {
     wire::News news = tell(link, !link.feed.has_heard(), link.failures > 0);
     if (client_only_ || link.purpose == Link::Purpose::probe) {
       news.set_link(wire::News::VISIT);
+    } else if (link.purpose == Link::Purpose::farewell) {
+      news.set_link(wire::News::CLOSED);
     } else if (link.kept_since) {
       news.set_link(wire::News::KEEP);
     }

@@ -179,19 +179,28 @@ void Links::keep(std::optional<Contact> contact, Purpose purpose) {
 
 bool Links::make_room_for(Address caller, const wire::News& news) {
   const bool is_mate = is_large() && news.machine() == partners_.machine();
-  const auto is_rival = [&](const Link& link) { return !link.kept_since && (is_large() && link.is_mate) == is_mate; };
+  const auto is_rival = [&](const Link& link) {
+    return !link.kept_since && link.purpose != Purpose::farewell && (is_large() && link.is_mate) == is_mate;
+  };
   if (count(is_rival) < (is_mate ? kMaxFollowedMates : kMaxFollowedLinks)) {
     return true;
   }
   // The mate that ranks last has the most other parents to choose from.
   const auto last =
       std::find_if(links_.rbegin(), links_.rend(), [&](const auto& entry) { return is_rival(entry.second); });
-  return is_mate && caller < last->first && links_.erase(Address(last->first)) > 0;
+  if (!is_mate || last->first < caller) {
+    return false;
+  }
+  last->second.purpose = Purpose::farewell;
+  return true;
 }
 
 Link* Links::accept(Contact caller, const wire::News& news) {
   if (news.link() == wire::News::VISIT || client_only_) {
     return nullptr;
+  }
+  if (news.link() == wire::News::CLOSED) {
+    links_.erase(caller.address);
   }
   auto place = links_.find(caller.address);
   if (place == links_.end()) {

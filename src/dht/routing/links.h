@@ -40,6 +40,8 @@ struct Link {
     long_shot,
     // Only finds out whether a peer is alive.
     probe,
+    // Only tells the other end that it has lost its place.
+    farewell,
   };
 
   transport::Contact contact;
