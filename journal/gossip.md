@@ -1,5 +1,7 @@
 # Gossip along lasting links, and a directory without clocks
 
+Large networks have since gained [a budget and a tree on each machine](gossip-budget.md). The figures here are from before that.
+
 ## The problem
 
 Every peer wants all 60,000 peers, 120,000 routes and 250,000 words, so that a lookup is one hop. At 3% churn an hour about
