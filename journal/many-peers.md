@@ -97,6 +97,6 @@ others were saturated: search p99 1.4 s, publishes up to 9.1 s. That led to the 
 ## A million images on eleven machines
 
 44 peers took 956,000 synthetic images at 680 a second, and then stalled at about 20 GB for each machine's 8 GiB of memory,
-with the fullest peer at 1.44 times the mean. We think that it had reached its disk limit. Its ranges did not move within the generator's
-minute, and we do not know why the load had stayed so uneven. Straight afterwards, while merges and splits ran and most data was
+with the fullest peer at 1.44 times the mean. [The disks were full](calm-balance.md#the-load-that-stalled-at-956000-images), as we found
+later. Straight afterwards, while merges and splits ran and most data was
 [not cached](cold-reads.md), 87% of searches were complete, with a p99 of 1.2 s.

@@ -157,6 +157,22 @@ TEST(Placement, AFullPeerShedsItsRangesAndWritesGoOn) {
   network.expect_nothing_lost();
 }
 
+TEST(Placement, AFullNetworkKeepsItsDataAndTakesWritesAgainOncePeersJoin) {
+  TestNetwork network(8);
+  network.put_many(50);
+  for (TestPeer& peer : network.peers) {
+    peer.running->store.full = true;
+  }
+  EXPECT_FALSE(network.put(network.peers[0], Key{1}, "no room"));
+  network.expect_nothing_lost();
+  for (size_t joined = 0; joined < kHolders; ++joined) {
+    network.add();
+  }
+  network.world.run_for(60s);
+  network.put_many(50);
+  network.expect_nothing_lost();
+}
+
 TEST(Placement, ALargerPeerTakesMoreRanges) {
   TestNetwork network(16);
   network.peers[5].kill();

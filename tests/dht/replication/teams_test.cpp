@@ -184,6 +184,17 @@ TEST(Teams, AMuchSmallerPeerIsNotMadeToMendATeam) {
   EXPECT_LE(held_by(small).size(), 1);
 }
 
+TEST(Teams, WritesGoOnWhenTwoOfATeamAreFull) {
+  TestNetwork network(kPeers, kMachines);
+  network.put_many(200);
+  const std::vector<TestPeer*> team = network.holders(Key{});
+  team[0]->running->store.full = team[2]->running->store.full = true;
+  EXPECT_TRUE(network.put(network.stranger_to(Key{}), Key{}, "fits", 30s));
+  network.world.run_for(120s);
+  EXPECT_EQ(held_by(*team[0]).size() + held_by(*team[2]).size(), 0);
+  network.expect_nothing_lost();
+}
+
 TEST(Teams, ABurstOfReadsMovesNothing) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(10s);
