@@ -3,12 +3,16 @@
 //
 //   network_scale PEERS   sixty to a machine
 //   network_scale deal PEERS   only works out the founding configurations
+//   network_scale crowded PEERS   a founding and a bulk publish on machines of limited speed, which stall for seconds
+//   network_scale regions PEERS   publishes after three regions have moved 150 ms apart
 #include <fmt/core.h>
 
 #include <ctime>
 
 #include "dht/epochs/config.h"
 #include "dht/placement/founding.h"
+#include "dht/placement/shape.h"
+#include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht {
@@ -18,6 +22,8 @@ using testing::TestPeer;
 using Seconds = std::chrono::duration<double>;
 
 constexpr size_t kPeersOnAMachine = 60;
+constexpr int kPostingsOfAnImage = 300;
+constexpr Duration kPublishTimeLimit = 10s;
 
 class Swarm {
  public:
@@ -31,9 +37,45 @@ class Swarm {
       if (!peers_.empty()) {
         options.contacts = {peers_.front().host.address()};
       }
-      peers_.emplace_back(world_.add_host(), options, testing::MemoryStore::Contents(), nullptr).start();
+      TestPeer& peer = peers_.emplace_back(world_.add_host(), options, testing::MemoryStore::Contents(), nullptr);
+      if (machines_) {
+        machines_->place(peer.host.address(), (peers_.size() - 1) / kPeersOnAMachine);
+      }
+      peer.start();
       world_.run_for(time / count);
     }
+  }
+
+  // Call it before any peer starts.
+  testing::CrowdedMachines& crowd() { return machines_.emplace(world_); }
+
+  void spread_over_regions(Duration round_trip) {
+    std::map<Address, size_t> regions;
+    for (size_t i = 0; i < peers_.size(); ++i) {
+      regions[peers_[i].host.address()] = i / kPeersOnAMachine % 3;
+    }
+    world_.fabric().set_links([=](Address from, Address to) {
+      return regions.at(from) == regions.at(to) ? simulated::Link{} : simulated::Link{.delay = round_trip / 2};
+    });
+  }
+
+  // Each machine has a generator that keeps this many publishes in flight, and pauses after a `busy`.
+  void publish_for(Duration time, size_t in_flight_on_each_machine) {
+    TaskScope lanes;
+    Publishes publishes;
+    const Time until = world_.now() + time;
+    for (size_t lane = 0; lane < in_flight_on_each_machine * peers_.size() / kPeersOnAMachine; ++lane) {
+      lanes.spawn(keep_publishing(lane / in_flight_on_each_machine, until, &publishes));
+    }
+    world_.run_for(time);
+    const double rate = static_cast<double>(publishes.waits.size()) / Seconds(time).count();
+    check(world_.run_until([&] { return lanes.size() == 0; }), "publishes end by their deadlines");
+    std::ranges::sort(publishes.waits);
+    const auto quantile = [&](size_t percent) {
+      return publishes.waits.empty() ? 0 : Seconds(publishes.waits[publishes.waits.size() * percent / 100]).count();
+    };
+    fmt::print("{:.0f} publishes a second, p50 {:.2f} s, p99 {:.2f} s; {} acknowledged, {} refused, {} timed out\n",
+               rate, quantile(50), quantile(99), publishes.waits.size(), publishes.refused, publishes.timed_out);
   }
 
   void lose_machine(size_t machine) {
@@ -54,15 +96,10 @@ class Swarm {
 
   // Ten a second, each to as many keys as a publish has postings.
   void write_for(Duration time) {
-    constexpr int kKeys = 300;
     TaskScope writes;
     Duration slowest{};
     for (const Time until = world_.now() + time; world_.now() < until; world_.run_for(100ms)) {
-      Batch batch;
-      for (int i = 0; i < kKeys; ++i) {
-        batch.add({Key{world_.random()()}, "v", Version{1}, "posting"});
-      }
-      writes.spawn(write(&peers_.at(world_.random().below(kPeersOnAMachine)), std::move(batch), &slowest));
+      writes.spawn(write(&peers_.at(world_.random().below(kPeersOnAMachine)), entries(kPostingsOfAnImage), &slowest));
     }
     check(world_.run_until([&] { return writes.size() == 0; }), "writes end by their deadlines");
     fmt::print("the slowest write took {:.2f} s\n", Seconds(slowest).count());
@@ -118,6 +155,61 @@ class Swarm {
     int64_t epochs = 0;
   };
 
+  struct Publishes {
+    std::vector<Duration> waits;
+    size_t refused = 0;
+    size_t timed_out = 0;
+  };
+
+  // Keys differ only in their first `key_bits`.
+  Batch entries(int count, int key_bits = 64) {
+    Batch batch;
+    while (count-- > 0) {
+      batch.add({Key{world_.random()() << (64 - key_bits)}, "v", Version{1}, "posting"});
+    }
+    return batch;
+  }
+
+  // The steps of a publish: the door, a version, the catalogue, the record and the postings.
+  Task<bool> publish(TestPeer* through, Publishes* publishes) {
+    Dht& dht = through->dht();
+    const Time began = through->host.clock().now();
+    const Time deadline = began + kPublishTimeLimit;
+    const Reads::Ticket ticket = co_await dht.reads().admit_write(deadline);
+    if (!ticket) {
+      ++publishes->refused;
+      co_return false;
+    }
+    bool saved = (co_await dht.take_version(Key{world_.random()()}, deadline)).has_value();
+    for (const int count : std::array{1, 1, kPostingsOfAnImage}) {
+      if (saved) {
+        // One key for each range, or the stores would grow and slow the simulation down.
+        const WriteResult result = co_await dht.write(entries(count, natural_depth(founders_)), {.deadline = deadline});
+        saved = result.status == WriteResult::Status::saved;
+      }
+    }
+    if (saved) {
+      publishes->waits.push_back(through->host.clock().now() - began);
+    } else {
+      ++publishes->timed_out;
+    }
+    co_return saved;
+  }
+
+  Task<> keep_publishing(size_t machine, Time until, Publishes* publishes) {
+    constexpr Duration kFirstPause = 50ms;
+    Duration pause = kFirstPause;
+    while (world_.now() < until) {
+      TestPeer& through = peers_.at((machine * kPeersOnAMachine) + world_.random().below(kPeersOnAMachine));
+      if (co_await publish(&through, publishes)) {
+        pause = kFirstPause;
+      } else {
+        co_await Sleep(through.host.clock(), world_.random().jitter(pause));
+        pause = std::min<Duration>(2 * pause, 2s);
+      }
+    }
+  }
+
   static Task<> write(TestPeer* through, Batch batch, Duration* slowest) {
     const Clock& clock = through->host.clock();
     const Time began = clock.now();
@@ -128,6 +220,7 @@ class Swarm {
 
   size_t founders_;
   simulated::World world_{1};
+  std::optional<testing::CrowdedMachines> machines_;
   std::deque<TestPeer> peers_;
   Totals last_{world_.now()};
 };
@@ -164,6 +257,48 @@ void measure(size_t peers) {
   }
 }
 
+void measure_crowded(size_t peers) {
+  constexpr testing::CrowdedMachines::Strain kStrain{.longest_stall = 5s, .longest_opening = 3s};
+  Swarm swarm(peers);
+  testing::CrowdedMachines& machines = swarm.crowd();
+  swarm.start(peers, 10s);
+  swarm.report("starting");
+  machines.set_strain(kStrain);
+  for (int spell = 0; spell < 3; ++spell) {
+    swarm.run_for(30s);
+    swarm.report("founding under strain");
+  }
+  machines.set_strain({});
+  swarm.settle();
+  swarm.report("until all are ready");
+  swarm.run_for(40s);
+  swarm.report("idle");
+  for (const size_t in_flight : {32, 128}) {
+    swarm.publish_for(20s, in_flight);
+    swarm.report(fmt::format("{} in flight a machine", in_flight));
+  }
+  machines.set_strain(kStrain);
+  swarm.publish_for(30s, 32);
+  swarm.report("32 in flight under strain");
+  machines.set_strain({});
+  swarm.publish_for(20s, 32);
+  swarm.report("32 in flight afterwards");
+}
+
+void measure_regions(size_t peers) {
+  Swarm swarm(peers);
+  swarm.start(peers, 10s);
+  swarm.settle();
+  swarm.run_for(20s);
+  swarm.publish_for(20s, 2);
+  swarm.report("in one place");
+  swarm.spread_over_regions(150ms);
+  for (int spell = 0; spell < 4; ++spell) {
+    swarm.publish_for(40s, 4);
+    swarm.report("three regions");
+  }
+}
+
 void measure_dealing(size_t peers) {
   simulated::SeededRandom random(1);
   std::vector<PeerInfo> roster;
@@ -180,13 +315,14 @@ void measure_dealing(size_t peers) {
 }  // namespace mosaic::dht
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a benchmark may end on an exception.
+  using namespace mosaic::dht;     // NOLINT(google-build-using-namespace)
+  const std::map<std::string_view, void (*)(size_t)> modes = {
+      {"", measure}, {"deal", measure_dealing}, {"crowded", measure_crowded}, {"regions", measure_regions}};
   const size_t peers = argc > 1 ? std::strtoul(argv[argc - 1], nullptr, 10) : 0;
-  if (peers >= 480 && argc == 2) {
-    mosaic::dht::measure(peers);
-  } else if (peers >= 480 && argc == 3 && std::string_view(argv[1]) == "deal") {
-    mosaic::dht::measure_dealing(peers);
-  } else {
-    fmt::print(stderr, "usage: network_scale [deal] PEERS, which are 480 or more\n");
+  const auto mode = modes.find(argc == 3 ? argv[1] : "");
+  if (peers < 480 || argc > 3 || mode == modes.end()) {
+    fmt::print(stderr, "usage: network_scale [deal|crowded|regions] PEERS, which are 480 or more\n");
     return 2;
   }
+  mode->second(peers);
 }

@@ -21,8 +21,8 @@ struct Context {
   std::optional<Time> store_failed_at = std::nullopt;
 
   bool store_lost_data = false;
-  // Observed only where there are teams. A smaller network has too few repairs to swamp itself.
-  Congestion congestion = {};
+  // Heartbeats are observed only where there are teams. A smaller network has too few repairs to swamp itself.
+  Congestion congestion = Congestion(runtime.clock);
 
   bool store_is_intact() const { return !store_lost_data && !store_failed_at; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.

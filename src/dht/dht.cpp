@@ -60,6 +60,11 @@ struct Dht::Parts {
   }
 
   void epoch_changed(Seat& seat, const std::optional<Config>& earlier) {
+    // A founding makes about two ranges for each peer, and this one may not know of them all yet.
+    if (const size_t founders = (size_t{1} << seat.config.range.depth) / 2;
+        seat.place && seat.config.epoch == 1 && founders >= kLeastPeersForTeams) {
+      context.congestion.expect_founding(founders);
+    }
     replicator.epoch_changed(seat.config.range);
     succession.epoch_changed();
     filler.epoch_changed(seat, earlier);

@@ -92,8 +92,12 @@ void Caller::wait(Call& call) {
   if (call.request.has_due()) {
     until = std::min(until, now + kBurstGap);
   } else if (call.options.resend) {
-    const Duration longest = std::min(kLongestPatience, call.options.timeout / kLeastTries);
-    until = std::min(until, now + std::min(call.patience, std::max(longest, first_patience(call))));
+    const Duration span = std::min(call.options.timeout, call.options.resend_for);
+    const Duration longest = std::min(kLongestPatience, span / kLeastTries);
+    const Time resend_at = now + std::min(call.patience, std::max(longest, first_patience(call)));
+    if (resend_at < call.deadline - call.options.timeout + span) {
+      until = resend_at;
+    }
   }
   call.timer.set(until, [this, &call] { on_silence(call); });
 }

@@ -60,6 +60,8 @@ struct CallOptions {
   bool resend = true;
   // How long the handler normally keeps the request on purpose. That much silence is not taken for loss.
   Duration expected_hold = 0s;
+  // After this long the call only listens. For requests that a newer one replaces, though a late reply is still news.
+  Duration resend_for = Duration::max();
 };
 
 using ReplyHandler = std::function<void(std::optional<Reply>)>;

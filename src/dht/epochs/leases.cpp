@@ -12,9 +12,12 @@ constexpr Duration kTrustedLease = kLease * 95 / 100;
 // Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
 constexpr Duration kLate = 300ms;
 constexpr Duration kFirstRetry = 20ms;
-constexpr Duration kReplyTimeout = 2s;
-// For each heartbeat, so that a path which has become longer for good does not count as congested for good.
-constexpr Duration kRoundTripAgeing = 2ms;
+constexpr Duration kReplyOverdue = 2s;
+// A reply this late renews no lease, but it tells a slow neighbour from a dead one.
+constexpr Duration kReplyTimeout = 8s;
+// The quickest round trip grows by 2 ms a second, so that a path which has become longer for good does not count as
+// congested for good.
+constexpr int kTimeForEachAgeing = 500;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
@@ -65,13 +68,14 @@ void Leases::beat() {
   for (auto& [first, seat] : seats_.all()) {
     add_routine_claims(round, seat);
   }
-  // A peer that has lost its ranges would otherwise keep its last impression for good.
   if (round.empty()) {
-    context_.congestion.forget();
+    context_.congestion.go_by_reports();
+  } else if (const std::optional<Duration> excess = middling_excess()) {
+    context_.congestion.observe_queueing(*excess);
   }
   send(std::move(round));
   if (!retry_.pending()) {
-    retry_.set(now + kLate + (2 * context_.congestion.delay()), [this] { renew_short_leases(); });
+    retry_.set(now + context_.congestion.stretch(kLate), [this] { renew_short_leases(); });
   }
 }
 
@@ -136,7 +140,7 @@ void Leases::renew_short_leases() {
   }
   last_hurried_ = context_.now();
   retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
-  retry_.set(last_hurried_ + retry_after_ + (2 * context_.congestion.delay()), [this] { renew_short_leases(); });
+  retry_.set(last_hurried_ + context_.congestion.stretch(retry_after_), [this] { renew_short_leases(); });
   // Asking a slow voter again would only make it slower.
   std::erase_if(round, [this](const auto& entry) {
     const auto voter = neighbours_.find(entry.second.to.incarnation);
@@ -155,7 +159,7 @@ Task<> Leases::exchange(Message message) {
   const Time asked_at = context_.now();
   Neighbour& neighbour = neighbours_[message.to.incarnation];
   neighbour.last_used = asked_at;
-  neighbour.awaited_until = asked_at + kReplyTimeout;
+  neighbour.awaited_until = asked_at + kReplyOverdue;
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
   wire::Heartbeat heartbeat;
   heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
@@ -165,21 +169,19 @@ Task<> Leases::exchange(Message message) {
     added.set_epoch(claimed.epoch);
   }
 
-  const std::optional<transport::Reply> reply = co_await context_.rpc.call(
-      message.to, method::kHeartbeat, heartbeat.SerializeAsString(), {.timeout = kReplyTimeout});
+  const std::optional<transport::Reply> reply =
+      co_await context_.rpc.call(message.to, method::kHeartbeat, heartbeat.SerializeAsString(),
+                                 {.timeout = kReplyTimeout, .resend_for = kReplyOverdue});
   wire::HeartbeatReply answered;
   if (!reply || !answered.ParseFromString(reply->body) ||
       std::cmp_not_equal(answered.verdicts_size(), message.claims.size())) {
     co_return;
   }
   Neighbour& replier = neighbours_[reply->from];
-  const Duration round_trip = context_.now() - asked_at;
-  if (replier.quickest_round_trip != Duration::max()) {
-    context_.congestion.observe(context_.has_teams() ? std::max(round_trip - replier.quickest_round_trip, 0us) : 0us);
-  }
-  replier = {.heard = context_.now(),
-             .last_used = context_.now(),
-             .quickest_round_trip = std::min(replier.quickest_round_trip, round_trip) + kRoundTripAgeing};
+  replier.heard = replier.last_used = context_.now();
+  replier.unanswered_since.reset();
+  replier.awaited_until = {};
+  measure(replier, message.to.address, context_.now() - asked_at);
   loads_.heard(message.to.address, answered.load());
   seats_.adopt(answered.newer());
   for (size_t i = 0; i < message.claims.size(); ++i) {
@@ -195,6 +197,31 @@ Task<> Leases::exchange(Message message) {
   if (std::ranges::none_of(seats_.all(), [this](const auto& entry) { return is_short(entry.second); })) {
     retry_.cancel();
   }
+}
+
+void Leases::measure(Neighbour& neighbour, Address address, Duration round_trip) {
+  const Time now = context_.now();
+  const Duration ageing = (now - std::exchange(neighbour.measured_at, now)) / kTimeForEachAgeing;
+  // The transport leaves out the waits for a core, so those show even if no heartbeat has been quick yet.
+  const Duration travel = std::min(round_trip, context_.rpc.round_trip(address).value_or(round_trip));
+  neighbour.quickest_round_trip = std::min(std::min(neighbour.quickest_round_trip, travel) + ageing, travel);
+  context_.congestion.observe_round_trip(round_trip);
+  if (context_.has_teams()) {
+    context_.congestion.observe_heartbeat(round_trip);
+  }
+  neighbour.excess = context_.has_teams() ? round_trip - neighbour.quickest_round_trip : 0s;
+}
+
+// One slow neighbour says little about the network. Trouble on this peer's own machine or link shows in all of them.
+std::optional<Duration> Leases::middling_excess() const {
+  std::vector<Duration> excesses;
+  for (const auto& [run, neighbour] : neighbours_) {
+    if (run != context_.self.incarnation && context_.now() - neighbour.measured_at < kReplyOverdue) {
+      excesses.push_back(neighbour.excess);
+    }
+  }
+  std::ranges::sort(excesses);
+  return excesses.empty() ? std::nullopt : std::optional(excesses[(excesses.size() - 1) / 2]);
 }
 
 wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& heartbeat) {

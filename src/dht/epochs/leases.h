@@ -49,6 +49,9 @@ class Leases {
     std::optional<Time> unanswered_since;
     Time awaited_until{};
     Duration quickest_round_trip = Duration::max();
+    Time measured_at{};
+    // How long the heartbeat that was answered last had queued.
+    Duration excess{};
   };
 
   void add_routine_claims(Round& round, Seat& seat);
@@ -57,6 +60,9 @@ class Leases {
   bool is_short(const Seat& seat) const;
   void send(Round round);
   Task<> exchange(Message message);
+  void measure(Neighbour& neighbour, Address address, Duration round_trip);
+  // Nothing if no neighbour has answered lately.
+  std::optional<Duration> middling_excess() const;
   wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
   bool promise(Seat& seat, Incarnation holder);
   void count_grant(Seat& seat, Incarnation voter, Time asked_at);

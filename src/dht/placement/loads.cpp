@@ -92,7 +92,7 @@ void Loads::tick() {
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   find_team();
   average_samples();
-  if (now >= next_sample_ && !context_.options.client_only) {
+  if (now >= next_sample_) {
     next_sample_ = now + kSampleInterval;
     for (const PeerInfo& peer : context_.directory.random_peers(1)) {
       tasks_.spawn(sample(peer));
@@ -202,7 +202,14 @@ Task<> Loads::resample() {
 }
 
 Task<> Loads::sample(PeerInfo peer) {
+  const Time asked_at = context_.now();
   const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), 2s);
+  if (offered) {
+    context_.congestion.observe_round_trip(context_.now() - asked_at);
+  }
+  if (offered && offered->load().ranges() > 0) {
+    context_.congestion.hear_report(offered->congestion_ms() * 1ms);
+  }
   if (offered && offered->can_vote()) {
     heard(peer.address, offered->load());
   }
@@ -225,6 +232,7 @@ wire::Offer Loads::offer(bool reserve) {
   offer.set_can_vote(!context_.options.client_only && !context_.leaving);
   offer.set_room_bytes(context_.store_is_failing() ? 0 : context_.store.room_bytes());
   offer.set_settling(filling > 0 || now < settling_until_);
+  offer.set_congestion_ms(static_cast<uint32_t>(context_.congestion.delay() / 1ms));
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;
   }
@@ -303,7 +311,7 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
   const size_t enough = contacts.size() - (contacts.size() / (context_.has_teams() ? 4 : 6));
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(),
-      kOfferTimeout + (2 * context_.congestion.delay()),
+      context_.congestion.timeout(kOfferTimeout),
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });
   std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
   for (const wire::Offer& offer : offers) {
@@ -315,7 +323,8 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
 Task<std::optional<wire::Offer>> Loads::reserve(PeerInfo peer) {
   wire::OfferRequest request;
   request.set_reserve(true);
-  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request, kOfferTimeout);
+  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request,
+                                                              context_.congestion.timeout(kOfferTimeout));
   co_return offered && offered->can_vote() && !offered->settling() && offered->load().capacity() > 0 ? offered
                                                                                                      : std::nullopt;
 }

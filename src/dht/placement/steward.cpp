@@ -24,6 +24,7 @@ constexpr Duration kWitnessDeadAfter = 5s;
 constexpr Duration kSeatForfeitAfter = 20s;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
+constexpr Duration kHeadStartIfAccepted = 60s;
 constexpr double kIdleEnough = 0.8;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
@@ -88,11 +89,13 @@ void Steward::review() {
     }
   }
   if (const Duration gap = context_.congestion.gap_between_efforts(); gap > 0s && !to_attend.empty()) {
-    // The range that has waited longest goes first, so that one which is stuck cannot take every turn.
-    const auto rested_since = [this](const Config& config) {
-      return efforts_[{config.range, config.epoch}].rest_until;
+    // A range renews no leases while a proposal is half decided. Of the others, the one that has waited longest goes
+    // first, so that one which is stuck cannot take every turn.
+    const auto turn = [this](const Config& config) {
+      const Time rested_since = efforts_[{config.range, config.epoch}].rest_until;
+      return rested_since - (seats_.at(config)->accepted ? kHeadStartIfAccepted : 0s);
     };
-    std::iter_swap(to_attend.begin(), std::ranges::min_element(to_attend, {}, rested_since));
+    std::iter_swap(to_attend.begin(), std::ranges::min_element(to_attend, {}, turn));
     to_attend.resize(now >= last_effort_ + gap ? 1 : 0);
     next_review = std::min(next_review, (to_attend.empty() ? last_effort_ : now) + gap);
   }
@@ -169,7 +172,7 @@ bool Steward::is_dead_witness(const Member& member) const {
 
 void Steward::wish(const Seat& seat, const Wish& wish) {
   if (!efforts_[{seat.config.range, seat.config.epoch}].under_way && context_.now() >= seat.contested_until &&
-      context_.congestion.delay() == 0s) {
+      context_.congestion.allows_balancing()) {
     tasks_.spawn(attend(seat.config, wish));
   }
 }

@@ -89,7 +89,7 @@ Task<Survey> Surveyor::survey(Config config, bool patient) {
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, seats_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
-      (patient ? kPatientTimeout : kSurveyTimeout) + (2 * context_.congestion.delay()), is_enough);
+      context_.congestion.timeout(patient ? kPatientTimeout : kSurveyTimeout), is_enough);
   for (const wire::SurveyReply& reply : replies) {
     seats_.adopt(reply.newer());
   }

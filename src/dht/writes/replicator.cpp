@@ -269,7 +269,8 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
   bytes_in_flight_ += bytes;
   const std::optional<transport::Reply> reply = co_await context_.rpc.call(
       holder.contact(), method::kForward, std::move(body),
-      {.timeout = kForwardTimeout, .expected_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)});
+      {.timeout = kForwardTimeout,
+       .expected_hold = context_.congestion.stretch(flush_gap(context_, patient ? Haste::passed_on : Haste::prompt))});
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;

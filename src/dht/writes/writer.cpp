@@ -22,6 +22,7 @@ constexpr Duration kWatchInterval = 200ms;
 // A healthy holder may take a second to answer, because it gathers batches.
 constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kHurryAfterStall = 1s;
+constexpr Duration kTurnPoll = 1s;
 constexpr size_t kMaxSuperseded = 64;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr int kBackOffDoublings = 6;
@@ -79,7 +80,28 @@ std::vector<Writer::Parcel> Writer::pack(const Batch& batch) const {
   return parcels;
 }
 
-Task<WriteResult> Writer::write(Batch batch, WriteOptions options) { return deliver_all(std::move(batch), options, 0); }
+Task<WriteResult> Writer::write(Batch batch, WriteOptions options) {
+  if (options.background && !co_await wait_for_background_turn(options.deadline)) {
+    co_return WriteResult{WriteResult::Status::busy, {}};
+  }
+  co_return co_await deliver_all(std::move(batch), options, 0);
+}
+
+// Background writes pass no door, and an overload makes more of them: each publish that it cuts short must be finished.
+Task<bool> Writer::wait_for_background_turn(Time deadline) {
+  while (true) {
+    const Time now = context_.now();
+    const Time turn = last_background_write_ + context_.congestion.gap_between_background_writes();
+    if (now >= turn) {
+      last_background_write_ = now;
+      co_return true;
+    }
+    if (now >= deadline) {
+      co_return false;
+    }
+    co_await Sleep(context_.clock(), std::min({turn, deadline, now + kTurnPoll}) - now);
+  }
+}
 
 Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
   std::vector<Task<WriteResult>> deliveries;
@@ -168,7 +190,7 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
                                               Duration expected_hold, Time deadline) {
   const Promise<std::optional<std::string>> outcome(context_.clock());
   const transport::CallOptions options{.timeout = std::min(kCallTimeout, deadline - context_.now()),
-                                       .expected_hold = expected_hold};
+                                       .expected_hold = context_.congestion.stretch(expected_hold)};
   const transport::Rpc::Call pending = context_.rpc.start(
       holder.contact(), method, std::move(body), options, [this, outcome](std::optional<transport::Reply> reply) {
         if (reply) {
@@ -191,7 +213,9 @@ Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Tim
   // The successor of a holder that is known to be gone is due at any moment.
   const bool suspect = context_.directory.is_gone(holder.id) || std::ranges::count(superseded_, holder.incarnation) > 0;
   Time refresh_at = context_.now() + (suspect ? 0s : kRefreshInterval);
-  co_await Sleep(context_.clock(), suspect && context_.has_teams() ? 0s : expected_hold + kWatchInterval);
+  // Asking others about a holder that is merely slow would triple the messages of an overloaded network.
+  const Duration overdue_after = expected_hold + std::min(context_.congestion.timeout(kWatchInterval), kLease);
+  co_await Sleep(context_.clock(), suspect && context_.has_teams() ? 0s : overdue_after);
   std::vector<transport::Rpc::Call> asking;
   while (first_holder(key) == holder) {
     if (context_.has_teams() && asking.empty()) {

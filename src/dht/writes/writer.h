@@ -38,6 +38,8 @@ class Writer {
   // Ends the wait for `outcome` as soon as one of the key's other holders names a new first holder.
   std::vector<transport::Rpc::Call> ask_for_successor(const PeerInfo& holder, Key key,
                                                       const Promise<std::optional<std::string>>& outcome);
+  // False if the deadline comes first.
+  Task<bool> wait_for_background_turn(Time deadline);
   Task<> back_off(Key key, int attempt, Time deadline);
 
   Context& context_;
@@ -45,6 +47,7 @@ class Writer {
   std::deque<Incarnation> superseded_;
   // A write has just waited out a dead holder, so the next step of its publish has no time left to be patient.
   Time hurry_until_{};
+  Time last_background_write_ = Time::min();
 };
 
 }  // namespace mosaic::dht

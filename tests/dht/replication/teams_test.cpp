@@ -3,6 +3,7 @@
 
 #include "dht/placement/draft.h"
 #include "dht/placement/founding.h"
+#include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -233,15 +234,15 @@ TEST(Teams, AKeyThatStaysHotGainsHoldersAndLosesThemWhenItCools) {
   EXPECT_EQ(network.holders(kHot).size(), 4);
 }
 
-TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) {
+void expect_doubt_and_then_repair(Duration one_way, Duration silence) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);
   const TestPeer& silent = leader_of_first_range(network);
-  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.fabric().set_all_links({.delay = one_way});
   network.world.run_for(8s);
   const uint64_t before = epochs_decided(network);
   network.world.fabric().isolate(silent.host.address());
-  network.world.run_for(4500ms);
+  network.world.run_for(silence);
   network.world.fabric().heal();
   network.world.run_for(20s);
   EXPECT_EQ(epochs_decided(network), before);
@@ -249,6 +250,10 @@ TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) {
   leader_of_first_range(network).kill();
   network.settle(600s);
 }
+
+TEST(Teams, UnderCongestionASilentPeerGetsLongerButIsReplacedInTheEnd) { expect_doubt_and_then_repair(200ms, 4500ms); }
+
+TEST(Teams, OnPathsOf800MsASilentPeerGetsLongerButIsReplacedInTheEnd) { expect_doubt_and_then_repair(400ms, 6s); }
 
 TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   TestNetwork network(kPeers, kMachines);
@@ -271,6 +276,70 @@ TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   for (int search = 0; search < 50; ++search) {
     ASSERT_TRUE(dropped.dht().reads().admit());
   }
+}
+
+TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
+  TestNetwork network(kPeers, kMachines);
+  const Options options{.contacts = {network.peers[0].host.address()}, .client_only = true};
+  TestPeer& client = network.peers.emplace_back(network.world.add_host(), options, MemoryStore::Contents(), nullptr);
+  client.start();
+  network.world.run_for(20s);
+  EXPECT_TRUE(client.dht().reads().admit());
+  network.world.fabric().set_all_links({.delay = 400ms});
+  network.world.run_for(20s);
+  EXPECT_FALSE(client.dht().reads().admit());
+  network.world.fabric().set_all_links({});
+  network.world.run_for(15s);
+  EXPECT_TRUE(client.dht().reads().admit());
+}
+
+TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  const std::vector<TestPeer*> team = network.holders(Key{});
+  network.world.fabric().set_links([slow = team.back()->host.address()](Address from, Address /*to*/) {
+    return from == slow ? simulated::Link{.delay = 800ms} : simulated::Link{};
+  });
+  for (int write = 0; write < 50; ++write) {
+    network.world.run_for(300ms);
+    ASSERT_TRUE(network.world.run(team[1]->dht().reads().admit_write(team[1]->host.clock().now() + 10s)));
+  }
+}
+
+TEST(Teams, BackgroundWritesTakeTurnsUnderCongestion) {
+  constexpr uint64_t kWrites = 10;
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  TestPeer& through = leader_of_first_range(network);
+  const auto count_saved = [&] {
+    std::vector<Task<WriteResult>> writes;
+    for (uint64_t key = 0; key < kWrites; ++key) {
+      Batch batch;
+      batch.add({Key{key}, "v", Version{1}, "posting"});
+      writes.push_back(through.dht().write(batch, {.deadline = through.host.clock().now() + 5s, .background = true}));
+    }
+    return std::ranges::count(network.world.run(when_all(through.host.clock(), std::move(writes))),
+                              WriteResult::Status::saved, &WriteResult::status);
+  };
+  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.run_for(8s);
+  EXPECT_EQ(count_saved(), 1);
+  network.world.fabric().set_all_links({});
+  network.world.run_for(40s);
+  EXPECT_EQ(count_saved(), kWrites);
+}
+
+TEST(Teams, ANewNetworkOnMachinesThatStallForSecondsDecidesFewEpochs) {
+  TestNetwork network(0, kMachines);
+  CrowdedMachines machines(network.world);
+  machines.set_strain({.longest_stall = 5s, .longest_opening = 3s});
+  for (size_t i = 0; i < kPeers; ++i) {
+    machines.place(network.add(i == 0 ? kPeers : 0).host.address(), i % kMachines);
+  }
+  network.settle(120s);
+  network.world.run_for(90s);
+  // The first stalls cannot be told from deaths. Replacing one peer takes about 16 epochs.
+  EXPECT_LE(epochs_decided(network), 4 * 16);
 }
 
 TEST(Teams, TheSmallSideOfAPartitionReportsFewOfTheOthersGone) {
