@@ -29,10 +29,30 @@ uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions 
     call_self(call, std::move(local_body));
     return id;
   }
-  ++channel_.counters().sent[index_of(method.priority)].messages;
+  // Urgent calls never wait, and one that is not resent could hold its place long after it has arrived.
+  call.in_window = method.priority >= Priority::write && options.resend;
+  if (call.in_window && !windows_.enter(call.window(), id, call.request.bytes())) {
+    call.timer.set(call.deadline, [this, &call] { on_silence(call); });
+  } else {
+    send_first(call);
+  }
+  return id;
+}
+
+void Caller::send_first(Call& call) {
+  ++channel_.counters().sent[index_of(call.method.priority)].messages;
   call.patience = first_patience(call);
   send_due(call);
-  return id;
+}
+
+void Caller::leave_window(Call& call, bool arrived) {
+  if (!std::exchange(call.in_window, false)) {
+    return;
+  }
+  windows_.leave(call.window(), call.id, arrived);
+  while (const std::optional<uint32_t> next = windows_.next_to_send(call.window())) {
+    send_first(calls_.at(*next));
+  }
 }
 
 void Caller::call_self(Call& call, std::string body) {
@@ -54,11 +74,14 @@ void Caller::call_self(Call& call, std::string body) {
 
 void Caller::abandon(uint32_t id) {
   // The callback may own other calls, so it is destroyed only once the table is in order.
-  const auto abandoned = calls_.extract(id);
+  if (const auto abandoned = calls_.extract(id)) {
+    leave_window(abandoned.mapped(), false);
+  }
 }
 
 void Caller::finish(uint32_t id, std::optional<Reply> reply) {
   if (const auto call = calls_.find(id); call != calls_.end()) {
+    leave_window(call->second, reply.has_value());
     const ReplyHandler on_reply = std::move(call->second.on_reply);
     calls_.erase(call);
     on_reply(std::move(reply));
@@ -109,6 +132,9 @@ void Caller::on_silence(Call& call) {
     return;
   }
   if (!call.request.has_due()) {
+    if (call.in_window) {
+      windows_.narrow_for(call.window(), call.id);
+    }
     call.patience = std::min(call.patience * 2, call.options.timeout);
     if (!resends_[index_of(call.method.priority)].take(runtime_.clock.now())) {
       wait(call);
@@ -171,6 +197,7 @@ void Caller::on_receipt(Call& call, const Frame& receipt, std::string_view arriv
     call.patience = first_patience(call);
   } else if (!call.request.has_due()) {
     // The handler is at work, so only the reply can still be lost.
+    leave_window(call, true);
     call.patience = std::min(call.patience * 2, call.options.timeout);
   }
   send_due(call);

@@ -5,6 +5,7 @@
 #include "runtime/token_bucket.h"
 #include "transport/fragments.h"
 #include "transport/request_queue.h"
+#include "transport/windows.h"
 
 namespace mosaic::transport {
 
@@ -25,6 +26,8 @@ class Caller {
   struct Call {
     Call(Clock& clock, std::string body) : request(std::move(body)), timer(clock) {}
 
+    Windows::Id window() const { return {to.address, method.priority}; }
+
     uint32_t id = 0;
     Contact to;
     Method method{};
@@ -37,6 +40,7 @@ class Caller {
     Duration patience{};
     // Hellos that answer these bursts have been acted on.
     uint16_t bursts_before_hello = 0;
+    bool in_window = false;
     Timer timer;
   };
 
@@ -47,6 +51,9 @@ class Caller {
   };
 
   void call_self(Call& call, std::string body);
+  void send_first(Call& call);
+  // Sends the calls that this makes room for.
+  void leave_window(Call& call, bool arrived);
   void send_due(Call& call);
   void wait(Call& call);
   void on_silence(Call& call);
@@ -62,6 +69,7 @@ class Caller {
   Channel& channel_;
   RequestQueue& queue_;
   std::unordered_map<uint32_t, Call> calls_;
+  Windows windows_;
   std::array<ResendBudget, kPriorities> resends_;
   uint32_t last_id_ = 0;
   // Posted callbacks cannot be cancelled, so they hold this weakly.

@@ -75,6 +75,51 @@ TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
   EXPECT_TRUE(call(kSearch, "", {.resend = false}));
 }
 
+TEST_F(Load, ABacklogOfWritesWaitsAtTheCallerAndNoneIsDropped) {
+  constexpr size_t kCalls = 400;
+  constexpr Method kSlowWrite{.id = 5, .priority = Priority::write};
+  server->serve(kSlowWrite, [this](const Request& request) {
+    server_host.clock().spend(5ms);
+    request.reply("");
+  });
+  size_t answered = 0;
+  for (size_t i = 0; i < kCalls; ++i) {
+    calls.push_back(client.start(server->self(), kSlowWrite, std::string(90'000, '.'), {.timeout = 6s},
+                                 [&](const std::optional<Reply>& reply) { answered += reply ? 1 : 0; }));
+  }
+  world.run_for(2500ms);
+  EXPECT_EQ(answered, kCalls);
+  EXPECT_EQ(server->counters().requests_dropped[static_cast<size_t>(Priority::write)], 0);
+}
+
+TEST_F(Load, WritesThatAHandlerKeepsHoldNoOthersUp) {
+  constexpr Method kKept{.id = 5, .priority = Priority::write};
+  std::vector<Request> kept;
+  server->serve(kKept, [&](Request request) { kept.push_back(std::move(request)); });
+  for (int i = 0; i < 30; ++i) {
+    calls.push_back(
+        client.start(server->self(), kKept, noise(50'000), {.timeout = 6s}, [](const std::optional<Reply>&) {}));
+  }
+  world.run_for(1s);
+  EXPECT_EQ(kept.size(), 30);
+  ASSERT_TRUE(call(kEcho, "hello"));
+  EXPECT_LT(took, 1ms);
+}
+
+TEST_F(Load, AbandonedAndExpiredWritesGiveUpTheirTurn) {
+  world.fabric().isolate(server_host.address());
+  size_t expired = 0;
+  for (int i = 0; i < 40; ++i) {
+    calls.push_back(client.start(server->self(), kEcho, noise(100'000), {.timeout = i % 2 == 0 ? 1s : 60s},
+                                 [&](const std::optional<Reply>& reply) { expired += reply ? 0 : 1; }));
+  }
+  world.run_for(1100ms);
+  EXPECT_EQ(expired, 20);
+  calls.clear();
+  world.fabric().heal();
+  EXPECT_EQ(call(kEcho, "hello"), "hello");
+}
+
 TEST_F(Load, UploadLimitHoldsAndSparesUrgentCalls) {
   constexpr uint64_t kRate = 100'000;
   client.limit_upload(kRate);
