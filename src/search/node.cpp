@@ -14,9 +14,10 @@ struct Node::Parts {
         records(dht.reads(), store),
         catalogues(dht.reads(), store),
         janitor(runtime, dht, store, index),
-        publisher(runtime, dht, index, records, catalogues, options.publisher_seed, options.upload_bytes_per_second),
-        searcher(runtime, dht.reads(), index, records, options.upload_bytes_per_second) {
+        publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
+        searcher(runtime, dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
+    dht.reads().limit_upload(options.upload_bytes_per_second);
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 

@@ -14,10 +14,19 @@ constexpr size_t kFewSearches = 8;
 // In a large network no peer runs many searches even under overload, so others' searches are taken into account.
 constexpr size_t kPeersForEachSearchElsewhere = 200;
 constexpr size_t kMaxSearchesElsewhere = 2;
-constexpr size_t kMaxWaitingWrites = 128;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
 constexpr size_t kSearchesForEachProbe = 8;
+
+// A search sends about 10 KB, and that should take a small part of its usual 2 s.
+constexpr uint64_t kBytesPerSecondOfASearch = uint64_t{32} * 1024;
+// A publish sends about 64 KB. If that took over 4 s, publishes would slow each other until all missed their deadlines.
+constexpr uint64_t kBytesPerSecondOfAPublish = uint64_t{16} * 1024;
+
+constexpr std::string_view kOverloaded = "the network is overloaded; try again shortly";
+constexpr std::string_view kSearchesFirst = "the network is overloaded, and searches go first; try again shortly";
+constexpr std::string_view kTooManyWrites = "this peer is at its limit of writes in flight; try again shortly";
+constexpr std::string_view kUploadIsFull = "this peer's upload limit allows no more at once; try again shortly";
 
 // One stalled holder must not count for more than several busy ones.
 constexpr Duration kLongestSample = 250ms;
@@ -33,9 +42,9 @@ constexpr Duration kOverloadMemory = 500ms;
 
 }  // namespace
 
-Admission::Ticket Admission::count(size_t& counter) {
-  ++counter;
-  return std::shared_ptr<size_t>(&counter, [](size_t* counted) { --*counted; });
+bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
+  return upload_bytes_per_second_ != 0 &&
+         requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
 }
 
 Duration Admission::delay() const {
@@ -87,35 +96,48 @@ bool Admission::refuses(const Lane& lane, size_t running_elsewhere) {
   return draws_refusal(delay(), threshold);
 }
 
-Admission::Ticket Admission::admit_search(size_t network_size) {
+Ticket Admission::admit_search(size_t network_size) {
+  if (fills_upload(searches_.running, kBytesPerSecondOfASearch)) {
+    return Ticket::refused(kUploadIsFull);
+  }
   ++searches_unobserved_;
   const size_t limit = delay() > searches_.crowded ? kMaxSearchesInQueue : kMaxSearches;
   const size_t elsewhere = std::min(kMaxSearchesElsewhere, network_size / kPeersForEachSearchElsewhere);
   if (searches_.running >= limit || refuses(searches_, elsewhere) || draws_refusal(congestion_, searches_.congested)) {
     search_refused_at_ = clock_.now();
-    return nullptr;
+    return Ticket::refused(kOverloaded);
   }
-  return count(searches_.running);
+  return Ticket::counted_in(searches_.running);
 }
 
-Task<Admission::Ticket> Admission::admit_write(Time deadline) {
+Task<Ticket> Admission::admit_write(Time deadline) {
+  if (writes_in_flight() >= kMaxWrites) {
+    co_return Ticket::refused(kTooManyWrites);
+  }
+  if (fills_upload(writes_in_flight(), kBytesPerSecondOfAPublish)) {
+    co_return Ticket::refused(kUploadIsFull);
+  }
   if (draws_refusal(congestion_, writes_.congested)) {
-    co_return nullptr;
+    co_return Ticket::refused(kSearchesFirst);
   }
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
-  const Ticket waiting = count(waiting_writes_);
+  const Ticket waiting = Ticket::counted_in(waiting_writes_);
   while (refuses(writes_, 0)) {
     const bool out_of_time = clock_.now() >= give_up;
     // One write at a time always gets through in the end, since the queues may have another cause.
     if (out_of_time && writes_.running == 0) {
       break;
     }
-    if (out_of_time || overloaded() || waiting_writes_ > kMaxWaitingWrites) {
-      co_return nullptr;
+    if (out_of_time || overloaded()) {
+      co_return Ticket::refused(kSearchesFirst);
     }
     co_await Sleep(clock_, random_.jitter(kWriteRetry));
   }
-  co_return count(writes_.running);
+  co_return Ticket::counted_in(writes_.running);
+}
+
+Ticket Admission::admit_removal() {
+  return writes_in_flight() >= kMaxWrites ? Ticket::refused(kTooManyWrites) : Ticket::counted_in(removals_);
 }
 
 }  // namespace mosaic::dht

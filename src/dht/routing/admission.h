@@ -1,8 +1,9 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
+#include <cstdint>
 
+#include "dht/routing/ticket.h"
 #include "runtime/runtime.h"
 
 namespace mosaic::dht {
@@ -11,14 +12,18 @@ namespace mosaic::dht {
 // holders. Writes yield first. A burst or a stall that drains by itself never closes it.
 class Admission {
  public:
-  // Counts as running for as long as it is held. Null means refused.
-  using Ticket = std::shared_ptr<void>;
+  // Publishes, removals and audits together, whether they run or wait at the door. Each holds about 100 KB.
+  static constexpr size_t kMaxWrites = 128;
 
   Admission(Clock& clock, Random& random) : clock_(clock), random_(random) {}
 
   Ticket admit_search(size_t network_size);
   // Waits a while for queues to shorten, unless searches are being refused too.
   Task<Ticket> admit_write(Time deadline);
+  // A removal is small and may be urgent, so it yields to nothing.
+  Ticket admit_removal();
+  // Takes on only as many requests at once as the link can send in time. Zero is no limit.
+  void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }
 
   // How long one read lately waited in some peer's queue.
   void observe(Duration queue_delay);
@@ -43,7 +48,8 @@ class Admission {
     size_t running = 0;
   };
 
-  static Ticket count(size_t& counter);
+  size_t writes_in_flight() const { return writes_.running + waiting_writes_ + removals_; }
+  bool fills_upload(size_t requests, uint64_t bytes_per_second_each) const;
   // The share rises from none at the threshold to all at three times that.
   bool draws_refusal(Duration delay, Duration threshold);
   bool refuses(const Lane& lane, size_t running_elsewhere);
@@ -53,6 +59,8 @@ class Admission {
   Lane searches_{80ms, 12ms, 150ms};
   Lane writes_{20ms, 3ms, 25ms};
   size_t waiting_writes_ = 0;
+  size_t removals_ = 0;
+  uint64_t upload_bytes_per_second_ = 0;
   size_t searches_unobserved_ = 0;
 
   Duration congestion_{};

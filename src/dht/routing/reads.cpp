@@ -60,7 +60,7 @@ Reads::~Reads() = default;
 void Reads::serve(ServiceId id, ReadService service) { parts_->server.serve(id, std::move(service)); }
 const ReadCounters& Reads::counters() const { return parts_->counters; }
 
-Reads::Ticket Reads::admit() {
+Ticket Reads::admit() {
   Ticket ticket = parts_->admission.admit_search(parts_->directory.peer_count());
   ++(ticket ? parts_->counters.searches_admitted : parts_->counters.searches_refused);
   if (parts_->admission.take_turn_to_probe()) {
@@ -69,11 +69,15 @@ Reads::Ticket Reads::admit() {
   return ticket;
 }
 
-Task<Reads::Ticket> Reads::admit_write(Time deadline) {
+Task<Ticket> Reads::admit_write(Time deadline) {
   Ticket ticket = co_await parts_->admission.admit_write(deadline);
   parts_->counters.writes_refused += ticket ? 0 : 1;
   co_return ticket;
 }
+
+Ticket Reads::admit_removal() { return parts_->admission.admit_removal(); }
+
+void Reads::limit_upload(uint64_t bytes_per_second) { parts_->admission.limit_upload(bytes_per_second); }
 
 void Reads::note_wait(Duration waited) { parts_->admission.observe(waited); }
 

@@ -13,6 +13,7 @@
 
 #include "dht/peer_info.h"
 #include "dht/replica_view.h"
+#include "dht/routing/ticket.h"
 #include "runtime/runtime.h"
 #include "transport/rpc.h"
 
@@ -73,19 +74,19 @@ struct ReadCounters {
 
 class Reads {
  public:
-  // Held for as long as an admitted search or write runs. It must not outlive the Reads.
-  using Ticket = std::shared_ptr<void>;
-
   Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
   ~Reads();
 
   void serve(ServiceId id, ReadService service);
 
-  // The door: call it before any work on a search. Null means that this peer or its holders are overloaded, and the
-  // whole search must be answered `busy`.
+  // The door: call it before any work on a search. A refusal means that this peer or its holders are overloaded, and
+  // the whole search must be answered `busy`.
   Ticket admit();
   // The same for a publish, which yields to searches: it may wait up to a few seconds, and is refused sooner.
   Task<Ticket> admit_write(Time deadline);
+  Ticket admit_removal();
+  // The door then lets in only as many requests at once as can be sent in time. Zero is no limit.
+  void limit_upload(uint64_t bytes_per_second);
   // Tells the door how long a client's request queued before it got there.
   void note_wait(Duration waited);
 

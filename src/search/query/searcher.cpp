@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "search/in_flight.h"
 #include "search/query/search_run.h"
 #include "search/records/record_reader.h"
 
@@ -14,8 +13,6 @@ namespace {
 // Leftovers beyond these wait for the next search that meets them.
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
-// A search sends about 10 KB, and that should take a small part of its usual 2 s.
-constexpr uint64_t kBytesPerSecondOfASearch = uint64_t{32} * 1024;
 
 // Each comparison is false for NaN.
 bool lies_within_picture(const Region& region) {
@@ -45,27 +42,16 @@ std::optional<Failure> check_options(const SearchOptions& options) {
 
 }  // namespace
 
-Searcher::Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records,
-                   uint64_t upload_bytes_per_second)
-    : runtime_(runtime),
-      reads_(reads),
-      index_(index),
-      records_(records),
-      max_in_flight_(requests_that_fit(upload_bytes_per_second, kBytesPerSecondOfASearch, SIZE_MAX)) {}
+Searcher::Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records)
+    : runtime_(runtime), reads_(reads), index_(index), records_(records) {}
 
 Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
-  const InFlight in_flight(in_flight_);
-  if (in_flight.over(max_in_flight_)) {
-    co_return Failure{.kind = Failure::Kind::busy,
-                      .message = fmt::format("this peer's upload limit allows {} searches at once; try again shortly",
-                                             max_in_flight_)};
-  }
-  const dht::Reads::Ticket ticket = reads_.admit();
+  const dht::Ticket ticket = reads_.admit();
   if (!ticket) {
-    co_return Failure{.kind = Failure::Kind::busy, .message = "the network is overloaded; try again shortly"};
+    co_return Failure{.kind = Failure::Kind::busy, .message = std::string(ticket.reason())};
   }
   const Time deadline = runtime_.clock.now() + query.options.time_limit;
 

@@ -21,9 +21,7 @@ struct QueryImage;
 
 class Searcher {
  public:
-  // With an upload limit other than zero, it takes on only as many searches as can be sent in time.
-  Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records,
-           uint64_t upload_bytes_per_second);
+  Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records);
 
   // Passes the door itself. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id
   // that is not published, `no_features` for a region without descriptors, and `bad_request` for bad options.
@@ -40,8 +38,6 @@ class Searcher {
   dht::Reads& reads_;
   index::Index& index_;
   RecordReader& records_;
-  const size_t max_in_flight_;
-  size_t in_flight_ = 0;
   uint64_t candidates_read_ = 0;
   TaskScope erasures_;
 };

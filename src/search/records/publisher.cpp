@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "search/in_flight.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
 
@@ -18,15 +17,8 @@ using Status = dht::WriteResult::Status;
 // Sorting, hashing and encoding a few hundred descriptors.
 constexpr Duration kDraftTime = 150us;
 constexpr Duration kDoneMarkDelay = 2s;
-// About what its coordinator sends for an ordinary image.
-constexpr uint64_t kBytesOfAPublish = uint64_t{64} * 1024;
-// More publishes than the link carries in this time would slow each other until all missed their deadlines.
-constexpr uint64_t kSecondsToSend = 4;
 
-Failure overloaded(size_t limit) {
-  return {Failure::Kind::busy,
-          fmt::format("this peer is at its limit of {} writes in flight; try again shortly", limit)};
-}
+Failure refusal(const dht::Ticket& ticket) { return {Failure::Kind::busy, std::string(ticket.reason())}; }
 
 Failure not_saved(std::string_view what) {
   return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time. It is safe to repeat; if "
@@ -85,27 +77,16 @@ std::optional<Failure> meet(Objection objection, Draft& draft) {
 }  // namespace
 
 Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
-                     CatalogueReader& catalogues, const PublisherSeed& seed, uint64_t upload_bytes_per_second)
-    : runtime_(runtime),
-      dht_(dht),
-      index_(index),
-      records_(records),
-      catalogues_(catalogues),
-      key_(seed),
-      max_in_flight_to_publish_(
-          requests_that_fit(upload_bytes_per_second, kBytesOfAPublish / kSecondsToSend, kMaxInFlight)) {}
+                     CatalogueReader& catalogues, const PublisherSeed& seed)
+    : runtime_(runtime), dht_(dht), index_(index), records_(records), catalogues_(catalogues), key_(seed) {}
 
 Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label, Time deadline) {
   if (std::optional<Failure> failure = check_limits(features, label)) {
     co_return *failure;
   }
-  const InFlight in_flight(in_flight_);
-  if (in_flight.over(max_in_flight_to_publish_)) {
-    co_return overloaded(max_in_flight_to_publish_);
-  }
-  const dht::Reads::Ticket ticket = co_await dht_.reads().admit_write(deadline);
+  const dht::Ticket ticket = co_await dht_.reads().admit_write(deadline);
   if (!ticket) {
-    co_return Failure{Failure::Kind::busy, "the network is overloaded, and searches go first; try again shortly"};
+    co_return refusal(ticket);
   }
   Task<std::optional<Draft>> drafting = runtime_.spare_cores.compute(
       &runtime_.clock, deadline, kDraftTime,
@@ -164,9 +145,9 @@ Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Ti
 }
 
 Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, Time deadline) {
-  const InFlight in_flight(in_flight_);
-  if (in_flight.over(kMaxInFlight)) {
-    co_return overloaded(kMaxInFlight);
+  const dht::Ticket ticket = dht_.reads().admit_removal();
+  if (!ticket) {
+    co_return refusal(ticket);
   }
   co_return co_await remove_listings(id, std::move(name), deadline);
 }
@@ -220,9 +201,9 @@ Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std:
 }
 
 Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<ImageId> keep, Time deadline) {
-  const InFlight in_flight(in_flight_);
-  if (in_flight.over(kMaxInFlight)) {
-    co_return overloaded(kMaxInFlight);
+  const dht::Ticket ticket = dht_.reads().admit_removal();
+  if (!ticket) {
+    co_return refusal(ticket);
   }
   std::map<ImageId, Removal> by_image;
   // Intents lead to every listing but those published by version 0.1.0, which wrote none.

@@ -27,15 +27,11 @@ struct Removal {
 // failure changed nothing.
 class Publisher {
  public:
-  // Publishes and removals beyond this are refused at once. Each holds about 100 KB.
-  static constexpr size_t kMaxInFlight = 128;
-
   // The longest deadline that callers should give. Some time after it, others take the publish for abandoned.
   static constexpr Duration kTimeLimit = 10s;
 
-  // With an upload limit other than zero, it takes on only as many publishes as can be sent in time.
   Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records, CatalogueReader& catalogues,
-            const PublisherSeed& seed, uint64_t upload_bytes_per_second);
+            const PublisherSeed& seed);
 
   const PublisherId& id() const { return key_.id(); }
 
@@ -60,8 +56,6 @@ class Publisher {
   RecordReader& records_;
   CatalogueReader& catalogues_;
   PublisherKey key_;
-  size_t max_in_flight_to_publish_;
-  size_t in_flight_ = 0;
   // Tell the records' first holders that these publishes need no finishing. They travel late and together.
   dht::Batch done_marks_;
   TaskScope tasks_;

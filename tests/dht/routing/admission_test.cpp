@@ -23,12 +23,27 @@ class AdmissionTest : public ::testing::Test {
     return admitted;
   }
 
-  Task<> write(std::optional<bool>* admitted) { *admitted = co_await admission.admit_write(Time::max()) != nullptr; }
+  Task<> write(std::optional<bool>* admitted) {
+    *admitted = static_cast<bool>(co_await admission.admit_write(Time::max()));
+  }
 
   simulated::World world{1};
   Admission admission{world.clock(), world.random()};
   TaskScope writes;
 };
+
+TEST_F(AdmissionTest, AnUploadLimitBoundsSearchesAndPublishesButNotRemovals) {
+  admission.limit_upload(uint64_t{32} * 1024);
+  std::vector<Ticket> running = {admission.admit_search(16), world.run(admission.admit_write(Time::max())),
+                                 world.run(admission.admit_write(Time::max()))};
+  EXPECT_TRUE(running[0] && running[1] && running[2]);
+  EXPECT_FALSE(admission.admit_search(16));
+  EXPECT_FALSE(admission.overloaded());
+  EXPECT_FALSE(world.run(admission.admit_write(Time::max())));
+  EXPECT_TRUE(admission.admit_removal());
+  running.clear();
+  EXPECT_TRUE(admission.admit_search(16));
+}
 
 TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
   for (int stall = 0; stall < 10; ++stall) {
@@ -99,7 +114,7 @@ constexpr size_t kReadsInSearch = 40;
 constexpr Duration kReadCost = 100us;
 
 Task<> search(RoutingNetwork* network, size_t asker, Tally* tally) {
-  const Reads::Ticket ticket = (*network)[asker].reads.admit();
+  const Ticket ticket = (*network)[asker].reads.admit();
   if (!ticket) {
     ++tally->refused;
     co_return;

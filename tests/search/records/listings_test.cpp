@@ -1,6 +1,7 @@
 // What publishers see when nothing fails.
 #include <set>
 
+#include "dht/routing/admission.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
@@ -129,7 +130,7 @@ TEST_F(Listings, InputPastALimitChangesNothing) {
 
 TEST_F(Listings, PublishesPastTheBoundAreBusyAndTheRestSucceed) {
   std::vector<Task<Outcome<ImageId>>> publishes;
-  for (uint32_t number = 0; number < Publisher::kMaxInFlight + 5; ++number) {
+  for (uint32_t number = 0; number < dht::Admission::kMaxWrites + 5; ++number) {
     publishes.push_back(network.node(kOurs).publisher().publish(made_up_image(number), {}, network.in(10s, kOurs)));
   }
   const auto results = network.world.run(when_all(network.world.host(kOurs).clock(), std::move(publishes)));
