@@ -16,6 +16,11 @@ constexpr size_t kPeersForEachSearchElsewhere = 200;
 constexpr size_t kMaxSearchesElsewhere = 2;
 constexpr Duration kLongestWriteWait = 3s;
 constexpr Duration kWriteRetry = 100ms;
+// Half of a write's time, and more than it takes to wait out a dead holder.
+constexpr Duration kSlowWrite = 5s;
+constexpr double kLeastWriteLimit = 4;
+constexpr double kWriteLimitForEachQuickWrite = 0.25;
+constexpr Duration kWriteLimitMemory = 30s;
 constexpr size_t kSearchesForEachProbe = 8;
 
 // A search sends about 10 KB, and that should take a small part of its usual 2 s.
@@ -24,7 +29,7 @@ constexpr uint64_t kBytesPerSecondOfASearch = uint64_t{32} * 1024;
 constexpr uint64_t kBytesPerSecondOfAPublish = uint64_t{16} * 1024;
 
 constexpr std::string_view kOverloaded = "the network is overloaded; try again shortly";
-constexpr std::string_view kSearchesFirst = "the network is overloaded, and searches go first; try again shortly";
+constexpr std::string_view kWritesYield = "the network is overloaded, and publishes must wait; try again shortly";
 constexpr std::string_view kTooManyWrites = "this peer is at its limit of writes in flight; try again shortly";
 constexpr std::string_view kUploadIsFull = "this peer's upload limit allows no more at once; try again shortly";
 
@@ -110,6 +115,23 @@ Ticket Admission::admit_search(size_t network_size) {
   return Ticket::counted_in(searches_.running);
 }
 
+bool Admission::is_at_write_limit() const {
+  return clock_.now() < write_limit_cut_at_ + kWriteLimitMemory && static_cast<double>(writes_.running) >= write_limit_;
+}
+
+// Every publish may need the slowest holder. With too many in its queue, all miss their deadlines and none is saved.
+void Admission::adapt_write_limit(Time admitted_at) {
+  const Time now = clock_.now();
+  if (now - admitted_at < kSlowWrite / 2) {
+    write_limit_ = std::min<double>(write_limit_ + kWriteLimitForEachQuickWrite, kMaxWrites);
+  } else if (now - admitted_at > kSlowWrite && admitted_at >= write_limit_cut_at_) {
+    // Aims at quick writes, since a queue's wait is in proportion to its length.
+    const double share = std::chrono::duration<double>(kSlowWrite / 2) / (now - admitted_at);
+    write_limit_ = std::max(share * static_cast<double>(writes_.running), kLeastWriteLimit);
+    write_limit_cut_at_ = now;
+  }
+}
+
 Task<Ticket> Admission::admit_write(Time deadline) {
   if (writes_in_flight() >= kMaxWrites) {
     co_return Ticket::refused(kTooManyWrites);
@@ -118,22 +140,22 @@ Task<Ticket> Admission::admit_write(Time deadline) {
     co_return Ticket::refused(kUploadIsFull);
   }
   if (draws_refusal(congestion_, writes_.congested)) {
-    co_return Ticket::refused(kSearchesFirst);
+    co_return Ticket::refused(kWritesYield);
   }
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);
-  while (refuses(writes_, 0)) {
+  while (is_at_write_limit() || refuses(writes_, 0)) {
     const bool out_of_time = clock_.now() >= give_up;
     // One write at a time always gets through in the end, since the queues may have another cause.
     if (out_of_time && writes_.running == 0) {
       break;
     }
     if (out_of_time || overloaded()) {
-      co_return Ticket::refused(kSearchesFirst);
+      co_return Ticket::refused(kWritesYield);
     }
     co_await Sleep(clock_, random_.jitter(kWriteRetry));
   }
-  co_return Ticket::counted_in(writes_.running);
+  co_return Ticket::counted_in(writes_.running, [this, admitted_at = clock_.now()] { adapt_write_limit(admitted_at); });
 }
 
 Ticket Admission::admit_removal() {

@@ -49,6 +49,8 @@ class Admission {
   };
 
   size_t writes_in_flight() const { return writes_.running + waiting_writes_ + removals_; }
+  bool is_at_write_limit() const;
+  void adapt_write_limit(Time admitted_at);
   bool fills_upload(size_t requests, uint64_t bytes_per_second_each) const;
   // The share rises from none at the threshold to all at three times that.
   bool draws_refusal(Duration delay, Duration threshold);
@@ -60,6 +62,9 @@ class Admission {
   Lane writes_{20ms, 3ms, 25ms};
   size_t waiting_writes_ = 0;
   size_t removals_ = 0;
+  // How many writes may run while they have lately been slow.
+  double write_limit_ = kMaxWrites;
+  Time write_limit_cut_at_ = Time::min();
   uint64_t upload_bytes_per_second_ = 0;
   size_t searches_unobserved_ = 0;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -10,9 +11,12 @@ namespace mosaic::dht {
 // must end before the door does.
 class Ticket {
  public:
-  static Ticket counted_in(size_t& running) {
+  static Ticket counted_in(size_t& running, std::function<void()> on_end = [] {}) {
     Ticket ticket;
-    ticket.place_ = std::shared_ptr<size_t>(&++running, [](size_t* count) { --*count; });
+    ticket.place_ = std::shared_ptr<size_t>(&++running, [on_end = std::move(on_end)](size_t* count) {
+      on_end();
+      --*count;
+    });
     return ticket;
   }
   // REQUIRES: the reason is a literal.

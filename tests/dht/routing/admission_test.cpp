@@ -45,6 +45,24 @@ TEST_F(AdmissionTest, AnUploadLimitBoundsSearchesAndPublishesButNotRemovals) {
   EXPECT_TRUE(admission.admit_search(16));
 }
 
+TEST_F(AdmissionTest, SlowWritesLetFewerInUntilQuickOnesFollow) {
+  const auto run_all_that_enter = [this](Duration each_takes) {
+    std::vector<Ticket> running;
+    while (Ticket ticket = world.run(admission.admit_write(world.now()))) {
+      running.push_back(std::move(ticket));
+    }
+    world.run_for(each_takes);
+    return running.size();
+  };
+  EXPECT_EQ(run_all_that_enter(4500ms), Admission::kMaxWrites);
+  EXPECT_EQ(run_all_that_enter(10s), Admission::kMaxWrites);
+  EXPECT_EQ(run_all_that_enter(1s), Admission::kMaxWrites / 4);
+  EXPECT_EQ(run_all_that_enter(30s), 40);
+  EXPECT_EQ(run_all_that_enter(4s), 4);
+  world.run_for(30s);
+  EXPECT_EQ(run_all_that_enter(1s), Admission::kMaxWrites);
+}
+
 TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
   for (int stall = 0; stall < 10; ++stall) {
     queue_stands(100us, 1s);
