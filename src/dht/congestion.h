@@ -12,7 +12,7 @@ class Congestion {
  public:
   explicit Congestion(const Clock& clock);
 
-  // Of any exchange that is answered at once.
+  // To any peer, as the transport knows it: without the time for which that peer was paused or busy.
   void observe_round_trip(Duration round_trip);
   void observe_heartbeat(Duration round_trip);
   // Once a second: how long the heartbeats to a middling neighbour have queued.

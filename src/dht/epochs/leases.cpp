@@ -205,7 +205,7 @@ void Leases::measure(Neighbour& neighbour, Address address, Duration round_trip)
   // The transport leaves out the waits for a core, so those show even if no heartbeat has been quick yet.
   const Duration travel = std::min(round_trip, context_.rpc.round_trip(address).value_or(round_trip));
   neighbour.quickest_round_trip = std::min(std::min(neighbour.quickest_round_trip, travel) + ageing, travel);
-  context_.congestion.observe_round_trip(round_trip);
+  context_.congestion.observe_round_trip(travel);
   if (context_.has_teams()) {
     context_.congestion.observe_heartbeat(round_trip);
   }

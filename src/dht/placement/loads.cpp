@@ -202,10 +202,9 @@ Task<> Loads::resample() {
 }
 
 Task<> Loads::sample(PeerInfo peer) {
-  const Time asked_at = context_.now();
   const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), 2s);
   if (offered) {
-    context_.congestion.observe_round_trip(context_.now() - asked_at);
+    context_.congestion.observe_round_trip(context_.rpc.round_trip(peer.address).value_or(0s));
   }
   if (offered && offered->load().ranges() > 0) {
     context_.congestion.hear_report(offered->congestion_ms() * 1ms);
