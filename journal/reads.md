@@ -38,6 +38,7 @@ is still on its first guess of the distance.
 - **Hedge at the 97th percentile of the replies that came**, and never before 1.1 medians plus 1 ms (2 ms in the tables above; see [the tail](search-tail.md)). The first plan was to
   steer the delay until 5% of messages are hedged. On paper that fails under loss: a message of 7 datagrams is lost 7% of the time
   at 1% loss, so the delay would climb without end. Calls now outlive their search, so late replies are still measured, and lost ones never are.
+- **Wide searches no longer use that percentile.** See [volleys](volleys.md).
 - **Memory of late peers** looked like a way to save messages. It turned out to guard the tail: in a small network one
   slow peer supplies more than 3% of the replies and drags the percentile up to its own delay (146 ms above).
 

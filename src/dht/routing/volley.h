@@ -1,5 +1,5 @@
 // Many messages that left together for equally distant holders. Most of their delay is the asker's own, and differs
-// from one search to the next, so they are judged against each other and not against the past.
+// from one search to the next, so they are judged against each other and not against the past. See journal/volleys.md.
 #pragma once
 
 #include <cstddef>
