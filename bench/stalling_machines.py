@@ -13,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from local_network import Network, running_network
 from many_peers import PEERS_ON_A_MACHINE, PUBLISHES_EACH, SEARCHES_EACH, cost, waits
+
+from local_network import Network, running_network
 
 IMAGES_EACH = 3
 STALLS_A_SECOND = 1.6

@@ -69,8 +69,8 @@ from 1.36 to 1.07 in two runs, for about 0.1 more records. On loopback the wait 
 
 ## Guesses that were wrong
 
-- **First contact is costly.** It needs no handshake, and making the pair's key was under 1% of the profile.
-- **The peer's thread blocks on its log while another thread syncs.** Six seconds of tracing 128 peers caught no such wait.
+- **First contact is costly.** It needs no handshake, and making the pair's key was about 1% of the profile.
+- **The peer's thread blocks on its log while another thread syncs.** Six seconds of tracing 128 peers caught no such wait, though we did not test that trace on a known one.
 - **Evicted centres stall the asker.** Those machines drop idle pages only if no process has touched them through a mapping, and
   every centre is compared once when it is mapped.
 - **Something stands out in the CPU of a datagram.** On 128 peers system calls take 42%, and no function of ours passes 1.3%. We saved nothing.
