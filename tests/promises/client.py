@@ -83,7 +83,7 @@ class Client:
         call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {}, None, 5)
         if call.status == 200:
             kept = ("ready", "state", "peers", "vocabulary", "stored", "repairs_in_progress", "publisher", "machine")
-            call = replace(call, answer={key: call.answer[key] for key in kept})
+            call = replace(call, answer={key: call.answer[key] for key in ("id", *kept)})
         self.recorder.add(call)
         return call
 
@@ -93,6 +93,18 @@ class Client:
             Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {"detail": "true"}, None, 5
         )
         return list(call.answer["ranges"]) if call.status == 200 else None
+
+    def peers(self, at: Endpoint) -> list[Any] | None:
+        """This peer's directory, from all its pages. The long answer is not recorded."""
+        peers, query = [], {"limit": "256"}
+        while True:
+            call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/peers", query, None, PATIENCE_S)
+            if call.status != 200:
+                return None
+            peers += call.answer["peers"]
+            if not call.answer["next"]:
+                return peers
+            query["from"] = call.answer["next"]
 
     def catalogue(self, at: Endpoint) -> Call:
         """Reads all the pages, and records them as one call."""

@@ -18,6 +18,7 @@ from .workload import Workload
 
 LEASE_S = 3.0
 BLINK_S = 1.2
+BAD_NETWORK_S = 12.0
 SMALLEST_NETWORK = 3
 
 
@@ -46,9 +47,15 @@ class Faults:
             self.overload,
             self.flurry,
             self.lose_machine,
+            self.kill_gateways,
+            self.pause_gateways,
+            self.stutter,
+            self.change_addresses,
+            self.client_only,
         ]
         if isinstance(self._network.hosts, Namespaces):
             menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
+            menu += [self.packet_loss, self.congestion]
         return menu
 
     def note_deaths(self) -> bool:
@@ -86,11 +93,7 @@ class Faults:
         victims = self._partners(self._chance.choice([1, 2]))
         self._signal("pause", victims, signal.SIGSTOP)
         time.sleep(LEASE_S * self._chance.uniform(1.2, 4))
-        # These wait in the sockets, and are the first thing that a peer sees on waking with a lapsed lease.
-        self._workload.question(self._endpoints(victims))
-        time.sleep(0.3)
-        for peer in victims:
-            peer.signal(signal.SIGCONT)
+        self._wake(victims)
 
     def old_folders(self) -> None:
         victims = self._partners(self._bad_disks_allowed())
@@ -149,6 +152,67 @@ class Faults:
         for peer in victims[: self._bad_disks_allowed()]:
             peer.empty_folder()
         self._restart(victims)
+
+    def kill_gateways(self) -> None:
+        self._silence_gateways(signal.SIGKILL, self._restart)
+
+    def pause_gateways(self) -> None:
+        self._silence_gateways(signal.SIGSTOP, self._wake)
+
+    def _silence_gateways(self, number: signal.Signals, bring_back: Callable[[Sequence[Process]], None]) -> None:
+        """Meanwhile a peer joins on the machine of one, and news must still enter and leave their machines."""
+        gateways = self._chance.sample(self._network.gateways(), self._crashes_tolerated())
+        spared = self._endpoints(gateways)
+        self._workload.spare(spared)  # A pause may outlast a client's patience.
+        self._kill("gateways", gateways, number)
+        newcomer = self._network.join_in_place_of(gateways[0])
+        joined = self._observer.admit([newcomer.address])
+        self._observer.expect_directories()
+        self._observer.expect_service_at_each()
+        self._observer.expect_words_to_spread()
+        self._workload.endpoints = self._workload.endpoints + spared
+        bring_back(gateways)
+        if joined and self._observer.expect_recovery():
+            self._observer.expect_directories()
+            self._leave(newcomer)
+
+    def stutter(self) -> None:
+        """Whole machines stall for moments, so that hedged lookups are answered twice and late."""
+        with self._strike("stutter", len(self._network.peers)):
+            for _ in range(40):
+                victims = self._peers_of([self._chance.randrange(self._network.machines)])
+                for peer in victims:
+                    peer.signal(signal.SIGSTOP)
+                time.sleep(self._chance.choice([0.01, 0.03, 0.1, 0.6]))
+                for peer in victims:
+                    peer.signal(signal.SIGCONT)
+
+    def change_addresses(self) -> None:
+        victims = self._partners(2)
+        self._workload.spare(self._endpoints(victims))
+        self._restart_after("new address", victims, Process.take_new_port)
+        self._observer.admit([peer.address for peer in victims])
+        self._network.renew_invite(victims[0])
+        self._observer.expect_directories()
+
+    def client_only(self) -> None:
+        """A peer that holds nothing takes its share of the load, while holders die and return."""
+        client = self._network.join_in_place_of(self._some(1)[0], "--client-only")
+        if not self._observer.admit([client.address]):
+            return
+        self._observer.expect_directories(clients=[client.address])
+        victims = [peer for peer in self._partners(2) if peer is not client][:1]
+        at_client = self._endpoints([client])
+        self._kill("kill", victims)
+        for _ in range(3):
+            self._workload.publish_at(at_client)
+            time.sleep(LEASE_S / 2)
+            self._workload.question(at_client)
+        self._restart(victims)
+        self._observer.expect_writes(at_client)
+        self._observer.expect_searches(at_client)
+        self._kill("end the client", [client])
+        self._forget([client])
 
     def flurry(self) -> None:
         """Restarts and short pauses that do not wait for repairs. The disks stay intact."""
@@ -215,6 +279,25 @@ class Faults:
         with self._cut("partition with a go-between", [(few, many), (many, few)]):
             self._endure_cut(few)
 
+    def packet_loss(self) -> None:
+        percent = self._chance.choice([5, 15, 30])
+        with self._strike(f"packet loss: {percent}%", len(self._network.peers)):
+            self._namespaces().lose_datagrams(percent)
+            time.sleep(BAD_NETWORK_S)
+            self._namespaces().heal()
+
+    def congestion(self) -> None:
+        """Peers may refuse while the lines are full, but every one must accept requests again afterwards."""
+        kbit_per_s = self._chance.choice([4000, 12000]) // self._network.machines
+        throttle = self._namespaces().throttled(kbit_per_s)
+        with self._strike(f"congestion: {kbit_per_s} kbit/s", len(self._network.peers)), throttle:
+            time.sleep(BAD_NETWORK_S)
+        self._observer.expect_service_at_each()
+
+    def _namespaces(self) -> Namespaces:
+        assert isinstance(self._network.hosts, Namespaces)
+        return self._network.hosts
+
     def _two_sides(self) -> tuple[list[int], list[int]]:
         machines = self._chance.sample(range(self._network.machines), self._network.machines)
         few = self._chance.randint(1, len(machines) // 2)
@@ -222,8 +305,7 @@ class Faults:
 
     @contextmanager
     def _cut(self, what: str, deaf_to: list[tuple[list[int], list[int]]]) -> Iterator[None]:
-        hosts = self._network.hosts
-        assert isinstance(hosts, Namespaces)
+        hosts = self._namespaces()
         # Whichever side an audit is made from, it cannot count the other side's copies while this lasts.
         with self._strike(f"{what}: (machines, deaf to) {deaf_to}", len(self._network.peers)):
             for machines, senders in deaf_to:
@@ -304,6 +386,13 @@ class Faults:
         self._expect_service_without(victims)
         self._let_time_pass()
         self._restart(victims)
+
+    def _wake(self, victims: Sequence[Process]) -> None:
+        # These wait in the sockets, and are the first thing that a peer sees on waking with a lapsed lease.
+        self._workload.question(self._endpoints(victims))
+        time.sleep(0.3)
+        for peer in victims:
+            peer.signal(signal.SIGCONT)
 
     def _restart(self, victims: Sequence[Process]) -> None:
         for peer in victims:

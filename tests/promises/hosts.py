@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import socket
 import subprocess
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 
 from local_network import first_port
 
@@ -64,15 +65,29 @@ class Namespaces(Loopback):
 
     def deafen(self, machines: Collection[int], to: Collection[int]) -> None:
         """`machines` receive nothing from `to`. Clients still reach everyone."""
-        senders = ", ".join(map(self.host, to))
-        rules = f"""
-            add table ip cut
-            add chain ip cut input {{ type filter hook input priority 0; }}
-            add rule ip cut input ip saddr {{ {senders} }} drop
-        """
-        for machine in machines:
-            _run(f"ip netns exec m{machine} nft -f -", rules)
+        self._drop(machines, f"ip saddr {{ {', '.join(map(self.host, to))} }}")
+
+    def lose_datagrams(self, percent: int) -> None:
+        self._drop(range(self._machines), f"meta l4proto udp numgen random mod 100 < {percent}")
 
     def heal(self) -> None:
         for machine in range(self._machines):
             _run(f"ip netns exec m{machine} nft flush ruleset")
+
+    @contextmanager
+    def throttled(self, kbit_per_s: int) -> Iterator[None]:
+        """What each machine sends queues for up to 400 ms, and is dropped beyond that."""
+        for machine in range(self._machines):
+            _run(f"tc -n m{machine} qdisc add dev eth0 root tbf rate {kbit_per_s}kbit burst 16k latency 400ms")
+        yield
+        for machine in range(self._machines):
+            _run(f"tc -n m{machine} qdisc delete dev eth0 root")
+
+    def _drop(self, machines: Collection[int], packets: str) -> None:
+        rules = f"""
+            add table ip cut
+            add chain ip cut input {{ type filter hook input priority 0; }}
+            add rule ip cut input {packets} drop
+        """
+        for machine in machines:
+            _run(f"ip netns exec m{machine} nft -f -", rules)

@@ -5,11 +5,12 @@ from __future__ import annotations
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, TypeVar
 
 from .client import Client, Endpoint
+from .news import lists_exactly, retirements
 from .ranges import members, seats_of, share_in_teams
 from .record import Call, Event
 from .workload import Workload, listing_names
@@ -19,6 +20,8 @@ COPIES = 4
 SWEEP_THREADS = 8
 AUDITS_IN_DOUBT = 8
 AUDITS_ONCE_UNSETTLED = 40  # Enough that repeating them does not miss the one differing holder by luck.
+
+Item = TypeVar("Item")
 
 
 def is_complete(call: Call) -> bool:
@@ -55,17 +58,23 @@ class Observer:
         return met
 
     def expect_writes(self, endpoints: Sequence[Endpoint]) -> None:
-        def saved() -> bool:
-            number = self._workload.new_number()
-            return self._client.publish(random.choice(endpoints), number, listing_names(number)[0]).status == 200
-
-        self.expect("publishes are saved meanwhile", lambda: all(saved() for _ in range(5)))
+        self.expect(
+            "publishes are saved meanwhile", lambda: all(self._saves(random.choice(endpoints)) for _ in range(5))
+        )
 
     def expect_searches(self, endpoints: Sequence[Endpoint]) -> None:
-        def complete(at: Endpoint) -> bool:
-            return is_complete(self._client.search(at, random.randrange(self._workload.newest), True))
+        self.expect("searches are complete meanwhile", lambda: all(map(self._searches, endpoints)))
 
-        self.expect("searches are complete meanwhile", lambda: all(map(complete, endpoints)))
+    def expect_service_at_each(self) -> None:
+        what = "every peer saves a publish and completes a search"
+        self._expect_of_each(what, self._workload.endpoints, lambda at: self._saves(at) and self._searches(at))
+
+    def _saves(self, at: Endpoint) -> bool:
+        number = self._workload.new_number()
+        return self._client.publish(at, number, listing_names(number)[0]).status == 200
+
+    def _searches(self, at: Endpoint) -> bool:
+        return is_complete(self._client.search(at, random.randrange(self._workload.newest), True))
 
     def expect_replaced(self, addresses: set[str]) -> None:
         def replaced_at(at: Endpoint) -> bool:
@@ -73,6 +82,32 @@ class Observer:
             return views is not None and not any(members(view) & addresses for view in views)
 
         self.expect("the dead are replaced in every range", lambda: all(map(replaced_at, self._workload.endpoints)))
+
+    def expect_directories(self, clients: Sequence[str] = ()) -> None:
+        """Each peer under load lists those peers and no other, apart from the `clients`, which nobody lists."""
+        holders = [at for at in self._workload.endpoints if at.address not in clients]
+        live_ids: set[str] = set()
+
+        def is_known(at: Endpoint) -> bool:
+            call = self._client.status(at)
+            live_ids.update([call.answer["id"]] if call.status == 200 else [])
+            return call.status == 200
+
+        self._expect_of_each("every peer tells its id", holders, is_known)
+        self._expect_of_each(
+            "every peer lists exactly the live peers",
+            self._workload.endpoints,
+            lambda at: lists_exactly(live_ids, self._client.peers(at)),
+        )
+
+    def expect_words_to_spread(self) -> None:
+        most = max(map(retirements, self._statuses()), default=0)
+
+        def has_heard(at: Endpoint) -> bool:
+            call = self._client.status(at)
+            return call.status == 200 and retirements(call.answer) >= most
+
+        self._expect_of_each(f"every peer has heard of {most} retirements", self._workload.endpoints, has_heard)
 
     def views_of_ranges(self) -> list[Any]:
         return [view for at in self._workload.endpoints for view in self._client.ranges(at) or []]
@@ -107,6 +142,7 @@ class Observer:
         """Once the load has stopped: reads everything back, then removes everything."""
         self.expect_recovery()
         self.expect("all peers agree on the vocabulary, with no handover or repair", self._is_at_rest)
+        self.expect_directories()
         machines = {status["machine"] for status in self._statuses()}
         self._recorder.mark("rest", peers=len(self._workload.endpoints), machines=len(machines))
         self._for_each_image(
@@ -139,7 +175,10 @@ class Observer:
         return list({at.publisher: at for at in random.sample(endpoints, len(endpoints))}.values())
 
     def _for_each_image(self, what: str, attempt: Callable[[int], bool]) -> None:
-        waiting = list(range(self._workload.newest + 1))
+        self._expect_of_each(what, range(self._workload.newest + 1), attempt)
+
+    def _expect_of_each(self, what: str, items: Iterable[Item], attempt: Callable[[Item], bool]) -> None:
+        waiting = list(items)
 
         def all_done() -> bool:
             with ThreadPoolExecutor(SWEEP_THREADS) as pool:

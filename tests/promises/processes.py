@@ -22,20 +22,30 @@ class Process:
         self.name = f"peer{number}"
         self.machine = machine
         self.publisher = publisher
-        self.address = f"{hosts.host(machine)}:{hosts.take_port()}"
+        self._hosts = hosts
+        self.take_new_port()
         self.data = folder / self.name
         self.old_copy = folder / f"{self.name}.old"
         self.launcher = hosts.launcher(machine)
         self._options = [
-            *("--data", self.data, "--listen", self.address, "--http", self.address, "--machine", f"m{machine}"),
+            *("--data", self.data, "--machine", f"m{machine}"),
             *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{publisher}.key"),
             *("--split-at", SPLIT_AT),
         ]
         self._log = folder / f"{self.name}.log"
         self._child: subprocess.Popen[bytes] | None = None
 
-    def start(self, invite: str) -> None:
-        command = [*self.launcher, PROGRAM, "peer", *self._options, "--join", invite]
+    @property
+    def address(self) -> str:
+        return f"{self._hosts.host(self.machine)}:{self.port}"
+
+    def take_new_port(self) -> None:
+        """For the next start. It is higher than every other peer's."""
+        self.port = self._hosts.take_port()
+
+    def start(self, invite: str, *options: str) -> None:
+        addresses = ("--listen", self.address, "--http", self.address)
+        command = [*self.launcher, PROGRAM, "peer", *self._options, *addresses, *options, "--join", invite]
         with self._log.open("a") as log:
             self._child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
@@ -109,11 +119,15 @@ class Processes:
                 wait_for((self.folder / f"publisher{number - 1}.key").exists, "a publisher key")
             self._new(number % self.machines, number % 2).start(self.invite)
 
-    def join_in_place_of(self, former: Process) -> Process:
+    def join_in_place_of(self, former: Process, *options: str) -> Process:
         """On its machine, and with its key: once no peer has a key, nobody can remove that publisher's listings."""
         peer = self._new(former.machine, former.publisher)
-        peer.start(self.invite)
+        peer.start(self.invite, *options)
         return peer
+
+    def gateways(self) -> list[Process]:
+        """Each machine's peer with the lowest address."""
+        return list({peer.machine: peer for peer in sorted(self.peers, key=lambda peer: -peer.port)}.values())
 
     def renew_invite(self, peer: Process) -> None:
         """An invite names the peers of its day, and an empty folder needs one of them to be alive."""

@@ -59,6 +59,8 @@ def record_network(path: Path, addresses: Sequence[str], token: str, seed: int, 
         observer = Observer(workload)
         if not observer.admit(addresses):
             return
+        if len(addresses) >= TEAMS_FROM_PEERS:
+            observer.expect_teams()
         start = recorder.now()
         workload.start()
         time.sleep(seconds)

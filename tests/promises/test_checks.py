@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from .checks import CHECKS, judge
+from .news import lists_exactly
 from .ranges import seats_of, share_in_teams
 from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
@@ -210,6 +211,16 @@ def test_a_seat_counts_until_a_later_epoch_of_that_range_is_known():
 def test_holders_with_more_than_three_partners_are_in_no_team():
     assert share_in_teams([view("", 1, team) for team in ("abcd", "abcd", "efgh")]) == 1
     assert share_in_teams([view("", 1, team) for team in ("abcd", "efgh", "abef", "cdgh")]) == 0
+
+
+def directory(live, gone=""):
+    return [{"id": peer, "gone": peer in gone} for peer in live + gone]
+
+
+def test_a_directory_must_list_the_live_and_no_others():
+    assert lists_exactly(set("abc"), directory("abc", gone="z"))
+    for wrong in (directory("ab"), directory("ab", gone="c"), directory("abcz"), None):
+        assert not lists_exactly(set("abc"), wrong)
 
 
 def test_a_record_in_which_a_check_never_applies_fails(capsys):

@@ -7,7 +7,7 @@ import random
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any
@@ -69,6 +69,13 @@ class Workload:
             past_era = range(max(CONTESTED_IMAGES, number - IMAGES_PER_ERA), number)
             self._to_remove.extend(old for old in past_era if old % 7)
         return number
+
+    def spare(self, endpoints: Collection[Endpoint]) -> None:
+        """Sends these peers no more stories, and returns when those under way have had their answers."""
+        with self._lock:
+            self.endpoints = [at for at in self.endpoints if at not in endpoints]
+        while any(count and at in endpoints for (at, _), count in self._calls_at.copy().items()):
+            time.sleep(0.05)
 
     def question(self, endpoints: Iterable[Endpoint]) -> None:
         """Asks these peers about the latest writes, without waiting: what a stale peer would get wrong."""
