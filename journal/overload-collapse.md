@@ -101,8 +101,8 @@ The constants are first guesses that worked. Nothing here applies below 96 peers
   costs each peer in proportion to the network's size.
 - 90 peers on 90 machines, given 5,760 publishes at once, acknowledged about 1,000 a second with their cores half idle,
   and answered a sixth `busy`. Two of 33 machines that we sampled were much busier, and one took four times the datagrams
-  of the others, while each of the others sent 300 again a second. We think that all resend to the slowest. The transport has no
-  window for each destination, and that is the next thing to try.
+  of the others, while each of the others sent 300 again a second. We think that all resend to the slowest. The transport had no
+  window for each destination. [slow-or-dead.md](slow-or-dead.md) adds one, and finds that the door matters more.
 
 ## Audits were part of it
 
