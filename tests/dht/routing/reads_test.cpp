@@ -282,7 +282,7 @@ TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
   network.world().run(session.finish());
   EXPECT_EQ(answered, 129);
   ASSERT_EQ(answered_when_told.size(), 1);
-  EXPECT_GT(answered_when_told.front(), 64);
+  EXPECT_GT(answered_when_told.front(), 96);
   EXPECT_LT(answered_when_told.front(), 128);
 }
 
