@@ -36,7 +36,10 @@ def _parse() -> argparse.Namespace:
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
     for command in (run, long):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
-    commands.add_parser("judge", help="judge a record again").add_argument("record", type=Path)
+        command.add_argument("--disks", action="store_true", help="also a disk for each machine; needs loop devices")
+    judge = commands.add_parser("judge", help="judge a record again")
+    judge.add_argument("record", type=Path)
+    judge.add_argument("--fault-times", type=Path, help="after `record`: a fault's start and end a line, in Unix time")
     return parser.parse_args()
 
 
@@ -53,6 +56,7 @@ def _run_all_sizes(options: argparse.Namespace) -> bool:
             "promises",
             "run",
             "--partitions",
+            *(["--disks"] if options.disks else []),
             *(f"--{k}={v}" for k, v in settings.items()),
         ]
         with folder.with_suffix(".txt").open("w") as output:
@@ -65,15 +69,20 @@ def _run_all_sizes(options: argparse.Namespace) -> bool:
 def main() -> bool:
     options = _parse()
     if options.command == "judge":
-        return report(read_record(options.record))
+        record = read_record(options.record)
+        if options.fault_times:
+            spells = (line.split() for line in options.fault_times.read_text().splitlines())
+            record = record.with_fault_times([(float(start), float(end)) for start, end, *_ in spells])
+        return report(record)
     if options.command == "long":
         return _run_all_sizes(options)
-    if options.command == "run" and options.partitions and os.getpid() != 1:
+    if options.command == "run" and (options.partitions or options.disks) and os.getpid() != 1:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-m", "promises", *sys.argv[1:]])
     options.dir.mkdir(parents=True)
     if options.command == "run":
         machines = options.machines or options.peers
-        network = Processes(options.dir.resolve(), machines, Namespaces(machines) if options.partitions else Loopback())
+        hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
+        network = Processes(options.dir.resolve(), machines, hosts, options.disks)
         run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults)
     else:
         token = options.token_file.read_text().strip()

@@ -97,13 +97,13 @@ def found_through_postings(record: Record, listings: Listings) -> Verdicts:
 
 def copies_are_returned(record: Record, listings: Listings) -> Verdicts:
     for call in _complete_searches(record):
-        if listings.must_exist(call.twin, call):
+        if not call.wants_only_the_top and listings.must_exist(call.twin, call):
             yield _verdict(call, call.twin in _ids(call), "a complete answer lacks the image's copy", call.twin)
 
 
 def saved_is_known(record: Record, listings: Listings) -> Verdicts:
-    for call in record.calls_of("get", "audit"):
-        if call.status in (200, 404) and listings.must_exist(call.image, call):
+    for call in record.calls:
+        if call.needs_the_image and call.status in (200, 404) and listings.must_exist(call.image, call):
             yield _verdict(call, call.status == 200, "a saved image is not found")
 
 
@@ -113,7 +113,7 @@ def removed_is_gone(record: Record, listings: Listings) -> Verdicts:
             yield Verdict(call, "shows an image that is removed or was never published", shown["id"])
     for call in record.calls_of("search", "get", "audit"):
         if call.status in (200, 404) and not listings.may_exist(call.image, call):
-            yield _verdict(call, call.kind != "audit" or call.status == 404, "audits an image that is gone")
+            yield _verdict(call, not call.needs_the_image or call.status == 404, "knows an image that is gone")
 
 
 def _compare_listings(call: Call, image: str, shown: list[Any], listings: Listings, publisher: str = "") -> Verdict:
@@ -183,6 +183,7 @@ def _search_rules(call: Call) -> dict[str, bool]:
         "all lookups failing is busy": words["answered"] > 0 or words["failed"] == 0,
         "exhaustive prunes nothing": "exhaustive=true" not in call.request or words["pruned"] == 0,
         "results are distinct and best first": len(set(_ids(call))) == len(scores) and scores == sorted(scores)[::-1],
+        "k limits the results": not call.wants_only_the_top or len(results) <= 1,
         "match and score agree with the image": all(map(is_labelled_right, results)),
     }
 
@@ -196,7 +197,7 @@ def searches_account_for_words(record: Record, _: Listings) -> Verdicts:
 def refusals_are_explicit(record: Record, _: Listings) -> Verdicts:
     for call in record.calls:
         if call.status > 0 and (call.status != 200 or not call.authorized):
-            may_miss = call.kind in ("get", "audit") or call.removes_by_name
+            may_miss = call.needs_the_image or call.removes_by_name
             codes = {503: "busy"} | ({404: "not_found"} if may_miss else {})
             code = (codes if call.authorized else {401: "unauthorized"}).get(call.status)
             explained = (

@@ -66,10 +66,12 @@ class Client:
         return self._send(call, "DELETE", "/v1/listings", {"name": name, **query})
 
     def search(self, at: Endpoint, number: int, one_changed: bool = False, **query: Any) -> Call:
-        twin = twin_of(number)
-        twin_id = "" if twin is None else image(self._seed, twin).id
-        call = replace(self._about("search", at, number), one_changed=one_changed, twin=twin_id)
+        call = replace(self._about_search(at, number), one_changed=one_changed)
         return self._send(call, "POST", "/v1/search", query, image(self._seed, number).body(one_changed))
+
+    def search_by_id(self, at: Endpoint, number: int) -> Call:
+        call = self._about_search(at, number)
+        return self._send(call, "POST", "/v1/search", {"id": call.image})
 
     def get(self, at: Endpoint, number: int) -> Call:
         call = self._about("get", at, number)
@@ -126,6 +128,10 @@ class Client:
         subject = image(self._seed, number)
         call = Call(kind, 0, 0, 0, peer=at.address, publisher=at.publisher)
         return replace(call, image=subject.id, number=number, descriptors=len(subject.descriptors))
+
+    def _about_search(self, at: Endpoint, number: int) -> Call:
+        twin = twin_of(number)
+        return replace(self._about("search", at, number), twin="" if twin is None else image(self._seed, twin).id)
 
     def _send(
         self,

@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import wait
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from .client import Endpoint
 from .hosts import Namespaces
@@ -19,6 +19,7 @@ from .workload import Workload
 LEASE_S = 3.0
 BLINK_S = 1.2
 BAD_NETWORK_S = 12.0
+FULL_DISK_S = 15.0
 SMALLEST_NETWORK = 3
 
 
@@ -56,6 +57,8 @@ class Faults:
         if isinstance(self._network.hosts, Namespaces):
             menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
             menu += [self.packet_loss, self.congestion]
+        if self._network.disks:
+            menu += [self.power_cut, self.power_cuts_everywhere, self.full_disk, self.stalled_disks]
         return menu
 
     def note_deaths(self) -> bool:
@@ -292,6 +295,43 @@ class Faults:
         throttle = self._namespaces().throttled(kbit_per_s)
         with self._strike(f"congestion: {kbit_per_s} kbit/s", len(self._network.peers)), throttle:
             time.sleep(BAD_NETWORK_S)
+        self._observer.expect_service_at_each()
+
+    def power_cut(self) -> None:
+        machine = self._partners(1)[0].machine
+        victims = self._peers_of([machine])
+        self._kill("power cut", victims)
+        self._network.disks[machine].cut_power()
+        self._let_time_pass()
+        self._restart(victims)
+
+    def power_cuts_everywhere(self) -> None:
+        """The later ones interrupt the recovery. The last follows a plain kill, whose unsynced files were read back."""
+        for cut in (True, True, False, True):
+            self._kill("power cut everywhere" if cut else "kill all", self._network.peers)
+            for disk in self._network.disks if cut else []:
+                disk.cut_power()
+            self._restart(self._some(len(self._network.peers)))
+            time.sleep(LEASE_S * self._chance.uniform(0, 3))
+
+    def full_disk(self) -> None:
+        machine = self._partners(1)[0].machine
+        with (
+            self._strike(f"full disk: m{machine}", len(self._peers_of([machine]))),
+            self._network.disks[machine].full(),
+        ):
+            time.sleep(FULL_DISK_S)
+        self._observer.expect_service_at_each()
+
+    def stalled_disks(self) -> None:
+        """Unlike paused peers, these can still talk. Stalling all is what a shared disk does."""
+        for count in (1, self._network.machines):
+            machines = self._chance.sample(range(self._network.machines), count)
+            with self._strike(f"stalled disks: {machines}", len(self._peers_of(machines))), ExitStack() as stalls:
+                for machine in machines:
+                    stalls.enter_context(self._network.disks[machine].stalled())
+                time.sleep(LEASE_S * self._chance.uniform(1, 4))
+            self._let_time_pass()
         self._observer.expect_service_at_each()
 
     def _namespaces(self) -> Namespaces:

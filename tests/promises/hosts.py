@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import socket
 import subprocess
 from collections.abc import Collection, Iterator
@@ -11,6 +12,10 @@ from local_network import first_port
 
 # Runs a command where it sees no network and no process but its own, all of which end with it.
 ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def can_isolate() -> bool:
+    return os.geteuid() == 0 and subprocess.run([*ISOLATE, "true"]).returncode == 0
 
 
 class Loopback:
@@ -76,9 +81,18 @@ class Namespaces(Loopback):
 
     @contextmanager
     def throttled(self, kbit_per_s: int) -> Iterator[None]:
-        """What each machine sends queues for up to 400 ms, and is dropped beyond that."""
+        """The datagrams that each machine sends queue for up to 400 ms, and are dropped beyond that.
+
+        Answers to clients pass by. Linux silently ends a connection that finds its own queue full for some seconds.
+        """
+        commands = f"""
+            qdisc add dev eth0 root handle 1: htb
+            class add dev eth0 parent 1: classid 1:1 htb rate 1gbit quantum 1500
+            qdisc add dev eth0 parent 1:1 tbf rate {kbit_per_s}kbit burst 16k latency 400ms
+            filter add dev eth0 parent 1: protocol ip u32 match ip protocol {socket.IPPROTO_UDP} 0xff flowid 1:1
+        """
         for machine in range(self._machines):
-            _run(f"tc -n m{machine} qdisc add dev eth0 root tbf rate {kbit_per_s}kbit burst 16k latency 400ms")
+            _run(f"tc -n m{machine} -batch -", commands)
         yield
         for machine in range(self._machines):
             _run(f"tc -n m{machine} qdisc delete dev eth0 root")

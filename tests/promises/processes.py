@@ -12,19 +12,20 @@ from pathlib import Path
 
 from local_network import PROGRAM, mosaic, wait_for
 
+from .disks import Disk
 from .hosts import Loopback
 
 SPLIT_AT = 600
 
 
 class Process:
-    def __init__(self, folder: Path, number: int, machine: int, publisher: int, hosts: Loopback) -> None:
+    def __init__(self, folder: Path, disk: Path, number: int, machine: int, publisher: int, hosts: Loopback) -> None:
         self.name = f"peer{number}"
         self.machine = machine
         self.publisher = publisher
         self._hosts = hosts
         self.take_new_port()
-        self.data = folder / self.name
+        self.data = disk / self.name
         self.old_copy = folder / f"{self.name}.old"
         self.launcher = hosts.launcher(machine)
         self._options = [
@@ -70,6 +71,7 @@ class Process:
     def restore_old_copy(self) -> None:
         self.empty_folder()
         shutil.copytree(self.old_copy, self.data)
+        self._sync_folder()
 
     def empty_folder(self) -> None:
         shutil.rmtree(self.data)
@@ -91,16 +93,22 @@ class Process:
             if harm == "delete":
                 file.unlink()
             done.append(f"{harm} {file.name} at {place}")
+        self._sync_folder()
         return f"{self.name}: {', '.join(done)}"
+
+    def _sync_folder(self) -> None:
+        """A later power cut must not damage the files that the driver wrote, which the peer has no reason to sync."""
+        subprocess.run(["sync", self.data, *self.data.rglob("*")], check=True)
 
 
 class Processes:
     """A network with two publishers, whose peers are dealt to the machines in turn."""
 
-    def __init__(self, folder: Path, machines: int, hosts: Loopback) -> None:
+    def __init__(self, folder: Path, machines: int, hosts: Loopback, own_disks: bool) -> None:
         self.folder = folder
         self.machines = machines
         self.hosts = hosts
+        self.disks = [Disk(folder / f"m{machine}") for machine in range(machines)] if own_disks else []
         self.peers: list[Process] = []
         self.invite = ""
         self.token = secrets.token_hex(16)
@@ -142,7 +150,8 @@ class Processes:
             peer.reap()
 
     def _new(self, machine: int, publisher: int) -> Process:
-        self.peers.append(Process(self.folder, self._started, machine, publisher, self.hosts))
+        disk = self.disks[machine].folder if self.disks else self.folder
+        self.peers.append(Process(self.folder, disk, self._started, machine, publisher, self.hosts))
         self._started += 1
         return self.peers[-1]
 

@@ -8,7 +8,8 @@ from __future__ import annotations
 import json
 import threading
 import time
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,15 @@ class Call:
         return self.request.startswith("DELETE /v1/listings")
 
     @property
+    def needs_the_image(self) -> bool:
+        """Whether it names the image by id, and so gets a 404 if there is none."""
+        return self.kind in ("get", "audit") or self.request.startswith("POST /v1/search?id=")
+
+    @property
+    def wants_only_the_top(self) -> bool:
+        return self.request.endswith("?k=1")
+
+    @property
     def replaces(self) -> bool:
         return "replace=true" in self.request
 
@@ -79,6 +89,7 @@ class Event:
 class Record:
     calls: list[Call] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
+    unix_time: float = 0  # Of time 0.
 
     def calls_of(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds]
@@ -86,12 +97,19 @@ class Record:
     def events_of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event.kind == kind]
 
+    def with_fault_times(self, unix_spells: Sequence[tuple[float, float]]) -> Record:
+        """Faults from outside then excuse nothing that began and ended between these spells."""
+        (all_along,) = (event for event in self.events if event.what == OUTSIDE_FAULTS)
+        spells = [replace(all_along, start=a - self.unix_time, end=b - self.unix_time) for a, b in unix_spells]
+        return replace(self, events=[event for event in self.events if event is not all_along] + spells)
+
 
 def read_record(path: Path) -> Record:
-    record = Record()
     with path.open() as lines:
-        if json.loads(next(lines))["version"] != VERSION:
+        header = json.loads(next(lines))
+        if header["version"] != VERSION:
             raise ValueError(f"{path} is not a record of version {VERSION}")
+        record = Record(unix_time=header["unix_time"])
         for line in lines:
             item = json.loads(line)
             if "status" in item:

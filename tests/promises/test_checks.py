@@ -54,6 +54,11 @@ def search(at, *results, failed=0, lie=None, **fields):
     return call("search", at, answer | {"words": words} | (lie or {}), **fields)
 
 
+def search_by_id(at, *results):
+    request = "POST /v1/search?id=x"
+    return search(at, *results, request=request) if results else call("search", at, NOT_FOUND, 404, request=request)
+
+
 def get(at, *listings):
     return call("get", at, {"id": "x", "listings": list(listings)}) if listings else call("get", at, NOT_FOUND, 404)
 
@@ -78,8 +83,8 @@ def record_of(history):
     return Record([i for i in history if isinstance(i, Call)], [i for i in history if isinstance(i, Event)])
 
 
-def failing_checks(history):
-    return {name for name, verdicts in judge(record_of(history)).items() if any(v.fault for v in verdicts)}
+def failing_checks(record):
+    return {name for name, verdicts in judge(record).items() if any(v.fault for v in verdicts)}
 
 
 SAVED = [publish(0)]
@@ -91,6 +96,7 @@ LOST = Event("strike", 2, 3, OUTSIDE_FAULTS)
 SILENT = [Event("strike", 2, 2, peers=3), Event("silence", 2, 6)]
 HALF_SAVED = [publish(0, status=503), REST]
 COPY = hit(match="copy", score=0.9)
+TOP_ONLY = {"request": "POST /v1/search?k=1", "twin": "y"}
 TWIN = hit(image="y", match="copy", score=0.8)
 
 # The check, what happened before, a right last step, and a wrong one.
@@ -108,6 +114,7 @@ CASES = [
     ("saved_is_known", SAVED, get(5, listing()), get(5)),
     ("saved_is_known", SAVED, get(0.5), get(1.5)),
     ("saved_is_known", [remove(0, removed=0, status=503), publish(2)], get(5, listing()), get(5)),
+    ("saved_is_known", SAVED, search_by_id(5, hit()), search_by_id(5)),
     ("identical_is_top", SAVED, search(5, hit()), search(5)),
     ("identical_is_top", SAVED, search(5, failed=1), search(5, COPY, failed=1)),
     ("identical_is_top", [*SAVED, publish(0, image="y")], search(5, hit(), TWIN), search(5, TWIN, hit())),
@@ -125,6 +132,7 @@ CASES = [
     ("removed_is_gone", REMOVED, search(2.5, hit()), search(5, hit(), failed=1)),
     ("removed_is_gone", REMOVED, get(5), get(5, listing())),
     ("removed_is_gone", REMOVED, audit_of_nothing(5), audit(5)),
+    ("removed_is_gone", [*REMOVED, publish(0, image="y")], search_by_id(5), search_by_id(5, TWIN)),
     ("removed_is_gone", SAVED, search(5, hit()), search(5, hit(), TWIN)),
     ("removed_is_gone", [publish(0, status=503), remove(2)], search(5), search(5, hit())),
     ("removed_is_gone", [publish(1.5, status=BROKEN), TWO_KILLED, remove(3)], search(5), search(5, hit())),
@@ -168,8 +176,15 @@ CASES = [
     ("searches_account_for_words", [], search(0), search(0, request="POST /v1/search?exhaustive=true")),
     ("searches_account_for_words", SAVED, search(5, hit()), search(5, hit(), hit())),
     ("searches_account_for_words", SAVED, search(5, COPY, one_changed=True), search(5, hit(), one_changed=True)),
+    (
+        "searches_account_for_words",
+        [*SAVED, publish(0, image="y")],
+        search(5, hit(), **TOP_ONLY),
+        search(5, hit(), TWIN, **TOP_ONLY),
+    ),
     ("refusals_are_explicit", [], publish(0, status=503), publish(0, status=503, retry_after=False)),
     ("refusals_are_explicit", [], publish(0, status=503), publish(0, status=500)),
+    ("refusals_are_explicit", [], search_by_id(0), call("search", 0, NOT_FOUND, 404)),
     ("refusals_are_explicit", [], publish(0, status=503), replace(publish(0, status=503), answer="<html>")),
     (
         "refusals_are_explicit",
@@ -190,12 +205,20 @@ CASES = [
 
 @pytest.mark.parametrize(("check", "before", "right", "wrong"), CASES, ids=[case[0] for case in CASES])
 def test_one_wrong_step_fails_the_check(check, before, right, wrong):
-    assert failing_checks([*before, right]) == set()
-    assert check in failing_checks([*before, wrong])
+    assert failing_checks(record_of([*before, right])) == set()
+    assert check in failing_checks(record_of([*before, wrong]))
 
 
 def test_every_check_is_shown_to_fail():
     assert {case[0] for case in CASES} == {check.__name__ for check in CHECKS}
+
+
+def test_faults_from_outside_excuse_only_their_own_times_once_those_are_known():
+    history = [Event("strike", 0, 99, OUTSIDE_FAULTS, 20), publish(10), audit(12, copies=2), search(12, status=BROKEN)]
+    record = replace(record_of(history), unix_time=1000)
+    assert failing_checks(record) == set()
+    assert failing_checks(record.with_fault_times([(1011, 1013)])) == set()
+    assert failing_checks(record.with_fault_times([(1001, 1009)])) == {"saved_on_three", "requests_are_answered"}
 
 
 def view(prefix, epoch, serving, witnesses=""):

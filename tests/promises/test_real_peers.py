@@ -1,6 +1,5 @@
 """The short check on real processes. README.md has the long one."""
 
-import os
 import subprocess
 from dataclasses import replace
 from pathlib import Path
@@ -8,22 +7,18 @@ from pathlib import Path
 import pytest
 
 from .checks import judge
-from .hosts import ISOLATE
+from .hosts import can_isolate
 from .record import NOT_SENT, read_record
 from .runs import RECORD_FILE
 
 CHECK = Path(__file__).with_name("check")
 
 
-def can_partition():
-    return os.geteuid() == 0 and subprocess.run([*ISOLATE, "true"]).returncode == 0
-
-
 @pytest.fixture(scope="module")
 def run(tmp_path_factory):
     folder = tmp_path_factory.mktemp("promises") / "run"
     faults = ["kill_two", "pause", "old_folders", "empty_folders", "damaged_files", "kill_all", "join_and_leave"]
-    options = ["--faults", *faults, *(["partition", "--partitions"] if can_partition() else [])]
+    options = ["--faults", *faults, *(["partition", "--partitions"] if can_isolate() else [])]
     done = subprocess.run([CHECK, "run", "--dir", folder, "--rate", "40", *options], capture_output=True, text=True)
     return folder, done
 
@@ -40,7 +35,7 @@ def test_promises_hold_through_crashes_pauses_and_bad_disks(run, record):
 
 
 def test_the_partition_was_real(record):
-    if not can_partition():
+    if not can_isolate():
         pytest.skip("network namespaces need root, with the right to make them")
     (cut,) = record.events_of("outnumbered")
     during = [call for call in record.calls_of("search") if cut.start < call.start < cut.end]

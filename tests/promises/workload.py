@@ -164,6 +164,10 @@ class Workload:
             self._anywhere(self.client.get, number)
         elif draw < 0.3:
             self._anywhere(self.client.audit, number)
+        elif draw > 0.95:
+            self._anywhere(self.client.search_by_id, number)
+        elif draw > 0.9:
+            self._anywhere(self.client.search, number, k=1)
         else:
             options: list[dict[str, Any]] = [{}, {}, {}, {"exhaustive": "true"}, {"deadline_ms": self._hurry_ms()}]
             self._anywhere(self.client.search, number, draw < 0.7, **self._chance.choice(options))
