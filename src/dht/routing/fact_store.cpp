@@ -1,7 +1,6 @@
 #include "dht/routing/fact_store.h"
 
 #include <algorithm>
-#include <span>
 
 #include "runtime/bytes.h"
 #include "runtime/check.h"
@@ -19,36 +18,6 @@ void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
   append(out, topic);
   append(out, static_cast<uint16_t>(fact.size()));
   out.append(fact);
-}
-
-void DigestTree::toggle(Key place, uint64_t hash) {
-  const auto leaf = static_cast<uint32_t>(static_cast<uint64_t>(place) >> (64 - kLeafDepth));
-  digests_[0] ^= hash;
-  digests_[1 + (leaf / kFanOut)] ^= hash;
-  digests_[kFirstLeaf + leaf] ^= hash;
-}
-
-std::string_view DigestTree::children(uint32_t node) const {
-  return bytes_of_all(std::span<const uint64_t>(digests_).subspan(first_child(node), kFanOut));
-}
-
-void NewsLog::add(Item item) {
-  items_.push_back(item);
-  if (items_.size() > kMostItems) {
-    items_.pop_front();
-    ++first_;
-  }
-}
-
-void NewsLog::forget_before(uint64_t position) {
-  for (; first_ + kSpareItems < position; ++first_) {
-    items_.pop_front();
-  }
-}
-
-void NewsLog::cut() {
-  first_ = end() + 1;
-  items_.clear();
 }
 
 uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }

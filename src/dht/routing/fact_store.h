@@ -3,72 +3,18 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
-#include <deque>
 #include <string>
 #include <string_view>
 
+#include "dht/routing/digest_tree.h"
 #include "dht/routing/gossip.h"
+#include "dht/routing/news_log.h"
 
 namespace mosaic::dht {
 
 using Topics = std::bitset<kTopicCount>;
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact);
-
-// A three-level tree over the ring. A node's digest is the XOR of the hashes of the facts below it.
-class DigestTree {
- public:
-  static constexpr uint32_t kFanOut = 32;
-  static constexpr uint32_t kFirstLeaf = 1 + kFanOut;
-  static constexpr uint32_t kNodeCount = kFirstLeaf + (kFanOut * kFanOut);
-
-  static uint32_t first_child(uint32_t node) { return (node * kFanOut) + 1; }
-  static bool is_leaf(uint32_t node) { return node >= kFirstLeaf && node < kNodeCount; }
-  static Range places_of(uint32_t leaf) { return {Key{uint64_t{leaf - kFirstLeaf} << (64 - kLeafDepth)}, kLeafDepth}; }
-
-  // Adds a fact, or removes one that was added.
-  void toggle(Key place, uint64_t hash);
-  uint64_t digest(uint32_t node) const { return digests_[node]; }
-  // REQUIRES: node < kFirstLeaf.
-  std::string_view children(uint32_t node) const;
-
- private:
-  static constexpr uint8_t kLeafDepth = 10;
-
-  std::array<uint64_t, kNodeCount> digests_{};
-};
-
-// Names the facts that were news to this peer, for as long as some link has yet to pass them on. Positions count them
-// from 1. The facts themselves stay with their topic, so one that is outdated before its turn is never sent.
-class NewsLog {
- public:
-  struct Item {
-    Key place;
-    uint32_t hash;
-    // See `source_tag`. Zero if no partner sent it.
-    uint32_t source : 31;
-    // It made a table that is being filled larger than ever.
-    bool fills : 1;
-  };
-
-  void add(Item item);
-  uint64_t end() const { return first_ + items_.size(); }
-  bool reaches(uint64_t position) const { return first_ <= position && position <= end(); }
-  // REQUIRES: reaches(position), and it is not the end.
-  const Item& at(uint64_t position) const { return items_[position - first_]; }
-  // Keeps a few earlier items, for clients and for messages that were lost.
-  void forget_before(uint64_t position);
-  // Makes every partner catch up by difference.
-  void cut();
-
- private:
-  // A partner that is further behind than this catches up by difference.
-  static constexpr size_t kMostItems = size_t{1} << 18;
-  static constexpr size_t kSpareItems = 2048;
-
-  std::deque<Item> items_;
-  uint64_t first_ = 1;
-};
 
 inline uint32_t source_tag(transport::Incarnation run) {
   return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 33) | 1;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+
+#include "dht/key.h"
+
+namespace mosaic::dht {
+
+// Names the facts that were news to this peer, for as long as some link has yet to pass them on. Positions count them
+// from 1. The facts themselves stay with their topic, so one that is outdated before its turn is never sent.
+class NewsLog {
+ public:
+  struct Item {
+    Key place;
+    uint32_t hash;
+    // See `source_tag`. Zero if no partner sent it.
+    uint32_t source : 31;
+    // It made a table that is being filled larger than ever.
+    bool fills : 1;
+  };
+
+  void add(Item item);
+  uint64_t end() const { return first_ + items_.size(); }
+  bool reaches(uint64_t position) const { return first_ <= position && position <= end(); }
+  // REQUIRES: reaches(position), and it is not the end.
+  const Item& at(uint64_t position) const { return items_[position - first_]; }
+  // Keeps a few earlier items, for clients and for messages that were lost.
+  void forget_before(uint64_t position);
+  // Makes every partner catch up by difference.
+  void cut();
+
+ private:
+  // A partner that is further behind than this catches up by difference.
+  static constexpr size_t kMostItems = size_t{1} << 18;
+  static constexpr size_t kSpareItems = 2048;
+
+  std::deque<Item> items_;
+  uint64_t first_ = 1;
+};
+
+}  // namespace mosaic::dht
