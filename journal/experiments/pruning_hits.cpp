@@ -106,8 +106,12 @@ const Node* descend(const Node* node, const Code& code, int32_t& margin, const N
 }
 
 Hits look_up(const Node& word, const Code& code, size_t cell_count, int32_t& mean_distance) {
-  std::vector<Neighbour> cells(cell_count);
-  cells.resize(word.centres.nearest_few(code, cells));
+  std::vector<Neighbour> cells;
+  for (uint32_t cell = 0; cell < word.centres.size(); ++cell) {
+    cells.push_back({cell, distance(code, word.centres[cell])});
+  }
+  std::ranges::sort(cells, {}, [](Neighbour cell) { return std::pair(cell.distance, cell.index); });
+  cells.resize(std::min(cell_count, cells.size()));
   std::vector<Hit> all;
   int64_t sum = 0;
   for (const Neighbour& cell : cells) {

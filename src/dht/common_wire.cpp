@@ -21,16 +21,6 @@ wire::Peer to_wire(const PeerInfo& peer) {
   return out;
 }
 
-wire::Route to_wire(const Route& route) {
-  wire::Route out;
-  *out.mutable_range() = to_wire(route.range);
-  out.set_epoch(route.epoch);
-  for (const PeerInfo& holder : route.holders) {
-    *out.add_holders() = to_wire(holder);
-  }
-  return out;
-}
-
 Range from_wire(const wire::Range& range) {
   return Range::around(Key{range.first()}, std::min<uint32_t>(range.depth(), Range::kMaxDepth));
 }
@@ -38,14 +28,6 @@ Range from_wire(const wire::Range& range) {
 PeerInfo from_wire(const wire::Peer& peer) {
   return {PeerId{peer.id()}, Incarnation{peer.incarnation()}, Address::unpack(peer.address()), peer.machine(),
           peer.region()};
-}
-
-Route from_wire(const wire::Route& route) {
-  Route out{from_wire(route.range()), route.epoch(), {}};
-  for (const wire::Peer& holder : route.holders()) {
-    out.holders.push_back(from_wire(holder));
-  }
-  return out;
 }
 
 }  // namespace mosaic::dht

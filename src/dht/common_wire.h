@@ -7,10 +7,8 @@ namespace mosaic::dht {
 
 wire::Range to_wire(Range range);
 wire::Peer to_wire(const PeerInfo& peer);
-wire::Route to_wire(const Route& route);
 
 Range from_wire(const wire::Range& range);
 PeerInfo from_wire(const wire::Peer& peer);
-Route from_wire(const wire::Route& route);
 
 }  // namespace mosaic::dht

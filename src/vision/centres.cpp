@@ -165,27 +165,6 @@ NearestTwo nearest_two(const Code& code, std::span<const Code> centres) {
   return {.first = neighbour_of(first), .second = neighbour_of(second == kNoRank ? kMaxDistance << 16 : second)};
 }
 
-size_t nearest_few(const Code& code, std::span<const Code> centres, std::span<Neighbour> out) {
-  size_t found = 0;
-  Rank to_beat = out.empty() ? 0 : kNoRank;
-  for_each_rank(code, centres, [&](Rank rank) {
-    if (rank >= to_beat) {
-      return;
-    }
-    const Neighbour neighbour = neighbour_of(rank);
-    found = std::min(found + 1, out.size());
-    size_t place = found - 1;
-    for (; place > 0 && out[place - 1].distance > neighbour.distance; --place) {
-      out[place] = out[place - 1];
-    }
-    out[place] = neighbour;
-    if (found == out.size()) {
-      to_beat = out.back().distance << 16;
-    }
-  });
-  return found;
-}
-
 Centres::Centres(std::vector<Code> codes) : size_(codes.size()) {
   check(size_ <= kMaxCentres, "there are at most kMaxCentres centres");
   const auto owner = std::make_shared<const std::vector<Code>>(std::move(codes));

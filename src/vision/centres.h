@@ -34,8 +34,6 @@ inline constexpr size_t kMaxCentres = 65536;
 // These take 1 to kMaxCentres codes, and give ties to the lower index. They suit owners that pack centres themselves.
 Neighbour nearest(const Code& code, std::span<const Code> centres);
 NearestTwo nearest_two(const Code& code, std::span<const Code> centres);
-// Fills `out` with the nearest centres, nearest first, and returns how many there were room and centres for.
-size_t nearest_few(const Code& code, std::span<const Code> centres, std::span<Neighbour> out);
 
 // Centres are codes themselves, and take 64 bytes each in memory and when serialized. Default-constructed, it is empty
 // and must not be searched.
@@ -66,9 +64,6 @@ class Centres {
 
   Neighbour nearest(const Code& code) const { return vision::nearest(code, codes()); }
   NearestTwo nearest_two(const Code& code) const { return vision::nearest_two(code, codes()); }
-  size_t nearest_few(const Code& code, std::span<Neighbour> out) const {
-    return vision::nearest_few(code, codes(), out);
-  }
 
   bool operator==(const Centres& other) const { return bytes() == other.bytes(); }
 

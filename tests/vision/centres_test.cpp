@@ -33,11 +33,6 @@ TEST(Centres, SearchesAgreeWithSorting) {
       EXPECT_EQ(centres.nearest(query), expected[0]);
       EXPECT_EQ(centres.nearest_two(query).first, expected[0]);
       EXPECT_EQ(centres.nearest_two(query).second, expected[1]);
-
-      std::vector<Neighbour> few(5);
-      few.resize(centres.nearest_few(query, few));
-      expected.resize(std::min<size_t>(5, count));
-      EXPECT_EQ(few, expected);
     }
   }
 }
