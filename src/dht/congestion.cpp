@@ -12,6 +12,8 @@ constexpr Duration kLongestSample = 1s;
 constexpr int kSamplesToFollow = 2;
 constexpr Duration kDelayHalfLife = 3s;
 constexpr Duration kRoundTripHalfLife = 15s;
+// A sync also seems long to a peer that was paused meanwhile.
+constexpr Duration kLongestSync = 10s;
 
 constexpr int kDoubtForDelay = 10;
 constexpr Duration kLongestWithoutStall = 500ms;
@@ -42,11 +44,14 @@ Congestion::Congestion(const Clock& clock)
     : clock_(clock),
       recent_delay_(clock, kDelayHalfLife),
       slowest_heartbeat_(clock, kRoundTripHalfLife),
-      slowest_exchange_(clock, kRoundTripHalfLife) {}
+      slowest_exchange_(clock, kRoundTripHalfLife),
+      slowest_sync_(clock, kRoundTripHalfLife) {}
 
 void Congestion::observe_round_trip(Duration round_trip) { slowest_exchange_.raise(round_trip); }
 
 void Congestion::observe_heartbeat(Duration round_trip) { slowest_heartbeat_.raise(round_trip); }
+
+void Congestion::observe_sync(Duration took) { slowest_sync_.raise(std::min(took, kLongestSync)); }
 
 void Congestion::observe_queueing(Duration excess) {
   smoothed_ += (std::min(excess, kLongestSample) - smoothed_) / kSamplesToFollow;
@@ -64,6 +69,8 @@ void Congestion::expect_founding(size_t peers) {
 Duration Congestion::delay() const { return std::max(smoothed_ - kOrdinary, Duration::zero()); }
 
 Duration Congestion::timeout(Duration usual) const { return std::max(stretch(usual), 2 * slowest_exchange_.value()); }
+
+Duration Congestion::with_sync(Duration usual) const { return usual + (2 * slowest_sync_.value()); }
 
 Duration Congestion::benefit_of_doubt() const {
   if (is_founding()) {

@@ -15,6 +15,8 @@ class Congestion {
   // To any peer, as the transport knows it: without the time for which that peer was paused or busy.
   void observe_round_trip(Duration round_trip);
   void observe_heartbeat(Duration round_trip);
+  // How long this peer's store took to sync. Peers often share a disk, or the cause of its slowness.
+  void observe_sync(Duration took);
   // Once a second: how long the heartbeats to a middling neighbour have queued.
   void observe_queueing(Duration excess);
   // The delay at a random holder. It takes two in a row to count, since one may be alone in its trouble.
@@ -31,6 +33,8 @@ class Congestion {
   Duration stretch(Duration usual) const { return usual + (2 * delay()); }
   // The same for a wait after which a live peer is given up, which must outlast even a slow path's round trip.
   Duration timeout(Duration usual) const;
+  // The same for a wait during which other peers sync.
+  Duration with_sync(Duration usual) const;
   // How much longer than a lease a holder must be silent to count as dead.
   Duration benefit_of_doubt() const;
   // The least time between this peer's efforts to change an epoch, or to catch up with a flood of news.
@@ -62,6 +66,7 @@ class Congestion {
   FadingPeak recent_delay_;
   FadingPeak slowest_heartbeat_;
   FadingPeak slowest_exchange_;
+  FadingPeak slowest_sync_;
   Time founding_until_ = Time::min();
 };
 

@@ -74,22 +74,27 @@ class Inquiry {
   }
 
   // Silence is not a lack of copies: holders fall silent under load, while they fill, and between epochs. So too
-  // few answers count only if they are from all the holders that there are.
+  // few answers count only if they are from all the holders that there are, and three only if the fourth stays silent.
   Task<std::optional<Answers>> ask_holders(Word word, std::string question) {
     while (true) {
+      const Time asked_at = clock_.now();
       const std::vector<dht::HolderAnswer> replies = co_await reads_.read_all(kAuditService, word, question, deadline_);
       Answers answers;
       size_t holders = std::max<size_t>(replies.size(), 1);
+      bool may_yet_answer = false;
       for (const auto& [holder, bytes] : replies) {
         if (wire::AuditAnswer answer; bytes && answer.ParseFromString(*bytes)) {
           holders = std::max<size_t>(holders, answer.holders());
           answers.emplace_back(holder, std::move(answer));
+          silent_since_.erase(holder.id);
+        } else {
+          may_yet_answer |= clock_.now() < silent_since_.try_emplace(holder.id, asked_at).first->second + kPatience;
         }
       }
-      if (answers.size() >= dht::kMinCopies) {
+      if (answers.size() >= (may_yet_answer ? dht::kHolders : dht::kMinCopies)) {
         co_return answers;
       }
-      if (clock_.now() + kPause >= patience_) {
+      if (clock_.now() + kPause >= (answers.size() < dht::kMinCopies ? patience_ : deadline_)) {
         co_return answers.size() < holders ? std::nullopt : std::optional(std::move(answers));
       }
       co_await Sleep(clock_, kPause);
@@ -122,6 +127,7 @@ class Inquiry {
   const Time deadline_;
   const Time patience_;
   std::span<WordAudit> unasked_;
+  std::map<dht::PeerId, Time> silent_since_;
 };
 
 }  // namespace

@@ -16,8 +16,8 @@ class Auditor {
  public:
   Auditor(Clock& clock, dht::Dht& dht, DiskStore& store, const Vocabulary& vocabulary);
 
-  // Yields to searches as a publish does. Nothing under overload, or if silent or filling holders leave a count too
-  // low.
+  // Yields to searches as a publish does. Nothing under overload, if silent or filling holders leave a count too low,
+  // or if the deadline comes while a holder may yet answer.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
 
  private:

@@ -65,7 +65,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     const Time now = context_.now();
     const Time free_at = proposal.has_value() ? std::max(now, withhold_leases(*seat, proposal.value())) : now;
     if (ballot.incarnation != context_.self.incarnation) {
-      seat->contested_until = free_at + context_.runtime.random.jitter(kProposerGrace);
+      seat->contested_until = free_at + context_.congestion.with_sync(context_.runtime.random.jitter(kProposerGrace));
     }
     if (free_at == now) {
       break;
@@ -88,7 +88,9 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     *vote.mutable_accepted() = *seat->accepted;
   }
   seats_.save(*seat);
+  const Time saved_at = context_.now();
   vote.set_granted(co_await context_.store.sync());
+  context_.congestion.observe_sync(context_.now() - saved_at);
   co_return vote;
 }
 

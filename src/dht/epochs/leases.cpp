@@ -15,9 +15,6 @@ constexpr Duration kFirstRetry = 20ms;
 constexpr Duration kReplyOverdue = 2s;
 // A reply this late renews no lease, but it tells a slow neighbour from a dead one.
 constexpr Duration kReplyTimeout = 8s;
-// The quickest round trip grows by 2 ms a second, so that a path which has become longer for good does not count as
-// congested for good.
-constexpr int kTimeForEachAgeing = 500;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
@@ -200,24 +197,20 @@ Task<> Leases::exchange(Message message) {
 }
 
 void Leases::measure(Neighbour& neighbour, Address address, Duration round_trip) {
-  const Time now = context_.now();
-  const Duration ageing = (now - std::exchange(neighbour.measured_at, now)) / kTimeForEachAgeing;
-  // The transport leaves out the waits for a core, so those show even if no heartbeat has been quick yet.
   const Duration travel = std::min(round_trip, context_.rpc.round_trip(address).value_or(round_trip));
-  neighbour.quickest_round_trip = std::min(std::min(neighbour.quickest_round_trip, travel) + ageing, travel);
+  neighbour.gauge.add(context_.now(), round_trip, travel);
   context_.congestion.observe_round_trip(travel);
   if (context_.has_teams()) {
     context_.congestion.observe_heartbeat(round_trip);
   }
-  neighbour.excess = context_.has_teams() ? round_trip - neighbour.quickest_round_trip : 0s;
 }
 
 // One slow neighbour says little about the network. Trouble on this peer's own machine or link shows in all of them.
 std::optional<Duration> Leases::middling_excess() const {
   std::vector<Duration> excesses;
   for (const auto& [run, neighbour] : neighbours_) {
-    if (run != context_.self.incarnation && context_.now() - neighbour.measured_at < kReplyOverdue) {
-      excesses.push_back(neighbour.excess);
+    if (run != context_.self.incarnation && context_.now() - neighbour.gauge.measured_at() < kReplyOverdue) {
+      excesses.push_back(context_.has_teams() ? neighbour.gauge.queueing() : 0s);
     }
   }
   std::ranges::sort(excesses);

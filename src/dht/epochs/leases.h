@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "dht/epochs/queue_gauge.h"
 #include "dht/epochs/seats.h"
 
 namespace mosaic::dht {
@@ -48,10 +49,7 @@ class Leases {
     Time last_used{};
     std::optional<Time> unanswered_since;
     Time awaited_until{};
-    Duration quickest_round_trip = Duration::max();
-    Time measured_at{};
-    // How long the heartbeat that was answered last had queued.
-    Duration excess{};
+    QueueGauge gauge;
   };
 
   void add_routine_claims(Round& round, Seat& seat);

@@ -8,7 +8,7 @@
 namespace mosaic::dht {
 namespace {
 
-// Long enough for a sync on a busy disk.
+// Long enough for a sync on a busy disk, and longer where syncs have lately been slow.
 constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kUnwillingFor = 10s;
 
@@ -74,8 +74,9 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
            (has_quorum(current, so_far) &&
             std::ranges::all_of(recruits, [&](const PeerInfo& recruit) { return has_voted(recruit, so_far); }));
   };
-  std::vector<wire::Vote> votes = co_await gather<wire::Vote>(context_, seats_.contacts(asked), method::kPropose,
-                                                              proposal.SerializeAsString(), timeout, is_over);
+  std::vector<wire::Vote> votes =
+      co_await gather<wire::Vote>(context_, seats_.contacts(asked), method::kPropose, proposal.SerializeAsString(),
+                                  context_.congestion.with_sync(timeout), is_over);
   for (const wire::Vote& vote : votes) {
     seats_.adopt(vote.newer());
     highest_round_ = std::max(highest_round_, vote.promised().round());

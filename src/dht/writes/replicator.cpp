@@ -237,7 +237,9 @@ void Replicator::flush() {
 }
 
 Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
+  const Time began = context_.now();
   const bool synced = co_await context_.store.sync();
+  context_.congestion.observe_sync(context_.now() - began);
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, seat] : seats_.all()) {

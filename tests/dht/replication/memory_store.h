@@ -30,7 +30,7 @@ class MemoryStore final : public Store {
 
   Future<bool> sync() override {
     const Promise<bool> synced(clock_);
-    clock_.schedule(clock_.now() + 1ms, [synced] { synced.set(true); });
+    clock_.schedule(clock_.now() + sync_time(), [synced] { synced.set(true); });
     return synced.future();
   }
 
@@ -72,6 +72,7 @@ class MemoryStore final : public Store {
   }
 
   bool full = false;
+  std::function<Duration()> sync_time = [] { return 1ms; };
 
  private:
   Clock& clock_;

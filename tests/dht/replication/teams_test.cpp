@@ -293,6 +293,28 @@ TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
   EXPECT_TRUE(client.dht().reads().admit());
 }
 
+TEST(Teams, PathsThatBecomeLongerCloseTheDoorOnlyForSeconds) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  network.world.fabric().set_all_links({.delay = 75ms});
+  network.world.run_for(12s);
+  size_t admitted = 0;
+  for (TestPeer& peer : network.peers) {
+    admitted += network.world.run(peer.dht().reads().admit_write(peer.host.clock().now() + 10s)) ? 1 : 0;
+  }
+  EXPECT_GE(admitted, kPeers * 9 / 10);
+}
+
+TEST(Teams, ADeadHolderIsReplacedWhileEverySyncTakesSeconds) {
+  TestNetwork network(kPeers, kMachines);
+  network.put_many(200);
+  for (TestPeer& peer : network.peers) {
+    peer.running->store.sync_time = [&] { return network.world.random().between(3s, 5s); };
+  }
+  leader_of_first_range(network).kill();
+  network.settle(90s);
+}
+
 TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);

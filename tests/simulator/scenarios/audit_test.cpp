@@ -35,6 +35,28 @@ TEST(Audit, IsBusyWhileItCannotHearEnoughHoldersToCountTheCopies) {
   EXPECT_EQ(healed->min_copies, 4);
 }
 
+// As when its thread waits for a stalled disk.
+TEST(Audit, WaitsForAFourthHolderThatIsSilentForAMomentButNotForGood) {
+  Simulation simulation(1, {.peers = 8});
+  simulation.require_settling();
+  Image& image = simulation.users.new_image();
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
+  const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kFirstWord);
+  const std::vector<Peer*> peers = simulation.cluster.running();
+  Peer& asker = **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
+
+  simulation.world.fabric().block(holders[3]->host.address(), asker.host.address());
+  const auto for_good = audit(simulation, asker, image);
+  ASSERT_TRUE(for_good);
+  EXPECT_EQ(for_good->min_copies, 3);
+
+  Timer healing(simulation.world.clock());
+  healing.set(simulation.world.now() + 4s, [&] { simulation.world.fabric().heal(); });
+  const auto for_a_moment = audit(simulation, asker, image);
+  ASSERT_TRUE(for_a_moment);
+  EXPECT_EQ(for_a_moment->min_copies, 4);
+}
+
 TEST(Audit, IsBusyWhileTheThirdCopyIsAtAHolderThatStillFills) {
   Simulation simulation(1, {.peers = 3});
   simulation.require_settling();
