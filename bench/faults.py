@@ -5,6 +5,7 @@ import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from local_network import Network, Peer, running_network, wait_for
@@ -73,8 +74,9 @@ def main() -> None:
     parser.add_argument("fault", choices=["kill-two", "churn"])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=1800, help="of churn, at 300%% of the peers an hour")
+    parser.add_argument("--dir", type=Path, help="keep the peers' data and logs in this new folder")
     options = parser.parse_args()
-    with running_network(PEERS) as network:
+    with running_network(PEERS, folder=options.dir) as network:
         network.load("preload", "--images", IMAGES, "--concurrency", 128)
         network.settle()
         if options.fault == "kill-two":
