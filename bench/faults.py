@@ -28,7 +28,8 @@ def describe(name: str, run: Any) -> None:
     print(
         f"{name}: {search['sent']} searches, {search['complete_share']:.3%} complete, "
         f"p99 {search['p99_complete_ms'] or math.inf:.1f} ms; {publish['sent']} publishes, "
-        f"{publish['complete_share']:.2%} acknowledged, the slowest in {(publish['max_ms'] or math.inf) / 1000:.2f} s"
+        f"{publish['busy']} busy, {publish['unanswered']} unanswered, "
+        f"the slowest acknowledged in {(publish['max_ms'] or math.inf) / 1000:.2f} s"
     )
 
 

@@ -77,12 +77,14 @@ def build(target: str, jobs: int) -> str:
 def failing_test_in_shard(program: str, shard: int, shards: int) -> str | None:
     sharding = [f"GTEST_SHARD_INDEX={shard}", f"GTEST_TOTAL_SHARDS={shards}"]
     output = output_if_failed(
-        ["env", *sharding, "timeout", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"]
+        ["env", *sharding, "timeout", "--verbose", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"]
     )
     if output is None:
         return None
     # A test that stops the program is the last one to have started.
-    return str([program, *re.findall(r"\[ RUN +\] (\S+)", output)][-1])
+    test = str([program, *re.findall(r"\[ RUN +\] (\S+)", output)][-1])
+    # On a busy machine a sound test can run out of time too.
+    return f"{test} (timed out)" if "timeout: sending signal" in output else test
 
 
 def failing_test(jobs: int) -> str | None:
