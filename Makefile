@@ -32,6 +32,7 @@ test: configure
 	$(PYTHON) -m pytest
 
 # The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
+# No test reads the output of a peer in the background, so the sanitizers write to files, and any such file is a failure.
 sanitize: sanitize-address sanitize-thread
 
 sanitize-%:
@@ -39,7 +40,10 @@ sanitize-%:
 	@test -f build-$*/build.ninja || cmake --preset $*
 	ninja -C build-$* -j $(JOBS)
 	ctest --test-dir build-$* -j $(JOBS) --output-on-failure --exclude-regex '^model_'
-	MOSAIC_PROGRAM=$(CURDIR)/build-$*/bin/mosaic $(PYTHON) -m pytest --ignore tests/end_to_end/test_package.py
+	rm -rf build-$*/reports && mkdir build-$*/reports
+	$(foreach tool,ASAN UBSAN TSAN,$(tool)_OPTIONS=log_path=$(CURDIR)/build-$*/reports/process) \
+	  MOSAIC_PROGRAM=$(CURDIR)/build-$*/bin/mosaic $(PYTHON) -m pytest --ignore tests/end_to_end/test_package.py; \
+	  status=$$?; ! grep -rh '' build-$*/reports && exit $$status
 
 lint: programs $(RUFF)
 	@scripts/install-packages $(LINT_PACKAGES)
