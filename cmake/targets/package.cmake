@@ -1,7 +1,7 @@
 # `cmake --install` and the Debian package. mosaic finds its extractor in its own folder.
 install(TARGETS mosaic mosaic-extract DESTINATION bin)
 install(FILES packaging/mosaic.service DESTINATION lib/systemd/system)
-install(FILES README.md packaging/peer.conf DESTINATION share/doc/mosaic)
+install(FILES README.md CHANGELOG.md packaging/peer.conf DESTINATION share/doc/mosaic)
 install(DIRECTORY docs DESTINATION share/doc/mosaic)
 install(DIRECTORY python/mosaic_client DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 
