@@ -10,7 +10,7 @@
 #include <ctime>
 
 #include "dht/epochs/config.h"
-#include "dht/placement/founding.h"
+#include "dht/placement/deal.h"
 #include "dht/placement/shape.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
@@ -307,7 +307,11 @@ void measure_dealing(size_t peers) {
     roster.push_back({PeerId{random()}, Incarnation{random()}, {i, 1}, static_cast<uint32_t>(i / kPeersOnAMachine), 0});
   }
   const std::clock_t began = std::clock();
-  const size_t ranges = deal_ranges(std::move(roster)).size();
+  const Deal deal(std::move(roster));
+  size_t ranges = 0;
+  for (size_t team = 0; team < deal.team_count(); ++team) {
+    ranges += deal.ranges_of(team).size();
+  }
   fmt::print("{} ranges in {:.2f} s of CPU\n", ranges, static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
 }
 

@@ -1,6 +1,5 @@
 #include <ranges>
 
-#include "dht/placement/founding.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {

@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "dht/placement/draft.h"
-#include "dht/placement/founding.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "dht/dht.h"
+#include "dht/placement/deal.h"
 #include "dht/routing/directory.h"
 #include "dht/routing/reads.h"
 #include "runtime/simulated/world.h"
@@ -17,6 +18,15 @@
 namespace mosaic::dht::testing {
 
 inline constexpr ServiceId kGetValue{0};
+
+inline std::vector<Config> deal_ranges(std::vector<PeerInfo> roster) {
+  const Deal deal(std::move(roster));
+  std::vector<Config> configs;
+  for (size_t team = 0; team < deal.team_count(); ++team) {
+    std::ranges::move(deal.ranges_of(team), std::back_inserter(configs));
+  }
+  return configs;
+}
 
 struct RunningPeer {
   RunningPeer(simulated::Host& host, MemoryStore::Contents& contents, const Options& options)

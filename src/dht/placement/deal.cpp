@@ -1,0 +1,87 @@
+#include "dht/placement/deal.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <span>
+
+#include "dht/placement/draft.h"
+#include "dht/placement/shape.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr size_t kWindow = 48;
+constexpr size_t kWidestWindow = 512;
+constexpr size_t kTeamsForEachLeftOut = kLeastPeersForTeams / kHolders;
+
+// Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to teams of
+// four. A small network that does not divide by four has each peer in several teams, to keep the load even.
+// REQUIRES: the roster is in ring order.
+std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
+  const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
+  const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
+  const size_t count =
+      roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
+  std::map<PeerId, double> joined;
+  std::vector<Config> teams;
+  std::vector<Config> apart;
+  std::vector<PeerInfo> window;
+  for (size_t team = 0; team < count; ++team) {
+    const size_t start = team * roster.size() / count;
+    // Peers that were passed over, for their machine or region, stay candidates for a while.
+    const PeerId oldest = roster[start - std::min(start, kWindow)].id;
+    std::erase_if(window, [&](const PeerInfo& peer) {
+      return joined[peer.id] > 0 || peer.id >= roster[start].id || peer.id < oldest;
+    });
+    for (size_t at = start; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
+      window.push_back(roster[at % roster.size()]);
+      if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
+          distinct(window, &PeerInfo::region) >= regions) {
+        break;
+      }
+    }
+    std::vector<Candidate> candidates;
+    std::ranges::transform(window, std::back_inserter(candidates),
+                           [&](const PeerInfo& peer) { return Candidate{peer, joined[peer.id]}; });
+    teams.push_back(Draft::found({}, candidates));
+    bool overlaps = false;
+    for (const PeerInfo& holder : teams.back().peers(Role::serving)) {
+      overlaps |= joined[holder.id]++ > 0;
+    }
+    if (!overlaps) {
+      apart.push_back(teams.back());
+    }
+  }
+  // A few peers left over are better as spares than in a team with one that would then carry double.
+  return apart.size() >= count - (count / kTeamsForEachLeftOut) ? std::move(apart) : std::move(teams);
+}
+
+}  // namespace
+
+Deal::Deal(std::vector<PeerInfo> roster) : peer_count_(roster.size()) {
+  std::ranges::sort(roster, {}, &PeerInfo::id);
+  teams_ = form_teams(roster);
+}
+
+std::vector<Config> Deal::ranges_of(size_t team) const {
+  const uint8_t depth = natural_depth(peer_count_);
+  const uint64_t ranges = uint64_t{1} << depth;
+  Config config = teams_[team];
+  const std::span holders = std::span(config.members).first(config.holder_count());
+  if (peer_count_ >= kLeastPeersForTeams) {
+    std::ranges::sort(holders, {}, [](const Member& holder) { return holder.peer.id; });
+  }
+  std::vector<Config> configs;
+  for (uint64_t place = team * ranges / teams_.size(); place < (team + 1) * ranges / teams_.size(); ++place) {
+    config.range = {Key{place << (64 - depth)}, depth};
+    configs.push_back(config);
+    // With one first holder a team passes on one batch instead of four. A small network needs all four's processors.
+    if (peer_count_ < kLeastPeersForTeams) {
+      std::ranges::rotate(holders, holders.begin() + 1);
+    }
+  }
+  return configs;
+}
+
+}  // namespace mosaic::dht
