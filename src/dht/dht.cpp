@@ -52,9 +52,10 @@ struct Dht::Parts {
         steward(context, seats, leases, loads, surveyor),
         balancer(context, seats, loads, steward),
         filler(context, seats, [this] { steward.review_soon(); }),
-        replicator(context, seats),
+        detours(context),
+        replicator(context, seats, detours),
         succession(context),
-        writer(context) {
+        writer(context, detours) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, seats));
   }
@@ -113,6 +114,7 @@ struct Dht::Parts {
   Steward steward;
   Balancer balancer;
   Filler filler;
+  Detours detours;
   Replicator replicator;
   Succession succession;
   Writer writer;

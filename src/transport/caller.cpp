@@ -79,6 +79,11 @@ void Caller::abandon(uint32_t id) {
   }
 }
 
+bool Caller::goes_unheard(uint32_t id) const {
+  const auto call = calls_.find(id);
+  return call != calls_.end() && call->second.request.bursts_sent() > 1 && !call->second.heard;
+}
+
 void Caller::finish(uint32_t id, std::optional<Reply> reply) {
   if (const auto call = calls_.find(id); call != calls_.end()) {
     leave_window(call->second, reply.has_value());
@@ -155,6 +160,7 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   Call& call = found->second;
+  call.heard = true;
   if (frame.kind == FrameKind::hello) {
     on_hello(call, from, frame);
     return;

@@ -18,6 +18,7 @@ class Caller {
   uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   // Does nothing if the call has ended.
   void abandon(uint32_t id);
+  bool goes_unheard(uint32_t id) const;
 
   // Takes replies, request receipts and hellos.
   void receive(Contact from, const Frame& frame, std::string_view payload);
@@ -40,6 +41,7 @@ class Caller {
     Duration patience{};
     // Hellos that answer these bursts have been acted on.
     uint16_t bursts_before_hello = 0;
+    bool heard = false;
     bool in_window = false;
     Timer timer;
   };

@@ -40,6 +40,8 @@ Rpc::Call::~Call() {
   }
 }
 
+bool Rpc::Call::goes_unheard() const { return caller_ != nullptr && caller_->goes_unheard(id_); }
+
 Rpc::Rpc(Runtime& runtime, const NetworkSecret& secret, Address self)
     : parts_(std::make_unique<Parts>(runtime, secret, self)) {}
 

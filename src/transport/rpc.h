@@ -25,6 +25,9 @@ class Rpc {
     Call& operator=(Call&& other) noexcept;
     ~Call();
 
+    // It is still running and has been sent again, but nothing at all has come back. A slow peer does send receipts.
+    bool goes_unheard() const;
+
    private:
     friend class Rpc;
     Call(Caller& caller, uint32_t id) : caller_(&caller), id_(id) {}

@@ -12,7 +12,7 @@ namespace mosaic::simulator {
 // loss hardly ever does.
 class Censor {
  public:
-  // What is left out matches anything.
+  // What is left out matches anything. A sender that could take a detour with the method loses its relays too.
   struct Rule {
     transport::Method method;
     std::optional<Address> from;

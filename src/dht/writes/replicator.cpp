@@ -29,8 +29,8 @@ void Replicator::Round::count_holder(bool synced) {
   }
 }
 
-Replicator::Replicator(Context& context, Seats& seats)
-    : context_(context), seats_(seats), pace_(context), flush_timer_(context.clock()) {
+Replicator::Replicator(Context& context, Seats& seats, Detours& detours)
+    : context_(context), seats_(seats), detours_(detours), pace_(context), flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   rpc.serve(method::kVersion, [this](const transport::Request& request) {
     if (wire::VersionRequest asked; asked.ParseFromString(request.body)) {
@@ -268,11 +268,12 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
     body = forward.SerializeAsString();
   }
   const size_t bytes = body.size();
+  const transport::CallOptions options{
+      .timeout = kForwardTimeout,
+      .expected_hold = context_.congestion.stretch(flush_gap(context_, patient ? Haste::passed_on : Haste::prompt))};
   bytes_in_flight_ += bytes;
-  const std::optional<transport::Reply> reply = co_await context_.rpc.call(
-      holder.contact(), method::kForward, std::move(body),
-      {.timeout = kForwardTimeout,
-       .expected_hold = context_.congestion.stretch(flush_gap(context_, patient ? Haste::passed_on : Haste::prompt))});
+  const std::optional<transport::Reply> reply =
+      co_await detours_.call({holder, rounds.front()->config.range.first, method::kForward, std::move(body), options});
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;

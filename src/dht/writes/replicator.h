@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dht/epochs/seats.h"
+#include "dht/writes/detours.h"
 #include "dht/writes/flush_pace.h"
 
 namespace mosaic::dht {
@@ -15,7 +16,7 @@ namespace mosaic::dht {
 // flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
 class Replicator {
  public:
-  Replicator(Context& context, Seats& seats);
+  Replicator(Context& context, Seats& seats, Detours& detours);
 
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
@@ -53,6 +54,7 @@ class Replicator {
 
   Context& context_;
   Seats& seats_;
+  Detours& detours_;
   std::vector<WriteGuard> guards_;
   uint64_t tickets_ = 0;
 

@@ -191,21 +191,23 @@ Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transpor
   const Promise<std::optional<std::string>> outcome(context_.clock());
   const transport::CallOptions options{.timeout = std::min(kCallTimeout, deadline - context_.now()),
                                        .expected_hold = context_.congestion.stretch(expected_hold)};
-  const transport::Rpc::Call pending = context_.rpc.start(
-      holder.contact(), method, std::move(body), options, [this, outcome](std::optional<transport::Reply> reply) {
-        if (reply) {
-          std::erase(superseded_, reply->from);
-        }
-        outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
-      });
   const Time began = context_.now();
-  TaskScope watcher;
-  watcher.spawn(watch_route(holder, key, expected_hold, deadline, outcome));
+  TaskScope attempt;
+  attempt.spawn(send({holder, key, method, std::move(body), options}, outcome));
+  attempt.spawn(watch_route(holder, key, expected_hold, deadline, outcome));
   std::optional<std::string> answer = co_await outcome.future();
   if (context_.now() - began > kRefreshInterval && (!answer || has_unsaved_keys(method, *answer))) {
     hurry_until_ = context_.now() + kHurryAfterStall;
   }
   co_return answer;
+}
+
+Task<> Writer::send(Detours::Errand errand, Promise<std::optional<std::string>> outcome) {
+  std::optional<transport::Reply> reply = co_await detours_.call(std::move(errand));
+  if (reply) {
+    std::erase(superseded_, reply->from);
+  }
+  outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
 }
 
 Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "dht/context.h"
+#include "dht/writes/detours.h"
 
 namespace mosaic::dht {
 
 // The asking side of writes: finds each key's first holder, and keeps trying until the deadline.
 class Writer {
  public:
-  explicit Writer(Context& context) : context_(context) {}
+  Writer(Context& context, Detours& detours) : context_(context), detours_(detours) {}
 
   // See Dht::write and Dht::take_version.
   Task<WriteResult> write(Batch batch, WriteOptions options);
@@ -33,6 +34,7 @@ class Writer {
   // Gives up early if the key gets another first holder, since this one is then probably dead.
   Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
                                         Duration expected_hold, Time deadline);
+  Task<> send(Detours::Errand errand, Promise<std::optional<std::string>> outcome);
   Task<> watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
                      Promise<std::optional<std::string>> outcome);
   // Ends the wait for `outcome` as soon as one of the key's other holders names a new first holder.
@@ -43,6 +45,7 @@ class Writer {
   Task<> back_off(Key key, int attempt, Time deadline);
 
   Context& context_;
+  Detours& detours_;
   // First holders that were silent until one of their ranges had another. The rest of their ranges soon follow.
   std::deque<Incarnation> superseded_;
   // A write has just waited out a dead holder, so the next step of its publish has no time left to be patient.

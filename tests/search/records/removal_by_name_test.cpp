@@ -126,14 +126,19 @@ TEST_F(RemovalByName, CountsAListingOnceThoughItIsPublishedAgainMeanwhile) {
 
 TEST_F(RemovalByName, NoListingIsSentWhileTheCatalogueCannotBeWritten) {
   const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "a");
-  const size_t keeper =
-      network.holders_of({.key = layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name))}).front();
+  const std::vector<size_t> keepers =
+      network.holders_of({.key = layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name))});
   uint32_t number = 0;
-  while (network.holders_of(id_of(made_up_image(number))).front() == keeper) {
+  while (std::ranges::count(keepers, network.holders_of(id_of(made_up_image(number))).front()) > 0) {
     ++number;
   }
-  world.fabric().block(world.host(kOurs).address(), world.host(keeper).address());
+  // Any of the others could pass a write on to the first.
+  for (const size_t keeper : keepers) {
+    world.fabric().block(world.host(kOurs).address(), world.host(keeper).address());
+  }
   ASSERT_FALSE(network.publish(kOurs, made_up_image(number), {.name = "a"}, 1s));
+  world.fabric().heal();
+  world.fabric().block(world.host(kOurs).address(), world.host(keepers.front()).address());
   EXPECT_FALSE(remove_named("a").wrote);
 
   world.fabric().heal();

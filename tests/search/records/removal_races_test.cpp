@@ -123,7 +123,9 @@ TEST_F(RemovalRaces, ATombstoneOutlastsCleanUpAndAnotherPublishersReturn) {
 
 TEST_F(RemovalRaces, RepeatingAPublishIsNotAcknowledgedPastASilentHolder) {
   ASSERT_TRUE(network.publish(kOurs, image));
-  cut(holders[0], holders[3]);
+  for (const size_t other : std::span(holders).first(3)) {
+    cut(other, holders[3]);
+  }
   EXPECT_EQ(network.publish(kOurs, image, {}, kBriefly).failure().kind, Failure::Kind::busy);
 }
 

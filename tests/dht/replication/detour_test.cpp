@@ -1,0 +1,123 @@
+// Writes while two peers cannot reach each other, though everyone else reaches both.
+#include "dht/common_wire.h"
+#include "dht/context.h"
+#include "dht/replication.pb.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+Batch spread_over_ring(TestNetwork& network, int entries) {
+  Batch batch;
+  for (int i = 0; i < entries; ++i) {
+    batch.add({Key{network.world.random()()}, "v", Version{1}, "posting"});
+  }
+  return batch;
+}
+
+// It has no seat, so the broken path changes no epoch.
+TestPeer& add_client(TestNetwork& network) {
+  const Options options{.contacts = {network.peers[0].host.address()}, .client_only = true};
+  TestPeer& client = network.peers.emplace_back(network.world.add_host(), options, MemoryStore::Contents(), nullptr);
+  client.start();
+  network.settle();
+  return client;
+}
+
+TEST(Detours, AWideWriteIsSavedThoughTwoMachinesCannotReachEachOther) {
+  constexpr size_t kMachines = 12;
+  TestNetwork network(240, kMachines);
+  network.world.run_for(5s);
+  std::vector<std::vector<Address>> machines(kMachines);
+  for (size_t i = 0; i < network.peers.size(); ++i) {
+    machines[i % kMachines].push_back(network.peers[i].host.address());
+  }
+  network.world.fabric().partition(machines[0], machines[5]);
+  TestPeer& writer = network.peers[0];
+  const Batch batch = spread_over_ring(network, 600);
+  ASSERT_EQ(network.world.run(writer.dht().write(batch, {.deadline = writer.host.clock().now() + 5s})).status,
+            WriteResult::Status::saved);
+  for (const Entry& entry : batch) {
+    ASSERT_GE(std::ranges::count_if(network.peers, [&](const TestPeer& peer) { return peer.stores(entry.key); }), 4);
+  }
+}
+
+TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {
+  TestNetwork network(12);
+  TestPeer& client = add_client(network);
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  network.world.fabric().block(holders[0]->host.address(), client.host.address());
+  network.world.fabric().block(client.host.address(), holders[1]->host.address());
+  EXPECT_TRUE(network.world.run(client.dht().take_version(Key{}, client.host.clock().now() + 2s)));
+  EXPECT_TRUE(network.put(client, Key{}, "first", 100ms));
+  EXPECT_TRUE(network.put(client, Key{}, "second", 100ms));
+  EXPECT_EQ(network.holders(Key{}), holders);
+  network.expect_nothing_lost();
+}
+
+TEST(Detours, LetAFirstHolderReachAnotherThatItCannotHear) {
+  TestNetwork network(12);
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  network.world.fabric().partition({holders[0]->host.address()}, {holders[3]->host.address()});
+  network.world.run_for(10s);
+  EXPECT_TRUE(network.put(network.stranger_to(Key{}), Key{}, "value", 1s));
+  EXPECT_EQ(network.holders(Key{}), holders);
+  EXPECT_TRUE(holders[3]->stores(Key{}));
+}
+
+TEST(Detours, BringOnlyTheNamedRunsRepliesToWrites) {
+  TestNetwork network(5);
+  const auto is_answered = [&](const PeerInfo& to, transport::Method method) {
+    wire::Relay relay;
+    *relay.mutable_to() = to_wire(to);
+    relay.set_method(method.id);
+    relay.set_timeout_ms(500);
+    const transport::Contact go_between = network.peers[1].dht().self().contact();
+    return network.world
+        .run(network.peers[0].running->rpc.call(go_between, method::kRelay, relay.SerializeAsString(), {}))
+        .has_value();
+  };
+  const PeerInfo first_run = network.peers[2].dht().self();
+  EXPECT_TRUE(is_answered(first_run, method::kForward));
+  EXPECT_FALSE(is_answered(first_run, method::kHeartbeat));
+  network.peers[2].kill();
+  network.peers[2].start();
+  EXPECT_FALSE(is_answered(first_run, method::kForward));
+  EXPECT_TRUE(is_answered(network.peers[2].dht().self(), method::kForward));
+}
+
+TEST(Detours, CarryNoWriteToAHolderThatIsDeadOrHasASlowDisk) {
+  for (const bool dead : {false, true}) {
+    TestNetwork network(12);
+    TestPeer& client = add_client(network);
+    TestPeer& first = *network.holders(Key{}).front();
+    if (dead) {
+      first.kill();
+    } else {
+      first.running->store.sync_time = [] { return 1500ms; };
+    }
+    const auto bytes_written = [&] {
+      return client.running->rpc.counters().sent[static_cast<size_t>(transport::Priority::write)].bytes;
+    };
+    constexpr size_t kValueBytes = 40'000;
+    const uint64_t before = bytes_written();
+    EXPECT_FALSE(network.put(client, Key{}, std::string(kValueBytes, '.'), 1400ms));
+    EXPECT_LT(bytes_written() - before, 3 * kValueBytes / 2) << dead;
+  }
+}
+
+TEST(Detours, EndWhenThePathIsMended) {
+  TestNetwork network(12);
+  TestPeer& client = add_client(network);
+  network.world.fabric().partition({client.host.address()}, {network.holders(Key{}).front()->host.address()});
+  ASSERT_TRUE(network.put(client, Key{}, "round"));
+  network.world.fabric().heal();
+  ASSERT_TRUE(network.put(client, Key{}, "both ways"));
+  const auto& sent = client.running->rpc.counters().sent[static_cast<size_t>(transport::Priority::write)];
+  const uint64_t before = sent.messages;
+  ASSERT_TRUE(network.put(client, Key{}, "straight"));
+  EXPECT_EQ(sent.messages - before, 1);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
