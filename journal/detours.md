@@ -1,0 +1,47 @@
+# Writes across broken paths
+
+## The problem, and how we knew
+
+Among [a thousand machines](thousand-machines.md), some pairs could not reach each other although both were well. Volunteers' networks will be
+no better. A lookup has four holders to choose from. A write had one path to the first holder, and one from there to each of the rest.
+
+Our fault tests had cut such single links all along, but asked only that nothing be acknowledged wrongly, and that all recover after the heal.
+Nobody is dropped for one broken path, and rightly, since a majority still hears both ends. So those writes stayed `busy` for as long as it
+was broken. A publish needs about 300 ranges. By arithmetic, a writer that misses one machine in a thousand loses a quarter of its publishes.
+
+## Options
+
+| design | |
+| --- | --- |
+| drop a holder that its first holder cannot reach | Not built. It copies data for what may be a passing fault, lets one deaf peer evict sound ones, and does nothing for a writer. |
+| send every overdue write through another holder as well | Not built. Overdue usually means overloaded, and it would triple the bytes just then. |
+| relays in the transport, for all requests | Not built. The transport does not know who is near the other end, and reads and votes have their own spare paths. |
+| **a small probe through another holder, and the write only if that is answered** | Chosen. |
+
+A slow holder answers the transport's second try with a receipt, so it is never probed. A dead one answers no probe, and so is sent no second
+copy. A detour that worked is remembered, because a publish has several steps and ten seconds for all. The direct path is always tried
+beside it, so no timer is needed to give it up.
+
+The request that arrives is the same, and could always arrive twice or late. Only one rule is new: the go-between passes on a reply only
+from the very run that was named.
+
+## Results
+
+480 simulated peers on 12 machines, of which two cannot reach each other. A peer on one of those writes 600 keys, eight times, 10 s apart.
+
+| | seeds | first write | later ones |
+| --- | --- | --- | --- |
+| detours from the writer alone | 5 | `busy` after 10 s | all `busy` |
+| and from the first holder to the others | 3 | 1.7, 2.6, 2.7 s | 0.14 s |
+
+## What went wrong
+
+- We first thought only of the writer. The first row showed that the teams which span both machines were stuck for everyone.
+- A peer that was wholly cut off probed for each of its writes, and failed the test that bounds such floods. Probes now have a budget of 64,
+  and four a second, and one that succeeds is refunded.
+- Four tests silenced a holder by losing one link or one method, and their writes now succeeded. They block the detours too, and assert what they did before.
+
+## What is left
+
+- A writer meets most peers only once, so in a large network it pays for finding a detour nearly every time. Detours could be remembered by machine.
+- A path that loses most datagrams, but not all, is not avoided.
