@@ -24,6 +24,21 @@ constexpr size_t kRecordsPerTurn = 64;
 
 bool needs_deleting(const StoredRecord& record) { return record.summary && !record.has_live_listing(); }
 
+// Some finished records never look settled. Queued at every sweep, enough of them would overflow the queue for ever.
+std::optional<Duration> grace_if_untidy(index::DiskStore& store, ImageId id) {
+  if (is_settled(store, id)) {
+    return std::nullopt;
+  }
+  const StoredRecord record = StoredRecord::read(store, id);
+  const std::vector<StoredListing> unsettled = record.unsettled_listings(store);
+  if (unsettled.empty() && !needs_deleting(record)) {
+    return std::nullopt;
+  }
+  // A removed listing leaves the catalogue at once, even if the image has others.
+  const bool may_be_publishing = record.has_live_listing() && std::ranges::all_of(unsettled, &StoredListing::live);
+  return may_be_publishing ? kPublishGrace : kRemovalGrace;
+}
+
 }  // namespace
 
 Janitor::Janitor(Runtime& runtime, dht::Dht& dht, index::DiskStore& store, index::Index& index)
@@ -106,12 +121,8 @@ Task<> Janitor::sweep(dht::Range range) {
         return !from;
       });
       for (const ImageId id : ids) {
-        if (!is_settled(store_, id)) {
-          // A removed listing leaves the catalogue at once, even if the image has others.
-          const StoredRecord record = StoredRecord::read(store_, id);
-          const bool may_be_publishing =
-              record.has_live_listing() && std::ranges::all_of(record.unsettled_listings(store_), &StoredListing::live);
-          check_later(id, may_be_publishing ? kPublishGrace : kRemovalGrace);
+        if (const std::optional<Duration> grace = grace_if_untidy(store_, id)) {
+          check_later(id, *grace);
         }
       }
       co_await Sleep(runtime_.clock, 1ms);

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -86,6 +88,19 @@ TEST_F(Tidying, LeavesAFinishedPublishAlone) {
   world.run_for(RecordNetwork::kTidyTime);
   EXPECT_EQ(disk_bytes_written(), written);
   EXPECT_EQ(network.node(holders[0]).records_to_tidy(), 0);
+}
+
+TEST_F(Tidying, ASweepQueuesNoRecordThatNeedsNothing) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  for (int removal = 0; removal < 2; ++removal) {
+    ASSERT_TRUE(network.remove(kOurs, id));
+    world.run_for(RecordNetwork::kTidyTime);
+  }
+  ASSERT_FALSE(is_settled(network.node(holders[1]).store(), id)) << "its versions alone look unfinished";
+  network.crash(holders[0]);
+  const auto has_backlog = [&](size_t holder) { return network.node(holder).records_to_tidy() > 0; };
+  EXPECT_FALSE(world.run_until([&] { return std::ranges::any_of(holders | std::views::drop(1), has_backlog); },
+                               RecordNetwork::kTidyTime));
 }
 
 TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
