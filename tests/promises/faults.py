@@ -56,7 +56,7 @@ class Faults:
         ]
         if isinstance(self._network.hosts, Namespaces):
             menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
-            menu += [self.packet_loss, self.congestion]
+            menu += [self.broken_paths, self.packet_loss, self.congestion]
         if self._network.disks:
             menu += [self.power_cut, self.power_cuts_everywhere, self.full_disk, self.stalled_disks]
         return menu
@@ -281,6 +281,17 @@ class Faults:
         few, (_, *many) = self._two_sides()
         with self._cut("partition with a go-between", [(few, many), (many, few)]):
             self._endure_cut(few)
+
+    def broken_paths(self) -> None:
+        """Up to three pairs of machines lose each other, while the rest reach both. Then the same one way only."""
+        for both_ways in (True, False):
+            ends = self._chance.sample(range(self._network.machines), 2 * min(3, self._network.machines // 2))
+            pairs = [([one], [other]) for one, other in zip(ends[::2], ends[1::2], strict=True)]
+            with self._cut("broken paths", pairs + [(other, one) for one, other in pairs if both_ways]):
+                self._observer.expect_service_at_each()
+                time.sleep(LEASE_S * 2)
+                self._observer.expect_writes(self._endpoints(self._peers_of(ends)))
+                self._observer.expect_service_at_each()
 
     def packet_loss(self) -> None:
         percent = self._chance.choice([5, 15, 30])
