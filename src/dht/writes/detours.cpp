@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
+#include <vector>
 
 #include "dht/common_wire.h"
 
@@ -17,6 +19,17 @@ uint32_t milliseconds(Duration span) {
   return static_cast<uint32_t>(std::chrono::floor<std::chrono::milliseconds>(span).count());
 }
 
+std::string relay_of(const Detours::Errand& errand) {
+  wire::Relay relay;
+  *relay.mutable_to() = to_wire(errand.holder);
+  relay.set_method(errand.method.id);
+  relay.set_body(errand.body);
+  relay.set_timeout_ms(milliseconds(errand.options.timeout));
+  relay.set_resend(errand.options.resend);
+  relay.set_expected_hold_ms(milliseconds(errand.options.expected_hold));
+  return relay.SerializeAsString();
+}
+
 }  // namespace
 
 Detours::Detours(Context& context) : context_(context) {
@@ -28,77 +41,69 @@ Detours::Detours(Context& context) : context_(context) {
 }
 
 Task<std::optional<transport::Reply>> Detours::call(Errand errand) {
-  const Incarnation holder = errand.holder.incarnation;
-  const Promise<Outcome> first(context_.clock());
+  const Promise<std::optional<transport::Reply>> first(context_.clock());
   const transport::Rpc::Call direct =
       context_.rpc.start(errand.holder.contact(), errand.method, errand.body, errand.options,
-                         [first](std::optional<transport::Reply> reply) { first.set({std::move(reply), {}}); });
+                         [this, first, holder = errand.holder.incarnation](std::optional<transport::Reply> reply) {
+                           // Either the path is whole, or the detour was no better.
+                           forget(holder);
+                           first.set(std::move(reply));
+                         });
   TaskScope standing_by;
   standing_by.spawn(stand_by(std::move(errand), &direct, first));
-  Outcome outcome = co_await first.future();
-  std::erase_if(known_, [holder](const Detour& detour) { return detour.holder == holder; });
-  if (outcome.go_between) {
-    known_.push_front({holder, *outcome.go_between});
-    known_.resize(std::min(known_.size(), kMaxKnown));
-  }
-  co_return std::move(outcome.reply);
+  co_return co_await first.future();
 }
 
-Task<> Detours::stand_by(Errand errand, const transport::Rpc::Call* direct, Promise<Outcome> outcome) {
+// Runs until it is cancelled, or the time is up.
+Task<> Detours::stand_by(Errand errand, const transport::Rpc::Call* direct,
+                         Promise<std::optional<transport::Reply>> outcome) {
   const Time deadline = context_.now() + errand.options.timeout;
-  const auto known = std::ranges::find(known_, errand.holder.incarnation, &Detour::holder);
-  const bool still_stands = known != known_.end() && std::ranges::count(other_holders(errand), known->go_between) > 0;
-  const PeerInfo go_between = still_stands ? known->go_between : co_await find_go_between(errand, *direct);
-  errand.options.timeout = deadline - context_.now();
-  if (errand.options.timeout > 0s) {
-    if (std::optional<transport::Reply> reply = co_await send_through(go_between, std::move(errand))) {
-      outcome.set({std::move(reply), go_between});
+  const auto on_reply = [outcome, holder = errand.holder.incarnation](std::optional<transport::Reply> reply) {
+    if (reply) {
+      reply->from = holder;
+      outcome.set(std::move(reply));
+    }
+  };
+  std::optional<PeerInfo> taken;
+  transport::Rpc::Call relayed;
+  const auto has_no_way = [&] { return !taken || relayed.goes_unheard(); };
+  Duration wait = errand.options.expected_hold + kSilence;
+  for (size_t tried = 0; context_.now() < deadline;) {
+    const auto known = std::ranges::find(known_, errand.holder.incarnation, &Detour::holder);
+    if (known != known_.end() && known->go_between != taken && has_no_way()) {
+      taken = known->go_between;
+      errand.options.timeout = deadline - context_.now();
+      relayed = context_.rpc.start(taken->contact(), method::kRelay, relay_of(errand), errand.options, on_reply);
+    }
+    co_await Sleep(context_.clock(), std::exchange(wait, kSilence));
+    if (direct->goes_unheard() && has_no_way()) {
+      co_await probe(errand, tried++, *direct);
     }
   }
 }
 
-std::vector<PeerInfo> Detours::other_holders(const Errand& errand) const {
+Task<> Detours::probe(const Errand& errand, size_t turn, const transport::Rpc::Call& direct) {
   std::vector<PeerInfo> others = context_.directory.route(errand.key).value_or(Route{}).holders;
   std::erase_if(others, [&](const PeerInfo& other) { return other == errand.holder || other == context_.self; });
-  return others;
-}
-
-// Looks until it is cancelled.
-Task<PeerInfo> Detours::find_go_between(const Errand& errand, const transport::Rpc::Call& direct) {
-  Duration wait = errand.options.expected_hold + kSilence;
-  for (size_t tried = 0;; wait = kSilence) {
-    co_await Sleep(context_.clock(), wait);
-    const std::vector<PeerInfo> others = other_holders(errand);
-    if (others.empty() || !direct.goes_unheard() || !probes_.take(context_.now())) {
-      continue;
-    }
-    // Any holder answers this at once, and a version that is left unused does no harm.
-    wire::VersionRequest probe;
-    probe.set_key(static_cast<uint64_t>(errand.key));
-    const transport::CallOptions once{.timeout = context_.congestion.timeout(kProbeTimeout), .resend = false};
-    const PeerInfo other = others[tried++ % others.size()];
-    if (co_await send_through(other, {errand.holder, errand.key, method::kVersion, probe.SerializeAsString(), once}) &&
-        direct.goes_unheard()) {
-      probes_.earn(1);
-      co_return other;
-    }
+  if (others.empty() || !probes_.take(context_.now())) {
+    co_return;
+  }
+  // Any holder answers this at once, and a version that is left unused does no harm.
+  wire::VersionRequest request;
+  request.set_key(static_cast<uint64_t>(errand.key));
+  const transport::CallOptions once{.timeout = context_.congestion.timeout(kProbeTimeout), .resend = false};
+  const std::string relay = relay_of({errand.holder, errand.key, method::kVersion, request.SerializeAsString(), once});
+  const PeerInfo other = others[turn % others.size()];
+  if (co_await context_.rpc.call(other.contact(), method::kRelay, relay, once) && direct.goes_unheard()) {
+    probes_.earn(1);
+    forget(errand.holder.incarnation);
+    known_.push_front({errand.holder.incarnation, other});
+    known_.resize(std::min(known_.size(), kMaxKnown));
   }
 }
 
-Task<std::optional<transport::Reply>> Detours::send_through(PeerInfo go_between, Errand errand) {
-  wire::Relay relay;
-  *relay.mutable_to() = to_wire(errand.holder);
-  relay.set_method(errand.method.id);
-  relay.set_body(std::move(errand.body));
-  relay.set_timeout_ms(milliseconds(errand.options.timeout));
-  relay.set_resend(errand.options.resend);
-  relay.set_expected_hold_ms(milliseconds(errand.options.expected_hold));
-  std::optional<transport::Reply> reply =
-      co_await context_.rpc.call(go_between.contact(), method::kRelay, relay.SerializeAsString(), errand.options);
-  if (reply) {
-    reply->from = errand.holder.incarnation;
-  }
-  co_return reply;
+void Detours::forget(Incarnation holder) {
+  std::erase_if(known_, [holder](const Detour& detour) { return detour.holder == holder; });
 }
 
 Task<> Detours::pass_on(wire::Relay relay, std::function<void(std::string)> reply) {

@@ -4,7 +4,6 @@
 #include <deque>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "dht/context.h"
 #include "dht/replication.pb.h"
@@ -40,19 +39,15 @@ class Detours {
     Incarnation holder;
     PeerInfo go_between;
   };
-  struct Outcome {
-    std::optional<transport::Reply> reply;
-    std::optional<PeerInfo> go_between;
-  };
 
-  Task<> stand_by(Errand errand, const transport::Rpc::Call* direct, Promise<Outcome> outcome);
-  std::vector<PeerInfo> other_holders(const Errand& errand) const;
-  Task<PeerInfo> find_go_between(const Errand& errand, const transport::Rpc::Call& direct);
-  Task<std::optional<transport::Reply>> send_through(PeerInfo go_between, Errand errand);
+  Task<> stand_by(Errand errand, const transport::Rpc::Call* direct, Promise<std::optional<transport::Reply>> outcome);
+  // Tries one of the key's other holders as a go-between.
+  Task<> probe(const Errand& errand, size_t turn, const transport::Rpc::Call& direct);
+  void forget(Incarnation holder);
   Task<> pass_on(wire::Relay relay, std::function<void(std::string)> reply);
 
   Context& context_;
-  // Those that brought a holder's last reply, newest first. They are taken at once, beside the direct path.
+  // What probes have found, newest first. Every call to that holder takes it, beside the direct path.
   std::deque<Detour> known_;
   // Silence more often means a dead peer, or that this one is cut off, and then every probe is wasted.
   TokenBucket probes_{4, 64};

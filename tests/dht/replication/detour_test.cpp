@@ -55,6 +55,32 @@ TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {
   network.expect_nothing_lost();
 }
 
+TEST(Detours, ThatOneWriteFindsServeAllThatAreWaiting) {
+  constexpr int kWrites = 128;
+  TestNetwork network(12);
+  TestPeer& client = add_client(network);
+  for (const size_t peer : {1, 5, 9}) {
+    network.world.fabric().partition({client.host.address()}, {network.peers[peer].host.address()});
+  }
+  std::vector<Task<WriteResult>> writes;
+  writes.reserve(kWrites);
+  for (int write = 0; write < kWrites; ++write) {
+    writes.push_back(client.dht().write(spread_over_ring(network, 24), {.deadline = client.host.clock().now() + 5s}));
+  }
+  const std::vector<WriteResult> results = network.world.run(when_all(client.host.clock(), std::move(writes)));
+  EXPECT_EQ(std::ranges::count(results, WriteResult::Status::saved, &WriteResult::status), kWrites);
+}
+
+TEST(Detours, OutliveTheirGoBetween) {
+  TestNetwork network(12);
+  TestPeer& client = add_client(network);
+  const std::vector<TestPeer*> holders = network.holders(Key{});
+  network.world.fabric().partition({client.host.address()}, {holders[0]->host.address()});
+  ASSERT_TRUE(network.put(client, Key{}, "through the second holder"));
+  holders[1]->kill();
+  EXPECT_TRUE(network.put(client, Key{}, "through another", 5s));
+}
+
 TEST(Detours, LetAFirstHolderReachAnotherThatItCannotHear) {
   TestNetwork network(12);
   const std::vector<TestPeer*> holders = network.holders(Key{});
