@@ -12,6 +12,7 @@ constexpr Duration kLongestSample = 1s;
 constexpr int kSamplesToFollow = 2;
 constexpr Duration kDelayHalfLife = 3s;
 constexpr Duration kRoundTripHalfLife = 15s;
+constexpr Duration kSyncHalfLife = 8s;
 // A sync also seems long to a peer that was paused meanwhile.
 constexpr Duration kLongestSync = 10s;
 
@@ -45,7 +46,7 @@ Congestion::Congestion(const Clock& clock)
       recent_delay_(clock, kDelayHalfLife),
       slowest_heartbeat_(clock, kRoundTripHalfLife),
       slowest_exchange_(clock, kRoundTripHalfLife),
-      slowest_sync_(clock, kRoundTripHalfLife) {}
+      slowest_sync_(clock, kSyncHalfLife) {}
 
 void Congestion::observe_round_trip(Duration round_trip) { slowest_exchange_.raise(round_trip); }
 

@@ -137,7 +137,8 @@ void Caller::on_silence(Call& call) {
     return;
   }
   if (!call.request.has_due()) {
-    if (call.in_window) {
+    // Until it has been asked again, a silent peer may only be waiting for its disk.
+    if (call.in_window && call.asked_again) {
       windows_.narrow_for(call.window(), call.id);
     }
     call.patience = std::min(call.patience * 2, call.options.timeout);
@@ -145,6 +146,7 @@ void Caller::on_silence(Call& call) {
       wait(call);
       return;
     }
+    call.asked_again = true;
     if (call.reply.started()) {
       send_receipt(call, kEveryBurst);
     } else {

@@ -43,6 +43,7 @@ class Caller {
     uint16_t bursts_before_hello = 0;
     bool heard = false;
     bool in_window = false;
+    bool asked_again = false;
     Timer timer;
   };
 

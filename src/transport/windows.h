@@ -8,7 +8,7 @@
 namespace mosaic::transport {
 
 // Bounds the bytes of requests that are on their way to each peer, so that a backlog waits here and does not overflow a
-// queue there. A window narrows when its peer is silent, and is forgotten when nothing uses it.
+// queue there. A window narrows when its peer ignores a resend, and is forgotten when nothing uses it.
 class Windows {
  public:
   static constexpr size_t kWidestBytes = size_t{1} << 20;

@@ -106,6 +106,27 @@ TEST_F(Load, WritesThatAHandlerKeepsHoldNoOthersUp) {
   EXPECT_LT(took, 1ms);
 }
 
+// There are too many for the budget of resends, so few are ever known to have arrived.
+TEST_F(Load, AStreamOfWritesThatWaitForASlowDiskIsNotHeldUp) {
+  constexpr Method kKept{.id = 5, .priority = Priority::write};
+  std::vector<Request> kept;
+  server->serve(kKept, [&](Request request) { kept.push_back(std::move(request)); });
+  for (size_t sent = 1; sent <= 200; ++sent) {
+    calls.push_back(client.start(server->self(), kKept, "batch", {.timeout = 6s}, [](const std::optional<Reply>&) {}));
+    world.run_for(20ms);
+    ASSERT_EQ(kept.size(), sent);
+  }
+}
+
+TEST_F(Load, WritesToAPeerThatIgnoresResendsWaitAtTheCaller) {
+  world.fabric().isolate(server_host.address());
+  for (int i = 0; i < 50; ++i) {
+    calls.push_back(client.start(server->self(), kEcho, "batch", {.timeout = 6s}, [](const std::optional<Reply>&) {}));
+    world.run_for(100ms);
+  }
+  EXPECT_LE(client.counters().sent[static_cast<size_t>(Priority::write)].messages, 10);
+}
+
 TEST_F(Load, AbandonedAndExpiredWritesGiveUpTheirTurn) {
   world.fabric().isolate(server_host.address());
   size_t expired = 0;
