@@ -75,14 +75,85 @@ publish's refusal would strike another's entries.
 | `network_scale regions 480`, the first 40 s after the regions move apart | 1.9 s, 55% | 1.9 s, 29% |
 | the same from 80 s on | | 1.9 s, 100% |
 
-So distance alone costs about 2 s. Two other things can make publishes fail, and either may have been at work.
+So distance alone costs about 2 s. Two other things made publishes fail, and either may have been at work. The next two sections follow them up.
+
+## A path that becomes longer
+
+It looked like congestion for a minute, because the quickest round trip ages by only 2 ms a second. Faster ageing would also excuse
+a real queue sooner. But a queue swells and drains, and distance does not. Four round trips within a tenth of each other now count as
+the path's length, up to 300 ms, and one quicker trip takes that back.
+
+`network_scale regions 480` acknowledges 86% in the first 40 s (757 of 882), against 29% without this and 55% before.
+`network_scale crowded 600` still got 321 and 84 publishes a second through.
+
+## A slow disk made publishes fail sooner than before
+
+The 25% against 45% above was real, but our explanation, that the door does not see the disk, was not the cause. We gave 240 real peers
+8 publishes a second for 45 s, with their data in memory and a preloaded library that put all their syncs in one queue.
+
+| acknowledged | 147 syncs a second | 129 |
+| --- | --- | --- |
+| before | 97%, 93% | 58%, 44% |
+| with the window for each destination | 21% | 5% |
+| and only an unanswered resend narrows it | 94%, 92% | 56%, 48% |
+
+The window took a follower's slow sync for silence, and shrank to eight calls. A call leaves it once a resend is answered, but slow
+calls had used up the budget of resends. So each batch waited for the sync of an earlier one.
+
+The cure costs a little where the window helps. With the 24 peers of which one stutters, in two runs each:
+
+| publishes a second | 200 in flight | 1,500 in flight |
+| --- | --- | --- |
+| before | 80, 84 | 41, 40 |
+| any silence narrows | 104, 108 | 47, 45 |
+| only an unanswered resend does | 101, 92 | 35, 42 |
+
+The 600 peers on two cores took 21 s for 1,500 publishes, against 22 s. These runs and those had a fixed vocabulary of 2,349 words.
+
+| what lost | why |
+| --- | --- |
+| refusing publishes while syncs are slow | In a simulation, 189 to 230 of 640 were acknowledged instead of 343. Every publish reaches most teams, so fewer publishes hardly save a sync. |
+| gathering for up to 4 s while syncs are slow | In that simulation it gave 544 to 624. Real peers fell from 94% to 63%, and we do not know why. |
+| counting the sender's own sync time as part of the expected wait | It halved the resends, but left 63% acknowledged in a run where no window gave 100%. |
+
+The simulation showed no difference between the two versions, so it was not kept. Our first real runs, in which words went on
+splitting, varied so much that they seemed to clear the window.
+
+## Three copies while the disk stalls
+
+One run of the promise check on 104 peers failed `copies_are_restored`: audits counted 3 copies for about 80 s while the machine's
+disk stalled. Its record is lost, so we cannot be sure that what we reproduced is what happened.
+
+Syncs of 1 to 6 s alone did not do it. Blocking a share of the calls to `write` as well did, because a peer appends to its files on its
+own thread. We found three causes.
+
+| cause | now |
+| --- | --- |
+| An audit was content with three answers, and gave the fourth holder 1.5 s. Among hundreds of words, some holder was always stalled. No epoch had changed in that run. | It waits until that holder has been silent for 5 s. |
+| A vote gave up after 3 s, and a proposer was left undisturbed for 0.6 s. With slower syncs no epoch was ever decided, so a lost copy was never replaced. | Both waits grow by twice the peer's slowest recent sync. |
+| A peer that is stuck in `write` for over 3 s is replaced, as any silent one is. | Unchanged. Its ranges then do have three copies for a while. |
+
+| 112 simulated peers, one killed, two seeds: seconds with under 4 readable copies in the next 240, summed over ranges | before | after |
+| --- | --- | --- |
+| syncs of 1 to 2 ms | 82, 95 | 82, 95 |
+| 1 to 6 s | 1,258, 816 | 314, 289 |
+| 3 to 5 s | 2,160, 2,160: never repaired | 291, 335 |
+
+With a twentieth of the writes and all syncs blocked for 1 to 3 s throughout its final sweep, the check had 259 wrong counts in 1,333, and then
+10 in 6,714, in a run where one stuck peer was replaced. **It still fails under such a stall**, and with stalls of up to 6 s four peers were replaced.
+Neither lost an image or gave a wrong search.
+
+We also looked for four copies on three machines after a restart of all peers. In 42 simulated restarts of 12 to 104 peers, at once
+or spread over up to a minute, no range had that afterwards. Nor did any audit show it in nine real runs on 104 peers with such restarts.
+In a tenth, 12 audits did for some seconds during the stall above.
 
 ## What is left
 
-- **The door does not see a slow disk.** In the second row 460 threads waited in syncs, while heartbeats and lookups were quick.
-  Publishes ran to their deadlines and 2 were refused.
-- **A path that suddenly becomes longer looks like congestion** for about a minute, and publishes are refused meanwhile. That is now
-  worse, because a peer's heartbeat to itself no longer waters the measure down.
+- **A peer's thread waits for the disk** when it appends, creates or removes a file, and so a stall of seconds looks like a death.
+- A voter renews no leases between accepting an epoch and learning of it. With syncs of 3 to 5 s, one death left ranges unreadable for 28 and 58 s
+  in all. Before, they stayed readable because nothing was decided. Moves for balance do not wait for such disks either.
+- A peer that is paused in the middle of a sync takes that for a slow disk, and is up to 20 s more patient in votes. That halves every 8 s.
+- Publishes on a disk that is too slow run to their deadlines instead of being refused at once.
 - In the simulator, 128 publishes in flight on each machine get 84 a second through where 32 get 322. The signal lags by a second or
   two, so the door swings between open and shut. It recovers at once, and no epoch is decided. While the machines stall for
   seconds, 32 get only 8 a second through.
