@@ -144,7 +144,7 @@ With a twentieth of the writes and all syncs blocked for 1 to 3 s throughout its
 Neither lost an image or gave a wrong search.
 
 We also looked for four copies on three machines after a restart of all peers. In 42 simulated restarts of 12 to 104 peers, at once
-or spread over up to a minute, no range had that afterwards. Nor did any audit show it in nine real runs on 104 peers with such restarts.
+or spread over up to a minute, no range had that afterwards. Nor did any audit show it in nine real runs on 104 peers that each had such a restart.
 In a tenth, 12 audits did for some seconds during the stall above.
 
 ## What is left
@@ -154,6 +154,11 @@ In a tenth, 12 audits did for some seconds during the stall above.
   in all. Before, they stayed readable because nothing was decided. Moves for balance do not wait for such disks either.
 - A peer that is paused in the middle of a sync takes that for a slow disk, and is up to 20 s more patient in votes. That halves every 8 s.
 - Publishes on a disk that is too slow run to their deadlines instead of being refused at once.
-- In the simulator, 128 publishes in flight on each machine get 84 a second through where 32 get 322. The signal lags by a second or
+- **The probes for broken paths cost about a third of the goodput in a deep overload.** With 128 publishes in flight on each machine for 20 s,
+  480, 540 and 600 simulated peers acknowledged 2,171, 2,373 and 1,577, and without probes 3,793, 3,287 and 2,450. At 32 in flight nothing changed.
+  Sending none under congestion gave 2,414, 2,692 and 2,119. We left that out, since a broken path would then fail writes under any mild congestion.
+  The real peers did as before: 92% and 48% on the slow disk, and 97 and 36 a second with the stuttering peer. In one more run of the
+  latter with 1,500 in flight, on starved cores, neither this version nor `9b3c8a0` finished in 100 s. The 600 peers took 31 s, at the lowest priority.
+- Without those probes, in the simulator, 128 publishes in flight on each machine get 84 a second through where 32 get 322. The signal lags by a second or
   two, so the door swings between open and shut. It recovers at once, and no epoch is decided. While the machines stall for
   seconds, 32 get only 8 a second through.
