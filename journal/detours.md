@@ -34,14 +34,21 @@ from the very run that was named.
 | detours from the writer alone | 5 | `busy` after 10 s | all `busy` |
 | and from the first holder to the others | 3 | 1.7, 2.6, 2.7 s | 0.14 s |
 
+On 3, 5 and 12 real peers, the [promise check](promise-check.md) cuts up to three pairs of machines apart. Before detours, some peer saved
+nothing for its whole wait of 120 s, at each size. With them every promise was kept.
+
 ## What went wrong
 
 - We first thought only of the writer. The first row showed that the teams which span both machines were stuck for everyone.
 - A peer that was wholly cut off probed for each of its writes, and failed the test that bounds such floods. Probes now have a budget of 64,
   and four a second, and one that succeeds is refunded.
+- A review found two gaps on 12 simulated peers. Each call had to find its own detour, so of 128 wide writes at once past three broken
+  paths, only 37 to 56 were saved in 10 s. And a go-between's death cost a write 8.3 s. All calls to a holder now share what any probe
+  finds, and a silent go-between is replaced: all 128 took 1.5 s, and that write 2.9 s.
 - Four tests silenced a holder by losing one link or one method, and their writes now succeeded. They block the detours too, and assert what they did before.
 
 ## What is left
 
 - A writer meets most peers only once, so in a large network it pays for finding a detour nearly every time. Detours could be remembered by machine.
+- In a deep simulated overload, probes cost [about a third](slow-or-dead.md) of the publishes that get through.
 - A path that loses most datagrams, but not all, is not avoided.

@@ -22,3 +22,19 @@ lowered the rates because that load needs over two cores, and the benchmark shou
 
 The demo at this commit found 17 of the 19 wallpapers from their edited copies. The other two are drawings, flat stripes
 and a smooth gradient, whose copies match nothing. The demo now leaves them out.
+
+## Against 0.2.0
+
+`make bench`, quiet: 16 peers and 2,000 images, with 100 searches, 20 publishes and 2 removals a second. The two commits
+ran in turn, three times each, and every answer was complete and right. The CPU figures include the peers' idle cost.
+
+| | `56abf27` | `7cf1ecf` | ratio of the medians |
+| --- | --- | --- | --- |
+| search p99 in ms | 3.60, 4.19, 4.01 | 3.44, 3.41, 3.16 | 0.85 |
+| search p50 in ms | 1.94, 2.03, 2.03 | 1.80, 1.78, 1.60 | 0.88 |
+| CPU a search in ms | 9.2, 9.2, 11.3 | 5.1, 4.9, 5.2 | 0.55 |
+| datagrams a search | 215, 204, 312 | 70, 52, 60 | 0.28 |
+| publish p99 in ms | 230, 207, 223 | 259, 240, 235 | **1.08, worse** |
+| CPU a publish in ms | 18.3, 18.6, 19.5 | 14.9, 14.5, 15.9 | 0.80 |
+| hard recall@1 | 0.922, 0.909, 0.934 | 0.929, 0.931, 0.938 | 1.01 |
+| loading the 2,000 images, in s | 2.9, 3.2, 3.1 | 5.3, 5.2, 5.1 | **1.68, worse** |
