@@ -119,6 +119,62 @@ the first holder then looks for a better place with pauses that double up to a m
 | The check of every posting excuses injected damage that it is the first to read | Narrow: once for a holder and word, which must stop answering, and the whole check is repeated |
 | The tests of pruning | Rewritten for a real vocabulary, with more assertions. The budget's growth, 80 to 50, follows the manual |
 
+## The third check
+
+A third author, again a model that read no source, checked the changes since 0.2.0 and added:
+
+| what | why | shown to fail by |
+| --- | --- | --- |
+| A loop device for each machine, which loses power, fills up and stalls | Syncs were checked only on borrowed machines, on 20 peers, and full or stalled disks never | peers run under `eatmydata`, which never became ready after the cuts; tests that each fault of a disk is real |
+| Broken paths between up to three pairs of machines | During a cut, `busy` had always been allowed | 8d331b8, where on 3, 5 and 12 peers a wait of 120 s for every peer to serve ran out. [Detours](detours.md) pass |
+| Searches by id and with `k=1` | Promises 2 and 3 cover them, and the load had none | made-up records |
+| Judging a record from separate machines against the times of its faults | One strike over the whole load had excused every audit and dropped connection in it | a made-up record |
+
+Every long run follows. "Disks" is `--disks` in memory; the others ran on the machine's one disk. Other jobs shared its 32 cores.
+
+| commit | seed | | 3 peers | 5 | 12 | 32 | 104 | requests |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a144639 | 21 | | ? | ? | ? | ? | **A** | record lost |
+| 14032ef | 21 | | kept | kept | kept | **B** | kept | 439,597 |
+| a587478 | 22 | disks | kept | kept | kept | kept | kept | 486,497 |
+| 8d331b8 | 23 | | kept | kept | kept | kept | kept | 422,562 |
+| e9c8b9f | 24 | disks | kept | kept | kept | **C** | **C** | 742,123 |
+| d5ec529 | 25 | | kept | kept | kept | kept | kept | 443,128 |
+| 7464209 | 26 | disks | kept | **D** | **D** | **D**, **E** | kept | 1,042,025 |
+| c9b27ac | 27 | | kept | kept | kept | kept | kept | 431,916 |
+| c9b27ac | 28 | disks | kept | kept | kept | kept | **F** | 558,234 |
+
+No run lost an image or gave a wrong answer. 7464209 and c9b27ac have the same source.
+
+| | what failed | what we know |
+| --- | --- | --- |
+| A | `copies_are_restored`: audits counted 3 copies for about 80 s while the shared disk stalled | The passing rerun does not close it. Stalled writes reproduced the symptom, and [two of three causes](slow-or-dead.md#three-copies-while-the-disk-stalls) were fixed. Without the record, we cannot say that they were this run's |
+| B | Two publishes, sent 0.4 s into `congestion`, had no answer in 40 s | Very likely the check's own throttle: see the last of its mistakes |
+| C | A wait for all peers to serve ran out, once in each network, after two peers were killed and three paused | Other jobs held the load average at 210 to 247 through both waits. Peers refused as overloaded, in the network of 5 too. Around those waits, even the worst of them answered 30% of its searches in full |
+| D | "Every image is read back" | At a load average of 150 to 250, the first pass alone took 287 to 431 s. So the 7 to 215 requests that were `busy` in it were never repeated |
+| E | `copies_are_restored`: in that pass, 2 of 17,053 audits counted 3 copies | Both came at one moment and took 7.5 s, and other audits of those images counted 4 just before and after. That fits a holder that was starved for over 5 s, which the manual allows. We did not trace it |
+| F | "Every peer lists exactly the live peers", at rest, 40 s after power cuts everywhere | **Open, and in the system.** The load average was 17 to 37. Peers counted 104 before the cuts, up to 108 after them, 105 when the wait ended, and 104 when next asked, 320 s after the last cut. Earlier in that run a plain kill of all did the same, and the next such wait took 98 s; one took 105 s with seed 25. It looks as if departed peers are listed again after a restart of all, until each is found dead anew. The record has the counts, but not the lists |
+
+The check's limits were not changed for C to F. Running the other jobs under `nice` had not helped: with
+`sched_autogroup_enabled`, each session gets an equal share, and the 156 peers had about two cores. The runs of c9b27ac had a larger share.
+
+### On separate machines
+
+c9b27ac ran on 10 virtual machines of one core, with an MTU of 1,500, in two regions 10 ms apart. An eleventh recorded.
+In 510 s of load came a power loss at one machine and three at all, the last two 12 s apart; a pause of one for 10 s and of
+all for 6 s; a split between the regions for 38 s; a one-way partition for 15 s; an old disk; an empty disk; and a machine
+destroyed, whose replacement started 65 s later. Each record was also judged against the times of the faults.
+
+| peers | seed | requests | result |
+| --- | --- | --- | --- |
+| 20 | 31 | 107,767 | every promise kept |
+| 100 | 32 | 93,353 | **failed as in D**: the read-back's one pass took 210 s, so 2 `busy` audits of 20,637 were never repeated. Seven other audits of each of those images counted 4 copies, as did every other that found an image. The other 16 checks were kept |
+
+The wait of 120 s includes the first pass, so a slow pass leaves no time to repeat a request. That is a flaw of the check.
+Starting the wait after that pass would mend it, but would also lengthen a limit just after a run had failed it, so we left it.
+
+A rehearsal of that plan at a587478, with 100 peers in namespaces on one machine, kept every promise.
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each
@@ -134,3 +190,6 @@ the first holder then looks for a better place with pauses that double up to a m
 - Newcomers took the two publishers' keys in turn. On 3 peers with seed 3, both peers with the second key went, so
   nobody removed its listings, and "no peer stores a posting" failed with 47 images left. By the record, 34 to 69 images
   were still listed, all under that key. A newcomer now takes the key of the peer that it replaces. No check changed.
+- `congestion` also throttled the peers' answers to clients. Linux ends a connection that finds its own queue full for
+  some seconds, and does not tell the client. Behind that throttle a plain Python server lost 15 of 600 answers, and the
+  kernel counted 15 such endings. Now only datagrams are throttled, and it lost none of 600. The failed run had not kept that counter.
