@@ -110,6 +110,25 @@ the seven pass, though later changes may have shifted their timing. With that fi
 Of 120 seeds with 100 peers, 1200100 and 1200103 then got incomplete answers from a settled network: a peer had kept its
 [congestion](overload-collapse.md) after losing its ranges. All 120 pass at `2dd65aa`.
 
+## After gossip, flow control and detours changed
+
+| build | seeds | failed | with 100 peers | failed |
+| --- | --- | --- | --- | --- |
+| `14032ef` | 40,207 | none | 200 | none |
+| `8d331b8` | 46,979 | none | 300 | 2200363 |
+| `be61b7e`, with detours | 13,897 | none | 282 | none |
+| `7464209` | 18,395 | none | 183 | none |
+
+In 2200363 a peer still had records to tidy five minutes after the storm. We guessed at the torn listing of 751953, since two disks had
+been full. The records were in fact finished. The janitor's quick test compares versions alone, and never passes some records, such as one
+that was removed twice. So each sweep queued them again, and a peer sweeps after each range that it receives. In this seed the ranges were
+still spreading from a few teams to the others. With more such records than the queue's 16,384, a peer would have swept for ever, by our reading of the code.
+A sweep now reads the record before it queues it. The seed passes on its own build with that change. It takes another
+course on later builds, so `janitor_test.cpp` has the case instead.
+
+All 80 mutations were noticed at `7464209`. `old-fill-counts` hangs a scenario, which the script used to print like any failure.
+The script stops there. Run separately at `14032ef`, `Crashes.DamageIsRepairedAndNeverServed` failed on it too.
+
 ## Do the faults happen?
 
 A storm skips a fault that would pass its budget, so a kind might never strike in a small network. Each campaign now prints
@@ -148,6 +167,8 @@ ranges move between teams only from 96 peers on: that code needs `--peers 100`, 
   alone had the listing and nobody finished the publish. Holders now compare again when it returns, and the janitor sweeps
   after a repair.
 - **A collapse under load** on 540 real peers. Work takes no simulated time in these runs, so they cannot overload.
+- **One broken pair of peers** kept a range's writes `busy` for as long as it lasted, and [syncs of over 3 s](slow-or-dead.md) let no epoch
+  be decided. Storms heal before progress is required, and their syncs take at most 2 s. Each has a test of its own now.
 
 ## Mutations: whole networks are poor at single rules
 
