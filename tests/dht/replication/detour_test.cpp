@@ -7,19 +7,9 @@
 namespace mosaic::dht::testing {
 namespace {
 
-Batch spread_over_ring(TestNetwork& network, int entries) {
-  Batch batch;
-  for (int i = 0; i < entries; ++i) {
-    batch.add({Key{network.world.random()()}, "v", Version{1}, "posting"});
-  }
-  return batch;
-}
-
 // It has no seat, so the broken path changes no epoch.
-TestPeer& add_client(TestNetwork& network) {
-  const Options options{.contacts = {network.peers[0].host.address()}, .client_only = true};
-  TestPeer& client = network.peers.emplace_back(network.world.add_host(), options, MemoryStore::Contents(), nullptr);
-  client.start();
+TestPeer& add_ready_client(TestNetwork& network) {
+  TestPeer& client = network.add_client();
   network.settle();
   return client;
 }
@@ -34,7 +24,7 @@ TEST(Detours, AWideWriteIsSavedThoughTwoMachinesCannotReachEachOther) {
   }
   network.world.fabric().partition(machines[0], machines[5]);
   TestPeer& writer = network.peers[0];
-  const Batch batch = spread_over_ring(network, 600);
+  const Batch batch = network.spread_over_ring(600);
   ASSERT_EQ(network.world.run(writer.dht().write(batch, {.deadline = writer.host.clock().now() + 5s})).status,
             WriteResult::Status::saved);
   for (const Entry& entry : batch) {
@@ -44,7 +34,7 @@ TEST(Detours, AWideWriteIsSavedThoughTwoMachinesCannotReachEachOther) {
 
 TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {
   TestNetwork network(12);
-  TestPeer& client = add_client(network);
+  TestPeer& client = add_ready_client(network);
   const std::vector<TestPeer*> holders = network.holders(Key{});
   network.world.fabric().block(holders[0]->host.address(), client.host.address());
   network.world.fabric().block(client.host.address(), holders[1]->host.address());
@@ -58,14 +48,14 @@ TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {
 TEST(Detours, ThatOneWriteFindsServeAllThatAreWaiting) {
   constexpr int kWrites = 128;
   TestNetwork network(12);
-  TestPeer& client = add_client(network);
+  TestPeer& client = add_ready_client(network);
   for (const size_t peer : {1, 5, 9}) {
     network.world.fabric().partition({client.host.address()}, {network.peers[peer].host.address()});
   }
   std::vector<Task<WriteResult>> writes;
   writes.reserve(kWrites);
   for (int write = 0; write < kWrites; ++write) {
-    writes.push_back(client.dht().write(spread_over_ring(network, 24), {.deadline = client.host.clock().now() + 5s}));
+    writes.push_back(client.dht().write(network.spread_over_ring(24), {.deadline = client.host.clock().now() + 5s}));
   }
   const std::vector<WriteResult> results = network.world.run(when_all(client.host.clock(), std::move(writes)));
   EXPECT_EQ(std::ranges::count(results, WriteResult::Status::saved, &WriteResult::status), kWrites);
@@ -73,7 +63,7 @@ TEST(Detours, ThatOneWriteFindsServeAllThatAreWaiting) {
 
 TEST(Detours, OutliveTheirGoBetween) {
   TestNetwork network(12);
-  TestPeer& client = add_client(network);
+  TestPeer& client = add_ready_client(network);
   const std::vector<TestPeer*> holders = network.holders(Key{});
   network.world.fabric().partition({client.host.address()}, {holders[0]->host.address()});
   ASSERT_TRUE(network.put(client, Key{}, "through the second holder"));
@@ -115,7 +105,7 @@ TEST(Detours, BringOnlyTheNamedRunsRepliesToWrites) {
 TEST(Detours, CarryNoWriteToAHolderThatIsDeadOrHasASlowDisk) {
   for (const bool dead : {false, true}) {
     TestNetwork network(12);
-    TestPeer& client = add_client(network);
+    TestPeer& client = add_ready_client(network);
     TestPeer& first = *network.holders(Key{}).front();
     if (dead) {
       first.kill();
@@ -134,7 +124,7 @@ TEST(Detours, CarryNoWriteToAHolderThatIsDeadOrHasASlowDisk) {
 
 TEST(Detours, EndWhenThePathIsMended) {
   TestNetwork network(12);
-  TestPeer& client = add_client(network);
+  TestPeer& client = add_ready_client(network);
   network.world.fabric().partition({client.host.address()}, {network.holders(Key{}).front()->host.address()});
   ASSERT_TRUE(network.put(client, Key{}, "round"));
   network.world.fabric().heal();

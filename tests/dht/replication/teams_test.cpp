@@ -131,10 +131,7 @@ TEST(Teams, AWideWriteIsSavedWithinFiveSecondsOfTwoMachinesBeingLost) {
       network.peers[i].kill();
     }
   }
-  Batch batch;
-  for (int i = 0; i < 600; ++i) {
-    batch.add({Key{network.world.random()()}, "v", Version{1}, "posting"});
-  }
+  const Batch batch = network.spread_over_ring(600);
   TestPeer& through = network.peers[0];
   EXPECT_EQ(network.world.run(through.dht().write(batch, {.deadline = through.host.clock().now() + 5s})).status,
             WriteResult::Status::saved);
@@ -279,9 +276,7 @@ TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
 
 TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
   TestNetwork network(kPeers, kMachines);
-  const Options options{.contacts = {network.peers[0].host.address()}, .client_only = true};
-  TestPeer& client = network.peers.emplace_back(network.world.add_host(), options, MemoryStore::Contents(), nullptr);
-  client.start();
+  TestPeer& client = network.add_client();
   network.world.run_for(20s);
   EXPECT_TRUE(client.dht().reads().admit());
   network.world.fabric().set_all_links({.delay = 400ms});

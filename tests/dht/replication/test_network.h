@@ -83,6 +83,13 @@ class TestNetwork {
     return peer;
   }
 
+  TestPeer& add_client() {
+    const Options options{.contacts = {peers[0].host.address()}, .client_only = true};
+    TestPeer& client = peers.emplace_back(world.add_host(), options, MemoryStore::Contents(), nullptr);
+    client.start();
+    return client;
+  }
+
   std::vector<TestPeer*> live() {
     std::vector<TestPeer*> found;
     for (TestPeer& peer : peers) {
@@ -128,6 +135,14 @@ class TestNetwork {
       saved[key] = value;
     }
     return result.status == WriteResult::Status::saved;
+  }
+
+  Batch spread_over_ring(int entries) {
+    Batch batch;
+    for (int i = 0; i < entries; ++i) {
+      batch.add({Key{world.random()()}, "v", Version{1}, "posting"});
+    }
+    return batch;
   }
 
   void put_many(size_t count, size_t value_bytes = 8) {

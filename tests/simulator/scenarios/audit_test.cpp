@@ -13,14 +13,18 @@ search::Outcome<index::Audit> audit(Simulation& simulation, Peer& via, const Ima
   return simulation.world.run(via.node->audit(image.picture.id, via.host.clock().now() + 10s));
 }
 
+Peer& stranger_to(Simulation& simulation, const std::vector<Peer*>& holders) {
+  const std::vector<Peer*> peers = simulation.cluster.running();
+  return **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
+}
+
 TEST(Audit, IsBusyWhileItCannotHearEnoughHoldersToCountTheCopies) {
   Simulation simulation(1, {.peers = 8});
   simulation.require_settling();
   Image& image = simulation.users.new_image();
   ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
   const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kFirstWord);
-  const std::vector<Peer*> peers = simulation.cluster.running();
-  Peer& asker = **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
+  Peer& asker = stranger_to(simulation, holders);
 
   // The others still hear these two, so they stay holders.
   simulation.world.fabric().block(holders[2]->host.address(), asker.host.address());
@@ -42,8 +46,7 @@ TEST(Audit, WaitsForAFourthHolderThatIsSilentForAMomentButNotForGood) {
   Image& image = simulation.users.new_image();
   ASSERT_EQ(simulation.world.run(simulation.users.publish(simulation.cluster.peer(0), image)), Answer::complete);
   const std::vector<Peer*> holders = simulation.cluster.holders_of(index::kFirstWord);
-  const std::vector<Peer*> peers = simulation.cluster.running();
-  Peer& asker = **std::ranges::find_if(peers, [&](Peer* peer) { return std::ranges::count(holders, peer) == 0; });
+  Peer& asker = stranger_to(simulation, holders);
 
   simulation.world.fabric().block(holders[3]->host.address(), asker.host.address());
   const auto for_good = audit(simulation, asker, image);
