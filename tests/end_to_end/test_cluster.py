@@ -157,6 +157,16 @@ def test_mistakes_are_named_and_leave_no_cluster(tmp_path, arguments, message):
     assert not (tmp_path / "cluster.json").exists()
 
 
+def test_a_passphrase_is_refused_and_not_cut_to_its_first_word(tmp_path):
+    (tmp_path / "hosts").write_text(f"127.0.0.1:{free_ports(6)}\n")
+    (tmp_path / "phrase").write_text("incomprehensibilities are many\n")
+    files = ("--hosts", tmp_path / "hosts", "--secret-file", tmp_path / "phrase")
+    done = mosaic("cluster", "up", "--dir", tmp_path / "machine", "--peers", 3, *files, check=False)
+    mosaic("cluster", "down", "--dir", tmp_path / "machine", check=False)
+    assert done.returncode == 1
+    assert "phrase must hold one word" in done.stderr
+
+
 def test_a_taken_port_is_named(tmp_path):
     base = free_ports(6)
     with socket.create_server(("127.0.0.1", base + 3)):

@@ -144,6 +144,26 @@ def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator,
     assert "max-dsik" in refusal("peer", "--config", config)
 
 
+def test_a_token_is_one_word_and_is_never_cut(operator, tmp_path):
+    operator.init("a")
+    token = tmp_path / "mosaic/token"
+    token.parent.mkdir(exist_ok=True)
+    for text in ["open sesame\n", "open\nsesame\n"]:
+        token.write_text(text)
+        assert "must hold one word" in refusal("peer", *operator.place("a"))
+    token.write_bytes(b" open-sesame \r\n\n")
+    assert operator.start("a").request("POST", "/v1/invite").status == 200
+
+
+def test_a_damaged_membership_is_written_again_from_an_invite(operator, tmp_path):
+    invite = operator.init("a")
+    file = tmp_path / "a/membership.json"
+    file.write_text(file.read_text().replace(",", " ", 1))
+    assert "is damaged" in refusal("peer", *operator.place("a"))
+    operator.start("a", "--join", invite)
+    assert json.loads(file.read_text())["format"] == 1
+
+
 def test_status_explains_an_address_that_others_cannot_reach(operator):
     invite, peers = operator.found()
     with socket.socket(type=socket.SOCK_DGRAM) as silent:

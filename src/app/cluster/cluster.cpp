@@ -198,9 +198,8 @@ size_t Cluster::place_among_hosts(const ClusterOptions& options) {
   }
   const std::string secret = read_secret(options.secret_file).value_or("");
   if (secret.size() < kShortestSecret) {
-    throw std::runtime_error(
-        fmt::format("{} must begin with a secret of at least {} characters and no spaces, the same on every machine",
-                    options.secret_file.string(), kShortestSecret));
+    throw std::runtime_error(fmt::format("{} must hold a secret of at least {} characters, the same on every machine",
+                                         options.secret_file.string(), kShortestSecret));
   }
   write_secret(folder_ / kSecretFile, secret);
 

@@ -32,7 +32,7 @@ std::string publisher_of(const search::PublisherSeed& seed) {
 void copy_key(const fs::path& from, const fs::path& to, bool force) {
   const search::PublisherSeed seed = read_key(from);
   const std::string line = search::to_hex(bytes_of(seed));
-  if (!force && read_secret(to).value_or(line) != line) {
+  if (!force && read_trimmed(to).value_or(line) != line) {
     throw std::runtime_error(fmt::format(
         "{} holds something else. Listings can only be removed with the key that published them, so keep a copy, and "
         "then use --force",

@@ -28,7 +28,7 @@ Membership from_json(const nlohmann::json& saved) {
 
 std::optional<Membership> Membership::load(const std::filesystem::path& data) {
   const std::filesystem::path file = data / kFileName;
-  const std::optional<std::string> line = read_secret(file);
+  const std::optional<std::string> line = read_trimmed(file);
   if (!line) {
     return std::nullopt;
   }

@@ -89,7 +89,7 @@ Address choose_http_address(const PeerSettings& settings, Address listen) {
 
 // Hashed, since systemd asks programs not to reveal the machine's id.
 std::string this_machine() {
-  const std::string id = read_secret("/etc/machine-id").value_or("");
+  const std::string id = read_trimmed("/etc/machine-id").value_or("");
   return fmt::format("{:016x}", hash64("mosaic machine " + (id.empty() ? boost::asio::ip::host_name() : id)));
 }
 

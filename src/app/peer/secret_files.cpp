@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 #include <system_error>
 
 #include "runtime/real/folders.h"
@@ -16,6 +17,8 @@ namespace mosaic::app {
 namespace fs = std::filesystem;
 
 namespace {
+
+constexpr std::string_view kWhiteSpace = " \t\n\v\f\r";
 
 [[noreturn]] void fail(int error, std::string_view action, const fs::path& file) {
   throw std::system_error(error, std::generic_category(), "cannot " + std::string(action) + " " + file.string());
@@ -45,7 +48,7 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
 
 }  // namespace
 
-std::optional<std::string> read_secret(const fs::path& file) {
+std::optional<std::string> read_trimmed(const fs::path& file) {
   if (!fs::exists(file)) {
     return std::nullopt;
   }
@@ -53,9 +56,21 @@ std::optional<std::string> read_secret(const fs::path& file) {
   if (!stream) {
     fail(errno, "read", file);
   }
-  std::string line;
-  stream >> line;
-  return line;
+  std::ostringstream contents;
+  contents << (stream >> std::ws).rdbuf();
+  std::string text = std::move(contents).str();
+  text.erase(text.find_last_not_of(kWhiteSpace) + 1);
+  return text;
+}
+
+std::optional<std::string> read_secret(const fs::path& file) {
+  std::optional<std::string> secret = read_trimmed(file);
+  if (secret && secret->find_first_of(kWhiteSpace) != std::string::npos) {
+    throw std::runtime_error(file.string() +
+                             " must hold one word, with no spaces or further lines. If it is already in use, keep only "
+                             "its first word: Mosaic 0.3.0 and earlier ignored the rest");
+  }
+  return secret;
 }
 
 void write_secret(const fs::path& file, std::string_view line) {

@@ -14,7 +14,10 @@ namespace mosaic::app {
 inline std::filesystem::path default_token_file() { return user_config_folder() / "token"; }
 inline std::filesystem::path default_publisher_key_file() { return user_config_folder() / "publisher.key"; }
 
-// The line, which has no spaces within it. Nothing if there is no such file.
+// The whole file, less the white space at its ends. Nothing if there is no such file.
+std::optional<std::string> read_trimmed(const std::filesystem::path& file);
+// The same, but it refuses white space within. Versions up to 0.3.0 took the first word, so taking all of them would
+// quietly give such a file another meaning.
 std::optional<std::string> read_secret(const std::filesystem::path& file);
 // Durable on return, and atomic. Makes missing folders.
 void write_secret(const std::filesystem::path& file, std::string_view line);
