@@ -68,6 +68,24 @@ tombstone for an unlisted peer is ignored. A peer that still lists the dead one 
 when it fetches that leaf. The price: a peer that was away for longer than the expiry brings dead entries back, until somebody
 picks one as a partner and reports it.
 
+## Departed peers after a restart of all
+
+The [promise check](promise-check.md) found up to 108 peers counted among 104, for minutes after all had restarted. A peer keeps the
+last configuration of every range that it has left, for good, and at each start it put those routes into its empty directory. Their
+holders were then listed as live and spread by gossip, though some had departed long before. No range had them as members any more, so only
+a random probe could find them dead: one for each peer in 52 s at that size, and in 300 s at full size. A single restart would do the
+same once the tombstones had expired. In the simulator, 131 peers counted 132 within 10 s.
+
+| option | |
+| --- | --- |
+| keep the tombstones on disk | Not built. They expire and the configurations do not, and an old folder lacks them. |
+| probe every peer that is only mentioned | Not built. After a restart that is all of them, and the count is wrong until the probe fails. |
+| publish only routes that name this peer | Not built. An old folder has such routes too. |
+| **count and spread only a peer's own word** | Chosen. It sends nothing new. |
+
+A mention still gives an address, for routes and for the probes that join islands. Peers of 0.3.0 go on spreading theirs, and counting them.
+Two tests and a benchmark had listed peers that run no gossip by naming them in a route. They now supply those peers' own word.
+
 ## What went wrong
 
 Eight newcomers that were each other's contacts formed islands, and 7 of 40 foundings waited 8 s for a random probe to hit

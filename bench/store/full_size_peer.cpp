@@ -64,6 +64,7 @@ class FullTables {
     for (dht::PeerInfo& peer : absent) {
       peer = {dht::PeerId{random()}, transport::Incarnation{random()}, network_.world().new_address()};
       routes_.heard_from(peer.contact());
+      dht::testing::introduce(peer, network_[0].directory);
     }
     for (const dht::PeerInfo& peer : std::span(absent).first(transport::Sessions::kMaxSessions)) {
       sessions_.next_to(peer.incarnation);

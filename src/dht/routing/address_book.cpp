@@ -122,12 +122,12 @@ std::optional<transport::Contact> AddressBook::long_shot() {
   if (!remembered_.empty()) {
     pool.push_back(any_of(remembered_));
   }
-  const std::optional<PeerInfo> gone = peers_.sample_gone();
-  if (gone && gone->address != peers_.self().address) {
-    pool.push_back(gone->address);
+  const std::optional<PeerInfo> missing = peers_.sample_missing();
+  if (missing && missing->address != peers_.self().address) {
+    pool.push_back(missing->address);
   }
   peers_.rows().ascend({}, [&](const PeerRow& row) {
-    if (!row.gone()) {
+    if (row.alive()) {
       std::erase(pool, row.info.address);
     }
     return !pool.empty();
@@ -135,9 +135,9 @@ std::optional<transport::Contact> AddressBook::long_shot() {
   if (pool.empty()) {
     return std::nullopt;
   }
-  // Most turns go to a gone peer, since that is how a partition shows.
-  const bool gone_turn = gone && pool.back() == gone->address && runtime_.random.below(4) != 0;
-  return gone_turn ? gone->contact() : transport::Contact{any_of(pool)};
+  // Most turns go to a missing peer, since that is how a partition shows.
+  const bool its_turn = missing && pool.back() == missing->address && runtime_.random.below(4) != 0;
+  return its_turn ? missing->contact() : transport::Contact{any_of(pool)};
 }
 
 void AddressBook::unreachable(transport::Contact contact) {

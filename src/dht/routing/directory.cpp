@@ -125,7 +125,7 @@ std::vector<PeerInfo> Directory::random_peers(size_t count) const { return peers
 std::vector<Directory::ListedPeer> Directory::list_peers(PeerId from, size_t count) const {
   std::vector<ListedPeer> listed;
   peers().rows().ascend({static_cast<uint64_t>(from), 0}, [&](const PeerRow& row) {
-    if (listed.size() < count) {
+    if (listed.size() < count && (row.alive() || row.gone())) {
       listed.push_back({row.info, row.gone()});
     }
     return listed.size() < count;

@@ -59,7 +59,7 @@ class Directory {
   // Takes back this peer's report of itself.
   void report_staying();
 
-  // These leave out peers that are gone or are only clients, and include this one otherwise.
+  // These leave out peers that are gone, are only clients or were only seen in a route, and include this one otherwise.
   size_t peer_count() const;
   // Up to `count` peers, nearest on the ring first.
   std::vector<PeerInfo> peers_near(Key key, size_t count) const;

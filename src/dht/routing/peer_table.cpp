@@ -96,13 +96,13 @@ void PeerTable::answer_claim_about_self(PeerRow claim) {
 }
 
 void PeerTable::store(const PeerRow& row) {
-  if (const PeerRow* old = find(row.info.id); old != nullptr && !old->gone()) {
+  if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(old->info);
   }
   if (row.gone()) {
     gossip_.announce(TopicId::peers, place_of(row), row.fact());
-  } else {
+  } else if (row.alive()) {
     gossip_.added(TopicId::peers, place_of(row), row.fact());
     count_in(row.info);
   }
@@ -145,7 +145,7 @@ const PeerRow* PeerTable::first_on(uint32_t machine) {
   if (!first) {
     rows_.ascend({}, [&](const PeerRow& row) {
       const Mates::value_type rank{row.info.address, row.info.id};
-      if (row.info.machine == machine && !row.gone() && (!first || rank < *first)) {
+      if (row.info.machine == machine && row.alive() && (!first || rank < *first)) {
         first = rank;
       }
       return true;
@@ -167,7 +167,7 @@ void PeerTable::recall(Key place, const Visitor& visit) const {
 void PeerTable::scan(Range places, const Visitor& visit) const {
   rows_.ascend({static_cast<uint64_t>(places.first), 0}, [&](const PeerRow& row) {
     const bool inside = places.contains(place_of(row));
-    if (inside) {
+    if (inside && (row.alive() || row.gone())) {
       visit(row.fact());
     }
     return inside;
@@ -197,7 +197,7 @@ void PeerTable::forget_long_gone() {
   const int64_t cutoff = age_seconds() - keep.count();
   std::vector<RingOrder> expired;
   rows_.ascend({}, [&](const PeerRow& row) {
-    if (row.gone() && row.gone_at < cutoff && row.info.id != self_.id) {
+    if (!row.alive() && row.gone_at < cutoff && row.info.id != self_.id) {
       expired.push_back(row.order());
     }
     return true;
@@ -213,7 +213,7 @@ std::vector<PeerInfo> PeerTable::near(Key key, size_t count) const {
   std::vector<PeerInfo> peers;
   size_t wanted = 0;
   const auto take = [&](const PeerRow& row) {
-    if (!row.gone() && peers.size() < wanted) {
+    if (row.alive() && peers.size() < wanted) {
       peers.push_back(row.info);
     }
     return peers.size() < wanted;
@@ -245,7 +245,7 @@ std::vector<PeerInfo> PeerTable::sample(size_t count) const {
   }
   while (peers.size() < count) {
     const PeerRow& row = rows_.at(runtime_.random.below(rows_.size()));
-    if (!row.gone() && std::ranges::find(peers, row.info) == peers.end()) {
+    if (row.alive() && std::ranges::find(peers, row.info) == peers.end()) {
       peers.push_back(row.info);
     }
   }
@@ -255,7 +255,7 @@ std::vector<PeerInfo> PeerTable::sample(size_t count) const {
 std::optional<PeerInfo> PeerTable::at_address(Address address) const {
   std::optional<PeerInfo> found;
   rows_.ascend({}, [&](const PeerRow& row) {
-    if (row.info.address == address && !row.gone()) {
+    if (row.info.address == address && row.alive()) {
       found = row.info;
     }
     return !found;
@@ -263,21 +263,21 @@ std::optional<PeerInfo> PeerTable::at_address(Address address) const {
   return found;
 }
 
-std::optional<PeerInfo> PeerTable::sample_gone() const {
-  std::vector<const PeerRow*> gone;
+std::optional<PeerInfo> PeerTable::sample_missing() const {
+  std::vector<const PeerRow*> missing;
   if (rows_.size() > alive_) {
     rows_.ascend({}, [&](const PeerRow& row) {
-      if (row.gone() && row.info.id != self_.id) {
-        gone.push_back(&row);
+      if (!row.alive() && row.info.id != self_.id) {
+        missing.push_back(&row);
       }
       return true;
     });
   }
-  if (gone.empty()) {
+  if (missing.empty()) {
     return std::nullopt;
   }
-  const PeerRow* one = gone[runtime_.random.below(gone.size())];
-  const PeerRow* other = gone[runtime_.random.below(gone.size())];
+  const PeerRow* one = missing[runtime_.random.below(missing.size())];
+  const PeerRow* other = missing[runtime_.random.below(missing.size())];
   return (one->gone_at > other->gone_at ? one : other)->info;
 }
 

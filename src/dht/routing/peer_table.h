@@ -21,10 +21,12 @@ struct PeerRow {
   // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
   // rests on neither a disk nor a calendar. Zero marks hearsay.
   uint32_t stamp = 0;
-  // Zero while the peer is alive. Otherwise one more than the table's age, in seconds, when it heard.
+  // Zero unless the peer is gone. Otherwise one more than the table's age, in seconds, when it heard.
   uint32_t gone_at = 0;
 
   bool gone() const { return gone_at != 0; }
+  // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
+  bool alive() const { return stamp != 0 && !gone(); }
   RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
   std::string fact() const;
 };
@@ -40,7 +42,7 @@ class PeerTable : public Topic {
   void scan(Range places, const Visitor& visit) const override;
   void recall(Key place, const Visitor& visit) const override;
 
-  // Lists a peer that is not listed yet, until its own word arrives.
+  // Keeps an unknown peer's address until its own word arrives. Meanwhile it is neither counted nor spread.
   void mention(const PeerInfo& peer);
   void report_gone(const PeerInfo& peer);
   void report_staying();
@@ -50,7 +52,7 @@ class PeerTable : public Topic {
   const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
   const RingTable<PeerRow>& rows() const { return rows_; }
 
-  // These leave out peers that are gone.
+  // These leave out peers that are not alive.
   size_t count() const { return alive_; }
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
@@ -62,8 +64,8 @@ class PeerTable : public Topic {
   // Takes a pass over the table.
   std::optional<PeerInfo> at_address(Address address) const;
 
-  // A random peer that is gone, more likely one that went lately. Takes a pass over the table.
-  std::optional<PeerInfo> sample_gone() const;
+  // A random peer that is not alive, more likely one that went lately. Takes a pass over the table.
+  std::optional<PeerInfo> sample_missing() const;
 
  private:
   struct Machine {

@@ -164,6 +164,34 @@ TEST(Teams, NewcomersFormTeamsAndTakeTheirShare) {
   network.expect_nothing_lost();
 }
 
+// Peers keep the last configuration of each range that they have left, and its holders may depart long afterwards.
+TEST(Teams, ARestartOfAllCountsNoPeerThatHadDeparted) {
+  TestNetwork network(kPeers, kMachines);
+  network.put_many(200);
+  while (network.peers.size() < kPeers * 5 / 4) {
+    network.add();
+  }
+  network.world.run_for(60s);
+  for (size_t i = 5; i < network.peers.size(); i += kMachines) {
+    network.peers[i].kill();
+  }
+  network.world.run_for(60s);
+  const std::vector<TestPeer*> live = network.live();
+  std::ranges::for_each(live, &TestPeer::kill);
+  std::ranges::for_each(live, &TestPeer::start);
+  const auto counted = [](const TestPeer* peer) { return peer->dht().directory().peer_count(); };
+  for (int step = 0; step < 100; ++step) {
+    network.world.run_for(100ms);
+    ASSERT_LE(std::ranges::max(live | std::views::transform(counted)), live.size());
+  }
+  for (const TestPeer* peer : live) {
+    ASSERT_EQ(counted(peer), live.size());
+    ASSERT_EQ(peer->dht().directory().list_peers({}, network.peers.size()).size(), live.size());
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Teams, AMuchSmallerPeerIsNotMadeToMendATeam) {
   TestNetwork network(kPeers, kMachines);
   leader_of_first_range(network).kill();

@@ -145,12 +145,39 @@ TEST(Directory, NoticesADeadPeerThatNobodyReports) {
   EXPECT_TRUE(network.await_all(counts(9), 60s));
 }
 
+TEST(Directory, AHolderInARouteIsCountedOnlyByItsOwnWord) {
+  RoutingNetwork network(9);
+  ASSERT_TRUE(network.grow(3));
+  const PeerInfo departed{PeerId{1}, Incarnation{1}, network.world().new_address()};
+  network[0].directory.learn({{}, 1, {departed, network.info(1)}});
+  EXPECT_EQ(network[0].directory.route(Key{}).value_or(Route{}).holders, std::vector({departed, network.info(1)}));
+  network[1].directory.absorb(network[0].directory.describe_route(Key{}));
+  EXPECT_EQ(network[1].directory.peer(departed.id), departed);
+  network.world().run_for(1s);
+  EXPECT_TRUE(network.await_all(counts(3), 0s));
+  EXPECT_EQ(network[1].directory.list_peers({}, 10).size(), 3);
+  EXPECT_EQ(network[2].directory.peer(departed.id), std::nullopt);
+}
+
+TEST(Directory, AHolderInARouteIsCalledWhenNoOtherAddressIsKnown) {
+  RoutingNetwork network(10);
+  ASSERT_TRUE(network.grow(3));
+  network.crash(2);
+  network.world().host(2).disk().wipe();
+  network.world().host(2).move_to(network.world().new_address());
+  network.setup(2).contacts.clear();
+  network.start(2);
+  network[2].directory.learn({{}, 1, {network.info(0)}});
+  EXPECT_TRUE(network.await_all(lists(network.info(2)), 2s));
+  EXPECT_TRUE(network.await_all(counts(3), 2s));
+}
+
 TEST(Directory, ForgetsCrowdsOfGonePeersForGood) {
   RoutingNetwork network(7);
   ASSERT_TRUE(network.grow(3));
   for (uint64_t index = 1; index <= 300; ++index) {
     const PeerInfo stranger{PeerId{index << 54}, Incarnation{index}, network.world().new_address()};
-    network[0].directory.learn({{}, static_cast<Epoch>(index), {stranger}});
+    introduce(stranger, network[0].directory);
     network[0].directory.report_gone(stranger);
   }
   network.world().run_for(1min);

@@ -10,12 +10,21 @@
 
 #include "dht/routing/directory.h"
 #include "dht/routing/gossip.h"
+#include "dht/routing/peer_table.h"
 #include "dht/routing/reads.h"
+#include "dht/routing/routing.pb.h"
 #include "runtime/simulated/world.h"
 
 namespace mosaic::dht::testing {
 
 inline constexpr ServiceId kEcho{0};
+
+// Stands in for the gossip of a peer that runs none.
+inline void introduce(const PeerInfo& peer, Directory& to) {
+  wire::RouteDescription own_word;
+  own_word.add_peers(PeerRow{.info = peer, .stamp = 1}.fact());
+  to.absorb(own_word.SerializeAsString());
+}
 
 struct PeerSetup {
   PeerId id{};

@@ -1,4 +1,5 @@
 // A peer that has left must hold no seat, or the next restart of a small network waits for it for good.
+#include "tests/dht/routing/routing_network.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 #include "tests/simulator/simulation.h"
 
@@ -28,7 +29,13 @@ class Consent : public PuppetStage {
     return propose(first_phase).granted();
   }
 
-  bool leaves() { return !world.run(node->dht().leave(host.clock().now() + 60s)); }
+  bool leaves() {
+    // Or it would refuse, as one of the last three.
+    for (const Puppet& puppet : puppets) {
+      testing::introduce(puppet.info, node->dht().directory());
+    }
+    return !world.run(node->dht().leave(host.clock().now() + 60s));
+  }
 
   void let_puppets_vote() {
     for (Puppet& puppet : puppets) {
