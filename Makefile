@@ -49,6 +49,7 @@ lint: programs $(RUFF)
 	@scripts/install-packages $(LINT_PACKAGES)
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) scripts/check_layers.py
+	$(PYTHON) tests/mutations/run.py --check
 	$(RUFF) check
 	$(RUFF) format --check
 	$(PYTHON) -m mypy $(TYPED_PYTHON)

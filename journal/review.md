@@ -1,6 +1,6 @@
 # Review: sanitizers, library contracts and a newcomer's read
 
-Done once the parts worked together, by someone who had written none of them.
+Done once the parts worked together, by a model that had written none of them.
 
 ## The code against what it relies on
 

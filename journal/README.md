@@ -1,0 +1,23 @@
+# Journal
+
+Why the design is as it is. Each file has one problem, the options that were tried, their numbers and the failures.
+Figures are of the day on which they were taken; the current ones are in [docs/performance.md](../docs/performance.md).
+[experiments](experiments) holds the programs and patches behind them, and is not built.
+
+| subject | files |
+| --- | --- |
+| start here | [the first working version](first-working-version.md) |
+| transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md) |
+| replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [repair](repair.md), [leaving](leaving.md), [slow or dead](slow-or-dead.md) |
+| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md) |
+| gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md) |
+| reads | [hedging](reads.md), [volleys](volleys.md), [the slowest searches](search-tail.md), [spare cores](spare-cores.md) |
+| overload | [the door](overload.md), [work caused by failure](overload-collapse.md) |
+| store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
+| vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
+| publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [what a publish costs](publish-cost.md) |
+| searching | [pruning](pruning.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
+| pictures | [extraction](extraction.md), [synthetic images](synthetic-images.md) |
+| the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [the load generator](load-generator.md) |
+| scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [large collections](large-collections.md) |
+| checking | [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [reviews](review.md) |
