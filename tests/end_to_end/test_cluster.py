@@ -157,14 +157,21 @@ def test_mistakes_are_named_and_leave_no_cluster(tmp_path, arguments, message):
     assert not (tmp_path / "cluster.json").exists()
 
 
-def test_a_passphrase_is_refused_and_not_cut_to_its_first_word(tmp_path):
-    (tmp_path / "hosts").write_text(f"127.0.0.1:{free_ports(6)}\n")
-    (tmp_path / "phrase").write_text("incomprehensibilities are many\n")
-    files = ("--hosts", tmp_path / "hosts", "--secret-file", tmp_path / "phrase")
+@pytest.mark.parametrize(
+    ("region", "secret", "message"),
+    [
+        ("us-east", "incomprehensibilities are many", "secret must hold one word"),
+        ("us east", "incomprehensibilities", '"east" follows the region'),
+    ],
+)
+def test_several_words_are_refused_and_not_cut_to_the_first(tmp_path, region, secret, message):
+    (tmp_path / "hosts").write_text(f"127.0.0.1:{free_ports(6)} {region}\n")
+    (tmp_path / "secret").write_text(f"{secret}\n")
+    files = ("--hosts", tmp_path / "hosts", "--secret-file", tmp_path / "secret")
     done = mosaic("cluster", "up", "--dir", tmp_path / "machine", "--peers", 3, *files, check=False)
     mosaic("cluster", "down", "--dir", tmp_path / "machine", check=False)
     assert done.returncode == 1
-    assert "phrase must hold one word" in done.stderr
+    assert message in done.stderr
 
 
 def test_a_taken_port_is_named(tmp_path):

@@ -40,7 +40,12 @@ std::vector<Host> read_hosts(const std::filesystem::path& file, uint16_t default
     std::string name;
     std::string region;
     if (words >> name) {
-      words >> region;
+      if (std::string extra; words >> region >> extra) {
+        throw std::runtime_error(
+            fmt::format("{}: \"{}\" follows the region of {}; write one HOST[:BASE_PORT] [REGION] "
+                        "a line, and a region as one word",
+                        file.string(), extra, name));
+      }
       hosts.push_back({resolve(name, default_base_port), region});
       if (!seen.insert(hosts.back().address).second) {
         throw std::runtime_error(fmt::format("{} lists {} twice", file.string(), name));
