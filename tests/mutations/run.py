@@ -20,6 +20,7 @@ ROOT = HERE.parents[1]
 SCRATCH = ROOT / "build-mutations"
 TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests"]
 SECONDS_FOR_SHARD = 120
+TIMED_OUT = " (timed out)"
 
 
 @dataclass(frozen=True)
@@ -84,7 +85,7 @@ def failing_test_in_shard(program: str, shard: int, shards: int) -> str | None:
     # A test that stops the program is the last one to have started.
     test = str([program, *re.findall(r"\[ RUN +\] (\S+)", output)][-1])
     # On a busy machine a sound test can run out of time too.
-    return f"{test} (timed out)" if "timeout: sending signal" in output else test
+    return test + TIMED_OUT if "timeout: sending signal" in output else test
 
 
 def failing_test(jobs: int) -> str | None:
@@ -92,7 +93,8 @@ def failing_test(jobs: int) -> str | None:
         program = build(name, jobs)
         with ThreadPoolExecutor(jobs) as pool:
             failures = pool.map(failing_test_in_shard, [program] * jobs, range(jobs), [jobs] * jobs)
-        if failure := next(filter(None, failures), None):
+        # A failed assertion is better evidence than a hang.
+        if failure := min(filter(None, failures), key=lambda test: test.endswith(TIMED_OUT), default=None):
             return failure
     return None
 

@@ -20,10 +20,10 @@ class CopyRules : public PuppetStage {
     });
   }
 
-  static void script_disk(Puppet& listed) {
-    script<wire::DifferenceRequest>(listed, method::kDifference, [&listed](const wire::DifferenceRequest&) {
+  static void script_disk(Puppet& listed, wire::Verdict verdict = wire::GRANTED) {
+    script<wire::DifferenceRequest>(listed, method::kDifference, [&listed, verdict](const wire::DifferenceRequest&) {
       wire::DifferenceReply reply;
-      reply.set_verdict(wire::GRANTED);
+      reply.set_verdict(verdict);
       *reply.mutable_source() = to_wire(listed.info);
       return reply;
     });
@@ -103,6 +103,27 @@ TEST_F(CopyRules, DroppedHolderKeepsItsDataWhileItIsListed) {
   next.record_holders();
   announce(next);
   EXPECT_FALSE(stores_value());
+}
+
+TEST_F(CopyRules, FillCountsOnlyForTheAdmissionThatItBeganIn) {
+  constexpr size_t kServing = 3;
+  const auto script_sources = [this](wire::Verdict verdict) {
+    for (size_t source = 0; source < kServing; ++source) {
+      script_disk(puppets[source], verdict);
+    }
+  };
+  Config current = config(1, kServing, kServing, 1);
+  script_sources(wire::GRANTED);
+  announce(current);
+  ASSERT_TRUE(reports_filled(current));
+
+  // It never hears of epoch 2, which dropped it.
+  current.epoch = current.members[kServing].admitted = 3;
+  script_sources(wire::BEHIND);
+  announce(current);
+  EXPECT_FALSE(reports_filled(current));
+  script_sources(wire::GRANTED);
+  EXPECT_TRUE(reports_filled(current));
 }
 
 TEST_F(CopyRules, WithNoServingHolderAFillReadsThreeDisksOfEachSet) {
