@@ -37,6 +37,7 @@ def _parse() -> argparse.Namespace:
     for command in (run, long):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
         command.add_argument("--disks", action="store_true", help="also a disk for each machine; needs loop devices")
+        command.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="found the network with an older one")
     judge = commands.add_parser("judge", help="judge a record again")
     judge.add_argument("record", type=Path)
     judge.add_argument("--fault-times", type=Path, help="after `record`: a fault's start and end a line, in Unix time")
@@ -50,6 +51,7 @@ def _run_all_sizes(options: argparse.Namespace) -> bool:
         folder = options.dir / f"{peers}-peers"
         settings = {"dir": folder, "peers": peers, "machines": machines, "seed": options.seed * 100 + peers}
         settings |= {"rate": options.rate, "rounds": options.rounds}
+        settings |= {"upgrade-from": options.upgrade_from} if options.upgrade_from else {}
         command = [
             sys.executable,
             "-m",
@@ -82,7 +84,7 @@ def main() -> bool:
     if options.command == "run":
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
-        network = Processes(options.dir.resolve(), machines, hosts, options.disks)
+        network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
         run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults)
     else:
         token = options.token_file.read_text().strip()

@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from .listings import Listings
-from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, Call, Event, Record
+from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, Call, Event, Record
 
 SAVED_COPIES = 3
-REPAIRED_COPIES = 4
+SMALLEST_BUDGET = 80  # The default `max_words` of docs/searching.md.
+# Pruning may also take repeats and striped words, which in the images of images.py costs under a tenth of the budget.
+LEAST_SHARE_ASKED = 0.7
 
 
 @dataclass(frozen=True)
@@ -182,6 +184,7 @@ def _search_rules(call: Call) -> dict[str, bool]:
         "coverage is the share answered": math.isclose(answer["coverage"] * asked, words["answered"], abs_tol=0.01),
         "all lookups failing is busy": words["answered"] > 0 or words["failed"] == 0,
         "exhaustive prunes nothing": "exhaustive=true" not in call.request or words["pruned"] == 0,
+        "failures are not passed off as pruning": asked >= LEAST_SHARE_ASKED * min(SMALLEST_BUDGET, call.descriptors),
         "results are distinct and best first": len(set(_ids(call))) == len(scores) and scores == sorted(scores)[::-1],
         "k limits the results": not call.wants_only_the_top or len(results) <= 1,
         "match and score agree with the image": all(map(is_labelled_right, results)),

@@ -13,6 +13,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from .images import image, twin_of
+from .news import Directory
 from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, UNDECIDED, Call, Recorder
 
 HANG_UP_AFTER_S = 1.0
@@ -37,6 +38,7 @@ class Client:
         self._token = token
         self._seed = seed
         self._titles = itertools.count()
+        self._directories: dict[str, Directory] = {}
 
     def publish(
         self,
@@ -96,33 +98,35 @@ class Client:
         )
         return list(call.answer["ranges"]) if call.status == 200 else None
 
-    def peers(self, at: Endpoint) -> list[Any] | None:
-        """This peer's directory, from all its pages. The long answer is not recorded."""
-        peers, query = [], {"limit": "256"}
-        while True:
-            call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/peers", query, None, PATIENCE_S)
-            if call.status != 200:
-                return None
-            peers += call.answer["peers"]
-            if not call.answer["next"]:
-                return peers
-            query["from"] = call.answer["next"]
+    def directory(self, at: Endpoint) -> Directory | None:
+        """The peers that this one lists, from all the pages. They are recorded whenever they have changed."""
+        call = self._read_pages(Call("directory", 0, 0, 0, peer=at.address), "peers", "from", 256)
+        if call.status != 200:
+            return None
+        directory = {
+            state: {peer["id"]: peer["address"] for peer in call.answer["peers"] if peer["gone"] == (state == "gone")}
+            for state in ("live", "gone")
+        }
+        if self._directories.get(at.address) != directory:
+            self._directories[at.address] = directory
+            self.recorder.add(replace(call, answer=directory))
+        return directory
 
     def catalogue(self, at: Endpoint) -> Call:
-        """Reads all the pages, and records them as one call."""
-        start, listings, query = self.recorder.now(), [], {"limit": "100"}
-        while True:
-            call = Call("catalogue", 0, 0, 0, peer=at.address, publisher=at.publisher)
-            call = self._exchange(call, "GET", "/v1/listings", query, None, PATIENCE_S)
-            if call.status != 200:
-                break
-            listings += call.answer["listings"]
-            if not call.answer["next"]:
-                call = replace(call, start=start, answer={"listings": listings})
-                break
-            query["after"] = call.answer["next"]
+        call = Call("catalogue", 0, 0, 0, peer=at.address, publisher=at.publisher)
+        call = self._read_pages(call, "listings", "after", 100)
         self.recorder.add(call)
         return call
+
+    def _read_pages(self, call: Call, subject: str, cursor: str, limit: int) -> Call:
+        """All the pages as one call, or the first that fails."""
+        start, items, query = self.recorder.now(), [], {"limit": str(limit)}
+        while (page := self._exchange(call, "GET", f"/v1/{subject}", query, None, PATIENCE_S)).status == 200:
+            items += page.answer[subject]
+            if not page.answer["next"]:
+                return replace(page, start=start, answer={subject: items})
+            query[cursor] = page.answer["next"]
+        return page
 
     def _about(self, kind: str, at: Endpoint, number: int) -> Call:
         subject = image(self._seed, number)

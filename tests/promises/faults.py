@@ -9,11 +9,13 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import ExitStack, contextmanager
 
+from local_network import PROGRAM
+
 from .client import Endpoint
 from .hosts import Namespaces
-from .observer import COPIES, Observer
+from .observer import Observer
 from .processes import Process, Processes
-from .record import Event
+from .record import REPAIRED_COPIES, Event
 from .workload import Workload
 
 LEASE_S = 3.0
@@ -53,6 +55,8 @@ class Faults:
             self.stutter,
             self.change_addresses,
             self.client_only,
+            self.lose_machine_for_good,
+            self.restart_all,
         ]
         if isinstance(self._network.hosts, Namespaces):
             menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
@@ -75,7 +79,7 @@ class Faults:
         """As many holders of one range as it must work through, and then all four."""
         self._kill_for_a_while(self._partners(self._crashes_tolerated()))
         self._observer.expect_recovery()
-        victims = self._partners(min(COPIES, len(self._network.peers)))
+        victims = self._partners(min(REPAIRED_COPIES, len(self._network.peers)))
         self._kill("kill every holder", victims)
         self._let_time_pass()
         self._restart(victims)
@@ -130,6 +134,32 @@ class Faults:
                 peer.empty_folder()
         self._restart(self._some(len(peers)))
 
+    def restart_all(self) -> None:
+        """After a death and a departure, all stop and return on their folders with no invite, and then all crash."""
+        self.kill_for_good()
+        self._observer.expect_recovery()
+        self.join_and_leave()
+        for number in (signal.SIGTERM, signal.SIGKILL):
+            if not (self._observer.expect_recovery() and self._observer.expect_directories()):
+                return
+            time.sleep(LEASE_S)
+            self._kill("restart all", self._network.peers, number)
+            for peer in self._some(len(self._network.peers)):
+                peer.start()
+            self._observer.expect_recovery()
+            for _ in range(2):
+                self._observer.expect_departed_to_stay_gone()
+                time.sleep(LEASE_S)
+
+    def upgrade(self, share: float) -> None:
+        """One peer after another restarts with the present program, until that share of them run it."""
+        older = [peer for peer in self._some(len(self._network.peers)) if peer.program != PROGRAM]
+        for peer in older[round(len(self._network.peers) * (1 - share)) :]:
+            self._kill("upgrade", [peer], signal.SIGTERM)
+            peer.program = PROGRAM
+            self._restart([peer])
+        self._observer.expect_service_at_each()
+
     def kill_all_but_two(self) -> None:
         survivors = self._some(2)
         victims = [peer for peer in self._network.peers if peer not in survivors]
@@ -140,7 +170,12 @@ class Faults:
         self._restart(victims)
 
     def kill_for_good(self) -> None:
-        victims = self._partners(min(2, self._crashes_tolerated()))
+        self._kill_and_replace(self._partners(min(2, self._crashes_tolerated())))
+
+    def lose_machine_for_good(self) -> None:
+        self._kill_and_replace(self._peers_of([self._partners(1)[0].machine]))
+
+    def _kill_and_replace(self, victims: Sequence[Process]) -> None:
         self._kill("kill for good", victims)
         self._expect_service_without(victims)
         newcomers = [self._network.join_in_place_of(peer) for peer in victims]

@@ -2,13 +2,20 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Set
 from typing import Any
 
+Directory = Mapping[str, Mapping[str, str]]  # Under "live" and "gone", each peer's address by its id.
 
-def lists_exactly(live_ids: Set[str], directory: Sequence[Any] | None) -> bool:
+
+def lists_exactly(live_ids: Set[str], directory: Directory | None) -> bool:
     """These peers are listed and not gone, and any other is gone."""
-    return {peer["id"] for peer in directory or [] if not peer["gone"]} == live_ids
+    return directory is not None and directory["live"].keys() == live_ids
+
+
+def listed_again(live_ids: Set[str], directory: Directory | None) -> set[str]:
+    """The peers that are listed as live and are not, each as ID@ADDRESS."""
+    return {f"{id}@{address}" for id, address in (directory["live"] if directory else {}).items() if id not in live_ids}
 
 
 def retirements(status: Any) -> int:

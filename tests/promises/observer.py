@@ -2,30 +2,26 @@
 
 from __future__ import annotations
 
-import math
 import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any
 
 from .client import Client, Endpoint
-from .news import lists_exactly, retirements
+from .news import listed_again, lists_exactly, retirements
 from .ranges import members, seats_of, share_in_teams
-from .record import Call, Event
+from .read_back import read_back
+from .record import Event
+from .sweep import EVENTUALLY_S, PAUSE_S, THREADS, UNEXCUSED, Item, Wait, insist, sweep, until
 from .workload import Workload, listing_names
 
-EVENTUALLY_S = 120.0  # Not a promise of speed: only the point at which waiting ends.
-COPIES = 4
-SWEEP_THREADS = 8
-AUDITS_IN_DOUBT = 8
-AUDITS_ONCE_UNSETTLED = 40  # Enough that repeating them does not miss the one differing holder by luck.
-
-Item = TypeVar("Item")
+MOST_ITEMS_NAMED = 20
 
 
-def is_complete(call: Call) -> bool:
-    return call.status == 404 or (call.status == 200 and not call.answer.get("partial"))
+def _stores_nothing(status: Any) -> bool:
+    return bool(status["stored"]["postings"] == status["stored"]["images"] == 0)
 
 
 class Observer:
@@ -33,12 +29,11 @@ class Observer:
         self._workload = workload
         self._client: Client = workload.client
         self._recorder = workload.client.recorder
-        self._unsettled: set[int] = set()  # Images that the final sweep has had to wait for.
 
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
         start = self._recorder.now()
         while not (met := bool(condition())) and self._recorder.now() < start + EVENTUALLY_S:
-            time.sleep(0.3)
+            time.sleep(PAUSE_S)
         self._recorder.add(Event("expectation", start, self._recorder.now(), what, met=met))
         return met
 
@@ -74,7 +69,7 @@ class Observer:
         return self._client.publish(at, number, listing_names(number)[0]).status == 200
 
     def _searches(self, at: Endpoint) -> bool:
-        return is_complete(self._client.search(at, random.randrange(self._workload.newest), True))
+        return self._client.search(at, random.randrange(self._workload.newest), True).is_complete
 
     def expect_replaced(self, addresses: set[str]) -> None:
         def replaced_at(at: Endpoint) -> bool:
@@ -83,22 +78,35 @@ class Observer:
 
         self.expect("the dead are replaced in every range", lambda: all(map(replaced_at, self._workload.endpoints)))
 
-    def expect_directories(self, clients: Sequence[str] = ()) -> None:
+    def expect_directories(self, clients: Sequence[str] = ()) -> bool:
         """Each peer under load lists those peers and no other, apart from the `clients`, which nobody lists."""
-        holders = [at for at in self._workload.endpoints if at.address not in clients]
-        live_ids: set[str] = set()
+        live_ids = self._ids_of([at for at in self._workload.endpoints if at.address not in clients])
+        return self._expect_of_each(
+            "every peer lists exactly the live peers",
+            self._workload.endpoints,
+            lambda at: lists_exactly(live_ids, self._client.directory(at)),
+        )
+
+    def expect_departed_to_stay_gone(self) -> None:
+        """Reads every directory, and does not wait: that would also pass a peer that is found dead anew."""
+        endpoints = self._workload.endpoints
+        live_ids = self._ids_of(endpoints)
+        with ThreadPoolExecutor(THREADS) as pool:
+            directories = list(pool.map(self._client.directory, endpoints))
+        returned = {peer for directory in directories for peer in listed_again(live_ids, directory)}
+        what = " ".join(["no departed peer is listed again", *sorted(returned)])
+        self._recorder.mark("expectation", what=what, met=any(directories) and not returned)
+
+    def _ids_of(self, endpoints: Sequence[Endpoint]) -> set[str]:
+        ids: set[str] = set()
 
         def is_known(at: Endpoint) -> bool:
             call = self._client.status(at)
-            live_ids.update([call.answer["id"]] if call.status == 200 else [])
+            ids.update([call.answer["id"]] if call.status == 200 else [])
             return call.status == 200
 
-        self._expect_of_each("every peer tells its id", holders, is_known)
-        self._expect_of_each(
-            "every peer lists exactly the live peers",
-            self._workload.endpoints,
-            lambda at: lists_exactly(live_ids, self._client.peers(at)),
-        )
+        self._expect_of_each("every peer tells its id", endpoints, is_known)
+        return ids
 
     def expect_words_to_spread(self) -> None:
         most = max(map(retirements, self._statuses()), default=0)
@@ -146,12 +154,14 @@ class Observer:
         machines = {status["machine"] for status in self._statuses()}
         self._recorder.mark("rest", peers=len(self._workload.endpoints), machines=len(machines))
         self._for_each_image(
-            "every image is read back, with all its copies", lambda n: self._read_back(n, len(machines))
+            "every image is read back, with all its copies",
+            partial(read_back, self._client, self._workload.endpoints, len(machines)),
         )
         self.expect("the catalogues are read", self._read_catalogues)
         self._for_each_image("every image is removed", self._remove)
         self._recorder.mark("emptied")
-        self.expect("no peer stores a posting", lambda: self._at_every_peer(lambda s: s["stored"]["postings"] == 0))
+        self.expect("the catalogues are read", self._read_catalogues)
+        self.expect("no peer stores a posting or an image", lambda: self._at_every_peer(_stores_nothing))
         self.expect("words have split", lambda: self._at_every_peer(lambda s: s["vocabulary"]["splits"] > 0))
         self.expect("words have merged", lambda: self._at_every_peer(lambda s: s["vocabulary"]["merges"] > 0))
 
@@ -174,45 +184,23 @@ class Observer:
         endpoints = self._workload.endpoints
         return list({at.publisher: at for at in random.sample(endpoints, len(endpoints))}.values())
 
-    def _for_each_image(self, what: str, attempt: Callable[[int], bool]) -> None:
-        self._expect_of_each(what, range(self._workload.newest + 1), attempt)
+    def _for_each_image(self, what: str, wait: Callable[[int], Wait]) -> None:
+        self._expect_all(what, {number: wait(number) for number in range(self._workload.newest + 1)})
 
-    def _expect_of_each(self, what: str, items: Iterable[Item], attempt: Callable[[Item], bool]) -> None:
-        waiting = list(items)
+    def _expect_of_each(self, what: str, endpoints: Iterable[Endpoint], holds: Callable[[Endpoint], bool]) -> bool:
+        return self._expect_all(what, {at.address: until(partial(holds, at)) for at in endpoints})
 
-        def all_done() -> bool:
-            with ThreadPoolExecutor(SWEEP_THREADS) as pool:
-                waiting[:] = [n for n, done in zip(waiting, pool.map(attempt, waiting), strict=True) if not done]
-            return not waiting
-
-        self.expect(what, all_done)
-
-    def _read_back(self, number: int, machines: int) -> bool:
-        endpoints = self._workload.endpoints
-        audits = [self._client.audit(at, number) for at in self._auditors(number)]
-        done = (
-            all(audit.status == 404 for audit in audits)
-            or all(
-                audit.status == 200
-                and audit.answer["min_copies"] >= min(COPIES, len(endpoints))
-                and audit.answer["min_machines"] >= min(COPIES, machines)
-                for audit in audits
-            )
-        ) and all(is_complete(self._client.search(random.choice(endpoints), number, copy)) for copy in (False, True))
-        if not done:
-            self._unsettled.add(number)
-        return done
-
-    def _auditors(self, number: int) -> list[Endpoint]:
-        """An audit reads the record at one holder, so it takes many to show that the holders agree."""
-        endpoints = self._workload.endpoints
-        if number in self._unsettled:
-            return endpoints * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))
-        count = AUDITS_IN_DOUBT if number in self._client.in_doubt else 1
-        return random.sample(endpoints, min(count, len(endpoints)))
+    def _expect_all(self, what: str, waits: dict[Item, Wait]) -> bool:
+        start = self._recorder.now()
+        if left := sweep(waits, self._recorder.now):
+            what += f", but not {len(left)}: {' '.join(map(str, left[:MOST_ITEMS_NAMED]))}"
+        self._recorder.add(Event("expectation", start, self._recorder.now(), what, met=not left))
+        return not left
 
     def _read_catalogues(self) -> bool:
         return all(self._client.catalogue(at).status == 200 for at in self._one_of_each_publisher())
 
-    def _remove(self, number: int) -> bool:
-        return all(self._client.remove(at, number).status == 200 for at in self._one_of_each_publisher())
+    def _remove(self, number: int) -> Wait:
+        for at in self._one_of_each_publisher():
+            while (yield from insist(partial(self._client.remove, at, number))).status != 200:
+                yield UNEXCUSED

@@ -23,6 +23,7 @@ class Process:
         self.name = f"peer{number}"
         self.machine = machine
         self.publisher = publisher
+        self.program = PROGRAM
         self._hosts = hosts
         self.take_new_port()
         self.data = disk / self.name
@@ -44,9 +45,10 @@ class Process:
         """For the next start. It is higher than every other peer's."""
         self.port = self._hosts.take_port()
 
-    def start(self, invite: str, *options: str) -> None:
+    def start(self, invite: str = "", *options: str) -> None:
         addresses = ("--listen", self.address, "--http", self.address)
-        command = [*self.launcher, PROGRAM, "peer", *self._options, *addresses, *options, "--join", invite]
+        join = ("--join", invite) if invite else ()
+        command = [*self.launcher, self.program, "peer", *self._options, *addresses, *options, *join]
         with self._log.open("a") as log:
             self._child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
@@ -104,7 +106,9 @@ class Process:
 class Processes:
     """A network with two publishers, whose peers are dealt to the machines in turn."""
 
-    def __init__(self, folder: Path, machines: int, hosts: Loopback, own_disks: bool) -> None:
+    def __init__(self, folder: Path, machines: int, hosts: Loopback, own_disks: bool, older: Path | None) -> None:
+        """With `older`, that program founds the network and runs its peers until they are upgraded."""
+        self.older = older
         self.folder = folder
         self.machines = machines
         self.hosts = hosts
@@ -117,19 +121,20 @@ class Processes:
         (folder / "token").write_text(self.token)
 
     def found(self, peers: int) -> None:
-        founder = self._new(0, 0)
+        program = self.older or PROGRAM
+        founder = self._new(0, 0, program)
         arguments = ("--data", founder.data, "--listen", founder.address, "--peers", peers, "--json")
-        self.invite = _invite_in(mosaic("init", *arguments).stdout)
+        self.invite = _invite_in(subprocess.check_output([program, "init", *map(str, arguments)], text=True))
         founder.start(self.invite)
         for number in range(1, peers):
             if number <= 2:
                 # A key is made at its first peer's start, and the next peer to use it must find it there.
                 wait_for((self.folder / f"publisher{number - 1}.key").exists, "a publisher key")
-            self._new(number % self.machines, number % 2).start(self.invite)
+            self._new(number % self.machines, number % 2, program).start(self.invite)
 
     def join_in_place_of(self, former: Process, *options: str) -> Process:
         """On its machine, and with its key: once no peer has a key, nobody can remove that publisher's listings."""
-        peer = self._new(former.machine, former.publisher)
+        peer = self._new(former.machine, former.publisher, former.program)
         peer.start(self.invite, *options)
         return peer
 
@@ -149,9 +154,10 @@ class Processes:
             peer.signal(signal.SIGKILL)
             peer.reap()
 
-    def _new(self, machine: int, publisher: int) -> Process:
+    def _new(self, machine: int, publisher: int, program: Path) -> Process:
         disk = self.disks[machine].folder if self.disks else self.folder
         self.peers.append(Process(self.folder, disk, self._started, machine, publisher, self.hosts))
+        self.peers[-1].program = program
         self._started += 1
         return self.peers[-1]
 

@@ -23,11 +23,12 @@ UNDECIDED = (503, BROKEN, ABANDONED)  # A write that ended so may still take eff
 
 PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
 OUTSIDE_FAULTS = "faults from outside"
+REPAIRED_COPIES = 4
 
 
 @dataclass(frozen=True)
 class Call:
-    kind: str  # publish, remove, search, get, audit, catalogue or status
+    kind: str  # publish, remove, search, get, audit, catalogue, status or directory
     start: float
     end: float
     status: int
@@ -44,6 +45,15 @@ class Call:
     name: str = ""  # Empty in a removal of all the publisher's listings.
     title: str = ""  # Unique to one publish, so that a listing shows which write it came from.
     authorized: bool = True
+
+    @property
+    def is_refusal(self) -> bool:
+        """One of the two answers that promise 4 allows."""
+        return self.status == 503 or (self.status == 200 and bool(self.answer.get("partial")))
+
+    @property
+    def is_complete(self) -> bool:
+        return self.status in (200, 404) and not self.is_refusal
 
     @property
     def removes_by_name(self) -> bool:

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Sequence
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from .client import Client
@@ -29,6 +30,9 @@ def run_with_faults(network: Processes, peers: int, seed: int, rate: float, roun
         menu = {fault.__name__: fault for fault in faults.menu()}
         names, chance = list(only or menu), random.Random(seed)
         plan = [menu[name] for _ in range(rounds) for name in chance.sample(names, len(names))]
+        if network.older:
+            plan.insert(len(plan) * 3 // 4, partial(faults.upgrade, 1))
+            plan.insert(len(plan) // 8, partial(faults.upgrade, 0.5))
         try:
             network.found(peers)
             if not observer.admit([peer.address for peer in network.peers]):

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from .checks import CHECKS, judge
-from .news import lists_exactly
+from .news import listed_again, lists_exactly
 from .ranges import seats_of, share_in_teams
 from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
@@ -174,6 +174,12 @@ CASES = [
     ("searches_account_for_words", [], search(0), search(0, descriptors=11)),
     ("searches_account_for_words", [], search(0, failed=7), search(0, failed=8)),
     ("searches_account_for_words", [], search(0), search(0, request="POST /v1/search?exhaustive=true")),
+    (
+        "searches_account_for_words",
+        [],
+        search(0, failed=4),
+        search(0, lie={"words": {"total": 10, "answered": 4, "pruned": 6, "failed": 0}}),
+    ),
     ("searches_account_for_words", SAVED, search(5, hit()), search(5, hit(), hit())),
     ("searches_account_for_words", SAVED, search(5, COPY, one_changed=True), search(5, hit(), one_changed=True)),
     (
@@ -237,13 +243,18 @@ def test_holders_with_more_than_three_partners_are_in_no_team():
 
 
 def directory(live, gone=""):
-    return [{"id": peer, "gone": peer in gone} for peer in live + gone]
+    return {"live": dict.fromkeys(live, "host:1"), "gone": dict.fromkeys(gone, "host:1")}
 
 
 def test_a_directory_must_list_the_live_and_no_others():
     assert lists_exactly(set("abc"), directory("abc", gone="z"))
     for wrong in (directory("ab"), directory("ab", gone="c"), directory("abcz"), None):
         assert not lists_exactly(set("abc"), wrong)
+
+
+def test_a_departed_peer_that_is_listed_as_live_is_named():
+    assert listed_again(set("abc"), directory("ab", gone="cz")) == set()
+    assert listed_again(set("abc"), directory("abcz")) == {"z@host:1"}
 
 
 def test_a_record_in_which_a_check_never_applies_fails(capsys):

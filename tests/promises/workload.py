@@ -164,13 +164,15 @@ class Workload:
             self._anywhere(self.client.get, number)
         elif draw < 0.3:
             self._anywhere(self.client.audit, number)
-        elif draw > 0.95:
-            self._anywhere(self.client.search_by_id, number)
-        elif draw > 0.9:
-            self._anywhere(self.client.search, number, k=1)
         else:
             options: list[dict[str, Any]] = [{}, {}, {}, {"exhaustive": "true"}, {"deadline_ms": self._hurry_ms()}]
             self._anywhere(self.client.search, number, draw < 0.7, **self._chance.choice(options))
+        # These come on top of the reads above: a search by id sends no body, and one with k=1 shows no copy.
+        draw = self._chance.random()
+        if draw < 0.05:
+            self._anywhere(self.client.search_by_id, number)
+        elif draw < 0.1:
+            self._anywhere(self.client.search, number, k=1)
 
     def _hurry_ms(self) -> int:
         return self._chance.choice([1, 2, 4, 10, 50])
