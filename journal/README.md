@@ -16,7 +16,7 @@ Figures are of the day on which they were taken; the current ones are in [docs/p
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [what a publish costs](publish-cost.md) |
-| searching | [pruning](pruning.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
+| searching | [pruning](pruning.md), [the second look](second-look.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [the load generator](load-generator.md) |
 | scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [large collections](large-collections.md) |

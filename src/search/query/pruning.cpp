@@ -3,17 +3,16 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "search/query/word_guesses.h"
 #include "vision/centres.h"
+#include "vision/near_pairs.h"
 
 namespace mosaic::search {
 namespace {
 
 constexpr size_t kWordBudget = 80;
-// Each border loses some descriptors, so a larger vocabulary needs more of them asked for the same recall.
-constexpr size_t kSmallVocabulary = 4096;
-constexpr size_t kExtraForEachDoubling = 10;
 // A picture may show the original in a small part, beside a wall, a frame or a caption.
 constexpr size_t kWordBudgetWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
@@ -21,6 +20,11 @@ constexpr size_t kLeastShareAsked = 4;
 // Further words for every hundred descriptors, and for each doubling of the vocabulary.
 constexpr size_t kFurtherWordsPercent = 2;
 constexpr size_t kExhaustiveFurtherWordsPercent = 6;
+// Borders and near strangers both hide originals, and the vocabulary grows with both: with the network, and with a
+// collection whose lists have reached their limit. See journal/second-look.md.
+constexpr size_t kSmallVocabulary = 256;
+constexpr size_t kSecondLookForEachDoubling = 60;
+constexpr size_t kLargestSecondLook = 250;
 // Stop words are asked only to make up this many.
 constexpr size_t kFewestWords = 16;
 // A code this near to one already chosen would bring back the same hits.
@@ -33,6 +37,11 @@ constexpr float kOuterLevelWeight = -0.0075F;
 constexpr float kBlankPatchWeight = -0.75F;
 // A patch whose levels add up to less is blank.
 constexpr int kLeastDetail = 6;
+// Codes this near show the same kind of detail, and tend to share their fate. So that no texture takes the whole
+// budget, a code loses promise for each such one that has more.
+constexpr uint16_t kKindredDistance = 700;
+constexpr float kKindredWeight = -0.3F;
+constexpr uint16_t kMostKindred = 12;
 
 // SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
 // patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
@@ -56,6 +65,19 @@ float promise_of(const vision::Code& code) {
          (kBlankPatchWeight * static_cast<float>(blank));
 }
 
+std::vector<float> promises_of(std::span<const vision::Code> codes) {
+  std::vector<float> promises(codes.size());
+  std::ranges::transform(codes, promises.begin(), promise_of);
+  std::vector<uint16_t> better_kindred(codes.size());
+  vision::for_each_near_pair(codes, codes, kKindredDistance, [&](size_t one, size_t other, uint16_t /*distance*/) {
+    better_kindred[one] += promises[other] > promises[one] ? 1 : 0;
+  });
+  for (size_t i = 0; i < codes.size(); ++i) {
+    promises[i] += kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred));
+  }
+  return promises;
+}
+
 // Spends a budget on guesses, which come likeliest first.
 class Choice {
  public:
@@ -67,7 +89,40 @@ class Choice {
     chosen_codes_.reserve(budget_.descriptors);
   }
 
-  bool is_complete() const { return chosen_.size() == budget_.descriptors && budget_.further_words == 0; }
+  // Goes on from `earlier`, and lets new descriptors and further words compete for `lookups`.
+  Choice(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> earlier, size_t lookups,
+         const index::Vocabulary& vocabulary)
+      : Choice(codes, {.descriptors = codes.size(), .further_words = lookups}, vocabulary) {
+    lookups_left_ = lookups;
+    for (PlacedDescriptor& descriptor : earlier) {
+      add(std::move(descriptor));
+    }
+  }
+
+  std::vector<PlacedDescriptor> make() && {
+    WordGuesses guesses(vocabulary_, codes_, promises_of(codes_));
+    while (!is_complete()) {
+      const auto guess = guesses.next([this](uint16_t position) { return wants(position); });
+      if (!guess) {
+        break;
+      }
+      take(*guess);
+    }
+    for (const uint16_t position : stop_words_) {
+      if (chosen_.size() < std::min(budget_.descriptors, kFewestWords)) {
+        chosen_.push_back({position, {own_word(position)}});
+      }
+    }
+    return std::move(chosen_);
+  }
+
+ private:
+  static constexpr uint16_t kOpen = UINT16_MAX;
+  static constexpr uint16_t kRejected = kOpen - 1;
+
+  bool is_complete() const {
+    return lookups_left_ == 0 || (chosen_.size() == budget_.descriptors && budget_.further_words == 0);
+  }
 
   bool wants(uint16_t position) const {
     const uint16_t place = places_[position];
@@ -93,29 +148,20 @@ class Choice {
                vision::nearest(code, chosen_codes_).distance < kRepeatDistance) {
       place = kRejected;
     } else {
-      place = static_cast<uint16_t>(chosen_.size());
-      chosen_codes_.push_back(code);
       // The likeliest word is not always the code's own.
       const bool asks_own = budget_.exhaustive || chosen_.size() < kFewestWords;
-      chosen_.push_back({guess.position, {asks_own ? own_word(guess.position) : guess.word}});
-      if (budget_.further_words > 0) {
+      add({guess.position, {asks_own ? own_word(guess.position) : guess.word}});
+      if (--lookups_left_ > 0 && budget_.further_words > 0) {
         add_further(chosen_.back(), guess.word);
       }
     }
   }
 
-  std::vector<PlacedDescriptor> finish() && {
-    for (const uint16_t position : stop_words_) {
-      if (chosen_.size() < std::min(budget_.descriptors, kFewestWords)) {
-        chosen_.push_back({position, {own_word(position)}});
-      }
-    }
-    return std::move(chosen_);
+  void add(PlacedDescriptor descriptor) {
+    places_[descriptor.position] = static_cast<uint16_t>(chosen_.size());
+    chosen_codes_.push_back(codes_[descriptor.position]);
+    chosen_.push_back(std::move(descriptor));
   }
-
- private:
-  static constexpr uint16_t kOpen = UINT16_MAX;
-  static constexpr uint16_t kRejected = kOpen - 1;
 
   index::Word own_word(uint16_t position) const { return vocabulary_.quantize(codes_[position]).word; }
 
@@ -123,11 +169,13 @@ class Choice {
     if (std::ranges::find(descriptor.words, word) == descriptor.words.end()) {
       descriptor.words.push_back(word);
       --budget_.further_words;
+      --lookups_left_;
     }
   }
 
   std::span<const vision::Code> codes_;
   LookupBudget budget_;
+  size_t lookups_left_ = SIZE_MAX;
   const index::Vocabulary& vocabulary_;
   // For each code: its place in `chosen_`, kOpen or kRejected.
   std::vector<uint16_t> places_;
@@ -136,37 +184,40 @@ class Choice {
   std::vector<uint16_t> stop_words_;
 };
 
-size_t default_word_budget(const Body& query, size_t vocabulary_words) {
-  const size_t extra = kExtraForEachDoubling * std::bit_width(vocabulary_words / (2 * kSmallVocabulary));
-  return std::max((query.keypoints.empty() ? kWordBudget : kWordBudgetWithKeypoints) + extra,
+size_t default_word_budget(const Body& query) {
+  return std::max(query.keypoints.empty() ? kWordBudget : kWordBudgetWithKeypoints,
                   query.codes.size() / kLeastShareAsked);
 }
 
 }  // namespace
 
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
-  const size_t descriptors = options.exhaustive
-                                 ? query.codes.size()
-                                 : options.max_words.value_or(default_word_budget(query, vocabulary_words));
+  const size_t descriptors =
+      options.exhaustive ? query.codes.size() : options.max_words.value_or(default_word_budget(query));
   const size_t percent =
       (options.exhaustive ? kExhaustiveFurtherWordsPercent : kFurtherWordsPercent) * std::bit_width(vocabulary_words);
   return {.descriptors = descriptors, .further_words = descriptors * percent / 100, .exhaustive = options.exhaustive};
 }
 
+size_t second_look_budget(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
+  if (options.exhaustive || options.max_words) {
+    return 0;
+  }
+  // A small query runs out of useful words, and must not ask more than an exhaustive search would.
+  const size_t first = budget_for(query, options, vocabulary_words).lookups();
+  const size_t most = budget_for(query, {.exhaustive = true}, vocabulary_words).lookups();
+  return std::min({kSecondLookForEachDoubling * std::bit_width(vocabulary_words / kSmallVocabulary), kLargestSecondLook,
+                   most - std::min(first, most)});
+}
+
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
                                                  const index::Vocabulary& vocabulary) {
-  std::vector<float> promises(codes.size());
-  std::ranges::transform(codes, promises.begin(), promise_of);
-  WordGuesses guesses(vocabulary, codes, promises);
-  Choice choice(codes, budget, vocabulary);
-  while (!choice.is_complete()) {
-    const auto guess = guesses.next([&choice](uint16_t position) { return choice.wants(position); });
-    if (!guess) {
-      break;
-    }
-    choice.take(*guess);
-  }
-  return std::move(choice).finish();
+  return Choice(codes, budget, vocabulary).make();
+}
+
+std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> chosen,
+                                          size_t lookups, const index::Vocabulary& vocabulary) {
+  return Choice(codes, std::move(chosen), lookups, vocabulary).make();
 }
 
 }  // namespace mosaic::search

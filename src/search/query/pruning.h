@@ -19,9 +19,15 @@ struct LookupBudget {
   size_t further_words = 0;
   // Repeats and stop words are asked too.
   bool exhaustive = false;
+
+  size_t lookups() const { return descriptors + further_words; }
 };
 
+// For the first look, which every search takes.
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words);
+// The lookups of a second look, which a search takes if the first finds no copy. Zero if the vocabulary is small, or if
+// the options set the budget.
+size_t second_look_budget(const Body& query, const SearchOptions& options, size_t vocabulary_words);
 
 struct PlacedDescriptor {
   using Words = boost::container::static_vector<index::Word, 4>;
@@ -37,5 +43,9 @@ struct PlacedDescriptor {
 // the first 16, or if the budget is exhaustive.
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
                                                  const index::Vocabulary& vocabulary);
+// Extends a choice by the next likeliest lookups, up to `lookups` of them. Descriptors and their words keep their
+// places, and new ones follow.
+std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> chosen,
+                                          size_t lookups, const index::Vocabulary& vocabulary);
 
 }  // namespace mosaic::search

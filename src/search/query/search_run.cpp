@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "search/records/record_reader.h"
 
@@ -15,6 +16,7 @@ constexpr int kRoundSharePercent = 70;
 constexpr uint8_t kFirstHits = 4;
 // For each quarter of the descriptors, likeliest first: a deeper scan pays where there is most to find.
 constexpr std::array<uint8_t, 4> kEfforts{12, 8, 6, 6};
+constexpr uint8_t kSecondLookEffort = 6;
 constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
@@ -28,13 +30,15 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
       reads_(reads),
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
-      options_(options) {
+      options_(options),
+      second_look_(query.second_look) {
   findings_.reserve(query.chosen.size());
   asked_.reserve(query.chosen.size());
-  for (const PlacedDescriptor& descriptor : query.chosen) {
-    findings_.push_back({.descriptor = descriptor.position});
-    asked_.push_back({.words = descriptor.words});
+  for (size_t i = 0; i < query.chosen.size(); ++i) {
+    add_descriptor(query.chosen[i],
+                   options_.exhaustive ? kExhaustiveEffort : kEfforts[i * kEfforts.size() / query.chosen.size()]);
   }
+  shortlist_.expect_more_hits(second_look_ > 0);
 }
 
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
@@ -52,6 +56,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     round = next_round(candidates);
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
+  if (needs_second_look()) {
+    std::ranges::copy(begin_second_look(), std::back_inserter(round.lookups));
+  }
   for (const size_t lookup : round.lookups) {
     asked_[lookup].failed = true;
   }
@@ -71,12 +78,53 @@ SearchRun::Round SearchRun::first_round() const {
   return round;
 }
 
-SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) const {
+SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
+  shortlist_.expect_more_hits(needs_second_look());
   Round round{.records = shortlist_.worth_reading(candidates, findings_)};
-  if (round.records.empty()) {
+  if (round.empty()) {
     round.lookups = shortlist_.worth_widening(findings_);
   }
+  if (round.empty() && needs_second_look()) {
+    round.lookups = begin_second_look();
+    if (round.empty()) {
+      round.records = shortlist_.worth_reading(candidates, findings_);
+    }
+  }
   return round;
+}
+
+void SearchRun::add_descriptor(const PlacedDescriptor& descriptor, uint8_t effort) {
+  findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
+  asked_.push_back({.words = descriptor.words, .effort = effort});
+}
+
+// The query's own image is no reason to stop: whoever searches by a published picture wants its copies. A search whose
+// lookups have all failed is `busy`.
+bool SearchRun::needs_second_look() const {
+  const size_t found = shortlist_.count(Standing::convincing);
+  const size_t identical = shortlist_.standing(query_.id.key) == Standing::convincing ? 1 : 0;
+  return second_look_ > 0 && found == identical && found < options_.k && !std::ranges::all_of(asked_, &Asked::failed);
+}
+
+std::vector<size_t> SearchRun::begin_second_look() {
+  std::vector<PlacedDescriptor> chosen;
+  for (size_t i = 0; i < asked_.size(); ++i) {
+    chosen.push_back({findings_[i].descriptor, asked_[i].words});
+  }
+  chosen = choose_more(query_.body.codes, std::move(chosen), std::exchange(second_look_, 0), index_.vocabulary());
+  shortlist_.expect_more_hits(false);
+
+  std::vector<size_t> lookups;
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    if (i == asked_.size()) {
+      add_descriptor(chosen[i], kSecondLookEffort);
+    }
+    asked_[i].words = chosen[i].words;
+    if (asked_[i].words.size() > asked_[i].words_sent) {
+      lookups.push_back(i);
+    }
+  }
+  return lookups;
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -118,14 +166,17 @@ Task<> SearchRun::run(Round round, Time deadline) {
   }
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
-    found.wanted_hits = found.wanted_hits == 0 ? kFirstHits : shortlist_.widened_hits(found);
-    const uint8_t effort = options_.exhaustive ? kExhaustiveEffort : kEfforts[i * kEfforts.size() / findings_.size()];
-    for (const index::Word word : asked_[i].words) {
+    Asked& asked = asked_[i];
+    if (asked.words_sent == asked.words.size()) {
+      found.wanted_hits = shortlist_.widened_hits(found);
+      asked.words_sent = 0;
+    }
+    for (; asked.words_sent < asked.words.size(); ++asked.words_sent) {
       owners.push_back(i);
-      lookups->add({.word = word,
+      lookups->add({.word = asked.words[asked.words_sent],
                     .code = query_.body.codes[found.descriptor],
                     .wanted_hits = found.wanted_hits,
-                    .effort = effort});
+                    .effort = asked.effort});
     }
   }
   co_await session.finish();

@@ -62,8 +62,54 @@ TEST_F(PruningTest, TheBudgetGrowsWithTheVocabulary) {
   const LookupBudget small = budget_for(query, {}, 4096);
   const LookupBudget large = budget_for(query, {}, 250'000);
   EXPECT_EQ(budget_for(query, {}, 1).descriptors, small.descriptors);
-  EXPECT_EQ(large.descriptors, small.descriptors + 50);
+  EXPECT_EQ(large.descriptors, small.descriptors);
   EXPECT_GT(large.further_words * small.descriptors, small.further_words * large.descriptors);
+}
+
+TEST_F(PruningTest, TheSecondLookGrowsWithTheVocabularyUpToALimit) {
+  EXPECT_EQ(second_look_budget(query, {}, 255), 0);
+  EXPECT_GT(second_look_budget(query, {}, 256), 0);
+  EXPECT_GT(second_look_budget(query, {}, 4096), second_look_budget(query, {}, 512));
+  EXPECT_EQ(second_look_budget(query, {}, 250'000), second_look_budget(query, {}, 25'000'000));
+}
+
+TEST_F(PruningTest, OptionsThatSetTheBudgetLeaveNoSecondLook) {
+  EXPECT_EQ(second_look_budget(query, {.max_words = 80}, 250'000), 0);
+  EXPECT_EQ(second_look_budget(query, {.exhaustive = true}, 250'000), 0);
+}
+
+TEST_F(PruningTest, ASmallQuerysTwoLooksAskNoMoreThanAnExhaustiveSearch) {
+  query.codes.resize(100);
+  EXPECT_EQ(budget_for(query, {}, 250'000).lookups() + second_look_budget(query, {}, 250'000),
+            budget_for(query, {.exhaustive = true}, 250'000).lookups());
+  query.codes.resize(5);
+  EXPECT_EQ(second_look_budget(query, {}, 250'000), 0);
+}
+
+TEST_F(PruningTest, ChoosingMoreKeepsWhatWasChosenAndAddsOnlyNewLookups) {
+  grow(index::kFirstWord, 3);
+  const std::vector<PlacedDescriptor> first = choose({80, 30});
+  for (const size_t lookups : {0, 1, 2, 250}) {
+    const std::vector<PlacedDescriptor> both = choose_more(query.codes, first, lookups, vocabulary);
+    EXPECT_EQ(count_lookups(both), 110 + lookups);
+    for (size_t i = 0; i < first.size(); ++i) {
+      EXPECT_EQ(both.at(i).position, first[i].position);
+      EXPECT_EQ(std::ranges::mismatch(first[i].words, both[i].words).in1, first[i].words.end());
+    }
+  }
+}
+
+TEST_F(PruningTest, ChoosingMoreEndsWhenNothingIsLeft) {
+  EXPECT_EQ(count_lookups(choose_more(query.codes, choose({80}), 1000, vocabulary)), 300);
+}
+
+TEST_F(PruningTest, OneKindOfDetailDoesNotUseUpTheBudget) {
+  const vision::Descriptors texture(150, descriptors[choose({1})[0].position]);
+  std::ranges::copy(vision::codes_of(vision::edited(texture, 15, 0, random)), query.codes.begin());
+  // They are too far apart to be repeats, so a budget for all takes them all.
+  ASSERT_EQ(chosen_below(150, 300), 150);
+  EXPECT_GE(chosen_below(150, 80), 1);
+  EXPECT_LE(chosen_below(150, 80), 16);
 }
 
 TEST_F(PruningTest, SpendsTheBudgetOrTakesAll) {

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "search/query/pruning.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
 
@@ -19,10 +20,10 @@ using Kind = search::Failure::Kind;
 
 class Searching : public testing::Test {
  protected:
-  explicit Searching(size_t peers = 4)
-      : simulation(
-            1,
-            {.peers = peers, .store = {.min_free_bytes = 0, .log_file_bytes = 1 << 18}, .index = {.split_at = 3000}}) {
+  explicit Searching(size_t peers = 4, uint64_t split_at = 3000)
+      : simulation(1, {.peers = peers,
+                       .store = {.min_free_bytes = 0, .log_file_bytes = 1 << 18},
+                       .index = {.split_at = split_at}}) {
     simulation.require_settling();
     for (int i = 0; i < 40; ++i) {
       publish(fresh(100));
@@ -251,7 +252,7 @@ TEST_F(Searching, RefusesOptionsOutOfRange) {
 
 class SearchingWithHoldersDown : public Searching {
  protected:
-  SearchingWithHoldersDown() : Searching(16) {}
+  explicit SearchingWithHoldersDown(uint64_t split_at = 3000) : Searching(16, split_at) {}
 
   // Returns a peer that still runs.
   size_t crash_holders_of(dht::Key key) {
@@ -286,6 +287,83 @@ TEST_F(SearchingWithHoldersDown, FailedLookupsLowerCoverageAndAllOfThemMeanBusy)
   EXPECT_EQ(answer.words.answered + answer.words.failed, original.size());
   EXPECT_TRUE(answer.partial());
   EXPECT_EQ(ask(lost, {}, via).failure().kind, Kind::busy);
+}
+
+class SecondLook : public SearchingWithHoldersDown {
+ protected:
+  SecondLook() : SearchingWithHoldersDown(30) {
+    simulation.require_settling();
+    EXPECT_GT(search::second_look_budget(body, {}, vocabulary().rough_word_count()), 0);
+  }
+
+  const index::Vocabulary& vocabulary() { return node(2).index().vocabulary(); }
+
+  // Publishes an image that shares with the query only what the first look leaves out.
+  ImageId publish_hidden_copy() {
+    std::vector<bool> asked(query.size());
+    const search::LookupBudget budget = search::budget_for(body, {}, vocabulary().rough_word_count());
+    // With a margin, since publishing splits words and so moves the choice a little.
+    for (const auto& one : search::choose_descriptors(body.codes, {budget.descriptors + 30}, vocabulary())) {
+      asked[one.position] = true;
+    }
+    Descriptors rest;
+    for (size_t i = 0; i < query.size(); ++i) {
+      if (!asked[i]) {
+        rest.push_back(query[i]);
+      }
+    }
+    const ImageId id = publish(rest);
+    simulation.require_settling();
+    return id;
+  }
+
+  Descriptors query = fresh(300);
+  search::Body body{.codes = vision::codes_of(query)};
+};
+
+TEST_F(SecondLook, FindsACopyThatTheFirstMissed) {
+  const ImageId hidden = publish_hidden_copy();
+  ASSERT_TRUE(ids_for(query, {.max_words = 80}).empty());
+  EXPECT_EQ(ids_for(query), std::vector{hidden});
+}
+
+TEST_F(SecondLook, IsSparedByACopyButNotByTheImageItself) {
+  const ImageId itself = publish(query);
+  EXPECT_GT(ask(query)->words.answered, 80);
+  EXPECT_EQ(ask(query, {.k = 1})->words.answered, 80);
+
+  const SearchAnswer for_copy = *ask(copy_of(query));
+  EXPECT_EQ(for_copy.results.at(0).record.id, itself);
+  EXPECT_EQ(for_copy.words.answered, 80);
+  EXPECT_FALSE(for_copy.partial());
+}
+
+TEST_F(SecondLook, IsNotSparedByARemovedCopy) {
+  const ImageId removed = publish(copy_of(query));
+  ASSERT_TRUE(simulation.world.run(node().publisher().remove(removed, std::nullopt, soon())));
+  const SearchAnswer answer = *ask(query);
+  EXPECT_TRUE(answer.results.empty());
+  EXPECT_GT(answer.words.answered, 80);
+}
+
+TEST_F(SecondLook, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
+  const uint32_t pruned = ask(query)->words.pruned;
+  size_t cut_short = 0;
+  for (Duration limit = 100us; limit < 200ms; limit = limit * 5 / 4) {
+    if (const search::Outcome<SearchAnswer> answer = ask(query, {.time_limit = limit})) {
+      EXPECT_EQ(answer->words.pruned, pruned);
+      cut_short += answer->words.failed > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(cut_short, 0);
+}
+
+TEST_F(SecondLook, PrunesTheSameWithHoldersDown) {
+  const uint32_t pruned = ask(query)->words.pruned;
+  const index::Word likeliest = search::choose_descriptors(body.codes, {1}, vocabulary())[0].words[0];
+  const SearchAnswer answer = *ask(query, {}, crash_holders_of(likeliest));
+  EXPECT_GT(answer.words.failed, 0);
+  EXPECT_EQ(answer.words.pruned, pruned);
 }
 
 }  // namespace
