@@ -20,7 +20,7 @@ SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : disk_(disk
   gossip_.add_topic(dht::TopicId::vocabulary, *this);
   const std::shared_ptr<const MappedFile> saved = disk_.map(kFileName);
   file_ = disk_.create(kFileName);
-  write_to_file(kVocabularyFileHeader);
+  file_->append_soon(std::string(kVocabularyFileHeader));
   if (saved) {
     read_vocabulary_file(saved->bytes(), [this](Plan retirement) { learn(std::move(retirement)); });
   }
@@ -34,8 +34,8 @@ void SharedVocabulary::learn(Plan retirement) {
   const Plan& added = vocabulary_.retirements().back();
   retired_.at(first_byte(added.word())).push_back(added.word());
   gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
-  write_to_file(vocabulary_record(added));
-  if (file_ && vocabulary_.retirements().size() > kPlansInMemory) {
+  file_->append_soon(vocabulary_record(added));
+  if (vocabulary_.retirements().size() > kPlansInMemory) {
     plan_ends_.push_back(file_->size() - kVocabularyChecksumBytes);
     if (plan_ends_.size() == kPlansPerMapping) {
       leave_centres_to_file();
@@ -44,7 +44,9 @@ void SharedVocabulary::learn(Plan retirement) {
 }
 
 void SharedVocabulary::leave_centres_to_file() {
-  if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName)) {
+  // The file is short if the disk has refused a write.
+  if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName);
+      mapping && mapping->bytes().size() == file_->size()) {
     mapping->expect_scattered_reads();
     const size_t first = vocabulary_.retirements().size() - plan_ends_.size();
     for (size_t i = 0; i < plan_ends_.size(); ++i) {
@@ -67,12 +69,6 @@ void SharedVocabulary::scan(dht::Range places, const Visitor& visit) const {
         visit(retirement->bytes());
       }
     }
-  }
-}
-
-void SharedVocabulary::write_to_file(std::string_view bytes) {
-  if (file_ && !file_->append(bytes)) {
-    file_.reset();
   }
 }
 

@@ -26,7 +26,6 @@ class SharedVocabulary final : private dht::Topic {
  private:
   void merge(std::string_view fact) override;
   void scan(dht::Range places, const Visitor& visit) const override;
-  void write_to_file(std::string_view bytes);
   void leave_centres_to_file();
 
   Disk& disk_;
@@ -36,7 +35,6 @@ class SharedVocabulary final : private dht::Topic {
   std::array<std::vector<Word>, 256> retired_;
   // Recall it to change the vocabulary.
   Lender<Vocabulary> lender_{vocabulary_};
-  // Null once the disk has refused a write.
   std::unique_ptr<AppendFile> file_;
   // Where the plans end in the file, for the last retirements, which have their centres in memory.
   std::vector<size_t> plan_ends_;

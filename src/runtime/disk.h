@@ -10,15 +10,19 @@
 
 namespace mosaic {
 
-// A file that only grows. A power cut may keep any part of what was appended since the last sync.
+// A file that only grows. A crash may keep any part of what was appended since the last sync. Once it could not be
+// created or written, as on a full disk, it takes nothing more and its syncs fail.
 class AppendFile {
  public:
   virtual ~AppendFile() = default;
-  // False if the disk is full or failing; some of the bytes may have been written.
+  // Waits for the disk, so it is for workers. False on failure; some of the bytes may have been written.
   // A worker may append, and destroy the file, while nothing else uses it.
   [[nodiscard]] virtual bool append(std::string_view bytes) = 0;
+  // For the peer's thread. Only a later `append` or `sync` tells of a failure.
+  virtual void append_soon(std::string bytes) = 0;
   // True once the file's name and all bytes appended before the call are durable.
   virtual Future<bool> sync() = 0;
+  // Counts all that it was given, written or not.
   virtual uint64_t size() const = 0;
 };
 
@@ -36,18 +40,19 @@ class MappedFile {
 };
 
 // One peer's flat data folder. What it returns may be damaged, out of date or missing.
+// `create`, `remove` and `append_soon` hold the caller up only once the disk is megabytes or seconds behind with them.
 class Disk {
  public:
   virtual ~Disk() = default;
   // Sorted names.
   virtual std::vector<std::string> list() = 0;
-  // Replaces any file of that name. Null on failure.
+  // Replaces any file of that name.
   virtual std::unique_ptr<AppendFile> create(const std::string& name) = 0;
   // Null if the file is missing or unreadable.
   virtual std::shared_ptr<const MappedFile> map(const std::string& name) = 0;
   // Writes a whole private file off the peer's thread. True once durable; a power cut leaves the old or the new file.
   virtual Future<bool> replace(const std::string& name, std::string contents) = 0;
-  // A power cut may bring the file back.
+  // A crash may bring the file back.
   virtual void remove(const std::string& name) = 0;
   virtual uint64_t free_bytes() = 0;
 };

@@ -5,6 +5,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
+
+#include "runtime/real/folder_disk.h"
 #include "tests/runtime/real_process.h"
 
 namespace {
@@ -80,6 +83,98 @@ TEST_F(ThinDisk, NorDoesTheStartAfterOneThatFailedToSync) {
   overfill();
   EXPECT_THROW(start(), std::runtime_error);
   expect_a_restart_to_see_only_what_is_on_the_device();
+}
+
+TEST_F(ThinDisk, AWriteThatFindsNoRoomLaterFailsTheSyncAndLeavesNoHole) {
+  const std::unique_ptr<AppendFile> file = runtime().disk.create("log");
+  file->append_soon("saved");
+  ASSERT_TRUE(wait(file->sync()));
+  ASSERT_TRUE(run("fallocate -l $(($(stat -f -c '%f * %S' disk) - 1048576)) disk/ballast"));
+  file->append_soon(std::string(size_t{2} << 20, '!'));
+  EXPECT_FALSE(wait(file->sync()));
+  run("rm disk/ballast");
+  file->append_soon("later");
+  EXPECT_FALSE(wait(file->sync()));
+  EXPECT_TRUE(run("grep -q ^saved disk/data/log && ! grep -q later disk/data/log"));
+}
+
+// Every change to the file system waits until it thaws.
+class FrozenDisk : public ThinDisk {
+ protected:
+  void TearDown() override {
+    thawing = {};
+    ThinDisk::TearDown();
+  }
+
+  // It thaws sooner if the test lets go of `thawing`.
+  void freeze_for(Duration longest) {
+    ASSERT_TRUE(run("fsfreeze -f disk"));
+    thawing = std::jthread([this, longest](const std::stop_token& stop) {
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      std::condition_variable_any().wait_for(lock, stop, longest, [] { return false; });
+      frozen = false;
+      run("fsfreeze -u disk");
+    });
+  }
+
+  // Whether the disk was still frozen when a timer ran.
+  bool timer_runs_while_frozen(Duration from_now) {
+    const Promise<bool> seen(runtime().clock);
+    runtime().clock.schedule(runtime().clock.now() + from_now, [this, seen] { seen.set(frozen); });
+    return wait(seen.future());
+  }
+
+  std::atomic<bool> frozen = true;
+  std::jthread thawing;
+};
+
+TEST_F(FrozenDisk, DoesNotHoldUpThePeerAndGetsItsChangesInOrder) {
+  Disk& disk = runtime().disk;
+  const std::unique_ptr<AppendFile> log = disk.create("log");
+  ASSERT_TRUE(log->append("one ") && disk.create("old")->append("old") && disk.create("again")->append("old"));
+  freeze_for(1min);
+  log->append_soon("two ");
+  Future<bool> synced = log->sync();
+  log->append_soon("three");
+  disk.remove("old");
+  disk.remove("again");
+  disk.create("again")->append_soon("new");
+  EXPECT_TRUE(timer_runs_while_frozen(100ms));
+  EXPECT_FALSE(synced.await_ready());
+  thawing = {};
+  EXPECT_TRUE(wait(std::move(synced)));
+  EXPECT_EQ(disk.map("log")->bytes(), "one two three");
+  EXPECT_EQ(disk.map("again")->bytes(), "new");
+  EXPECT_EQ(disk.list(), (std::vector<std::string>{"again", "log"}));
+}
+
+TEST_F(FrozenDisk, SilencesThePeerInTheEnd) {
+  freeze_for(FolderDisk::kLongestBacklog + 2s);
+  runtime().disk.create("log")->append_soon("waiting");
+  EXPECT_FALSE(timer_runs_while_frozen(FolderDisk::kLongestBacklog + 10ms));
+}
+
+TEST_F(FrozenDisk, TakesOnlySoMuchMemory) {
+  freeze_for(1s);
+  const std::unique_ptr<AppendFile> log = runtime().disk.create("log");
+  while (log->size() <= FolderDisk::kMaxBacklogBytes) {
+    log->append_soon(std::string(size_t{256} * 1024, '.'));
+  }
+  EXPECT_FALSE(frozen);
+}
+
+TEST_F(RealProcess, WritesWhatNobodySyncs) {
+  runtime().disk.create("words")->append_soon("written");
+  const auto is_written = [this] {
+    std::error_code missing;
+    return std::filesystem::file_size(folder / "data/words", missing) == 7;
+  };
+  for (const Time until = runtime().clock.now() + FolderDisk::kLongestBacklog / 2;
+       !is_written() && runtime().clock.now() < until;) {
+    wait(runtime().workers.run([] {}));
+  }
+  EXPECT_TRUE(is_written());
 }
 
 }  // namespace

@@ -167,7 +167,7 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
       Job{.file = files_.create(number, kind, expected_bytes),
           .source = std::move(source),
           .piece_bytes = expected_bytes < kLeastBytesForHugePieces ? kPieceBytes : kHugePieceBytes});
-  bool written = job->file != nullptr;
+  bool written = true;
   while (written && job->progress == Progress::more) {
     co_await runtime_.workers.run([job] { job->step(); });
     // Syncing each step keeps the disk's queue short, so that the log's syncs never wait behind a whole file.

@@ -116,7 +116,7 @@ Task<bool> Saver::checkpoint() {
   checkpoint_wanted_ = false;
   const FileNumber log = start_log();
   frozen_bytes_ = recorded_bytes_;
-  if (log_.broken() || !co_await flush()) {
+  if (!co_await flush()) {
     co_return false;
   }
   flushed_bytes_ = frozen_bytes_;

@@ -108,10 +108,7 @@ std::shared_ptr<AppendFile> StoreFiles::create(FileNumber number, FileKind kind,
   file.reader.reset();
   resize(file, 0);
   count_append(number, kFileHeaderBytes + expected_bytes);
-  if (!writer || !writer->append(file_header(kStoreFormatVersion))) {
-    remove(number);
-    return nullptr;
-  }
+  writer->append_soon(file_header(kStoreFormatVersion));
   return writer;
 }
 

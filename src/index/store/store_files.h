@@ -44,7 +44,7 @@ class StoreFiles {
   FileNumber take_number() { return next_number_++; }
   // Keeps a number that is still mentioned somewhere from being given to a new file.
   void avoid_number(FileNumber number) { next_number_ = std::max(next_number_, number + 1); }
-  // A file with its header written, counted as `expected_bytes` until it is opened. Null on failure.
+  // A file that has its header, counted as `expected_bytes` until it is opened.
   std::shared_ptr<AppendFile> create(FileNumber number, FileKind kind, uint64_t expected_bytes);
   void count_append(FileNumber number, uint64_t bytes);
   void remove(FileNumber number);

@@ -12,9 +12,6 @@ void WriteLog::start_file(FileNumber number) {
   number_ = number;
   written_bytes_ = 0;
   file_ = files_.create(number, FileKind::log, 0);
-  if (!file_) {
-    fail();
-  }
 }
 
 void WriteLog::append(Frame frame) {
@@ -46,12 +43,8 @@ void WriteLog::write_out() {
     return;
   }
   files_.count_append(number_, unwritten_.size());
-  if (!file_->append(unwritten_)) {
-    fail();
-    return;
-  }
   written_bytes_ += unwritten_.size();
-  unwritten_.clear();
+  file_->append_soon(std::exchange(unwritten_, {}));
   if (unsynced_.empty() || unsynced_.back() != file_) {
     unsynced_.push_back(file_);
   }

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "runtime/real/folders.h"
 
@@ -79,57 +80,6 @@ std::shared_ptr<T> released_by(const std::shared_ptr<HelperThreads>& helper, std
           }};
 }
 
-class Appender final : public AppendFile {
- public:
-  Appender(HelperThreads& syncs, const std::shared_ptr<HelperThreads>& releases,
-           std::shared_ptr<const Descriptor> folder, const std::string& name)
-      : syncs_(syncs), shared_(released_by(releases, std::make_shared<Shared>(std::move(folder), name))) {}
-
-  bool valid() const { return shared_->file.valid(); }
-
-  bool append(std::string_view bytes) override {
-    const size_t written = write_all(shared_->file, bytes);
-    size_ += written;
-    return written == bytes.size();
-  }
-
-  Future<bool> sync() override {
-    return syncs_.run<bool>([shared = shared_] { return shared->sync(); });
-  }
-
-  uint64_t size() const override { return size_; }
-
- private:
-  struct Shared {
-    Shared(std::shared_ptr<const Descriptor> in_folder, std::string named)
-        : folder(std::move(in_folder)),
-          name(std::move(named)),
-          file(folder->handle(), name, O_WRONLY | O_CREAT | O_EXCL) {}
-
-    // The kernel reports a lost write only once, so syncs take turns and a failure is remembered.
-    bool sync() {
-      const std::lock_guard lock(mutex);
-      if (!failed && (fdatasync(file.handle()) != 0 || (!name_durable && fsync(folder->handle()) != 0))) {
-        failed = true;
-        write_again(*folder, name);
-      }
-      name_durable = true;
-      return !failed;
-    }
-
-    std::shared_ptr<const Descriptor> folder;
-    std::string name;
-    Descriptor file;
-    std::mutex mutex;
-    bool name_durable = false;
-    bool failed = false;
-  };
-
-  HelperThreads& syncs_;
-  std::shared_ptr<Shared> shared_;
-  uint64_t size_ = 0;
-};
-
 class Mapping final : public MappedFile {
  public:
   Mapping(void* start, size_t size) : start_(start), size_(size) {}
@@ -180,10 +130,89 @@ std::shared_ptr<const Descriptor> open_and_lock(const std::filesystem::path& pat
 
 }  // namespace
 
+class FolderDisk::Appender final : public AppendFile {
+ public:
+  Appender(FolderDisk& disk, const std::string& name)
+      : disk_(disk), shared_(released_by(disk.releases_, std::make_shared<Shared>(disk, name))) {
+    disk_.change_soon(name, 0, [shared = shared_] { shared->open(); });
+  }
+
+  bool append(std::string_view bytes) override {
+    size_ += bytes.size();
+    disk_.finish_changes_to(shared_->name);
+    return shared_->write(bytes);
+  }
+
+  void append_soon(std::string bytes) override {
+    size_ += bytes.size();
+    const size_t held = bytes.capacity();
+    disk_.change_soon(shared_->name, held, [shared = shared_, bytes = std::move(bytes)] { shared->write(bytes); });
+  }
+
+  Future<bool> sync() override {
+    disk_.needs_helper_ = false;
+    return disk_.syncs_.run<bool>([shared = shared_] {
+      shared->disk.backlog_.finish();
+      return shared->sync();
+    });
+  }
+
+  uint64_t size() const override { return size_; }
+
+ private:
+  struct Shared {
+    Shared(FolderDisk& on_disk, std::string named) : disk(on_disk), name(std::move(named)) {}
+
+    void open() {
+      // A new file and not a truncated one, since the old one may be mapped.
+      disk.unlink(name);
+      if (!file.emplace(disk.folder_->handle(), name, O_WRONLY | O_CREAT | O_EXCL).valid()) {
+        disk.log_.warn(fmt::format("cannot create {}: {}", (disk.path_ / name).string(), last_error()));
+        write_failed = true;
+      }
+    }
+
+    bool write(std::string_view bytes) {
+      if (!write_failed && write_all(*file, bytes) != bytes.size()) {
+        write_failed = true;
+      }
+      return !write_failed;
+    }
+
+    // The kernel reports a lost write only once, so syncs take turns and a failure is remembered.
+    bool sync() {
+      if (write_failed) {
+        return false;
+      }
+      const std::lock_guard lock(mutex);
+      if (!sync_failed && (fdatasync(file->handle()) != 0 || (!name_durable && fsync(disk.folder_->handle()) != 0))) {
+        sync_failed = true;
+        write_again(*disk.folder_, name);
+      }
+      name_durable = true;
+      return !sync_failed;
+    }
+
+    FolderDisk& disk;
+    const std::string name;
+    std::optional<Descriptor> file;
+    std::atomic<bool> write_failed = false;
+    std::mutex mutex;
+    bool name_durable = false;
+    bool sync_failed = false;
+  };
+
+  FolderDisk& disk_;
+  std::shared_ptr<Shared> shared_;
+  uint64_t size_ = 0;
+};
+
 FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
-    : log_(log),
+    : loop_(loop),
+      log_(log),
       path_(std::move(folder)),
       folder_(open_and_lock(path_)),
+      backlog_timer_(loop),
       releases_(std::make_shared<HelperThreads>(
           loop, HelperThreads::Options{.name = "mosaic-release", .max_threads = 1, .niceness = 0})),
       syncs_(loop, {.name = "mosaic-sync", .max_threads = 3, .niceness = 0}),
@@ -200,7 +229,43 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
   sync("..");
 }
 
+FolderDisk::~FolderDisk() { backlog_.finish(); }
+
+void FolderDisk::change_soon(std::string name, size_t bytes, std::function<void()> change) {
+  backlog_.add({std::move(name), bytes, loop_.now(), std::move(change)});
+  if (backlog_.bytes() > kMaxBacklogBytes) {
+    backlog_.finish();
+  }
+  // A sync usually follows at once, and its helper then does the work without a second wake-up.
+  if (!std::exchange(needs_helper_, true)) {
+    loop_.post([this] {
+      if (std::exchange(needs_helper_, false)) {
+        releases_->start([this] { backlog_.finish(); });
+      }
+    });
+  }
+  if (!backlog_timer_.pending()) {
+    watch_backlog();
+  }
+}
+
+void FolderDisk::watch_backlog() {
+  const std::optional<Time> since = backlog_.waiting_since();
+  if (since && loop_.now() >= *since + kLongestBacklog) {
+    backlog_.finish();
+  } else if (since) {
+    backlog_timer_.set(*since + kLongestBacklog, [this] { watch_backlog(); });
+  }
+}
+
+void FolderDisk::finish_changes_to(const std::string& name) {
+  if (backlog_.touches(name)) {
+    backlog_.finish();
+  }
+}
+
 std::vector<std::string> FolderDisk::list() {
+  backlog_.finish();
   std::vector<std::string> names;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(path_, error)) {
@@ -214,17 +279,11 @@ std::vector<std::string> FolderDisk::list() {
 }
 
 std::unique_ptr<AppendFile> FolderDisk::create(const std::string& name) {
-  // A new file and not a truncated one, since the old one may be mapped.
-  remove(name);
-  auto file = std::make_unique<Appender>(syncs_, releases_, folder_, name);
-  if (!file->valid()) {
-    log_.warn(fmt::format("cannot create {}: {}", (path_ / name).string(), last_error()));
-    return nullptr;
-  }
-  return file;
+  return std::make_unique<Appender>(*this, name);
 }
 
 std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
+  finish_changes_to(name);
   const Descriptor file(folder_->handle(), name, O_RDONLY);
   struct stat status{};
   if (file.valid() && fstat(file.handle(), &status) == 0) {
@@ -242,6 +301,7 @@ std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
 
 Future<bool> FolderDisk::replace(const std::string& name, std::string contents) {
   return replacements_.run<bool>([this, name, contents = std::move(contents)] {
+    finish_changes_to(name);
     const int folder = folder_->handle();
     const std::string unfinished = name + std::string(kUnfinishedSuffix);
     const Descriptor file(folder, unfinished, O_WRONLY | O_CREAT | O_TRUNC);
@@ -250,12 +310,16 @@ Future<bool> FolderDisk::replace(const std::string& name, std::string contents) 
       return true;
     }
     log_.warn(fmt::format("cannot write {}: {}", (path_ / name).string(), last_error()));
-    remove(unfinished);
+    unlink(unfinished);
     return false;
   });
 }
 
 void FolderDisk::remove(const std::string& name) {
+  change_soon(name, 0, [this, name] { unlink(name); });
+}
+
+void FolderDisk::unlink(const std::string& name) {
   auto file = std::make_shared<Descriptor>(folder_->handle(), name, O_PATH);
   if (unlinkat(folder_->handle(), name.c_str(), 0) == 0) {
     releases_->release(std::move(file));

@@ -19,8 +19,15 @@ HelperThreads::~HelperThreads() {
   changed_.notify_all();
 }
 
+void HelperThreads::start(std::function<void()> job) {
+  add([job = std::move(job)] {
+    job();
+    return nullptr;
+  });
+}
+
 void HelperThreads::release(std::shared_ptr<const void> owned) {
-  add([owned = std::move(owned)] { return nullptr; });
+  start([owned = std::move(owned)] {});
 }
 
 void HelperThreads::add(Job job) {

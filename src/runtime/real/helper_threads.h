@@ -40,7 +40,9 @@ class HelperThreads {
     return future;
   }
 
-  // Lets go of `owned` on a helper. May be called from any thread.
+  // These two may be called from any thread.
+  void start(std::function<void()> job);
+  // Lets go of `owned` on a helper.
   void release(std::shared_ptr<const void> owned);
 
  private:

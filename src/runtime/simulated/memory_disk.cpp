@@ -27,14 +27,19 @@ class MemoryDisk::Appender final : public AppendFile {
   Appender(MemoryDisk& disk, std::string name, std::shared_ptr<File> file)
       : disk_(disk), name_(std::move(name)), file_(std::move(file)) {}
 
-  bool append(std::string_view bytes) override { return disk_.append(*file_, bytes); }
+  bool append(std::string_view bytes) override {
+    size_ += bytes.size();
+    return disk_.append(*file_, bytes);
+  }
+  void append_soon(std::string bytes) override { std::ignore = append(bytes); }
   Future<bool> sync() override { return disk_.sync(name_, file_); }
-  uint64_t size() const override { return file_->bytes->size(); }
+  uint64_t size() const override { return size_; }
 
  private:
   MemoryDisk& disk_;
   std::string name_;
   std::shared_ptr<File> file_;
+  uint64_t size_ = 0;
 };
 
 std::string& MemoryDisk::File::edit() {
@@ -55,7 +60,7 @@ std::vector<std::string> MemoryDisk::list() {
 
 std::unique_ptr<AppendFile> MemoryDisk::create(const std::string& name) {
   if (frozen_ || free_bytes() == 0) {
-    return nullptr;
+    return std::make_unique<Appender>(*this, name, std::make_shared<File>(File{.write_failed = true}));
   }
   return std::make_unique<Appender>(*this, name, files_[name] = std::make_shared<File>());
 }
@@ -66,10 +71,11 @@ std::shared_ptr<const MappedFile> MemoryDisk::map(const std::string& name) {
 }
 
 bool MemoryDisk::append(File& file, std::string_view bytes) {
-  const std::string_view fitting = bytes.substr(0, frozen_ ? 0 : free_bytes());
+  const std::string_view fitting = bytes.substr(0, frozen_ || file.write_failed ? 0 : free_bytes());
   file.edit().append(fitting);
   bytes_written_ += fitting.size();
-  return fitting.size() == bytes.size();
+  file.write_failed |= fitting.size() < bytes.size();
+  return !file.write_failed;
 }
 
 Future<bool> MemoryDisk::enqueue(Time& lane_free_at, std::function<bool()> operation) {
@@ -82,6 +88,9 @@ Future<bool> MemoryDisk::enqueue(Time& lane_free_at, std::function<bool()> opera
 
 Future<bool> MemoryDisk::sync(const std::string& name, const std::shared_ptr<File>& file) {
   return enqueue(syncs_free_at_, [this, name, file, size = file->bytes->size()] {
+    if (file->write_failed) {
+      return false;
+    }
     file->sync_failed |= failing_;
     if (!file->sync_failed) {
       file->synced = size;

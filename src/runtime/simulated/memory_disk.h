@@ -55,6 +55,7 @@ class MemoryDisk final : public Disk {
   struct File {
     std::shared_ptr<std::string> bytes = std::make_shared<std::string>();
     size_t synced = 0;
+    bool write_failed = false;
     bool sync_failed = false;
 
     std::string& edit();
