@@ -15,7 +15,7 @@ constexpr int kLeastTries = 4;
 
 uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply) {
   check(body.size() <= kMaxMessageBytes, "a request has at most kMaxMessageBytes");
-  const bool local = to.address == channel_.self().address;
+  const bool local = is_local(to);
   const uint32_t id = ++last_id_;
   std::string local_body = local ? std::exchange(body, {}) : std::string();
   Call& call = calls_.try_emplace(id, runtime_.clock, std::move(body)).first->second;
@@ -81,7 +81,18 @@ void Caller::abandon(uint32_t id) {
 
 bool Caller::goes_unheard(uint32_t id) const {
   const auto call = calls_.find(id);
-  return call != calls_.end() && call->second.request.bursts_sent() > 1 && !call->second.heard;
+  return call != calls_.end() && call->second.asked_again && !call->second.heard;
+}
+
+bool Caller::was_heard(uint32_t id) const {
+  const auto call = calls_.find(id);
+  return call == calls_.end() || call->second.heard || is_local(call->second.to);
+}
+
+std::optional<std::string_view> Caller::request(uint32_t id) const {
+  const auto call = calls_.find(id);
+  const bool is_kept = call != calls_.end() && !is_local(call->second.to);
+  return is_kept ? std::optional(call->second.request.body()) : std::nullopt;
 }
 
 void Caller::finish(uint32_t id, std::optional<Reply> reply) {

@@ -18,7 +18,9 @@ class Caller {
   uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   // Does nothing if the call has ended.
   void abandon(uint32_t id);
+  bool was_heard(uint32_t id) const;
   bool goes_unheard(uint32_t id) const;
+  std::optional<std::string_view> request(uint32_t id) const;
 
   // Takes replies, request receipts and hellos.
   void receive(Contact from, const Frame& frame, std::string_view payload);
@@ -53,6 +55,7 @@ class Caller {
     ResendBudget() : TokenBucket(4, 64) {}
   };
 
+  bool is_local(Contact to) const { return to.address == channel_.self().address; }
   void call_self(Call& call, std::string body);
   void send_first(Call& call);
   // Sends the calls that this makes room for.

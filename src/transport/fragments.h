@@ -39,6 +39,7 @@ class Outgoing {
   void start_again();
 
   uint16_t bursts_sent() const { return bursts_sent_; }
+  std::string_view body() const { return body_; }
   size_t bytes() const { return body_.size(); }
 
  private:

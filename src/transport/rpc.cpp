@@ -40,7 +40,13 @@ Rpc::Call::~Call() {
   }
 }
 
+bool Rpc::Call::was_heard() const { return caller_ == nullptr || caller_->was_heard(id_); }
+
 bool Rpc::Call::goes_unheard() const { return caller_ != nullptr && caller_->goes_unheard(id_); }
+
+std::optional<std::string_view> Rpc::Call::request() const {
+  return caller_ != nullptr ? caller_->request(id_) : std::nullopt;
+}
 
 Rpc::Rpc(Runtime& runtime, const NetworkSecret& secret, Address self)
     : parts_(std::make_unique<Parts>(runtime, secret, self)) {}

@@ -88,9 +88,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     *vote.mutable_accepted() = *seat->accepted;
   }
   seats_.save(*seat);
-  const Time saved_at = context_.now();
-  vote.set_granted(co_await context_.store.sync());
-  context_.congestion.observe_sync(context_.now() - saved_at);
+  vote.set_granted(co_await context_.timed_sync());
   co_return vote;
 }
 

@@ -237,9 +237,7 @@ void Replicator::flush() {
 }
 
 Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
-  const Time began = context_.now();
-  const bool synced = co_await context_.store.sync();
-  context_.congestion.observe_sync(context_.now() - began);
+  const bool synced = co_await context_.timed_sync();
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, seat] : seats_.all()) {
@@ -268,12 +266,13 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
     body = forward.SerializeAsString();
   }
   const size_t bytes = body.size();
-  const transport::CallOptions options{
-      .timeout = kForwardTimeout,
-      .expected_hold = context_.congestion.stretch(flush_gap(context_, patient ? Haste::passed_on : Haste::prompt))};
+  const Detours::Errand errand{.holder = holder,
+                               .key = rounds.front()->config.range.first,
+                               .method = method::kForward,
+                               .timeout = kForwardTimeout,
+                               .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
   bytes_in_flight_ += bytes;
-  const std::optional<transport::Reply> reply =
-      co_await detours_.call({holder, rounds.front()->config.range.first, method::kForward, std::move(body), options});
+  const std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body));
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;

@@ -24,6 +24,7 @@ constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kHurryAfterStall = 1s;
 constexpr Duration kTurnPoll = 1s;
 constexpr size_t kMaxSuperseded = 64;
+constexpr double kQuestionsForEachAnswer = 2;
 constexpr Duration kFirstBackOff = 4ms;
 constexpr int kBackOffDoublings = 6;
 // The first retries are usually for a new epoch or a redirect, which need no search for a route.
@@ -188,42 +189,37 @@ Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
 
 Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transport::Method method, std::string body,
                                               Duration expected_hold, Time deadline) {
-  const Promise<std::optional<std::string>> outcome(context_.clock());
-  const transport::CallOptions options{.timeout = std::min(kCallTimeout, deadline - context_.now()),
-                                       .expected_hold = context_.congestion.stretch(expected_hold)};
-  const Time began = context_.now();
-  TaskScope attempt;
-  attempt.spawn(send({holder, key, method, std::move(body), options}, outcome));
-  attempt.spawn(watch_route(holder, key, expected_hold, deadline, outcome));
-  std::optional<std::string> answer = co_await outcome.future();
-  if (context_.now() - began > kRefreshInterval && (!answer || has_unsaved_keys(method, *answer))) {
-    hurry_until_ = context_.now() + kHurryAfterStall;
-  }
-  co_return answer;
-}
-
-Task<> Writer::send(Detours::Errand errand, Promise<std::optional<std::string>> outcome) {
-  std::optional<transport::Reply> reply = co_await detours_.call(std::move(errand));
-  if (reply) {
-    std::erase(superseded_, reply->from);
-  }
-  outcome.set(reply ? std::optional(std::move(reply->body)) : std::nullopt);
-}
-
-Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
-                           Promise<std::optional<std::string>> outcome) {
   // The successor of a holder that is known to be gone is due at any moment.
   const bool suspect = context_.directory.is_gone(holder.id) || std::ranges::count(superseded_, holder.incarnation) > 0;
-  Time refresh_at = context_.now() + (suspect ? 0s : kRefreshInterval);
-  // Asking others about a holder that is merely slow would triple the messages of an overloaded network.
-  const Duration overdue_after = expected_hold + std::min(context_.congestion.timeout(kWatchInterval), kLease);
-  co_await Sleep(context_.clock(), suspect && context_.has_teams() ? 0s : overdue_after);
+  const Time began = context_.now();
+  const Detours::Errand errand{.holder = holder,
+                               .key = key,
+                               .method = method,
+                               .timeout = std::min(kCallTimeout, deadline - began),
+                               .usual_hold = expected_hold,
+                               .overdue_at_once = suspect && context_.has_teams()};
+  const auto watch = [&](const transport::Rpc::Call& direct, const Detours::Outcome& outcome) {
+    // With teams, a search is needed only if the other holders are gone too.
+    const Time refresh_at = context_.has_teams() ? context_.now() + kLease : began + (suspect ? 0s : kRefreshInterval);
+    return watch_route(holder, key, refresh_at, deadline, &direct, outcome);
+  };
+  std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body), std::cref(watch));
+  if (context_.now() - began > kRefreshInterval && (!reply || has_unsaved_keys(method, reply->body))) {
+    hurry_until_ = context_.now() + kHurryAfterStall;
+  }
+  if (!reply) {
+    co_return std::nullopt;
+  }
+  std::erase(superseded_, reply->from);
+  co_return std::move(reply->body);
+}
+
+Task<> Writer::watch_route(PeerInfo holder, Key key, Time refresh_at, Time deadline, const transport::Rpc::Call* direct,
+                           Detours::Outcome outcome) {
   std::vector<transport::Rpc::Call> asking;
   while (first_holder(key) == holder) {
-    if (context_.has_teams() && asking.empty()) {
+    if (context_.has_teams() && asking.empty() && !direct->was_heard() && successor_questions_.take(context_.now())) {
       asking = ask_for_successor(holder, key, outcome);
-      // A search is now needed only if the other holders are gone too.
-      refresh_at = context_.now() + kLease;
     }
     co_await Sleep(context_.clock(), kWatchInterval);
     if (context_.now() >= refresh_at) {
@@ -235,7 +231,7 @@ Task<> Writer::watch_route(PeerInfo holder, Key key, Duration expected_hold, Tim
 }
 
 std::vector<transport::Rpc::Call> Writer::ask_for_successor(const PeerInfo& holder, Key key,
-                                                            const Promise<std::optional<std::string>>& outcome) {
+                                                            const Detours::Outcome& outcome) {
   wire::SuccessorRequest request;
   request.set_key(static_cast<uint64_t>(key));
   request.set_silent(static_cast<uint64_t>(holder.id));
@@ -244,6 +240,7 @@ std::vector<transport::Rpc::Call> Writer::ask_for_successor(const PeerInfo& hold
       context_.directory.absorb(reply->body);
     }
     if (first_holder(key) != holder) {
+      successor_questions_.earn(kQuestionsForEachAnswer);
       if (std::ranges::count(superseded_, holder.incarnation) == 0) {
         superseded_.push_front(holder.incarnation);
         superseded_.resize(std::min(superseded_.size(), kMaxSuperseded));

@@ -7,6 +7,7 @@
 
 #include "dht/context.h"
 #include "dht/writes/detours.h"
+#include "runtime/token_bucket.h"
 
 namespace mosaic::dht {
 
@@ -34,12 +35,10 @@ class Writer {
   // Gives up early if the key gets another first holder, since this one is then probably dead.
   Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
                                         Duration expected_hold, Time deadline);
-  Task<> send(Detours::Errand errand, Promise<std::optional<std::string>> outcome);
-  Task<> watch_route(PeerInfo holder, Key key, Duration expected_hold, Time deadline,
-                     Promise<std::optional<std::string>> outcome);
+  Task<> watch_route(PeerInfo holder, Key key, Time refresh_at, Time deadline, const transport::Rpc::Call* direct,
+                     Detours::Outcome outcome);
   // Ends the wait for `outcome` as soon as one of the key's other holders names a new first holder.
-  std::vector<transport::Rpc::Call> ask_for_successor(const PeerInfo& holder, Key key,
-                                                      const Promise<std::optional<std::string>>& outcome);
+  std::vector<transport::Rpc::Call> ask_for_successor(const PeerInfo& holder, Key key, const Detours::Outcome& outcome);
   // False if the deadline comes first.
   Task<bool> wait_for_background_turn(Time deadline);
   Task<> back_off(Key key, int attempt, Time deadline);
@@ -50,6 +49,8 @@ class Writer {
   std::deque<Incarnation> superseded_;
   // A write has just waited out a dead holder, so the next step of its publish has no time left to be patient.
   Time hurry_until_{};
+  // In an overload every call is overdue, and asking about each would double the messages. Answers earn more.
+  TokenBucket successor_questions_{2, 32};
   Time last_background_write_ = Time::min();
 };
 

@@ -32,6 +32,61 @@ TEST(Detours, AWideWriteIsSavedThoughTwoMachinesCannotReachEachOther) {
   }
 }
 
+TEST(Detours, AWideWriteIsSavedThoughItsWriterMissesAThirdOfTheMachines) {
+  constexpr size_t kMachines = 12;
+  TestNetwork network(480, kMachines);
+  TestPeer& client = add_ready_client(network);
+  for (size_t i = 1; i < 480; i += 3) {
+    network.world.fabric().partition({client.host.address()}, {network.peers[i].host.address()});
+  }
+  const Batch batch = network.spread_over_ring(600);
+  EXPECT_EQ(network.world.run(client.dht().write(batch, {.deadline = client.host.clock().now() + 5s})).status,
+            WriteResult::Status::saved);
+}
+
+TEST(Detours, AWideWriteWhoseRepliesAreAllLateTakesUnderTwiceTheMessages) {
+  TestNetwork network(480, 12);
+  TestPeer& client = add_ready_client(network);
+  const Batch batch = network.spread_over_ring(600);
+  const auto messages_to_write = [&] {
+    const auto& sent = client.running->rpc.counters().sent[static_cast<size_t>(transport::Priority::write)];
+    const uint64_t before = sent.messages;
+    EXPECT_EQ(network.world.run(client.dht().write(batch, {.deadline = client.host.clock().now() + 10s})).status,
+              WriteResult::Status::saved);
+    return sent.messages - before;
+  };
+  const uint64_t usual = messages_to_write();
+  network.world.fabric().set_links([slow = client.host.address()](Address /*from*/, Address to) {
+    return to == slow ? simulated::Link{.delay = 3s} : simulated::Link{};
+  });
+  EXPECT_LT(messages_to_write(), 2 * usual);
+}
+
+TEST(Detours, ASwampedHolderGetsOneProbeAtATimeFromEachOtherHolder) {
+  TestNetwork network(12);
+  std::vector<TestPeer*> writers;
+  while (writers.size() < 20) {
+    writers.push_back(&network.add_client());
+  }
+  network.settle();
+  const TestPeer& first = *network.holders(Key{}).front();
+  network.world.fabric().set_links([slow = first.host.address()](Address /*from*/, Address to) {
+    return to == slow ? simulated::Link{.delay = 600ms} : simulated::Link{};
+  });
+  const auto& received = first.running->rpc.counters().received[static_cast<size_t>(transport::Priority::write)];
+  const uint64_t before = received.messages;
+  std::vector<Task<std::optional<Version>>> asking;
+  asking.reserve(writers.size());
+  for (const TestPeer* writer : writers) {
+    asking.push_back(writer->dht().take_version(Key{}, writer->host.clock().now() + 5s));
+  }
+  for (const std::optional<Version>& version : network.world.run(when_all(first.host.clock(), std::move(asking)))) {
+    EXPECT_TRUE(version);
+  }
+  network.world.run_for(2s);
+  EXPECT_LE(received.messages - before, writers.size() + kHolders - 1);
+}
+
 TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {
   TestNetwork network(12);
   TestPeer& client = add_ready_client(network);
