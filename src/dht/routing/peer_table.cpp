@@ -197,7 +197,7 @@ void PeerTable::forget_long_gone() {
   const int64_t cutoff = age_seconds() - keep.count();
   std::vector<RingOrder> expired;
   rows_.ascend({}, [&](const PeerRow& row) {
-    if (!row.alive() && row.gone_at < cutoff && row.info.id != self_.id) {
+    if (row.gone() && row.gone_at < cutoff && row.info.id != self_.id) {
       expired.push_back(row.order());
     }
     return true;
