@@ -133,6 +133,7 @@ class Faults:
                 self._recorder.mark("strike", what=f"empty folder: {peer.name}")
                 peer.empty_folder()
         self._restart(self._some(len(peers)))
+        self._observer.expect_departed_to_stay_gone()
 
     def restart_all(self) -> None:
         """After a death and a departure, all stop and return on their folders with no invite, and then all crash."""
@@ -359,6 +360,7 @@ class Faults:
                 disk.cut_power()
             self._restart(self._some(len(self._network.peers)))
             time.sleep(LEASE_S * self._chance.uniform(0, 3))
+        self._observer.expect_departed_to_stay_gone()
 
     def full_disk(self) -> None:
         machine = self._partners(1)[0].machine
