@@ -133,7 +133,7 @@ class Faults:
                 self._recorder.mark("strike", what=f"empty folder: {peer.name}")
                 peer.empty_folder()
         self._restart(self._some(len(peers)))
-        self._observer.expect_departed_to_stay_gone()
+        self._expect_departed_to_stay_gone()
 
     def restart_all(self) -> None:
         """After a death and a departure, all stop and return on their folders with no invite, and then all crash."""
@@ -147,10 +147,7 @@ class Faults:
             self._kill("restart all", self._network.peers, number)
             for peer in self._some(len(self._network.peers)):
                 peer.start()
-            self._observer.expect_recovery()
-            for _ in range(2):
-                self._observer.expect_departed_to_stay_gone()
-                time.sleep(LEASE_S)
+            self._expect_departed_to_stay_gone()
 
     def upgrade(self, share: float) -> None:
         """One peer after another restarts with the present program, until that share of them run it."""
@@ -360,7 +357,7 @@ class Faults:
                 disk.cut_power()
             self._restart(self._some(len(self._network.peers)))
             time.sleep(LEASE_S * self._chance.uniform(0, 3))
-        self._observer.expect_departed_to_stay_gone()
+        self._expect_departed_to_stay_gone()
 
     def full_disk(self) -> None:
         machine = self._partners(1)[0].machine
@@ -450,6 +447,13 @@ class Faults:
             self._observer.expect_searches(survivors)
             if len(self._network.peers) > SMALLEST_NETWORK:
                 self._observer.expect_writes(survivors)
+
+    def _expect_departed_to_stay_gone(self) -> None:
+        """After a restart of all. The second look finds what gossip has brought since they became ready."""
+        self._observer.expect_recovery()
+        self._observer.expect_departed_to_stay_gone()
+        time.sleep(LEASE_S)
+        self._observer.expect_departed_to_stay_gone()
 
     @contextmanager
     def _strike(self, what: str, peers: int) -> Iterator[None]:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import random
 import time
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -14,7 +13,7 @@ from .news import listed_again, lists_exactly, retirements
 from .ranges import members, seats_of, share_in_teams
 from .read_back import read_back
 from .record import Event
-from .sweep import EVENTUALLY_S, PAUSE_S, THREADS, UNEXCUSED, Item, Wait, insist, sweep, until
+from .sweep import EVENTUALLY_S, PAUSE_S, UNEXCUSED, Item, Wait, insist, sweep, until
 from .workload import Workload, listing_names
 
 MOST_ITEMS_NAMED = 20
@@ -88,14 +87,18 @@ class Observer:
         )
 
     def expect_departed_to_stay_gone(self) -> None:
-        """Reads every directory, and does not wait: that would also pass a peer that is found dead anew."""
-        endpoints = self._workload.endpoints
-        live_ids = self._ids_of(endpoints)
-        with ThreadPoolExecutor(THREADS) as pool:
-            directories = list(pool.map(self._client.directory, endpoints))
-        returned = {peer for directory in directories for peer in listed_again(live_ids, directory)}
+        """Judges each peer's first answer, since waiting would also pass a peer that is found dead anew."""
+        live_ids = self._ids_of(self._workload.endpoints)
+        returned: set[str] = set()
+
+        def answers(at: Endpoint) -> bool:
+            directory = self._client.directory(at)
+            returned.update(listed_again(live_ids, directory))
+            return directory is not None
+
+        self._expect_of_each("every peer tells whom it lists", self._workload.endpoints, answers)
         what = " ".join(["no departed peer is listed again", *sorted(returned)])
-        self._recorder.mark("expectation", what=what, met=any(directories) and not returned)
+        self._recorder.mark("expectation", what=what, met=not returned)
 
     def _ids_of(self, endpoints: Sequence[Endpoint]) -> set[str]:
         ids: set[str] = set()

@@ -19,7 +19,7 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
     """Ends when the audits agree that the image is gone or has all its copies, and both searches are complete.
 
     An audit reads the record at one holder, so it takes many to show that the holders agree. After any setback, a
-    refusal too, every peer is asked.
+    refusal too, every peer is asked, until a whole round has none.
     """
     refusals = 0
 
@@ -48,9 +48,11 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
         return identical.is_complete and copy.is_complete
 
     count = AUDITS_IN_DOUBT if number in client.in_doubt else 1
-    if not (yield from is_settled(random.sample(endpoints, min(count, len(endpoints))))):
-        yield UNEXCUSED
-    elif not refusals:
-        return
-    while not (yield from is_settled([*endpoints] * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints)))):
-        yield UNEXCUSED
+    auditors = random.sample(endpoints, min(count, len(endpoints)))
+    while True:
+        refusals_before = refusals
+        if not (yield from is_settled(auditors)):
+            yield UNEXCUSED
+        elif refusals == refusals_before:
+            return
+        auditors = [*endpoints] * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))

@@ -69,8 +69,9 @@ def test_after_the_limit_a_missing_copy_fails_at_once():
     assert not Peers(wrong_until(LATE + 1, THREE_COPIES)).pass_read_back(LATE)
 
 
-def test_short_refusals_may_not_add_up_to_more_than_the_limit():
-    assert not Peers(lambda time, peer: BUSY if time % 5 else RESTORED).pass_read_back(LATE + 1)
+@pytest.mark.parametrize("first_asked_at", [0, LATE])
+def test_short_refusals_must_come_to_an_end(first_asked_at):
+    assert not Peers(lambda time, peer: RESTORED if time % 10 else BUSY).pass_read_back(first_asked_at)
 
 
 def test_after_a_refusal_every_peer_must_answer_and_agree():
