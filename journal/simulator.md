@@ -128,6 +128,7 @@ course on later builds, so `janitor_test.cpp` has the case instead.
 
 All 80 mutations were noticed at `7464209`. `old-fill-counts` hangs a scenario, which the script used to print like any failure.
 The script stops there. Run separately at `14032ef`, `Crashes.DamageIsRepairedAndNeverServed` failed on it too.
+Neither was a test of that rule, so it now has one in `copy_rules_test.cpp`.
 
 ## Do the faults happen?
 
