@@ -80,6 +80,8 @@ std::vector<const Seat*> TeamBalancer::led() const {
   return found;
 }
 
+Share TeamBalancer::own_share() const { return loads_.share(Team{{context_.self, loads_.own()}}); }
+
 bool TeamBalancer::is_stray(const Seat& seat) const {
   return seat.config.extra_holders == 0 && std::ranges::any_of(seat.config.members, [this](const Member& member) {
            return member.holds() && !includes(loads_.team(), member.peer);
@@ -116,9 +118,10 @@ std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) cons
   if (extra > 0 && share.reads < kCooledRange) {
     return extra / 2;
   }
+  // Mates that do not hold the range say nothing of how its holders cope.
+  const Share carried = is_stray(seat) ? own_share() : loads_.share(loads_.team());
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  if (share.reads > kHotRange && share.data < 1 && extra < kMaxExtraHolders &&
-      loads_.share(loads_.team()).reads > kBusyWithReads) {
+  if (share.reads > kHotRange && share.data < 1 && extra < kMaxExtraHolders && carried.reads > kBusyWithReads) {
     const double holders = std::ceil(static_cast<double>(kHolders + extra) * share.reads / kSharedOutRange);
     return std::min(kMaxExtraHolders, static_cast<size_t>(holders) - kHolders);
   }
@@ -269,8 +272,7 @@ double TeamBalancer::worth(const Seat& seat, const Team& to) const {
   const Share after = loads_.share(filling, range);
   if (includes(to, context_.self)) {
     // A mate may carry about what this peer does. One that is too small for that would only have the range moved on.
-    const double own = loads_.share(Team{{context_.self, loads_.own()}}).largest();
-    const bool mends = is_stray(seat) && after.largest() <= std::max(kBusyTeam, kFairShare * own);
+    const bool mends = is_stray(seat) && after.largest() <= std::max(kBusyTeam, kFairShare * own_share().largest());
     return mends ? std::numeric_limits<double>::max() : 0;
   }
   const bool dissolving = is_stray(seat) && strays_since_ && context_.now() - *strays_since_ > kWaitForSpare;

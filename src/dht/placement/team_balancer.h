@@ -37,6 +37,7 @@ class TeamBalancer {
 
   // The settled ranges that this peer leads.
   std::vector<const Seat*> led() const;
+  Share own_share() const;
   bool is_stray(const Seat& seat) const;
   // Notes since when reads have been uneven and strays have been about, and puts off moves at a bad time.
   void watch();

@@ -258,6 +258,23 @@ TEST(Teams, AKeyThatStaysHotGainsHoldersAndLosesThemWhenItCools) {
   EXPECT_EQ(network.holders(kHot).size(), 4);
 }
 
+// With this seed the key's first holder has one mate, which is idle and does not hold the key.
+TEST(Teams, AHotKeyGainsHoldersInANetworkThatGrewWithoutTeams) {
+  constexpr Key kHot{42};
+  TestNetwork network(41, kMachines, 4);
+  ASSERT_TRUE(network.put(network.peers[0], kHot, "popular"));
+  while (network.peers.size() < kPeers) {
+    network.add();
+    network.world.run_for(2s);
+  }
+  network.settle(600s);
+  for (const Time until = network.world.now() + 150s; network.world.now() < until;) {
+    ASSERT_EQ(network.get(network.peers[network.world.random().below(kPeers)], kHot), "popular");
+    network.world.run_for(3ms);
+  }
+  EXPECT_GE(network.holders(kHot).size(), 9);
+}
+
 void expect_doubt_and_then_repair(Duration one_way, Duration silence) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);
