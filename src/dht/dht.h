@@ -43,6 +43,8 @@ struct WriteOptions {
   std::optional<Epoch> only_in_epoch;
   // Yields to publishes, as copying and clean-up should.
   bool background = false;
+  // Many peers may be writing to these keys at once. If so, the write waits somewhat longer to share a sync.
+  bool crowded = false;
 };
 
 struct Refusal {

@@ -12,16 +12,20 @@ namespace mosaic::dht {
 enum class Haste : uint8_t {
   // Few holders are asked, or for the second time. Hurrying them costs little, and later steps wait for it.
   prompt,
+  // For a key that a whole network may be writing, such as a catalogue's, whose holders would always be flushing.
+  crowded,
   // A wide write as its first holder passed it on. Shorter than that peer's gap, so that the two waits seldom add up.
   passed_on,
   // One of the many parcels of a wide write. Nearly all writes of a large network are these.
   patient,
 };
 
+inline constexpr std::array kHastes = {Haste::prompt, Haste::crowded, Haste::passed_on, Haste::patient};
+
 inline Duration flush_gap(const Context& context, Haste haste) {
   constexpr Duration kShortest = 40ms;
-  constexpr std::array<Duration, 3> kForEachPeer = {500us, 500us, 1500us};
-  constexpr std::array<Duration, 3> kLongest = {100ms, 250ms, 750ms};
+  constexpr std::array<Duration, kHastes.size()> kForEachPeer = {500us, 500us, 500us, 1500us};
+  constexpr std::array<Duration, kHastes.size()> kLongest = {100ms, 250ms, 250ms, 750ms};
   const auto index = static_cast<size_t>(haste);
   return std::clamp(kForEachPeer.at(index) * static_cast<int64_t>(context.directory.peer_count()), kShortest,
                     kLongest.at(index));
@@ -38,7 +42,7 @@ class FlushPace {
 
   void count_flush() {
     const Time now = context_.now();
-    for (const Haste haste : {Haste::prompt, Haste::passed_on, Haste::patient}) {
+    for (const Haste haste : kHastes) {
       Time& until = debt_until_.at(static_cast<size_t>(haste));
       until = std::clamp(until, now, now + burst(haste)) + flush_gap(context_, haste);
     }
@@ -49,7 +53,7 @@ class FlushPace {
 
   const Context& context_;
   // Each flush moves these on by one gap. A write waits while its own is more than a burst ahead of the clock.
-  std::array<Time, 3> debt_until_{};
+  std::array<Time, kHastes.size()> debt_until_{};
 };
 
 }  // namespace mosaic::dht

@@ -15,6 +15,13 @@ constexpr size_t kForwardBytes = size_t{96} * 1024;
 constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
 constexpr Duration kForwardTimeout = 6s;
 
+Haste haste_of(const wire::WriteRequest& request) {
+  if (request.patient()) {
+    return Haste::patient;
+  }
+  return request.crowded() ? Haste::crowded : Haste::prompt;
+}
+
 }  // namespace
 
 void Replicator::Round::finish(bool saved) {
@@ -113,8 +120,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
   std::vector<Future<bool>> outcomes;
   outcomes.reserve(by_range.size());
   for (const auto& [first, entries] : by_range) {
-    outcomes.push_back(
-        write_as_first_holder(*seats_.containing(first), entries, request.patient() ? Haste::patient : Haste::prompt));
+    outcomes.push_back(write_as_first_holder(*seats_.containing(first), entries, haste_of(request)));
   }
   auto outcome = outcomes.begin();
   for (const auto& [first, entries] : by_range) {

@@ -6,7 +6,6 @@
 
 #include "dht/epochs/seat.h"
 #include "dht/replication.pb.h"
-#include "dht/writes/flush_pace.h"
 #include "dht/writes/succession.h"
 
 namespace mosaic::dht {
@@ -107,9 +106,11 @@ Task<bool> Writer::wait_for_background_turn(Time deadline) {
 Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
   std::vector<Task<WriteResult>> deliveries;
   std::vector<Parcel> parcels = pack(batch);
+  const bool may_wait = attempt == 0 && !options.background && context_.now() >= hurry_until_;
+  const Haste if_narrow = options.crowded ? Haste::crowded : Haste::prompt;
+  const Haste haste = !may_wait ? Haste::prompt : (parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow);
   for (Parcel& parcel : parcels) {
-    parcel.patient =
-        attempt == 0 && !options.background && parcels.size() > kParcelsInAWave && context_.now() >= hurry_until_;
+    parcel.haste = haste;
     const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
     deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
   }
@@ -131,10 +132,11 @@ Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attem
       wire::WriteRequest request;
       request.set_entries(parcel.batch.bytes());
       request.set_only_in_epoch(options.only_in_epoch.value_or(0));
-      request.set_patient(parcel.patient);
+      request.set_patient(parcel.haste == Haste::patient);
+      request.set_crowded(parcel.haste == Haste::crowded);
       // A write waits for one flush at the first holder, and for another at each of the rest.
-      const Duration hold = parcel.patient ? flush_gap(context_, Haste::patient) + flush_gap(context_, Haste::passed_on)
-                                           : 2 * flush_gap(context_, Haste::prompt);
+      const Duration hold =
+          flush_gap(context_, parcel.haste) + flush_gap(context_, request.patient() ? Haste::passed_on : Haste::prompt);
       body = co_await call(*parcel.to, (*parcel.batch.begin()).key,
                            options.background ? method::kBackgroundWrite : method::kWrite, request.SerializeAsString(),
                            hold, options.deadline);

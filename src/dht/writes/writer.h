@@ -7,6 +7,7 @@
 
 #include "dht/context.h"
 #include "dht/writes/detours.h"
+#include "dht/writes/flush_pace.h"
 #include "runtime/token_bucket.h"
 
 namespace mosaic::dht {
@@ -25,7 +26,7 @@ class Writer {
   struct Parcel {
     std::optional<PeerInfo> to;
     Batch batch;
-    bool patient = false;
+    Haste haste = Haste::prompt;
   };
 
   std::optional<PeerInfo> first_holder(Key key) const;

@@ -107,7 +107,7 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   layout::add_catalogue_entry(catalogue_entry, draft.id, slot, *version, layout::encode_label(label));
   std::vector<Task<bool>> writes;
   writes.push_back(index_.save(draft.id.key, *version, postings_of(draft.body), {.deadline = deadline}));
-  writes.push_back(save(std::move(catalogue_entry), deadline));
+  writes.push_back(save(std::move(catalogue_entry), {.deadline = deadline, .crowded = true}));
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");
   }
@@ -121,7 +121,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Ti
     if (!label.name.empty()) {
       dht::Batch intent;
       layout::add_intent(intent, draft->id, layout::Slot::of(id(), label.name), *version);
-      if (!co_await save(std::move(intent), deadline)) {
+      if (!co_await save(std::move(intent), {.deadline = deadline, .crowded = true})) {
         break;
       }
     }
@@ -192,7 +192,7 @@ Task<Outcome<Removal>> Publisher::remove_listings(ImageId id, std::optional<std:
     for (const layout::Slot& slot : slots) {
       layout::add_catalogue_entry(catalogue_entries, id, slot, *version, std::nullopt);
     }
-    if (!slots.empty() && !co_await save(std::move(catalogue_entries), deadline)) {
+    if (!slots.empty() && !co_await save(std::move(catalogue_entries), {.deadline = deadline, .crowded = true})) {
       break;
     }
     co_return removal;
@@ -237,8 +237,8 @@ Task<Outcome<Removal>> Publisher::remove_named(std::string name, std::optional<I
   co_return total;
 }
 
-Task<bool> Publisher::save(dht::Batch batch, Time deadline) {
-  co_return (co_await dht_.write(std::move(batch), {.deadline = deadline})).status == Status::saved;
+Task<bool> Publisher::save(dht::Batch batch, dht::WriteOptions options) {
+  co_return (co_await dht_.write(std::move(batch), options)).status == Status::saved;
 }
 
 void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
@@ -251,7 +251,7 @@ void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
 Task<> Publisher::send_done_marks() {
   co_await Sleep(runtime_.clock, kDoneMarkDelay);
   // A mark that is lost only costs a publish's postings being written twice.
-  co_await save(std::exchange(done_marks_, {}), runtime_.clock.now() + kTimeLimit);
+  co_await save(std::exchange(done_marks_, {}), {.deadline = runtime_.clock.now() + kTimeLimit});
 }
 
 }  // namespace mosaic::search

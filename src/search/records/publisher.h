@@ -46,7 +46,7 @@ class Publisher {
  private:
   Task<Outcome<dht::Version>> save_record(Draft* draft, Label label, Time deadline);
   Task<Outcome<Removal>> remove_listings(ImageId id, std::optional<std::string> name, Time deadline);
-  Task<bool> save(dht::Batch batch, Time deadline);
+  Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   void mark_done(ImageId id, layout::Slot slot, dht::Version version);
   Task<> send_done_marks();
 

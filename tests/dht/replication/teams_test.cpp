@@ -137,6 +137,47 @@ TEST(Teams, AWideWriteIsSavedWithinFiveSecondsOfTwoMachinesBeingLost) {
             WriteResult::Status::saved);
 }
 
+struct Crowd {
+  size_t syncs_at_first_holder = 0;
+  Duration longest_wait{};
+};
+
+// Sixteen writes a second to one key, as a shard of a catalogue gets when one publisher makes a full-size load.
+Crowd write_as_a_crowd(TestNetwork& network, bool crowded) {
+  constexpr Key kShard{42};
+  Crowd crowd;
+  TestPeer& first_holder = *network.holders(kShard).front();
+  const std::function<Duration()> usual = std::exchange(first_holder.running->store.sync_time, [&crowd] {
+    ++crowd.syncs_at_first_holder;
+    return 1ms;
+  });
+  const auto write = [&](TestPeer& through) -> Task<> {
+    Batch batch;
+    batch.add({kShard, std::to_string(network.world.random()()), Version{1}, "listing"});
+    const Time began = network.world.now();
+    const WriteResult result =
+        co_await through.dht().write(batch, {.deadline = through.host.clock().now() + 10s, .crowded = crowded});
+    EXPECT_EQ(result.status, WriteResult::Status::saved);
+    crowd.longest_wait = std::max(crowd.longest_wait, network.world.now() - began);
+  };
+  TaskScope writes;
+  for (size_t i = 0; i < 16 * 20; ++i) {
+    writes.spawn(write(network.peers[i % network.peers.size()]));
+    network.world.run_for(network.world.random().jitter(62ms));
+  }
+  network.world.run_for(11s);
+  first_holder.running->store.sync_time = usual;
+  return crowd;
+}
+
+TEST(Teams, WritesToACrowdedKeyShareSyncs) {
+  TestNetwork network(500, kMachines);
+  EXPECT_GT(write_as_a_crowd(network, false).syncs_at_first_holder, 190);
+  const Crowd crowd = write_as_a_crowd(network, true);
+  EXPECT_LT(crowd.syncs_at_first_holder, 100);
+  EXPECT_LT(crowd.longest_wait, 300ms);
+}
+
 TEST(Teams, TeamsFormAgainAfterAMachineIsLost) {
   TestNetwork network(kPeers, kMachines);
   network.put_many(200);
