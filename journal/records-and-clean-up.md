@@ -59,6 +59,30 @@ peers), and at full size those would be cold reads on the thread that serves sea
 which are in memory. That change was argued, not timed. Its first draft took "the summary is no newer than the newest mark"
 for settled, which leaks the body of a delayed publish whose removal was settled first; a test now covers that order.
 
+## A record that stayed at one holder
+
+After a promise check had removed every image, two of its 12 peers still stored 3 records between them, two minutes later.
+Their disks were not kept. Clean-up deleted only what the first holder saw, and we found two ways for another holder to
+have more. Which of them happened there is unknown.
+
+- The first holder is replaced while its deletion has reached only some holders. Its successor has the deletion, and sees
+  nothing to do. We reproduced this with one cut link and a crash.
+- A publish that was never acknowledged lies at one holder, since a fill only adds. We tried 81 timings of a restart of all
+  peers, and each spread the record to every holder or to none. So the tests put it there directly.
+
+Both relied on the holders' [comparison](repair.md#when-holders-compare). It is planned in memory, is skipped when a first
+holder retires, and otherwise comes every six hours. The simulator now looks for such records, but 510 seeds of the old
+code showed none.
+
+| option | why not, or why |
+| --- | --- |
+| compare after every refill | It was already rejected for its cost. |
+| every holder sweeps its records and reports strays | Four times the sweeps, and only first holders hear of a removal. |
+| **delete after every removal, until its listings are settled** | Chosen, and the only one built. It is the rule that removals already follow: write, whatever was read. |
+
+A removal that finds nothing now costs two more writes, and for an unknown id four more names at each holder. The text of a
+stray listing still waits for the comparison, unless it was removed by name.
+
 ## One id, with and without keypoints
 
 An id depends on the descriptors alone, so the same image can come with keypoints or without. Entries of one name and

@@ -27,6 +27,11 @@ std::vector<bool> postings_in(index::DiskStore& store, const Picture& picture) {
 
 std::string text_of(dht::Key key) { return fmt::format("{:016x}", static_cast<uint64_t>(key)); }
 
+bool is_part_of_image(std::string_view name) {
+  return name.starts_with(search::layout::kSummaryKind) || name.starts_with(search::layout::kBodyKind) ||
+         name.starts_with(search::layout::kThumbnailKind);
+}
+
 }  // namespace
 
 Checker::Checker(simulated::World& world, Cluster& cluster, const std::deque<Image>& images)
@@ -142,6 +147,15 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
           report("clean-up", *removed[posting->id.image], read,
                  fmt::format("holder {} of word {} keeps posting {}", peer->name(), text_of(entry.key),
                              posting->id.ordinal));
+        }
+        return true;
+      });
+    }
+    for (const auto& [key, image] : removed) {
+      peer->node->store().scan(key, {}, key, [&](const dht::Entry& entry) {
+        if (!entry.value.empty() && is_part_of_image(entry.name)) {
+          report("clean-up", *image, read,
+                 fmt::format("{} keeps entry '{}' of its record", peer->name(), entry.name[0]));
         }
         return true;
       });

@@ -45,6 +45,7 @@ class Checker {
   void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
 
   // In a settled network. No promise covers this, but such postings would take room and crowd lookups for good.
+  // It also looks for the descriptors and the thumbnail, at every peer.
   void holders_keep_no_removed_posting(Moment now);
   uint64_t removed_postings_checked() const { return removed_postings_checked_; }
 

@@ -22,7 +22,12 @@ constexpr size_t kMaxWorkers = 8;
 // Records looked at before searches get a turn.
 constexpr size_t kRecordsPerTurn = 64;
 
-bool needs_deleting(const StoredRecord& record) { return record.summary && !record.has_live_listing(); }
+// This peer's lack of a summary says nothing of the other holders, which may have a publish that it never saw, or may
+// have missed a deletion. So every removal is followed by a deletion, which is repeated until the listings are settled.
+bool needs_deleting(const StoredRecord& record, std::span<const StoredListing> unsettled) {
+  return !record.has_live_listing() &&
+         (record.summary || record.removed_at > record.body_version || !unsettled.empty());
+}
 
 // Some finished records never look settled. Queued at every sweep, enough of them would overflow the queue for ever.
 std::optional<Duration> grace_if_untidy(index::DiskStore& store, ImageId id) {
@@ -31,7 +36,7 @@ std::optional<Duration> grace_if_untidy(index::DiskStore& store, ImageId id) {
   }
   const StoredRecord record = StoredRecord::read(store, id);
   const std::vector<StoredListing> unsettled = record.unsettled_listings(store);
-  if (unsettled.empty() && !needs_deleting(record)) {
+  if (unsettled.empty() && !needs_deleting(record, unsettled)) {
     return std::nullopt;
   }
   // A removed listing leaves the catalogue at once, even if the image has others.
@@ -150,7 +155,7 @@ Task<bool> Janitor::tidy(ImageId id) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read(store_, id);
-  if (needs_deleting(record) && !co_await delete_image(record)) {
+  if (needs_deleting(record, record.unsettled_listings(store_)) && !co_await delete_image(record)) {
     co_return false;
   }
   co_return co_await settle_listings(std::move(record));

@@ -49,6 +49,7 @@ StoredRecord StoredRecord::read(index::DiskStore& store, ImageId id) {
     } else if (name) {
       last_remover = name->publisher;
       last_tombstone = entry.version;
+      record.removed_at = std::max(record.removed_at, entry.version);
     }
     return true;
   });
@@ -103,12 +104,16 @@ bool is_settled(index::DiskStore& store, ImageId id) {
     return store.version_of(id.key, name).value_or(dht::Version::none);
   };
   const dht::Version summary = version_of(layout::part_name(layout::kSummaryKind, id));
-  // It is missing, or was deleted, or below turns out to come from a publish that is done.
-  bool summary_explained =
+  const bool is_missing_or_deleted =
       summary == dht::Version::none || summary == version_of(layout::part_name(layout::kFenceKind, id));
+  // Otherwise it must turn out to come from a publish that is done.
+  bool summary_explained = is_missing_or_deleted;
   bool all_done = true;
   store.scan_names(layout::kListingKind, id.key, id.key, [&](const dht::Entry& entry) {
-    if (const auto name = layout::parse_name(entry); name && name->id == id && name->name) {
+    const auto name = layout::parse_name(entry);
+    if (name && name->id == id && !name->name) {
+      all_done = !is_missing_or_deleted || entry.version < summary;
+    } else if (name && name->id == id) {
       const dht::Version done = version_of(layout::slot_name(layout::kDoneKind, id, {*name->publisher, *name->name}));
       all_done = done >= std::max(entry.version, version_of(layout::tombstone_name(id, *name->publisher)));
       summary_explained = summary_explained || done == summary;

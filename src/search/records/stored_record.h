@@ -31,6 +31,8 @@ struct StoredRecord {
   dht::Version body_version = dht::Version::none;
   // Listings below it are dead, and new ones are refused.
   dht::Version fence = dht::Version::none;
+  // Of the newest tombstone that covers all of a publisher's listings.
+  dht::Version removed_at = dht::Version::none;
 
   static StoredRecord read(index::DiskStore& store, ImageId id);
   bool has_live_listing() const;

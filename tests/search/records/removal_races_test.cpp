@@ -11,6 +11,8 @@ constexpr size_t kOurs = RecordNetwork::kOurs;
 constexpr size_t kTheirs = RecordNetwork::kTheirs;
 // Too short for a silent holder to be dropped.
 constexpr Duration kBriefly = 500ms;
+// After a first holder's crash. Clean-up cannot count on that comparison, which a holder forgets if it restarts.
+constexpr Duration kBeforeHoldersCompare = 12s;
 
 class RemovalRaces : public testing::Test {
  protected:
@@ -41,12 +43,23 @@ class RemovalRaces : public testing::Test {
     return *world.run(network.node(kOurs).dht().take_version(id.key, network.in(10s, kOurs)));
   }
 
-  // The second half of a publish, as it would arrive after a long delay.
-  dht::WriteResult deliver_record(const PublisherSeed& seed, dht::Version version) {
+  dht::Batch record(const PublisherSeed& seed, dht::Version version) const {
     dht::Batch batch;
     Draft::of(image).add_to(batch, version);
     add_listing(batch, PublisherKey(seed), id, version, {.name = "late"});
-    return world.run(network.node(kOurs).dht().write(batch, {network.in(10s, kOurs), dht::epoch_of(version)}));
+    return batch;
+  }
+
+  // The second half of a publish, as it would arrive after a long delay.
+  dht::WriteResult deliver_record(const PublisherSeed& seed, dht::Version version) {
+    return world.run(
+        network.node(kOurs).dht().write(record(seed, version), {network.in(10s, kOurs), dht::epoch_of(version)}));
+  }
+
+  // What an unacknowledged publish can leave: a fill adds to a holder's old copy, and takes nothing away.
+  void store_only_at(size_t holder) {
+    ASSERT_TRUE(network.node(holder).store().apply(record(RecordNetwork::kOurKey, take_version())));
+    ASSERT_EQ(network.images_stored(), 1);
   }
 
   RecordNetwork network;
@@ -79,6 +92,43 @@ TEST_F(RemovalRaces, APublishThatReachedOneHolderLosesToALaterRemoval) {
   EXPECT_TRUE(network.search(image).empty());
 }
 
+TEST_F(RemovalRaces, ARemovalDeletesAPublishThatTheFirstHolderNeverSaw) {
+  store_only_at(holders[2]);
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(10s);
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.node(holders[2]).store().count_of_kind(layout::kBodyKind), 0);
+}
+
+TEST_F(RemovalRaces, SoDoesARemovalByNameOrARepeatedOne) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  for (const std::optional<std::string>& name : {std::optional<std::string>(), {"late"}, {}}) {
+    ASSERT_TRUE(network.remove(kOurs, id, name));
+    world.run_for(10s);
+    EXPECT_EQ(network.images_stored(), 0);
+    store_only_at(holders[2]);
+  }
+}
+
+TEST_F(RemovalRaces, TheNextFirstHolderDeletesAPublishThatItNeverSaw) {
+  store_only_at(holders[3]);
+  ASSERT_TRUE(network.remove(kOurs, id));
+  network.crash(holders[0]);
+  world.run_for(kBeforeHoldersCompare);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
+TEST_F(RemovalRaces, TheNextFirstHolderRepeatsADeletionThatMissedAHolder) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  ASSERT_TRUE(world.run_until([&] { return !network.stored_at(holders[0], id).summary; }));
+  cut(holders[0], holders[3]);
+  ASSERT_TRUE(world.run_until([&] { return !network.stored_at(holders[1], id).summary; }));
+  network.crash(holders[0]);
+  world.run_for(kBeforeHoldersCompare);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
 TEST_F(RemovalRaces, APublishWhoseEpochEndsTakesAVersionOfTheNext) {
   cut_off_first_holder();
   Task<Outcome<ImageId>> publishing = network.node(kOurs).publisher().publish(image, {}, network.in(20s, kOurs));
@@ -92,18 +142,35 @@ TEST_F(RemovalRaces, APublishWhoseEpochEndsTakesAVersionOfTheNext) {
 TEST_F(RemovalRaces, ADelayedPublishDoesNotUndoAnAcknowledgedRemoval) {
   const dht::Version version = take_version();
   EXPECT_EQ(network.remove(kOurs, id)->removed, 0);
-  world.run_for(RecordNetwork::kTidyTime);
 
   ASSERT_EQ(deliver_record(RecordNetwork::kOurKey, version).status, dht::WriteResult::Status::saved);
+  ASSERT_EQ(network.images_stored(), 4) << "it came before the fence";
   expect_live_everywhere(false);
   world.run_for(RecordNetwork::kTidyTime);
   EXPECT_EQ(network.images_stored(), 0);
   EXPECT_EQ(network.postings_stored(), 0);
 }
 
+TEST_F(RemovalRaces, APublishThatIsDelayedPastTheCleanUpOfItsRemovalIsRefused) {
+  const dht::Version version = take_version();
+  EXPECT_EQ(network.remove(kOurs, id)->removed, 0);
+  world.run_for(RecordNetwork::kTidyTime);
+
+  EXPECT_EQ(deliver_record(RecordNetwork::kOurKey, version).refusals.size(), 1);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
 TEST_F(RemovalRaces, ADelayedPublishIsCleanedUpEvenIfItsRemovalWasSettledFirst) {
   const dht::Version version = take_version();
-  ASSERT_TRUE(network.remove(kOurs, id, "late"));
+  // As a first holder of version 0.3.0 settles it: without a fence.
+  const dht::Version removal = take_version();
+  const PublisherKey key(RecordNetwork::kOurKey);
+  dht::Batch settled;
+  add_tombstone(settled, key, id, removal, "late");
+  settled.add({id.key, layout::slot_name(layout::kDoneKind, id, layout::Slot::of(key.id(), "late")), removal, {}});
+  for (const size_t holder : holders) {
+    ASSERT_TRUE(network.node(holder).store().apply(settled));
+  }
   world.run_for(RecordNetwork::kTidyTime);
 
   ASSERT_TRUE(deliver_record(RecordNetwork::kOurKey, version).refusals.empty());
