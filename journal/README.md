@@ -9,7 +9,7 @@ Figures are of the day on which they were taken; the current ones are in [docs/p
 | start here | [the first working version](first-working-version.md) |
 | transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md) |
 | replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [repair](repair.md), [leaving](leaving.md), [slow or dead](slow-or-dead.md) |
-| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md) |
+| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md) |
 | gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md) |
 | reads | [hedging](reads.md), [volleys](volleys.md), [the slowest searches](search-tail.md), [spare cores](spare-cores.md) |
 | overload | [the door](overload.md), [work caused by failure](overload-collapse.md) |

@@ -73,11 +73,12 @@ before any unevenness, and it grows until each posting of a publish travels alon
 | option | result |
 | --- | --- |
 | each holder leads a quarter of the ranges (`experiments/rotating_first_holders.diff`) | 1.45 instead of 1.88, but only by raising the mean from 3.9 to 5.5 ms. The busiest went from 7.4 to 8.0, and the six cores saturated. Dropped. |
-| readers avoid the first holder | Not built. It would raise the others' lookups by a third. |
+| readers avoid the first holder | It raises the others' lookups by a third, as we [later measured](full-size-balance.md). |
 
 A catalogue has 256 keys, and a named publish makes two prompt writes to one. With 2,000 publishes a second from one publisher,
 each key takes 16. We gave 480 peers two keys to get that rate: their first holders used 10.4 ms instead of about 6, which is 2.6 times the mean.
-Every answer was complete. Patient writes would cure it, and add up to a second to every named publish. We left it.
+Every answer was complete. Patient writes would cure it, and add up to a second to every named publish. We left it, and later took a
+[shorter wait](full-size-balance.md).
 
 ## The load that stalled at 956,000 images
 
