@@ -142,6 +142,14 @@ struct Crowd {
   Duration longest_wait{};
 };
 
+Task<> write_in_crowd(TestPeer* through, Batch batch, bool crowded, Crowd* crowd) {
+  const Time began = through->host.clock().now();
+  const WriteResult result =
+      co_await through->dht().write(std::move(batch), {.deadline = began + 10s, .crowded = crowded});
+  EXPECT_EQ(result.status, WriteResult::Status::saved);
+  crowd->longest_wait = std::max(crowd->longest_wait, through->host.clock().now() - began);
+}
+
 // Sixteen writes a second to one key, as a shard of a catalogue gets when one publisher makes a full-size load.
 Crowd write_as_a_crowd(TestNetwork& network, bool crowded) {
   constexpr Key kShard{42};
@@ -151,18 +159,11 @@ Crowd write_as_a_crowd(TestNetwork& network, bool crowded) {
     ++crowd.syncs_at_first_holder;
     return 1ms;
   });
-  const auto write = [&](TestPeer& through) -> Task<> {
-    Batch batch;
-    batch.add({kShard, std::to_string(network.world.random()()), Version{1}, "listing"});
-    const Time began = network.world.now();
-    const WriteResult result =
-        co_await through.dht().write(batch, {.deadline = through.host.clock().now() + 10s, .crowded = crowded});
-    EXPECT_EQ(result.status, WriteResult::Status::saved);
-    crowd.longest_wait = std::max(crowd.longest_wait, network.world.now() - began);
-  };
   TaskScope writes;
   for (size_t i = 0; i < 16 * 20; ++i) {
-    writes.spawn(write(network.peers[i % network.peers.size()]));
+    Batch batch;
+    batch.add({kShard, std::to_string(network.world.random()()), Version{1}, "listing"});
+    writes.spawn(write_in_crowd(&network.peers[i % network.peers.size()], std::move(batch), crowded, &crowd));
     network.world.run_for(network.world.random().jitter(62ms));
   }
   network.world.run_for(11s);
