@@ -71,10 +71,10 @@ int main(int, char** argv) {
                                        : kind < 0.9  ? generator.image(popular)
                                        : kind < 0.95 ? generator.image(present)
                                                      : generator.image(first + random() % (published + 1)))};
-      auto chosen = search::choose_descriptors(body.codes, search::budget_for(body, {}, vocabulary.word_count()), vocabulary);
+      auto chosen = search::choose_descriptors(body.codes, search::promises_of(body.codes), search::budget_for(body, {}, vocabulary.word_count()), vocabulary);
       // Searches that find no copy look again: all but those for copies, and a guessed fifth of the hard ones.
       if (kind < 0.25 || kind >= 0.8)
-        chosen = search::choose_more(body.codes, chosen, search::second_look_budget(body, {}, vocabulary.word_count()), vocabulary);
+        chosen = search::choose_more(body.codes, search::promises_of(body.codes), chosen, search::second_look_budget(body, {}, vocabulary.word_count()), vocabulary);
       std::vector<Word> words;
       for (const auto& placed : chosen) words.insert(words.end(), placed.words.begin(), placed.words.end());
       add(counts, words, double(kSearches) / kSampled);

@@ -77,7 +77,7 @@ int main(int, char** argv) {
       const search::Body body{codes_of(kind < 0.25   ? generator.unrelated(random(), present)
                                        : kind < 0.85 ? generator.edited_copy(popular, kind < 0.6 ? Edit::easy : Edit::hard, random(), present)
                                                      : generator.image(kind < 0.9 ? popular : present))};
-      for (const auto& placed : search::choose_descriptors(body.codes, search::budget_for(body, {}, words), vocabulary))
+      for (const auto& placed : search::choose_descriptors(body.codes, search::promises_of(body.codes), search::budget_for(body, {}, words), vocabulary))
         for (const Word word : placed.words) counts[word] += peers / 12.0 / kSearches;
     }
     return counts;

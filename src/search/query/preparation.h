@@ -13,6 +13,7 @@ namespace mosaic::search {
 
 struct PreparedQuery {
   QueryImage image;
+  std::vector<float> promises;
   std::vector<PlacedDescriptor> chosen;
   // In lookups.
   size_t second_look = 0;

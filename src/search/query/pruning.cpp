@@ -65,19 +65,6 @@ float promise_of(const vision::Code& code) {
          (kBlankPatchWeight * static_cast<float>(blank));
 }
 
-std::vector<float> promises_of(std::span<const vision::Code> codes) {
-  std::vector<float> promises(codes.size());
-  std::ranges::transform(codes, promises.begin(), promise_of);
-  std::vector<uint16_t> better_kindred(codes.size());
-  vision::for_each_near_pair(codes, codes, kKindredDistance, [&](size_t one, size_t other, uint16_t /*distance*/) {
-    better_kindred[one] += promises[other] > promises[one] ? 1 : 0;
-  });
-  for (size_t i = 0; i < codes.size(); ++i) {
-    promises[i] += kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred));
-  }
-  return promises;
-}
-
 // Spends a budget on guesses, which come likeliest first.
 class Choice {
  public:
@@ -99,8 +86,8 @@ class Choice {
     }
   }
 
-  std::vector<PlacedDescriptor> make() && {
-    WordGuesses guesses(vocabulary_, codes_, promises_of(codes_));
+  std::vector<PlacedDescriptor> make(std::span<const float> promises) && {
+    WordGuesses guesses(vocabulary_, codes_, promises);
     while (!is_complete()) {
       const auto guess = guesses.next([this](uint16_t position) { return wants(position); });
       if (!guess) {
@@ -191,6 +178,20 @@ size_t default_word_budget(const Body& query) {
 
 }  // namespace
 
+std::vector<float> promises_of(std::span<const vision::Code> codes) {
+  std::vector<float> promises(codes.size());
+  std::ranges::transform(codes, promises.begin(), promise_of);
+  std::vector<uint16_t> better_kindred(codes.size());
+  vision::for_each_near_pair<vision::Pairs::later_with_earlier>(
+      codes, codes, kKindredDistance, [&](size_t later, size_t earlier, uint16_t /*distance*/) {
+        ++better_kindred[promises[later] > promises[earlier] ? earlier : later];
+      });
+  for (size_t i = 0; i < codes.size(); ++i) {
+    promises[i] += kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred));
+  }
+  return promises;
+}
+
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
   const size_t descriptors =
       options.exhaustive ? query.codes.size() : options.max_words.value_or(default_word_budget(query));
@@ -210,14 +211,15 @@ size_t second_look_budget(const Body& query, const SearchOptions& options, size_
                    most - std::min(first, most)});
 }
 
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
-                                                 const index::Vocabulary& vocabulary) {
-  return Choice(codes, budget, vocabulary).make();
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, std::span<const float> promises,
+                                                 LookupBudget budget, const index::Vocabulary& vocabulary) {
+  return Choice(codes, budget, vocabulary).make(promises);
 }
 
-std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> chosen,
-                                          size_t lookups, const index::Vocabulary& vocabulary) {
-  return Choice(codes, std::move(chosen), lookups, vocabulary).make();
+std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::span<const float> promises,
+                                          std::vector<PlacedDescriptor> chosen, size_t lookups,
+                                          const index::Vocabulary& vocabulary) {
+  return Choice(codes, std::move(chosen), lookups, vocabulary).make(promises);
 }
 
 }  // namespace mosaic::search

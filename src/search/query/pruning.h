@@ -13,6 +13,9 @@
 
 namespace mosaic::search {
 
+// For each code, the logarithm of its chance to find an original, give or take a constant. It compares every pair.
+std::vector<float> promises_of(std::span<const vision::Code> codes);
+
 struct LookupBudget {
   size_t descriptors = 0;
   // Lookups besides the one that each descriptor gets. What a small query leaves of `descriptors` adds to them.
@@ -41,11 +44,12 @@ struct PlacedDescriptor {
 // The descriptors and words likeliest to find an original from its edited copy, likeliest first. Repeats are left out,
 // and so are stop words if the query has enough others. An unedited descriptor is certain to be found if it is among
 // the first 16, or if the budget is exhaustive.
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
-                                                 const index::Vocabulary& vocabulary);
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, std::span<const float> promises,
+                                                 LookupBudget budget, const index::Vocabulary& vocabulary);
 // Extends a choice by the next likeliest lookups, up to `lookups` of them. Descriptors and their words keep their
 // places, and new ones follow.
-std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> chosen,
-                                          size_t lookups, const index::Vocabulary& vocabulary);
+std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::span<const float> promises,
+                                          std::vector<PlacedDescriptor> chosen, size_t lookups,
+                                          const index::Vocabulary& vocabulary);
 
 }  // namespace mosaic::search

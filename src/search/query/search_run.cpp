@@ -31,6 +31,7 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
       options_(options),
+      promises_(std::move(query.promises)),
       second_look_(query.second_look) {
   findings_.reserve(query.chosen.size());
   asked_.reserve(query.chosen.size());
@@ -111,7 +112,8 @@ std::vector<size_t> SearchRun::begin_second_look() {
   for (size_t i = 0; i < asked_.size(); ++i) {
     chosen.push_back({findings_[i].descriptor, asked_[i].words});
   }
-  chosen = choose_more(query_.body.codes, std::move(chosen), std::exchange(second_look_, 0), index_.vocabulary());
+  chosen =
+      choose_more(query_.body.codes, promises_, std::move(chosen), std::exchange(second_look_, 0), index_.vocabulary());
   shortlist_.expect_more_hits(false);
 
   std::vector<size_t> lookups;

@@ -51,7 +51,7 @@ class SearchRun {
   // One for each element of `findings_`.
   struct Asked {
     PlacedDescriptor::Words words;
-    uint8_t words_sent = 0;
+    size_t words_sent = 0;
     uint8_t effort = 0;
     bool failed = false;
   };
@@ -92,6 +92,7 @@ class SearchRun {
   // Of the whole search, and not of a round.
   Time deadline_;
 
+  const std::vector<float> promises_;
   // In lookups. Zero once it has begun.
   size_t second_look_;
   std::vector<Findings> findings_;

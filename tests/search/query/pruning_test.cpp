@@ -20,7 +20,10 @@ class PruningTest : public testing::Test {
   index::Vocabulary vocabulary;
 
   std::vector<PlacedDescriptor> choose(LookupBudget budget) const {
-    return choose_descriptors(query.codes, budget, vocabulary);
+    return choose_descriptors(query.codes, promises_of(query.codes), budget, vocabulary);
+  }
+  std::vector<PlacedDescriptor> more_than(std::vector<PlacedDescriptor> chosen, size_t lookups) const {
+    return choose_more(query.codes, promises_of(query.codes), std::move(chosen), lookups, vocabulary);
   }
   ptrdiff_t chosen_below(uint16_t position, size_t budget) const {
     return std::ranges::count_if(choose({budget}),
@@ -90,7 +93,7 @@ TEST_F(PruningTest, ChoosingMoreKeepsWhatWasChosenAndAddsOnlyNewLookups) {
   grow(index::kFirstWord, 3);
   const std::vector<PlacedDescriptor> first = choose({80, 30});
   for (const size_t lookups : {0, 1, 2, 250}) {
-    const std::vector<PlacedDescriptor> both = choose_more(query.codes, first, lookups, vocabulary);
+    const std::vector<PlacedDescriptor> both = more_than(first, lookups);
     EXPECT_EQ(count_lookups(both), 110 + lookups);
     for (size_t i = 0; i < first.size(); ++i) {
       EXPECT_EQ(both.at(i).position, first[i].position);
@@ -99,9 +102,7 @@ TEST_F(PruningTest, ChoosingMoreKeepsWhatWasChosenAndAddsOnlyNewLookups) {
   }
 }
 
-TEST_F(PruningTest, ChoosingMoreEndsWhenNothingIsLeft) {
-  EXPECT_EQ(count_lookups(choose_more(query.codes, choose({80}), 1000, vocabulary)), 300);
-}
+TEST_F(PruningTest, ChoosingMoreEndsWhenNothingIsLeft) { EXPECT_EQ(count_lookups(more_than(choose({80}), 1000)), 300); }
 
 TEST_F(PruningTest, OneKindOfDetailDoesNotUseUpTheBudget) {
   const vision::Descriptors texture(150, descriptors[choose({1})[0].position]);

@@ -297,13 +297,16 @@ class SecondLook : public SearchingWithHoldersDown {
   }
 
   const index::Vocabulary& vocabulary() { return node(2).index().vocabulary(); }
+  std::vector<search::PlacedDescriptor> likeliest(size_t count) {
+    return search::choose_descriptors(body.codes, search::promises_of(body.codes), {count}, vocabulary());
+  }
 
   // Publishes an image that shares with the query only what the first look leaves out.
   ImageId publish_hidden_copy() {
     std::vector<bool> asked(query.size());
     const search::LookupBudget budget = search::budget_for(body, {}, vocabulary().rough_word_count());
     // With a margin, since publishing splits words and so moves the choice a little.
-    for (const auto& one : search::choose_descriptors(body.codes, {budget.descriptors + 30}, vocabulary())) {
+    for (const auto& one : likeliest(budget.descriptors + 30)) {
       asked[one.position] = true;
     }
     Descriptors rest;
@@ -360,8 +363,8 @@ TEST_F(SecondLook, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
 
 TEST_F(SecondLook, PrunesTheSameWithHoldersDown) {
   const uint32_t pruned = ask(query)->words.pruned;
-  const index::Word likeliest = search::choose_descriptors(body.codes, {1}, vocabulary())[0].words[0];
-  const SearchAnswer answer = *ask(query, {}, crash_holders_of(likeliest));
+  const index::Word word = likeliest(1)[0].words[0];
+  const SearchAnswer answer = *ask(query, {}, crash_holders_of(word));
   EXPECT_GT(answer.words.failed, 0);
   EXPECT_EQ(answer.words.pruned, pruned);
 }
