@@ -77,11 +77,23 @@ code showed none.
 | option | why not, or why |
 | --- | --- |
 | compare after every refill | It was already rejected for its cost. |
-| every holder sweeps its records and reports strays | Four times the sweeps, and only first holders hear of a removal. |
-| **delete after every removal, until its listings are settled** | Chosen, and the only one built. It is the rule that removals already follow: write, whatever was read. |
+| **delete after every removal, until its listings are settled** | Chosen. It is the rule that removals already follow: write, whatever was read. |
 
-A removal that finds nothing now costs two more writes, and for an unknown id four more names at each holder. The text of a
-stray listing still waits for the comparison, unless it was removed by name.
+A removal that finds nothing now costs two more writes, and for an unknown id four more names at each holder.
+
+That was half of the cure. The next check showed a `busy` publish that was live at three holders and missing at the first, for
+over two minutes at rest, and this time we had the disks. Under 30% loss, the first holder had passed the record to two of
+four others. Ten seconds later it retired for balance, which starts no comparison, and neither of its two successors had the
+record. So no crash is needed, and we had looked in the wrong place. It is also the likeliest cause of the first case.
+
+| option | why not, or why |
+| --- | --- |
+| compare after every retirement | Each move of a first holder would read the whole range at every holder, for a few records. |
+| the retiring holder finishes its records first | Its copy is deleted when it goes, and a move would wait 20 s for every publish in flight. |
+| **when the first holder changes, the others sweep too, and send it what stays unfinished** | Chosen. A sweep reads names in memory, and the message is an ordinary write, which released peers understand. |
+
+Only the chosen options were built. Two tests retire a first holder after a half-passed publish or removal, and fail without it.
+A stray listing whose image is cleaned up before it is sent keeps its text until the comparison.
 
 ## One id, with and without keypoints
 

@@ -139,16 +139,6 @@ Reads& Dht::reads() { return parts_->reads; }
 
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 
-std::vector<Range> Dht::led_ranges() const {
-  std::vector<Range> ranges;
-  for (const auto& [first, seat] : parts_->seats.all()) {
-    if (seat.leads()) {
-      ranges.push_back(seat.config.range);
-    }
-  }
-  return ranges;
-}
-
 std::optional<Epoch> Dht::leads(Key key) const {
   const Seat* seat = parts_->seats.containing(key);
   return seat != nullptr && seat->leads() ? std::optional(seat->config.epoch) : std::nullopt;

@@ -117,7 +117,6 @@ class Dht {
   // A range has one first holder in each epoch, and all its writes pass through that peer. Its store holds every
   // write that is, or ever will be, acknowledged in an earlier epoch. It may have been replaced without knowing.
   void add_write_guard(WriteGuard guard);
-  std::vector<Range> led_ranges() const;
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
   // Serving or filling, as far as this peer has a part in the key's range.

@@ -15,6 +15,8 @@ constexpr Duration kTick = 2s;
 // Long enough for a live coordinator to finish, and for its mark to arrive.
 constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
 constexpr Duration kRemovalGrace = 1s;
+// The first holder usually knows the record too, and gets this long to finish it before another holder sends it.
+constexpr Duration kHeadStart = 10s;
 constexpr Duration kRetryDelay = 5s;
 constexpr Duration kWriteTime = 30s;
 constexpr size_t kMaxQueued = 16384;
@@ -82,7 +84,9 @@ void Janitor::check_later(ImageId id, Duration wait) {
 }
 
 Task<> Janitor::watch_ranges() {
-  std::map<dht::Range, dht::Epoch> swept;
+  // For each range: its first holder and, if that is this peer, its epoch.
+  using Sweeps = std::map<dht::Range, std::pair<dht::Incarnation, std::optional<dht::Epoch>>>;
+  Sweeps swept;
   uint64_t repair_bytes = 0;
   bool repairing = false;
   for (;;) {
@@ -92,28 +96,31 @@ Task<> Janitor::watch_ranges() {
       swept.clear();
     }
     // What a repair brings does not pass the guard, so a sweep follows each.
-    const uint64_t received = dht_.status().repair_bytes_received;
+    const dht::Status status = dht_.status();
+    const uint64_t received = status.repair_bytes_received;
     const bool was_repairing = std::exchange(repairing, std::exchange(repair_bytes, received) != received);
     if (was_repairing && !repairing) {
       swept.clear();
     }
-    std::map<dht::Range, dht::Epoch> led;
-    for (const dht::Range range : dht_.led_ranges()) {
-      if (const std::optional<dht::Epoch> epoch = dht_.leads(range.first)) {
-        led[range] = *epoch;
-        if (const auto before = swept.find(range); before == swept.end() || before->second != *epoch) {
-          co_await sweep(range);
-        }
+    Sweeps served;
+    for (const dht::RangeStatus& held : status.ranges) {
+      if (held.outdated || std::ranges::count(held.serving, dht_.self()) == 0) {
+        continue;
+      }
+      const std::optional<dht::Epoch> led = dht_.leads(held.range.first);
+      const auto& current = served[held.range] = {held.serving.front().incarnation, led};
+      if (const auto before = swept.find(held.range); before == swept.end() || before->second != current) {
+        co_await sweep(held.range, led ? 0s : kHeadStart);
       }
     }
-    swept = std::move(led);
+    swept = std::move(served);
     while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
       workers_.spawn(work());
     }
   }
 }
 
-Task<> Janitor::sweep(dht::Range range) {
+Task<> Janitor::sweep(dht::Range range, Duration extra_wait) {
   for (const char kind : {layout::kSummaryKind, layout::kListingKind}) {
     for (std::optional<dht::Key> from = range.first; from;) {
       std::set<ImageId> ids;
@@ -127,7 +134,7 @@ Task<> Janitor::sweep(dht::Range range) {
       });
       for (const ImageId id : ids) {
         if (const std::optional<Duration> grace = grace_if_untidy(store_, id)) {
-          check_later(id, *grace);
+          check_later(id, *grace + extra_wait);
         }
       }
       co_await Sleep(runtime_.clock, 1ms);
@@ -150,8 +157,10 @@ Task<> Janitor::work() {
 }
 
 Task<bool> Janitor::tidy(ImageId id) {
-  // Whoever leads the key next, this peer included, begins with a sweep.
-  if (!dht_.leads(id.key) || is_settled(store_, id)) {
+  if (!dht_.leads(id.key)) {
+    co_return co_await send_to_first_holder(id);
+  }
+  if (is_settled(store_, id)) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read(store_, id);
@@ -159,6 +168,26 @@ Task<bool> Janitor::tidy(ImageId id) {
     co_return false;
   }
   co_return co_await settle_listings(std::move(record));
+}
+
+// The entries keep their versions, as they would in a comparison between holders.
+Task<bool> Janitor::send_to_first_holder(ImageId id) {
+  if (!grace_if_untidy(store_, id)) {
+    co_return true;
+  }
+  const dht::Version fence = StoredRecord::read(store_, id).fence;
+  dht::Batch batch;
+  for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind, layout::kListingKind}) {
+    store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
+      // The guard would refuse the whole record for a listing that is empty or below the fence.
+      if (!entry.value.empty() && entry.version > fence) {
+        batch.add(entry);
+      }
+      return true;
+    });
+  }
+  co_return batch.empty() ||
+      (co_await dht_.write(std::move(batch), in_background())).status == dht::WriteResult::Status::saved;
 }
 
 Task<bool> Janitor::delete_image(StoredRecord record) {

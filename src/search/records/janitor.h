@@ -15,6 +15,9 @@ namespace mosaic::search {
 
 // It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
 // lead that range in an epoch, or after a repair. Every step may be repeated, by this peer or the next first holder.
+//
+// A first holder that is replaced may have passed an unacknowledged write to some holders, and not to its successor. So
+// the others look through their records too whenever the first holder changes, and send it those that stay unfinished.
 class Janitor {
  public:
   // Registers the records' write guard.
@@ -26,10 +29,11 @@ class Janitor {
   std::optional<std::string> guard(const dht::Entry& entry);
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
-  Task<> sweep(dht::Range range);
+  Task<> sweep(dht::Range range, Duration extra_wait);
   Task<> work();
   // These return false if the record needs another visit.
   Task<bool> tidy(ImageId id);
+  Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
   Task<bool> settle_listings(StoredRecord record);
   // Saves the listings at every holder: live ones with their record, and dead ones without their text.

@@ -73,6 +73,56 @@ TEST_F(Tidying, TheNextFirstHolderFinishesIt) {
   EXPECT_EQ(network.list(kOurs).size(), 1);
 }
 
+// A first holder that retires starts no comparison between the holders.
+class TidyingAfterARetirement : public Tidying {
+ protected:
+  // The first holder's next write reaches only the last holder.
+  void cut_off_successors() {
+    for (const size_t holder : {holders[1], holders[2]}) {
+      world.fabric().block(world.host(holders[0]).address(), world.host(holder).address());
+    }
+  }
+
+  void retire_first_holder() {
+    world.fabric().heal();
+    ASSERT_EQ(world.run(network.node(holders[0]).dht().leave(network.in(10s, holders[0]))), std::nullopt);
+    network.crash(holders[0]);
+    world.run_for(1s);
+  }
+
+  size_t holders_with_listing() {
+    return std::ranges::count_if(network.holders_of(id),
+                                 [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
+  }
+};
+
+TEST_F(TidyingAfterARetirement, FinishesAPublishThatTheNewFirstHolderLacks) {
+  cut_off_successors();
+  ASSERT_FALSE(network.publish(kOurs, image, {}, 100ms));
+  retire_first_holder();
+  ASSERT_FALSE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+  ASSERT_GT(holders_with_listing(), 0);
+
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(holders_with_listing(), 4);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST_F(TidyingAfterARetirement, FinishesARemovalThatTheNewFirstHolderLacks) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  world.run_for(5s);
+  cut_off_successors();
+  ASSERT_FALSE(network.remove(kOurs, id, {}, 100ms));
+  retire_first_holder();
+  ASSERT_TRUE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+  ASSERT_LT(holders_with_listing(), 4);
+
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
 TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
   abandon_publish();
   ASSERT_TRUE(network.remove(0, id));
