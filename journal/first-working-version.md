@@ -38,3 +38,27 @@ ran in turn, three times each, and every answer was complete and right. The CPU 
 | CPU a publish in ms | 18.3, 18.6, 19.5 | 14.9, 14.5, 15.9 | 0.80 |
 | hard recall@1 | 0.922, 0.909, 0.934 | 0.929, 0.931, 0.938 | 1.01 |
 | loading the 2,000 images, in s | 2.9, 3.2, 3.1 | 5.3, 5.2, 5.1 | **1.68, worse** |
+
+## Why 16 peers looked worse than 0.2.0
+
+`98414ae` had 1.5 times the datagrams a search, 1.22 times the CPU and 1.13 times the publish p99. We ran the same load with the peers'
+counters read between its parts, on a quiet machine, with the commits in turn.
+
+**The benchmark measures searches while the preload is still being balanced.** Its 6 s of searches saw 15 to 51 epochs, and each
+copied about 1 MB in about 1,000 datagrams. The searches themselves sent 21,000 to 22,200 in each of ten runs of 0.2.0 and `54451c6`.
+
+| four runs each, with the newer commit first | 0.2.0 | `98414ae` | ratio of the medians |
+| --- | --- | --- | --- |
+| datagrams a search, after the preload | 50, 75, 74, 51 | 53, 101, 63, 68 | 1.05 |
+| epochs meanwhile | 19, 32, 33, 15 | 21, 49, 26, 29 | |
+| CPU a search in ms, after the preload | 5.1, 7.1, 6.3, 5.0 | 4.7, 6.4, 5.9, 5.8 | 1.02 |
+| the same, a minute later | 4.6, 4.8, 4.2, 4.5 | 4.4, 4.7, 4.9, 5.2 | 1.05 |
+| publish p99 in ms, first 20 s | 238, 235, 254, 268 | 240, 240, 280, 265 | 1.03 |
+| third 20 s | 238, 240, 240, 238 | 238, 238, 235, 240 | 1.00 |
+
+A publish waits for three steps of two flush gaps, so 240 ms at most, unless it must repeat a step. The p99 of 400 publishes thus tells
+whether about five met a change of epoch or word. **One loss is not explained away:** over all 13 runs of 0.2.0 and 13 of later commits, the first
+20 s had medians of 243 and 268 ms. We found nothing new on a publish's ordinary path that waits, and the difference is gone once few ranges move.
+
+`54451c6` also spreads a query's descriptors, and its searches do cost more. Over five runs each, the median p50 was 2.23 ms against 1.78,
+and the CPU a search once calm 3.38 ms against 2.94, for a hard recall of 0.97 against 0.93. We did not time that step alone.

@@ -131,7 +131,7 @@ own thread. We found three causes.
 | --- | --- |
 | An audit was content with three answers, and gave the fourth holder 1.5 s. Among hundreds of words, some holder was always stalled. No epoch had changed in that run. | It waits until that holder has been silent for 5 s. |
 | A vote gave up after 3 s, and a proposer was left undisturbed for 0.6 s. With slower syncs no epoch was ever decided, so a lost copy was never replaced. | Both waits grow by twice the peer's slowest recent sync. |
-| A peer that is stuck in `write` for over 3 s is replaced, as any silent one is. | Unchanged. Its ranges then do have three copies for a while. |
+| A peer that is stuck in `write` for over 3 s is replaced, as any silent one is. | Left for the time, and [since mended](#changing-files-off-the-peers-thread). |
 
 | 112 simulated peers, one killed, two seeds: seconds with under 4 readable copies in the next 240, summed over ranges | before | after |
 | --- | --- | --- |
@@ -147,18 +147,38 @@ We also looked for four copies on three machines after a restart of all peers. I
 or spread over up to a minute, no range had that afterwards. Nor did any audit show it in nine real runs on 104 peers that each had such a restart.
 In a tenth, 12 audits did for some seconds during the stall above.
 
+## Changing files off the peer's thread
+
+| option | |
+| --- | --- |
+| buffer only the log, for the helper that syncs it | Not enough. Each checkpoint creates and removes files, and each retired word is appended to another. |
+| a thread for each kind of change | Not built. A value file that failed is written again under its name, and a late removal would delete the new one. |
+| never wait for the disk | Not built. A peer whose disk has hung would keep its leases, and in a large network most publishes need some peer of each machine. |
+| let such a peer resign | Not built. After a stall of a shared disk, all would resign at once. |
+| **one queue of changes, made by whichever thread needs them, which blocks after 5 s or 4 MiB** | Chosen. A sync costs no further wake-up. |
+
+A failed write now shows at the next sync, which the store already handled alike. A killed process can lose unsynced bytes, as a power cut could.
+
+Eight real peers, one on its own ext4 that is frozen under 10 publishes and 20 searches a second. One run of each, on a busy host:
+
+| frozen for | ranges that dropped it: 0.3.0, now | slowest publish in s: 0.3.0, now |
+| --- | --- | --- |
+| 4 s, twice | 10 and 5; none | 3.9 and 3.4; 4.1 and 3.9 |
+| 7 s | 6; none | 7.3; 7.3 |
+| 12 s | 5; 10 | 11.5; 9.7 |
+
+Every search was complete. The price is that writes wait about 8 s for a disk that has hung, where a blocked `write` ended that
+after 3. In the last row, 1.6% of the publishes were not acknowledged, against none with 0.3.0.
+
 ## What is left
 
-- **A peer's thread waits for the disk** when it appends, creates or removes a file, and so a stall of seconds looks like a death.
+- A peer's thread still waits for the disk to write to standard error, to read an evicted page, and to map the vocabulary after each 1,024 new words.
 - A voter renews no leases between accepting an epoch and learning of it. With syncs of 3 to 5 s, one death left ranges unreadable for 28 and 58 s
   in all. Before, they stayed readable because nothing was decided. Moves for balance do not wait for such disks either.
 - A peer that is paused in the middle of a sync takes that for a slow disk, and is up to 20 s more patient in votes. That halves every 8 s.
 - Publishes on a disk that is too slow run to their deadlines instead of being refused at once.
-- **The probes for broken paths cost about a third of the goodput in a deep overload.** With 128 publishes in flight on each machine for 20 s,
-  480, 540 and 600 simulated peers acknowledged 2,171, 2,373 and 1,577, and without probes 3,793, 3,287 and 2,450. At 32 in flight nothing changed.
-  Sending none under congestion gave 2,414, 2,692 and 2,119. We left that out, since a broken path would then fail writes under any mild congestion.
-  The real peers did as before: 92% and 48% on the slow disk, and 97 and 36 a second with the stuttering peer. In one more run of the
+- In a deep simulated overload, probes for broken paths cost about a third of the goodput, until they got [a smaller budget](detours.md#questions-that-fed-an-overload).
+  With them, the real peers did as before: 92% and 48% on the slow disk, and 97 and 36 a second with the stuttering peer. In one more run of the
   latter with 1,500 in flight, on starved cores, neither this version nor `9b3c8a0` finished in 100 s. The 600 peers took 31 s, at the lowest priority.
-- Without those probes, in the simulator, 128 publishes in flight on each machine get 84 a second through where 32 get 322. The signal lags by a second or
-  two, so the door swings between open and shut. It recovers at once, and no epoch is decided. While the machines stall for
-  seconds, 32 get only 8 a second through.
+- In the simulator, 128 publishes in flight on each machine get 232 a second through where 32 get 325. The signal lags by a second or
+  two, so the door swings between open and shut. While the machines stall for seconds, 32 get only 21 to 34 a second through.
