@@ -162,8 +162,10 @@ bool Steward::has_own_business(const Seat& seat) const {
 // was abandoned, because any voter that accepted that proposal may yet revive it.
 bool Steward::must_end_epoch(const Seat& seat) const { return seat.resigned || (seat.consented && context_.leaving); }
 
+// A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
 bool Steward::has_dead_voter(const Seat& seat) const {
-  return std::ranges::any_of(seat.config.members, [this](const Member& member) { return is_dead_witness(member); });
+  return std::ranges::any_of(seat.config.members,
+                             [this](const Member& member) { return member.votes && is_dead_witness(member); });
 }
 
 bool Steward::is_dead_witness(const Member& member) const {

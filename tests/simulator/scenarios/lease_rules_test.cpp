@@ -116,6 +116,23 @@ TEST_F(LeaseRules, LearningOfAnEpochAndStartingUpAreFreshPromises) {
   EXPECT_GE(world.now(), promised + kLease);
 }
 
+// It gets no heartbeats, so nothing would ever make up for one that it missed.
+TEST_F(LeaseRules, AHolderWithoutAVoteIsNoDeadVoter) {
+  Config current = config(1, 0, kVoters);
+  script_promises(puppets.size() - 1);
+  announce(current);
+  world.run_for(10s);
+  ASSERT_EQ(node->dht().status().repairs_in_progress, 1);
+  ++current.epoch;
+  current.members.back().votes = false;
+  announce(current);
+  for (int second = 0; second < 90; ++second) {
+    ASSERT_TRUE(promises(puppets.back(), current));
+    world.run_for(1s);
+  }
+  EXPECT_EQ(node->dht().status().repairs_in_progress, 0);
+}
+
 TEST_F(LeaseRules, RestartedVoterPromisesNothing) {
   const Config current = config(1, kAsWitness);
   announce(current);
