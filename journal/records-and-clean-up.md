@@ -93,6 +93,10 @@ record. So no crash is needed, and we had looked in the wrong place. It is also 
 | **when the first holder changes, the others sweep too, and send it what stays unfinished** | Chosen. A sweep reads names in memory, and the message is an ordinary write, which released peers understand. |
 
 Only the chosen options were built. Two tests retire a first holder after a half-passed publish or removal, and fail without it.
+The simulator now requires that holders agree on every image after recovery. Without the cure 8 of 555 seeds failed, and with
+its first version 1 of 556: we had sent nothing below the sender's fence, not even the tombstone or the fence itself.
+Two more seeds then showed a full first holder that had refused a publish's body and stored its small listing, which nobody could
+finish. A full store now leaves out the rest of that key's entries too. A record large enough for two messages can still end so.
 A stray listing whose image is cleaned up before it is sent keeps its text until the comparison.
 
 ## One id, with and without keypoints

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "search/records/stored_record.h"
+
 namespace mosaic::simulator {
 namespace {
 
@@ -159,6 +161,19 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
         }
         return true;
       });
+    }
+  }
+}
+
+void Checker::holders_agree_on_images(Moment now) {
+  for (const Image& image : images_) {
+    const std::vector<Peer*> holders = cluster_.holders_of(image.picture.id.key);
+    const size_t listing = std::ranges::count_if(holders, [&](Peer* holder) {
+      return search::StoredRecord::read(holder->node->store(), image.picture.id).has_live_listing();
+    });
+    if (listing != 0 && listing != holders.size()) {
+      report("recovery", image, {.began = now, .ended = now},
+             fmt::format("it is live at {} of its {} holders", listing, holders.size()));
     }
   }
 }

@@ -47,6 +47,8 @@ class Checker {
   // In a settled network. No promise covers this, but such postings would take room and crowd lookups for good.
   // It also looks for the descriptors and the thumbnail, at every peer.
   void holders_keep_no_removed_posting(Moment now);
+  // In a settled network, every write that was answered `busy` has been finished or is gone.
+  void holders_agree_on_images(Moment now);
   uint64_t removed_postings_checked() const { return removed_postings_checked_; }
 
  private:

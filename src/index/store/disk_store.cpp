@@ -115,14 +115,17 @@ bool DiskStore::apply(const dht::Batch& batch) {
   }
   const bool full = parts_->bytes_below(kGrowthEndsAt) == 0;
   const uint32_t now = parts_->contents.running_seconds();
-  bool complete = true;
+  // What follows a missing entry under its key may depend on it, as a listing does on its image's body.
+  std::optional<dht::Key> incomplete;
   // Only winners are logged. Usually all are, and then no copy is made.
   std::optional<dht::Batch> winners;
   const auto recalled = parts_->contents.recall();
   for (const dht::Entry& entry : batch) {
     bool won = false;
-    if (full && takes_room(entry)) {
-      complete = complete && version_of(entry.key, entry.name) >= entry.version;
+    if (full && (takes_room(entry) || entry.key == incomplete)) {
+      if (version_of(entry.key, entry.name) < entry.version) {
+        incomplete = entry.key;
+      }
     } else {
       won = parts_->contents.merge(entry, now);
     }
@@ -136,7 +139,7 @@ bool DiskStore::apply(const dht::Batch& batch) {
   if (const dht::Batch& logged = winners ? *winners : batch; !logged.empty()) {
     parts_->record({FrameKind::entries, logged.bytes()});
   }
-  return complete;
+  return !incomplete;
 }
 
 Future<bool> DiskStore::sync() { return parts_->saver.sync(); }

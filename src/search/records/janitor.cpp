@@ -60,7 +60,7 @@ std::optional<std::string> Janitor::guard(const dht::Entry& entry) {
   }
   // A large record travels in two messages, and its summary may arrive without its listing.
   const bool is_statement = entry.name.starts_with(layout::kListingKind);
-  if (is_statement || entry.name.starts_with(layout::kSummaryKind)) {
+  if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
       check_later(name->id, is_statement && is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
     }
@@ -111,12 +111,17 @@ Task<> Janitor::watch_ranges() {
       const auto& current = served[held.range] = {held.serving.front().incarnation, led};
       if (const auto before = swept.find(held.range); before == swept.end() || before->second != current) {
         co_await sweep(held.range, led ? 0s : kHeadStart);
+        start_workers();
       }
     }
     swept = std::move(served);
-    while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
-      workers_.spawn(work());
-    }
+    start_workers();
+  }
+}
+
+void Janitor::start_workers() {
+  while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
+    workers_.spawn(work());
   }
 }
 
@@ -177,15 +182,19 @@ Task<bool> Janitor::send_to_first_holder(ImageId id) {
   }
   const dht::Version fence = StoredRecord::read(store_, id).fence;
   dht::Batch batch;
+  if (fence != dht::Version::none) {
+    batch.add({id.key, layout::part_name(layout::kFenceKind, id), fence, {}});
+  }
   for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind, layout::kListingKind}) {
     store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
       // The guard would refuse the whole record for a listing that is empty or below the fence.
-      if (!entry.value.empty() && entry.version > fence) {
+      if (!entry.value.empty() && (entry.version > fence || (kind == layout::kListingKind && is_tombstone(entry)))) {
         batch.add(entry);
       }
       return true;
     });
   }
+  // A refusal counts as saved too, and leaves the record to the next comparison.
   co_return batch.empty() ||
       (co_await dht_.write(std::move(batch), in_background())).status == dht::WriteResult::Status::saved;
 }

@@ -30,6 +30,7 @@ class Janitor {
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
   Task<> sweep(dht::Range range, Duration extra_wait);
+  void start_workers();
   Task<> work();
   // These return false if the record needs another visit.
   Task<bool> tidy(ImageId id);

@@ -104,8 +104,11 @@ bool is_settled(index::DiskStore& store, ImageId id) {
     return store.version_of(id.key, name).value_or(dht::Version::none);
   };
   const dht::Version summary = version_of(layout::part_name(layout::kSummaryKind, id));
-  const bool is_missing_or_deleted =
-      summary == dht::Version::none || summary == version_of(layout::part_name(layout::kFenceKind, id));
+  const dht::Version fence = version_of(layout::part_name(layout::kFenceKind, id));
+  if (fence > summary) {
+    return false;
+  }
+  const bool is_missing_or_deleted = summary == fence;
   // Otherwise it must turn out to come from a publish that is done.
   bool summary_explained = is_missing_or_deleted;
   bool all_done = true;

@@ -210,6 +210,10 @@ TEST_P(StoreLimit, StopsGrowthButNotRemovals) {
   Posting{{dht::Key{1}, 0}, dht::Version{1}, PostingValue{}}.add_to(new_posting, kWord);
   EXPECT_FALSE(rig.store->apply(new_posting));
   EXPECT_TRUE(rig.store->apply(batch_of(dht::Key{0}, "r", 1, kRecord))) << "a repeat takes no room";
+  dht::Batch publish = batch_of(dht::Key{1'000'000}, "b", 1, kRecord);
+  publish.add(batch_of(dht::Key{1'000'000}, "l", 1, "a listing"));
+  EXPECT_FALSE(rig.store->apply(publish));
+  EXPECT_FALSE(rig.store->get(dht::Key{1'000'000}, "l")) << "it would be live without its body";
 
   rig.store->put_note("vote", "x");
   rig.save(batch_of(kWord, "l", 1, "a removal"));

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -83,10 +84,10 @@ class TidyingAfterARetirement : public Tidying {
     }
   }
 
-  void retire_first_holder() {
+  void retire(size_t peer) {
     world.fabric().heal();
-    ASSERT_EQ(world.run(network.node(holders[0]).dht().leave(network.in(10s, holders[0]))), std::nullopt);
-    network.crash(holders[0]);
+    ASSERT_EQ(world.run(network.node(peer).dht().leave(network.in(10s, peer))), std::nullopt);
+    network.crash(peer);
     world.run_for(1s);
   }
 
@@ -99,7 +100,7 @@ class TidyingAfterARetirement : public Tidying {
 TEST_F(TidyingAfterARetirement, FinishesAPublishThatTheNewFirstHolderLacks) {
   cut_off_successors();
   ASSERT_FALSE(network.publish(kOurs, image, {}, 100ms));
-  retire_first_holder();
+  retire(holders[0]);
   ASSERT_FALSE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
   ASSERT_GT(holders_with_listing(), 0);
 
@@ -114,13 +115,35 @@ TEST_F(TidyingAfterARetirement, FinishesARemovalThatTheNewFirstHolderLacks) {
   world.run_for(5s);
   cut_off_successors();
   ASSERT_FALSE(network.remove(kOurs, id, {}, 100ms));
-  retire_first_holder();
+  retire(holders[0]);
   ASSERT_TRUE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
   ASSERT_LT(holders_with_listing(), 4);
 
   world.run_for(2 * RecordNetwork::kTidyTime);
   EXPECT_EQ(network.images_stored(), 0);
   EXPECT_EQ(network.postings_stored(), 0);
+}
+
+TEST_F(TidyingAfterARetirement, FinishesARemovalWhoseFenceWasHalfPassedOnToo) {
+  for (const bool tombstone_arrives : {true, false}) {
+    SCOPED_TRACE(tombstone_arrives);
+    ASSERT_TRUE(network.publish(kOurs, image));
+    world.run_for(5s);
+    const std::vector<size_t> now = network.holders_of(id);
+    dht::Dht& first = network.node(now[0]).dht();
+    dht::Batch passed_on;
+    if (tombstone_arrives) {
+      add_tombstone(passed_on, PublisherKey(RecordNetwork::kOurKey), id, first.next_version(id.key), std::nullopt);
+    }
+    passed_on.add({id.key, layout::part_name(layout::kFenceKind, id), first.next_version(id.key), {}});
+    ASSERT_TRUE(network.node(now[3]).store().apply(passed_on));
+    retire(now[0]);
+    ASSERT_TRUE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+
+    world.run_for(2 * RecordNetwork::kTidyTime);
+    EXPECT_EQ(network.images_stored(), 0);
+    EXPECT_EQ(network.postings_stored(), 0);
+  }
 }
 
 TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
