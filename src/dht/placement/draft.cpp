@@ -82,7 +82,7 @@ void Draft::hand_over(const std::vector<PeerInfo>& team) {
 
 void Draft::set_extra_holders(size_t count) {
   extra_holders_ = count;
-  for (auto slot = slots_.rbegin(); staying_holders() > wanted_holders(); ++slot) {
+  for (auto slot = slots_.rbegin(); has_surplus(); ++slot) {
     slot->retiring = slot->holds();
   }
 }

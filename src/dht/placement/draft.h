@@ -41,6 +41,7 @@ class Draft {
 
   // Whether `recruit` could improve the draft.
   bool lacks_members() const;
+  bool has_surplus() const { return staying_holders() > wanted_holders(); }
   // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow.
   void recruit(std::span<const Candidate> candidates);
   // Holders that are not retiring.

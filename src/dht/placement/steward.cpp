@@ -44,6 +44,11 @@ wire::Successors halves_of(Config config, bool keep_first_holder) {
   return halves;
 }
 
+bool has_wrong_members(const Config& config) {
+  const Draft draft(config);
+  return draft.lacks_members() || draft.has_surplus();
+}
+
 }  // namespace
 
 Steward::Steward(Context& context, Seats& seats, Leases& leases, Loads& loads, Surveyor& surveyor)
@@ -121,7 +126,7 @@ std::optional<Time> Steward::due(const Seat& seat, const Efforts& efforts) const
   std::optional<Time> earliest;
   if (seat.leads() && has_dead_voter(seat)) {
     earliest = std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
-  } else if (seat.leads() && Draft(seat.config).lacks_members()) {
+  } else if (seat.leads() && has_wrong_members(seat.config)) {
     earliest = efforts.next_routine;
   }
   if (!seat.holds()) {
@@ -229,8 +234,9 @@ Task<std::optional<wire::Successors>> Steward::plan(Config config, Wish wish, st
   if (healthy && wish.split) {
     co_return halves_of(config, context_.has_teams());
   }
-  if (healthy && wish.extra_holders) {
-    draft.set_extra_holders(*wish.extra_holders);
+  if (healthy) {
+    // Also retires the surplus that is left when holders restart in the middle of a move, and so no longer retire.
+    draft.set_extra_holders(wish.extra_holders.value_or(config.extra_holders));
   }
   if (healthy && wish.successor) {
     draft.retire(*seat->place, true);

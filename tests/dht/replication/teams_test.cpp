@@ -102,11 +102,9 @@ TEST(Teams, ABusyTeamHandsWholeRangesToOthers) {
   network.expect_nothing_lost();
 }
 
-TEST(Teams, CrashesOnBothSidesOfAHandOverLoseNothing) {
-  TestNetwork network(kPeers, kMachines);
-  TestPeer& busy = leader_of_first_range(network);
+// Returns once a whole team, `filling`, has begun to fill one of the peer's ranges.
+void begin_hand_over(TestNetwork& network, const TestPeer& busy, std::vector<PeerInfo>& filling) {
   overload(network, busy);
-  std::vector<PeerInfo> filling;
   for (const Time until = network.world.now() + 60s; filling.size() < kHolders;) {
     ASSERT_LT(network.world.now(), until);
     network.world.run_for(200us);
@@ -114,6 +112,34 @@ TEST(Teams, CrashesOnBothSidesOfAHandOverLoseNothing) {
       filling = range.filling.empty() ? filling : range.filling;
     }
   }
+}
+
+TEST(Teams, ARestartOfAllInAHandOverLeavesNoSurplusHolders) {
+  TestNetwork network(kPeers, kMachines);
+  std::vector<PeerInfo> filling;
+  ASSERT_NO_FATAL_FAILURE(begin_hand_over(network, leader_of_first_range(network), filling));
+  network.world.run_for(2ms);
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  for (TestPeer& peer : network.peers) {
+    // A move for balance would hide it.
+    peer.options.balance = false;
+    peer.start();
+  }
+  network.settle();
+  network.world.run_for(10s);
+  for (const TestPeer& peer : network.peers) {
+    for (const RangeStatus& range : held_by(peer)) {
+      ASSERT_EQ(range.serving.size(), kHolders);
+    }
+  }
+  network.expect_nothing_lost();
+}
+
+TEST(Teams, CrashesOnBothSidesOfAHandOverLoseNothing) {
+  TestNetwork network(kPeers, kMachines);
+  TestPeer& busy = leader_of_first_range(network);
+  std::vector<PeerInfo> filling;
+  ASSERT_NO_FATAL_FAILURE(begin_hand_over(network, busy, filling));
   busy.kill();
   std::ranges::find(network.peers, filling.front().address, [](const TestPeer& peer) {
     return peer.host.address();
