@@ -170,6 +170,15 @@ Eight real peers, one on its own ext4 that is frozen under 10 publishes and 20 s
 Every search was complete. The price is that writes wait about 8 s for a disk that has hung, where a blocked `write` ended that
 after 3. In the last row, 1.6% of the publishes were not acknowledged, against none with 0.3.0.
 
+## A repair that never ended
+
+After congestion in the promise check, one of 104 peers showed a repair for the whole 120 s. By its disk, none of its ranges lacked a holder. One that it
+led had seven, two of them without a vote. Such a holder gets no routine heartbeats, so one that it had missed stayed unanswered, and it counted as a dead
+voter. A scripted test shows that; we infer that it was this run's cause. Only voters count now.
+
+The range had seven holders because all peers had restarted while it moved to another team, and a readmitted holder no longer retires.
+Only a later move would have ended that. The first holder now retires any surplus.
+
 ## What is left
 
 - A peer's thread still waits for the disk to write to standard error, to read an evicted page, and to map the vocabulary after each 1,024 new words.
