@@ -91,11 +91,13 @@ class Client:
         self.recorder.add(call)
         return call
 
-    def ranges(self, at: Endpoint) -> list[Any] | None:
-        """This peer's views of its ranges. The long answer is not recorded."""
+    def ranges(self, at: Endpoint, recorded: bool = False) -> list[Any] | None:
+        """This peer's views of its ranges. The answer is long, and worth recording only after a failure."""
         call = self._exchange(
             Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {"detail": "true"}, None, 5
         )
+        if recorded:
+            self.recorder.add(call)
         return list(call.answer["ranges"]) if call.status == 200 else None
 
     def directory(self, at: Endpoint) -> Directory | None:

@@ -147,6 +147,9 @@ class Observer:
         met = self.expect("every peer is ready and repaired", repaired)
         if met:
             self._recorder.mark("recovered")
+        else:
+            for at in self._workload.endpoints:
+                self._client.ranges(at, recorded=True)
         return met
 
     def finish(self) -> None:
