@@ -172,6 +172,8 @@ and would pay an extra round trip, which is what p99 is made of. Finding one cop
 one exists. And `pruned` would come to depend on the answers, and so on failures. We weighed it again for the comparison
 with Faiss, whose every query has exactly one original. It would win that comparison, and serve users worse.
 
+Large networks later needed more than one round could afford, and got a [second look](second-look.md) after the full first one.
+
 ## Pictures
 
 A query with keypoints may show the original in a small part. The hardest edit in `bench/pictures` is two paintings on
