@@ -50,12 +50,11 @@ have an original. Such descriptors resemble each other, and the query alone show
 **This gain belongs to the generator.** In photographs a crowded descriptor finds its original as often as a lone one, and some
 hard edits have no other evidence. So we took a rule that spares the best of each crowd, and gave up two synthetic points.
 It costs photographs 5 queries of 992 in one look, and nothing in two. In `bench/pictures`, on 8 peers, one of 4,966
-searches was gained and one lost, and no verdict's share changed. What it gives real users is fewer lookups in hot words.
-Comparing the pairs takes 50 to 70 µs.
+searches was gained and one lost, and no verdict's share changed. Comparing the pairs takes 50 to 70 µs.
 
 ## One look or two
 
-On edits other than those used above. Recall, and in brackets the mean lookups and those of a query without a copy:
+The synthetic edits are others than those above. Recall, and in brackets the mean lookups and those of a query without a copy:
 
 | | 900,000 images, 4,124 words | 600,000 images, 253,596 words | photographs, 250,783 words |
 | --- | --- | --- | --- |
@@ -74,7 +73,7 @@ No setting gave a false `copy`, in 1,000 unrelated synthetic queries each. Alway
 of them a `similar` result, where under half get one now.
 
 250 is the most that keeps a full-size network's mean lookups within a quarter of what they were. **It misses 0.96 there**, and so
-does 400. A first look of 64 or 48 descriptors would save a tenth of the mean, but it is all that a search has for finding a
+does 400. A first look of 64 or 48 descriptors would save under a tenth of the mean, but it is all that a search has for finding a
 second, harder copy. Shrinking it from 130 to 80 at full size already costs that search 2 points.
 
 On 300 real peers of one busy machine, with 4,124 words and 3,000 images. Three runs of 15 s in turn, at 60 searches a second:
@@ -89,6 +88,19 @@ On 300 real peers of one busy machine, with 4,124 words and 3,000 images. Three 
 So **the p99 rises by about 70%**, as [we had feared](pruning.md#asking-in-rounds-and-stopping-when-certain). One look with the
 same mean raises it by 30%, and finds 3 to 4 points less in large collections. Choosing the second look also holds the peer's
 thread for 0.3 to 1 ms.
+
+## At ten million images
+
+The [large run](large-collections.md) had 4,124 words and holders of 0.3.0, and its client-only askers took the settings as
+search parameters. One pass of 2,017 hard queries for each, with no false alarm:
+
+| old default | spread | then 120 | **then 250** | with effort 16 | always reading four | then 400 | `exhaustive` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.717 | 0.826 | 0.919 | **0.946** | 0.955 | 0.950 | 0.957 | 0.973 |
+
+At 450 searches a second, the p99 went from 19 and 22 ms to 35, 33 and 32, and the holders' CPU from 23 to 40 ms a search. The
+first 20 s, on cold caches, had a p99 of 163 ms and 2% `busy`. We kept the default, which **misses 0.96 here too**. Effort 16
+would send no more messages, but it scans over twice the cells in stores that outgrow memory, and we did not time it.
 
 ## When to look again
 
