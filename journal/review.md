@@ -54,6 +54,21 @@ Cutting the file back to its last synced length was not built, because a start d
 A timer sleeps on a clock that stops in a suspend, so it can be late by the rest of its wait. That is harmless: a lease
 is checked against `CLOCK_BOOTTIME` when it is used. A second look at UDP, the nonces and Beast found nothing new.
 
+### A third reading
+
+It covered what had changed since 0.2.0: gossip's links and budgets, detours, write windows, cold reads (`mincore`,
+`madvise`) and the backlog of disk changes. It found no mismatch with the kernel or a library.
+
+| finding | now |
+| --- | --- |
+| secret, token and key files were read with `>>`, so only their first word counted | a second word is refused. Taking the whole file was rejected: a new machine would have derived another network's key from the same file, and only timed out |
+| so was a host's region, and `us east` and `us west` were one | refused |
+| the mutation `old-fill-counts` was noticed only by tests of other rules | it has a test of its own |
+| nothing told when a change had made a mutation inapplicable | `make lint` does |
+
+A manifest was saved again in 47 ways, as spreadsheets and editors do. None was misread: 38 gave the same result, 6 differed
+as their contents did, and 3 were refused with the cause.
+
 ## Tests that were changed after they failed
 
 The rule is to fix the system. A test that is itself wrong is replaced by one as strict, and judged by a model that did
@@ -66,6 +81,7 @@ not write the change. Four changes had gone without that, and each had lost some
 | 97bb76f: 10,000 images at `--split-at 30000` | yes. Nothing promises five splits by default | no. No test was left of that size with the defaults | both run, and the default must split at least once |
 | 6af5def: "one decision" ignores the widths of ranges | yes. A peer may know one half of a split, and the other only as part of the old range | no. An epoch that split at one peer and not at another passed | widths must be equal unless the peer marks its part as outdated, and every overlapping decision is compared |
 | ac02bac: the check of postings waits for the repair of damage that it finds first | yes. It counted injected damage as a loss in the instant of finding it | yes. Six more losses were tried, before, during and after the repair, and all were reported | unchanged. It cannot see a silent loss in the very word and holder that is damaged, which the repair heals too |
+| 68adec7: the read-back repeats a refused request while its first pass goes on | yes. After a first pass of over 120 s it repeated nothing | no. Each request was repeated alone, so a network that refused half of all audits for good passed 200 of 200 trials | a whole round must have no refusal. What remains looser is that a refusal is repeated for 10 s even past the limit |
 
 The restored checks have cases that must fail, in `tests/promises/test_checks.py` and `one_decision_test.cpp`. The
 former judge gets four of the new cases wrong.
