@@ -1,10 +1,10 @@
-# Five million images
+# Five and ten million images
 
 ## The problem
 
 We wanted 10 million images on separate machines, and had 125 core-hours and about an hour. The largest collection so far
-was a million, where a search had cost 3.8 times what it did at 100,000, and we did not know why. **We reached 5 million.**
-The figures are in [Performance](../docs/performance.md#large-collections). This page has how we got them.
+was a million, where a search had cost 3.8 times what it did at 100,000, and we did not know why. **We reached 5 million**,
+and [10 million](#ten-million) in a second run. The figures are in [Performance](../docs/performance.md#large-collections). This page has how we got them.
 
 ## Choosing the shape
 
@@ -84,10 +84,32 @@ first and 1.3 MB a minute later.
 
 Hard recall@1 fell from 0.818 to 0.786 to 0.738, of 3,000 queries each. With `exhaustive=true` it was 0.975 at 5 million, of 1,500.
 So the index still has the answer, and the loss comes from the default search's budget, which is the same at every size: 80 of
-300 descriptors, at half the signatures for each. The exhaustive search cost five times the CPU. A budget that grows with the
-collection is the obvious next step, and we have not measured the curve between the two.
+300 descriptors, at half the signatures for each. The exhaustive search cost five times the CPU. That led to the [second look](second-look.md).
 
-## Mistakes
+## Ten million
+
+The second run had 0.3.0 with the same patch, on 144 machines: 36 first holders of two cores, and 108 of one. It took 215 core-hours.
+Two things changed. Only the one-core machines ran generators. And a generator drew its next 500 images from a shared counter, so
+a slow one could not fall behind. No request was given up, and the peers counted exactly 10,000,000 images.
+
+| images | in flight | images a second | the peers' CPU for each |
+| --- | --- | --- | --- |
+| the first million | 1,190 | 3,964 | 12.1 ms |
+| 1 to 5 million | 1,190 to 1,520 | 3,221 | 15.4 ms |
+| 5 to 9 million | up to 1,500, then under 980 | 2,651 | 17.8 ms |
+| the last million | under 980 | 2,348 | 18.9 ms |
+
+- **More in flight did not help**, with or without [flow control](slow-or-dead.md). Going from 1,190 to 1,520 left the rate at 3,300 and doubled the resends.
+- At 6.7 million the rate halved for over a minute. One first holder, on a host that kept it waiting, resent 230 datagrams a second and had most of
+  the timeouts. We lowered the number in flight, and the rate came back to 2,700. We cannot say whether the host also recovered.
+- No epoch was decided in our samples, and the fullest peer ended with 1.13 times the mean's records.
+- Catching up on merges took two minutes. Private memory peaked then, at 261 MiB for about 90 million postings.
+
+Searches then went through 36 client-only peers, so that we could try the [second look](second-look.md#at-ten-million-images) without restarting the holders.
+Their first 20 s ran on cold caches: p99 163 ms, and 2% `busy`. We had put the new default first and the old second, which
+made the new look seven times slower. Repeated in turn on warm caches, it was 1.7 times.
+
+## Mistakes of the first run
 
 - Our first load began before the seed was imported, because `--start-at` does not hold back a preload. The first word split by
   itself, and we started again.
