@@ -19,5 +19,5 @@ Figures are of the day on which they were taken; the current ones are in [docs/p
 | searching | [pruning](pruning.md), [the second look](second-look.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [the load generator](load-generator.md) |
-| scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [large collections](large-collections.md) |
+| scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [large collections](large-collections.md) |
 | checking | [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [reviews](review.md) |

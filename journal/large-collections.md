@@ -82,7 +82,7 @@ first and 1.3 MB a minute later.
 
 ## Recall
 
-Hard recall@1 fell from 0.818 to 0.786 to 0.738, of 3,000 queries each. With `exhaustive=true` it was 0.975 at 5 million, of 1,500.
+The run ended with 1.09 TB on disk, at most 137 MiB of private memory, and 5,006 sampled images found. Hard recall@1 fell from 0.818 to 0.786 to 0.738, of 3,000 queries each. With `exhaustive=true` it was 0.975 at 5 million, of 1,500.
 So the index still has the answer, and the loss comes from the default search's budget, which is the same at every size: 80 of
 300 descriptors, at half the signatures for each. The exhaustive search cost five times the CPU. That led to the [second look](second-look.md).
 

@@ -3,8 +3,8 @@
 ## The problem
 
 We wanted 60,000 peers at the full load for ten minutes, on rented machines with a fixed allowance of core-hours. **We founded the
-network and ran out before the first request.** [Performance](../docs/performance.md#separate-machines) has the figures. This page
-has what we learned, and how the allowance was lost.
+network and ran out before the first request.** This page has what we learned, and how the allowance was lost.
+A [second attempt](sixty-thousand-peers.md) had fewer machines.
 
 ## The step before
 
@@ -52,10 +52,13 @@ A next attempt needs about 950 core-hours for this shape. With less, stop near 5
 
 ## What it showed all the same
 
+The founding came about 22 s after the last 14,400 peers started. 58,589 peers were ready 22 s later, and 59,854 after 32 s, when the run ended.
+They had at most 20 MiB of private memory, apart from the founder. Six such machines had given a search p99 of 11 ms (`14032ef`), and twelve slower ones 56 (`a144639`).
+
 - **The directory scales.** 16,800 peers joined 28,800, and all knew all within about 20 s. Waiting peers sent one datagram a second.
 - **The founding scales**, on machines that were 70 to 100% busy with it. No epoch was decided, so no live peer was taken for dead.
 - **The founder broke its memory limit**, with 129 MiB. It built all 131,072 configurations at once. It now keeps the 15,000 teams, and builds a
-  member's configurations as it sends them.
+  member's configurations as it sends them. Dealing now peaks at 28 MiB, where it took 92 (`network_scale deal 60000` at `0c9f0fe`).
 - **Some pairs of machines could not reach each other.** Fourteen machines had missing links, and one was out of reach of about a third.
   We then found in the simulator that a single such pair stops writes for good, so the load would probably have failed. See [detours](detours.md).
 - Four machines were saturated at a sixth to two fifths of the usual rate of datagrams. Every publish would wait for such a machine, and
