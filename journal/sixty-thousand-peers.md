@@ -33,7 +33,7 @@ Pinning each peer to a core changed nothing in the rehearsal: CPU and waits stay
 | 160 | We destroy the two, and cut the preload to 7,440 images, nearly all of them repeats. Ten more machines are saturated by now. 1,170 live peers are listed as gone. |
 | 260 | The network has recovered by itself. The slow machines' peers are back, and are being given ranges again. |
 | 272 to 300 | The full load. Within 20 s, four searches in five are refused. For each lookup, more than two hedges are sent. |
-| 300 | We stop it, and ask the ten slow machines' peers to leave. They do, but three more machines saturate. |
+| 300 | We stop it, and ask the ten slow machines' peers to leave. They do, but four more machines saturate. |
 | 343 to about 410 | The full load again, on 57,120 peers, with the same result. |
 | 428 to 508 | A quarter of the load. Complete answers fall from 79% to 9%, and no publish is acknowledged. |
 | 520 to 575 | No load. Machines are 92% busy, with 100 datagrams and 6 timeouts for each peer and second. 3,300 live peers are listed as gone. We give up. |
