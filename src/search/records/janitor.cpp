@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dht/routing/directory.h"
 #include "search/records/draft.h"
 #include "search/records/guard.h"
 #include "search/records/publisher.h"
@@ -17,7 +18,11 @@ constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
 constexpr Duration kRemovalGrace = 1s;
 // The first holder usually knows the record too, and gets this long to finish it before another holder sends it.
 constexpr Duration kHeadStart = 10s;
-constexpr Duration kRetryDelay = 5s;
+// Each try sends all of an image's postings again, to more holders the larger the network. One swamped machine fails
+// nearly every publish there, and quick retries of them all would keep it swamped.
+constexpr Duration kRetryDelayForEachPeer = 125ms;
+constexpr Duration kShortestRetryDelay = 5s;
+constexpr Duration kLongestRetryDelay = 150s;
 constexpr Duration kWriteTime = 30s;
 constexpr size_t kMaxQueued = 16384;
 constexpr size_t kMaxWorkers = 8;
@@ -153,7 +158,8 @@ Task<> Janitor::work() {
     queue_.erase(queue_.begin());
     due_.erase(id);
     if (!co_await tidy(id)) {
-      check_later(id, runtime_.random.jitter(kRetryDelay));
+      const Duration delay = kRetryDelayForEachPeer * static_cast<int64_t>(dht_.directory().peer_count());
+      check_later(id, runtime_.random.jitter(std::clamp(delay, kShortestRetryDelay, kLongestRetryDelay)));
     }
     if (visited % kRecordsPerTurn == 0) {
       co_await Sleep(runtime_.clock, 1ms);

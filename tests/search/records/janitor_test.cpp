@@ -74,6 +74,36 @@ TEST_F(Tidying, TheNextFirstHolderFinishesIt) {
   EXPECT_EQ(network.list(kOurs).size(), 1);
 }
 
+TEST(TidyingAmongManyPeers, LeavesSilentHoldersInPeaceBetweenTriesAndStillFinishes) {
+  RecordNetwork network(1, 240);
+  simulated::World& world = network.world;
+  const vision::Features image = made_up_image(1);
+  const std::vector<size_t> of_word = network.holders_of({.key = index::kFirstWord});
+  const size_t janitor = network.holders_of(id_of(image)).front();
+  for (const size_t holder : of_word) {
+    network.crash(holder);
+  }
+  ASSERT_FALSE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.stored_at(janitor, id_of(image)).has_live_listing());
+
+  std::vector<Time> sent;
+  world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
+    if (from == world.host(janitor).address() && to == world.host(of_word.front()).address()) {
+      sent.push_back(world.now());
+    }
+    return true;
+  });
+  world.run_for(100s);
+  world.fabric().set_filter(nullptr);
+  EXPECT_NE(std::ranges::adjacent_find(sent, [](Time one, Time next) { return next - one > 12s; }), sent.end());
+
+  for (const size_t holder : of_word) {
+    network.start(holder);
+  }
+  EXPECT_TRUE(world.run_until([&] { return network.node(janitor).records_to_tidy() == 0; }, 60s));
+  EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
+}
+
 // A first holder that retires starts no comparison between the holders.
 class TidyingAfterARetirement : public Tidying {
  protected:

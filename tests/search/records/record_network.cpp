@@ -21,10 +21,10 @@ vision::Features with_keypoints(vision::Features features) {
   return features;
 }
 
-RecordNetwork::RecordNetwork(uint64_t seed) : world(seed), nodes_(kTheirs + 1) {
+RecordNetwork::RecordNetwork(uint64_t seed, size_t more_holders) : world(seed), nodes_(kHolders + 2 + more_holders) {
   for (size_t peer = 0; peer < nodes_.size(); ++peer) {
     world.add_host();
-    start(peer, peer == 0 ? kHolders : 0);
+    start(peer, peer == 0 ? kHolders + more_holders : 0);
   }
   check(world.run_until(
             [&] { return std::ranges::all_of(nodes_, [](auto& node) { return node->dht().status().ready; }); }),
@@ -39,7 +39,7 @@ void RecordNetwork::start(size_t peer, size_t founding_peers) {
                                                        .dht = {.machine = std::to_string(peer),
                                                                .contacts = {world.host(0).address()},
                                                                .founding_peers = founding_peers,
-                                                               .client_only = peer >= kHolders,
+                                                               .client_only = peer == kOurs || peer == kTheirs,
                                                                .balance = false},
                                                        .store = {.min_free_bytes = 0}});
 }
@@ -90,7 +90,7 @@ std::vector<size_t> RecordNetwork::holders_of(ImageId id) {
   std::vector<size_t> holders;
   const dht::Route route = node(kTheirs).dht().directory().route(id.key).value();
   for (const dht::PeerInfo& holder : route.holders) {
-    for (size_t peer = 0; peer < kHolders; ++peer) {
+    for (size_t peer = 0; peer < nodes_.size(); ++peer) {
       if (world.host(peer).address() == holder.address) {
         holders.push_back(peer);
       }

@@ -28,7 +28,8 @@ class RecordNetwork {
   // Longer than the janitor ever waits.
   static constexpr Duration kTidyTime = 40s;
 
-  explicit RecordNetwork(uint64_t seed = 1);
+  // Any `more_holders` come after the clients.
+  explicit RecordNetwork(uint64_t seed = 1, size_t more_holders = 0);
 
   Node& node(size_t peer) { return *nodes_.at(peer); }
   Time in(Duration time, size_t peer) { return world.host(peer).clock().now() + time; }
