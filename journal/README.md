@@ -12,7 +12,7 @@ Figures are of the day on which they were taken; the current ones are in [docs/p
 | placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md) |
 | gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md) |
 | reads | [hedging](reads.md), [volleys](volleys.md), [the slowest searches](search-tail.md), [spare cores](spare-cores.md) |
-| overload | [the door](overload.md), [work caused by failure](overload-collapse.md) |
+| overload | [the door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [what a publish costs](publish-cost.md) |
