@@ -153,7 +153,7 @@ No run lost an image or gave a wrong answer. 7464209 and c9b27ac have the same s
 | C | A wait for all peers to serve ran out, once in each network, after two peers were killed and three paused | Other jobs held the load average at 210 to 247 through both waits. Peers refused as overloaded, in the network of 5 too. Around those waits, even the worst of them answered 30% of its searches in full |
 | D | "Every image is read back" | At a load average of 150 to 250, the first pass alone took 287 to 431 s. So the 7 to 215 requests that were `busy` in it were never repeated |
 | E | `copies_are_restored`: in that pass, 2 of 17,053 audits counted 3 copies | Both came at one moment and took 7.5 s, and other audits of those images counted 4 just before and after. That fits a holder that was starved for over 5 s, which the manual allows. We did not trace it |
-| F | "Every peer lists exactly the live peers", at rest, 40 s after power cuts everywhere | **Open, and in the system.** The load average was 17 to 37. Peers counted 104 before the cuts, up to 108 after them, 105 when the wait ended, and 104 when next asked, 320 s after the last cut. Earlier in that run a plain kill of all did the same, and the next such wait took 98 s; one took 105 s with seed 25. It looks as if departed peers are listed again after a restart of all, until each is found dead anew. The record has the counts, but not the lists |
+| F | "Every peer lists exactly the live peers", at rest, 40 s after power cuts everywhere | **In the system, and since [fixed](#the-fourth-check).** The load average was 17 to 37. Peers counted 104 before the cuts, up to 108 after them, 105 when the wait ended, and 104 when next asked, 320 s after the last cut. Earlier in that run a plain kill of all did the same, and the next such wait took 98 s; one took 105 s with seed 25. It looks as if departed peers are listed again after a restart of all, until each is found dead anew. The record has the counts, but not the lists |
 
 The check's limits were not changed for C to F. Running the other jobs under `nice` had not helped: with
 `sched_autogroup_enabled`, each session gets an equal share, and the 156 peers had about two cores. The runs of c9b27ac had a larger share.
@@ -171,9 +171,76 @@ destroyed, whose replacement started 65 s later. Each record was also judged aga
 | 100 | 32 | 93,353 | **failed as in D**: the read-back's one pass took 210 s, so 2 `busy` audits of 20,637 were never repeated. Seven other audits of each of those images counted 4 copies, as did every other that found an image. The other 16 checks were kept |
 
 The wait of 120 s includes the first pass, so a slow pass leaves no time to repeat a request. That is a flaw of the check.
-Starting the wait after that pass would mend it, but would also lengthen a limit just after a run had failed it, so we left it.
+Starting the wait after that pass would have lengthened a limit just after a run had failed it. The fourth check replaces the wait.
 
 A rehearsal of that plan at a587478, with 100 peers in namespaces on one machine, kept every promise.
+
+## The fourth check
+
+A fourth author, also a model that read no source, replaced the read-back's wait and compared the manual with the check again.
+
+### The wait
+
+| option | judgement |
+| --- | --- |
+| Start the 120 s after the first pass | Lost. An image could stay unreadable for the pass and 120 s more |
+| Give each image 120 s from its first try | Lost. One that is first asked at 100 s would get until 220 s |
+| Repeat a refusal in the thread that met it | Lost. A few refused images would delay the first try of the others, and so give those more time |
+| Keep the limit, and follow up failures in other threads during the first pass | Chosen. No repeat starts after 120 s, where a whole pass could before |
+
+One thing passes now that failed before: a `busy` or `partial` answer past the limit is repeated at the same peer for 10 s.
+A missing copy past the limit fails at once, and no image gets over 120 s from its first failure.
+
+Another model reviewed it, and found the first version too lenient. It repeated each request alone, so made-up peers that refused
+half of all audits for ever passed 200 times of 200. As before, an image that had a setback now needs a round of 40 or more
+audits, at every peer, with no refusal. With that the reviewer agreed. The same wait serves the final removals and the waits for every peer.
+
+### What was added
+
+| what | why | shown to fail by |
+| --- | --- | --- |
+| Searches by id and with `k=1` come on top of the other reads | They had taken a third of the plain searches for the very image, which are 30% of reads again | |
+| After each restart of all, no departed peer is listed. The record has the lists | The wait for exact lists passed F whenever the peer was found dead anew in time | 0.3.0, where 12 peers listed a leaver again after both restarts. So F was not confined to teams. Short runs on 3 and 104 peers did not show it |
+| `restart_all`, by SIGTERM and with no invite; `lose_machine_for_good` | Peers always had a fresh invite, and a lost machine always came back | the same run, for the first. The second uses the old checks |
+| After the last removals no peer stores an image, and the catalogues are empty | Only postings were counted | H, for the images; a made-up record |
+| A search looks up 70% of its budget | Calling failed words `pruned` would drop results silently | a made-up record. Four old records pass |
+| `--upgrade-from` | No run had mixed two versions | it uses the old checks |
+
+### Before the last fixes
+
+| commit | seed | | 3 peers | 5 | 12 | 32 | 104 | requests |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 68adec7 | 28 | disks | kept | **G** | **H** | kept | kept | 785,546 |
+| a3bc297 | 41 | disks, upgrading from 0.3.0 through 16 faults | | kept | kept | | kept | 222,556 |
+| aaabb8e | 42 | disks | kept | kept | kept | **I** | kept | 681,076 |
+| 6e32576 | 28 | disks | kept | kept | kept | kept | **J** | 546,780 |
+| 9202446 | 42 | disks | | | | kept | | 127,758 |
+| 9202446 | 1, 2 | only congestion and paused gateways | | | | | kept twice | 255,967 |
+| c53691d | 42 | disks | | | | kept | | 135,689 |
+| c53691d | 43 | disks; only loss, leaving and flurries | | | kept | | | 50,797 |
+| c53691d | 1 | a rehearsal of the separate machines' plan, on 100 peers | | | | | kept | 111,351 |
+
+Seed 28 had the 30 faults of the third check, in their order then. No run lost an acknowledged image or gave a search a wrong answer.
+
+| | what failed | what we know |
+| --- | --- | --- |
+| G | "Every image is read back", for 109 images | Other jobs held the load average at 120 to 187, and peers at rest refused 1.3% of requests, as overloaded or for silent holders. Every audit that found an image counted 4 copies. The follow-ups also queued for up to 10 s, which used up their allowance. Nothing was changed for it |
+| H | With every image removed, two peers still stored 2 images and 1 after 120 s | In the system. Clean-up did nothing if the first holder had nothing. Fixed in 271cc63. The disks had not been kept, so we cannot say how those peers came by the images. I's cause would explain it |
+| I | Two publishes of an image were `busy` under 30% loss. At rest, over two minutes later, some peers' audits still said 404 and others found it with no copies. Three peers kept an image after the last removals | In the system, traced from the disks. The first holder had passed a publish to two holders and then retired, and its successors never had it. [Fixed](records-and-clean-up.md#a-record-that-stayed-at-one-holder) in f359c92 and 9375254 |
+| J | After congestion one peer showed a repair for 120 s, while every search and publish succeeded | In the system, traced from its disk. A holder with no vote was taken for a dead voter. [Fixed](slow-or-dead.md#a-repair-that-never-ended) in ff6fd7f. Its range had also kept 7 holders since a restart of all, which fad404a fixes |
+
+Each of H, I and J came once, and a seed does not repeat the timing. Two runs aimed at J passed before its fix. So the
+simulator's tests, which fail without the fixes, are better evidence for them than the passing runs.
+
+### The final source
+
+| commit | seed | | 3 peers | 5 | 12 | 32 | 104 | requests |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5ddd0ac | 51 | disks | kept | kept | kept | kept | kept | 762,246 |
+| 5ddd0ac | 52 | | kept | kept | kept | kept | kept | 588,765 |
+| 5ddd0ac | 28 | disks | | | | | kept | 171,398 |
+
+The load average was about 75, and at most 177. Three read-backs of seed 51 took 147 to 163 s.
 
 ## Mistakes of the check
 
