@@ -111,6 +111,11 @@ tests on real processes. On a crowded machine each preset took about 20 minutes 
 In the first round one test failed under both, with no report: it waited in vain for five splits. That version of it
 expected more splits than the default policy makes, and had been rewritten meanwhile. The rewritten one passes under both.
 
+The latest run had no report either: the C++ suites at `5ddd0ac`, and the tests on real processes at `b5c541b`. But under the
+thread sanitizer the short promise check failed its read-back, at a load average of 200 to 250 that our own jobs had caused.
+At rest its five peers refused 17% of searches as overloaded, so 364 images never had a round without a refusal. No answer was
+wrong, and every answered audit of a live image had 4 copies. Starvation is likely, but the test was not repeated on a quiet machine.
+
 ## The tree
 
 - No include pointed upward. `make lint` now checks that, from the layers that CMake declares.

@@ -118,6 +118,8 @@ Of 120 seeds with 100 peers, 1200100 and 1200103 then got incomplete answers fro
 | `8d331b8` | 46,979 | none | 300 | 2200363 |
 | `be61b7e`, with detours | 13,897 | none | 282 | none |
 | `7464209` | 18,395 | none | 183 | none |
+| `5ddd0ac` | 9,872 | none | 332 | none |
+| `b5c541b` | 1,223 | none | 155 | none |
 
 In 2200363 a peer still had records to tidy five minutes after the storm. We guessed at the torn listing of 751953, since two disks had
 been full. The records were in fact finished. The janitor's quick test compares versions alone, and never passes some records, such as one
