@@ -234,13 +234,48 @@ simulator's tests, which fail without the fixes, are better evidence for them th
 
 ### The final source
 
+b5c541b is the final source. It differs from 5ddd0ac only in a longer pause between clean-up's tries, above 40 peers.
+**It has no passing run of all sizes.**
+
 | commit | seed | | 3 peers | 5 | 12 | 32 | 104 | requests |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 5ddd0ac | 51 | disks | kept | kept | kept | kept | kept | 762,246 |
 | 5ddd0ac | 52 | | kept | kept | kept | kept | kept | 588,765 |
 | 5ddd0ac | 28 | disks | | | | | kept | 171,398 |
+| b5c541b | 53 | disks | kept | **L** | **L**, stopped | **L**, stopped | **L**, stopped | 1,066,283 |
 
-The load average was about 75, and at most 177. Three read-backs of seed 51 took 147 to 163 s.
+For 5ddd0ac the load average was about 75, and at most 177. Three read-backs of seed 51 took 147 to 163 s.
+
+**L.** On 5 peers, 15 images failed the read-back on refusals alone. On 12, 32 and 104 peers, five waits for service ran out.
+Sanitizer and CI runs shared the machine, at a load average of 167 and at most 254. The network of 5 refused as overloaded
+at the same times, and the change does nothing on 5, 12 or 32 peers. So starvation is the likely cause, but no quiet run shows that.
+
+Time ran out, and three networks were killed after 1,456 s: that of 12 in its read-back, and the others before their last faults.
+Their records lack the writes that were in flight. 31 verdicts on requests of their last 3 s are violations, as unrecorded
+writes would make them. No earlier answer is wrong.
+
+The short check of `make test` also failed its read-back on b5c541b in that period, under the thread sanitizer: 17% of its searches at rest were refused.
+
+### The final source on separate machines
+
+Both builds ran on the same 10 virtual machines of one core, with 100 peers and the third check's plan of faults. New were 2% of
+duplicated and 2% of reordered packets between the regions, and two calendars that were 8 days ahead and 2 behind for six minutes.
+Each record was also judged against the times of the faults. There was no time for 20 peers.
+
+| commit | seed | requests | result | publishes saved before 100 s | from 200 to 520 s | searches complete then |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5ddd0ac | 32 | 93,021 | every promise kept | 99% | **3%** | 72% |
+| b5c541b | 33 | 92,231 | every promise kept | 96% | **39%** | 79% |
+| c9b27ac, above, on other machines and without the new faults | 32 | 93,353 | failed as in D | 99% | 74% | 91% |
+
+The shares are of requests with no `deadline_ms` that were answered 200 or `busy`. Faults go on throughout the later period.
+Both read-backs took about 224 s and met no refusal, so they would have passed the old wait too.
+
+**K, open.** With 5ddd0ac, publishes collapsed at the split between the regions, and did not return while the load lasted. The
+machines were at 90% of their CPU. `busy` breaks no promise, and the check of separate machines requires no publish between
+faults, so it passed. It should require that. The collapse resembles [that of the largest network](full-size-collapse-remedies.md),
+whose remedy b5c541b is, but we did not trace it. With one run each and so much changed, we cannot say whether the gap to
+c9b27ac comes from the code, the machines or the new faults.
 
 ## Mistakes of the check
 
