@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "dht/routing/route_table.h"
+#include "dht/directory/route_table.h"
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
 #include "tests/dht/routing/routing_network.h"

@@ -13,8 +13,8 @@
 #include <string>
 #include <vector>
 
-#include "dht/routing/partners.h"
-#include "dht/routing/route_table.h"
+#include "dht/directory/route_table.h"
+#include "dht/gossip/partners.h"
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
 #include "tests/dht/routing/routing_network.h"

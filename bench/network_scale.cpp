@@ -9,7 +9,7 @@
 
 #include <ctime>
 
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 #include "dht/placement/deal.h"
 #include "dht/placement/shape.h"
 #include "tests/dht/replication/crowded_machines.h"

@@ -13,7 +13,7 @@
 
 #include "app/load/copy_set_file.h"
 #include "app/peer/commands.h"
-#include "index/vocabulary_file.h"
+#include "index/vocabulary/vocabulary_file.h"
 #include "tests/dht/routing/routing_network.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"

@@ -10,12 +10,12 @@
 #include <random>
 
 #include "app/load/copy_set_file.h"
-#include "index/store/disk_store.h"
 #include "runtime/hash.h"
 #include "runtime/real/process.h"
+#include "storage/disk_store.h"
 #include "vision/centres.h"
 
-namespace mosaic::index {
+namespace mosaic::storage {
 namespace {
 
 struct Settings {
@@ -215,10 +215,10 @@ Task<> measure(real::Process& process, const Settings& settings) {
 }
 
 }  // namespace
-}  // namespace mosaic::index
+}  // namespace mosaic::storage
 
 int main(int argc, char** argv) try {
-  mosaic::index::Settings settings;
+  mosaic::storage::Settings settings;
   CLI::App app("Times one store on the copy set");
   app.option_defaults()->always_capture_default();
   app.add_option("copy_set", settings.copy_set, "Folder with `collection` and `hard`")->required();
@@ -238,7 +238,7 @@ int main(int argc, char** argv) try {
 
   mosaic::real::Process process({.data = settings.data, .listen = mosaic::Address::parse(settings.listen).value()});
   mosaic::TaskScope scope;
-  scope.spawn(mosaic::index::measure(process, settings));
+  scope.spawn(mosaic::storage::measure(process, settings));
   process.run();
 } catch (const std::exception& error) {
   std::fputs(fmt::format("store_bench: {}\n", error.what()).c_str(), stderr);

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "dht/congestion.h"
+#include "dht/config.h"
 #include "dht/dht.h"
-#include "dht/epochs/config.h"
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
+#include "dht/flow/congestion.h"
 
 namespace mosaic::dht {
 

@@ -2,17 +2,17 @@
 
 #include <algorithm>
 
-#include "dht/epochs/acceptor.h"
+#include "dht/consensus/acceptor.h"
+#include "dht/gossip/gossip.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/forced_recovery.h"
 #include "dht/placement/founding.h"
 #include "dht/placement/leaving.h"
-#include "dht/repair/filler.h"
-#include "dht/routing/gossip.h"
-#include "dht/routing/reads.h"
-#include "dht/writes/replicator.h"
-#include "dht/writes/succession.h"
-#include "dht/writes/writer.h"
+#include "dht/reads/reads.h"
+#include "dht/replication/filler.h"
+#include "dht/replication/replicator.h"
+#include "dht/replication/succession.h"
+#include "dht/replication/writer.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -40,78 +40,79 @@ struct Dht::Parts {
         gossip(runtime, rpc, options.client_only),
         directory(runtime, rpc, gossip, identify(runtime, rpc, store, options), options.contacts, options.client_only),
         context{runtime, rpc, store, directory, options, directory.self()},
-        seats(context, [this](Seat& seat, const std::optional<Config>& earlier) { epoch_changed(seat, earlier); }),
-        reads(runtime, rpc, directory, seats),
-        loads(context, seats),
-        leases(context, seats,
+        replicas(context,
+                 [this](Replica& replica, const std::optional<Config>& earlier) { epoch_changed(replica, earlier); }),
+        reads(runtime, rpc, directory, replicas),
+        loads(context, replicas),
+        leases(context, replicas,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
-        acceptor(context, seats),
-        surveyor(context, seats, leases),
-        roll_call(context, seats),
-        steward(context, seats, leases, loads, surveyor),
-        balancer(context, seats, loads, steward),
-        filler(context, seats, [this] { steward.review_soon(); }),
+        acceptor(context, replicas),
+        surveyor(context, replicas, leases),
+        roll_call(context, replicas),
+        reconfigurer(context, replicas, leases, loads, surveyor),
+        balancer(context, replicas, loads, reconfigurer),
+        filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         detours(context),
-        replicator(context, seats, detours),
+        replicator(context, replicas, detours),
         succession(context),
         writer(context, detours) {
     tasks.spawn(tick_forever());
-    tasks.spawn(found_network(context, seats));
+    tasks.spawn(found_network(context, replicas));
   }
 
-  void epoch_changed(Seat& seat, const std::optional<Config>& earlier) {
+  void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
     // A founding makes about two ranges for each peer, and this one may not know of them all yet.
-    if (const size_t founders = (size_t{1} << seat.config.range.depth) / 2;
-        seat.place && seat.config.epoch == 1 && founders >= kLeastPeersForTeams) {
+    if (const size_t founders = (size_t{1} << replica.config.range.depth) / 2;
+        replica.place && replica.config.epoch == 1 && founders >= kLeastPeersForTeams) {
       context.congestion.expect_founding(founders);
     }
-    replicator.epoch_changed(seat.config.range);
+    replicator.epoch_changed(replica.config.range);
     succession.epoch_changed();
-    filler.epoch_changed(seat, earlier);
+    filler.epoch_changed(replica, earlier);
     leases.hurry();
-    steward.review_soon();
+    reconfigurer.review_soon();
   }
 
   // All routine work shares one wake-up.
   Task<> tick_forever() {
     co_await context.store.sync();
-    steward.review_soon();
+    reconfigurer.review_soon();
     // Peers that start together should not beat together.
     co_await Sleep(context.clock(), context.runtime.random.jitter(kHeartbeatInterval) / 2);
     while (true) {
-      seats.tick();
+      replicas.tick();
       loads.tick();
       leases.beat();
       reads.set_congestion(context.congestion.delay());
       gossip.set_extra_rest(context.congestion.gap_between_efforts());
       filler.tick();
       balancer.tick();
-      steward.review_soon();
+      reconfigurer.review_soon();
       co_await Sleep(context.clock(), kHeartbeatInterval);
     }
   }
 
-  bool has_caught_up(const Seat& seat) const {
-    if (!seat.config.seat_of(context.self)) {
+  bool has_caught_up(const Replica& replica) const {
+    if (!replica.config.seat_of(context.self)) {
       return true;
     }
-    const bool is_needed = seat.holds() && (seat.is_whole() || seat.config.count(Role::serving) < kMinCopies);
-    return seat.place && !seat.outdated && (!is_needed || seats.can_answer(seat.config.range.first));
+    const bool is_needed = replica.holds() && (replica.is_whole() || replica.config.count(Role::serving) < kMinCopies);
+    return replica.place && !replica.outdated && (!is_needed || replicas.can_answer(replica.config.range.first));
   }
 
   Options options;
   Gossip gossip;
   Directory directory;
   Context context;
-  Seats seats;
+  Replicas replicas;
   Reads reads;
   Loads loads;
   Leases leases;
   Acceptor acceptor;
   Surveyor surveyor;
   RollCall roll_call;
-  Steward steward;
+  Reconfigurer reconfigurer;
   Balancer balancer;
   Filler filler;
   Detours detours;
@@ -140,19 +141,19 @@ Reads& Dht::reads() { return parts_->reads; }
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 
 std::optional<Epoch> Dht::leads(Key key) const {
-  const Seat* seat = parts_->seats.containing(key);
-  return seat != nullptr && seat->leads() ? std::optional(seat->config.epoch) : std::nullopt;
+  const Replica* replica = parts_->replicas.containing(key);
+  return replica != nullptr && replica->leads() ? std::optional(replica->config.epoch) : std::nullopt;
 }
 
 size_t Dht::holder_count(Key key) const {
-  const Seat* seat = parts_->seats.containing(key);
-  return seat != nullptr ? seat->config.holder_count() : 0;
+  const Replica* replica = parts_->replicas.containing(key);
+  return replica != nullptr ? replica->config.holder_count() : 0;
 }
 
-Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->seats.containing(key)); }
+Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->replicas.containing(key)); }
 
 Future<bool> Dht::write_as_first_holder(const Batch& batch) {
-  return parts_->replicator.write_as_first_holder(*parts_->seats.containing((*batch.begin()).key), batch);
+  return parts_->replicator.write_as_first_holder(*parts_->replicas.containing((*batch.begin()).key), batch);
 }
 
 const PeerInfo& Dht::self() const { return parts_->context.self; }
@@ -171,24 +172,25 @@ std::optional<double> Dht::team_reads_per_second() const {
 Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
 
 Status Dht::status() const {
-  Status status{.epochs_decided = parts_->steward.epochs_decided(),
+  Status status{.epochs_decided = parts_->reconfigurer.epochs_decided(),
                 .repair_bytes_received = parts_->filler.bytes_received()};
   bool caught_up = true;
   const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
-  for (const auto& [first, seat] : parts_->seats.all()) {
-    const Config& config = seat.config;
+  for (const auto& [first, replica] : parts_->replicas.all()) {
+    const Config& config = replica.config;
     const std::optional<size_t> mine = config.seat_of(self());
-    caught_up &= parts_->has_caught_up(seat);
+    caught_up &= parts_->has_caught_up(replica);
     if (!mine) {
       continue;
     }
     const bool short_of_copies = config.count(Role::serving) < possible_holders || config.count(Role::filling) > 0;
     const bool short_of_voters =
-        seat.leads() && config.voter_count() > kMinCopies && parts_->steward.has_dead_voter(seat);
-    status.repairs_in_progress += short_of_copies || short_of_voters || !seat.place || seat.holding.damaged ? 1 : 0;
-    status.ranges.push_back({config.range, config.epoch, seat.place ? role_name(seat.me()->role) : "restarted",
+        replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_dead_voter(replica);
+    status.repairs_in_progress +=
+        short_of_copies || short_of_voters || !replica.place || replica.holding.damaged ? 1 : 0;
+    status.ranges.push_back({config.range, config.epoch, replica.place ? role_name(replica.me()->role) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
-                             parts_->loads.of(seat), parts_->seats.can_answer(first), seat.outdated});
+                             parts_->loads.of(replica), parts_->replicas.can_answer(first), replica.outdated});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring();
   status.ready = parts_->was_ready;
@@ -196,11 +198,11 @@ Status Dht::status() const {
 }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
-  return dht::leave(parts_->context, parts_->seats, parts_->roll_call, parts_->steward, deadline);
+  return dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
 }
 
 Task<std::vector<Range>> Dht::force_recovery() {
-  return dht::force_recovery(parts_->context, parts_->seats, parts_->surveyor);
+  return dht::force_recovery(parts_->context, parts_->replicas, parts_->surveyor);
 }
 
 }  // namespace mosaic::dht

@@ -2,18 +2,18 @@
 
 #include <utility>
 
-#include "index/auditor.h"
-#include "index/census.h"
-#include "index/gardener.h"
-#include "index/handovers.h"
-#include "index/lookup_service.h"
-#include "index/posting_writer.h"
-#include "index/shared_vocabulary.h"
+#include "index/postings/auditor.h"
+#include "index/postings/lookup_service.h"
+#include "index/postings/posting_writer.h"
+#include "index/upkeep/census.h"
+#include "index/upkeep/handovers.h"
+#include "index/upkeep/word_planner.h"
+#include "index/vocabulary/shared_vocabulary.h"
 
 namespace mosaic::index {
 
 struct Index::Parts {
-  Parts(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, const IndexOptions& options)
+  Parts(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, const IndexOptions& options)
       : store(store),
         vocabulary(runtime.disk, dht.gossip()),
         traffic(runtime.clock.now()),
@@ -22,9 +22,9 @@ struct Index::Parts {
         writer(runtime, dht, vocabulary),
         handovers(runtime, dht, store, vocabulary, writer, options.handover_postings_per_second),
         census(runtime.clock, rpc, dht, store, traffic, handovers),
-        gardener(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {}
+        word_planner(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {}
 
-  DiskStore& store;
+  storage::DiskStore& store;
   SharedVocabulary vocabulary;
   TrafficMeter traffic;
   LookupService lookup_service;
@@ -32,10 +32,10 @@ struct Index::Parts {
   PostingWriter writer;
   Handovers handovers;
   Census census;
-  Gardener gardener;
+  WordPlanner word_planner;
 };
 
-Index::Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, IndexOptions options)
+Index::Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, IndexOptions options)
     : parts_(std::make_unique<Parts>(runtime, rpc, dht, store, options)) {}
 
 Index::~Index() = default;
@@ -46,11 +46,11 @@ Lender<Vocabulary>::Loan Index::lend_vocabulary() const { return parts_->vocabul
 
 SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
-Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<PostingValue>& values,
+Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                        dht::WriteOptions options) {
   std::vector<RoutedPosting> postings;
   postings.reserve(values.size());
-  for (const PostingValue& value : values) {
+  for (const storage::PostingValue& value : values) {
     postings.push_back({{{image, static_cast<uint16_t>(postings.size())}, version, value}, value.code});
   }
   return parts_->writer.write(std::move(postings), options);
@@ -89,7 +89,7 @@ IndexStatus Index::status() const {
       .merges = known.count(Rule::merge),
       .stripes = known.count(Rule::stripe),
       .in_progress = ending_words(parts_->store).size(),
-      .split_at = static_cast<uint64_t>(parts_->gardener.limits().most.postings),
+      .split_at = static_cast<uint64_t>(parts_->word_planner.limits().most.postings),
       .postings_handed_over = parts_->handovers.postings_copied(),
   };
 }

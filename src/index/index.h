@@ -9,9 +9,9 @@
 #include "dht/dht.h"
 #include "index/index_options.h"
 #include "index/reports.h"
-#include "index/store/disk_store.h"
-#include "index/vocabulary.h"
+#include "index/vocabulary/vocabulary.h"
 #include "runtime/lender.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::index {
 
@@ -27,7 +27,7 @@ struct FoundPosting {
 class Index {
  public:
   // Registers its write guard (for 'p' entries only), read services and gossip topic. `store` is the one under `dht`.
-  Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, DiskStore& store, IndexOptions options = {});
+  Index(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, IndexOptions options = {});
   ~Index();
 
   // For `quantize`. However far behind it is, lookups and writes end at the right words. See also lookups.h.
@@ -37,7 +37,7 @@ class Index {
 
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
   // passed, and then any of them may still take effect. Only `deadline` and `background` of the options count.
-  Task<bool> save(dht::Key image, dht::Version version, const std::vector<PostingValue>& values,
+  Task<bool> save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                   dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.
   Task<bool> erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "dht/peer_info.h"
-#include "index/word.h"
+#include "index/vocabulary/word.h"
 
 namespace mosaic::index {
 

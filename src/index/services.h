@@ -1,7 +1,7 @@
 // The index's numbers on the wire.
 #pragma once
 
-#include "dht/routing/reads.h"
+#include "dht/reads/reads.h"
 #include "transport/rpc.h"
 
 namespace mosaic::index {

@@ -1,6 +1,6 @@
 #include "search/node.h"
 
-#include "search/records/janitor.h"
+#include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
 
 namespace mosaic::search {
@@ -13,7 +13,7 @@ struct Node::Parts {
         index(runtime, rpc, dht, store, options.index),
         records(dht.reads(), store),
         catalogues(dht.reads(), store),
-        janitor(runtime, dht, store, index),
+        finisher(runtime, dht, store, index),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
@@ -22,12 +22,12 @@ struct Node::Parts {
   }
 
   transport::Rpc rpc;
-  index::DiskStore store;
+  storage::DiskStore store;
   dht::Dht dht;
   index::Index index;
   RecordReader records;
   CatalogueReader catalogues;
-  Janitor janitor;
+  Finisher finisher;
   Publisher publisher;
   Searcher searcher;
   TaskScope sweeping;
@@ -41,7 +41,7 @@ Searcher& Node::searcher() { return parts_->searcher; }
 RecordReader& Node::records() { return parts_->records; }
 CatalogueReader& Node::catalogues() { return parts_->catalogues; }
 transport::Rpc& Node::rpc() { return parts_->rpc; }
-index::DiskStore& Node::store() { return parts_->store; }
+storage::DiskStore& Node::store() { return parts_->store; }
 dht::Dht& Node::dht() { return parts_->dht; }
 index::Index& Node::index() { return parts_->index; }
 
@@ -70,6 +70,6 @@ Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
 
 uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout::kSummaryKind); }
 
-size_t Node::records_to_tidy() const { return parts_->janitor.backlog(); }
+size_t Node::records_to_tidy() const { return parts_->finisher.backlog(); }
 
 }  // namespace mosaic::search

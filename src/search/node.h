@@ -8,11 +8,11 @@
 
 #include "dht/dht.h"
 #include "index/index.h"
-#include "index/store/disk_store.h"
 #include "search/query/searcher.h"
 #include "search/records/catalogue.h"
 #include "search/records/publisher.h"
 #include "search/records/record_reader.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -25,7 +25,7 @@ struct NodeOptions {
   // The most to send to other peers. Zero is no limit.
   uint64_t upload_bytes_per_second = 0;
   dht::Options dht;
-  index::StoreOptions store;
+  storage::StoreOptions store;
   index::IndexOptions index;
 };
 
@@ -46,7 +46,7 @@ class Node {
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
 
   transport::Rpc& rpc();
-  index::DiskStore& store();
+  storage::DiskStore& store();
   dht::Dht& dht();
   index::Index& index();
 

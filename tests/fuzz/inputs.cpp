@@ -10,7 +10,7 @@
 #include "app/http/parameters.h"
 #include "app/http/text.h"
 #include "app/peer/invite.h"
-#include "index/vocabulary_file.h"
+#include "index/vocabulary/vocabulary_file.h"
 #include "search/records/guard.h"
 #include "search/records/record_reader.h"
 #include "search/records/statement.h"
@@ -74,7 +74,7 @@ void parse_features(std::string_view bytes) {
 void parse_entries(std::string_view bytes) {
   if (const std::optional<dht::Batch> batch = dht::Batch::parse(std::string(bytes))) {
     for (const dht::Entry& entry : *batch) {
-      index::Posting::parse(entry);
+      storage::Posting::parse(entry);
       search::is_genuine_statement(entry);
       search::layout::catalogue_image(entry.name);
     }

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <tuple>
 
-#include "dht/routing/directory.h"
-#include "dht/routing/reads.h"
-#include "index/fate.h"
-#include "index/vocabulary_file.h"
+#include "dht/directory/directory.h"
+#include "dht/reads/reads.h"
+#include "index/postings/ending.h"
+#include "index/vocabulary/vocabulary_file.h"
 #include "runtime/hash.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
@@ -29,13 +29,14 @@ Plan plan_by(Rule rule, Word word, Random& random) {
 
 enum class Victim : uint8_t { first_holder, other_holder, successors_first_holder };
 
-// Changes whenever some peer stores a fate or postings, or learns a retirement.
+// Changes whenever some peer stores a ending or postings, or learns a retirement.
 uint64_t progress_of(IndexNetwork& network) {
   uint64_t progress = 0;
   for (const size_t number : network.running()) {
     IndexPeer& peer = network.peer(number);
-    const auto fate = static_cast<uint64_t>(peer.store.version_of(kFirstWord, kFateName).value_or(dht::Version{}));
-    progress = hash64(bytes_of(std::array{fate, peer.store.totals().postings}), progress);
+    const auto ending =
+        static_cast<uint64_t>(peer.store.version_of(kFirstWord, storage::kEndingName).value_or(dht::Version{}));
+    progress = hash64(bytes_of(std::array{ending, peer.store.totals().postings}), progress);
   }
   return progress;
 }
@@ -94,8 +95,8 @@ class HandoverTest : public testing::Test {
  protected:
   void wait_until_frozen(Word word) {
     ASSERT_TRUE(network.world.run_until([&] {
-      const std::optional<Fate> fate = stored_fate(network.peer(*network.first_holder(word)).store, word);
-      return fate && fate->phase == Phase::frozen;
+      const std::optional<Ending> ending = stored_ending(network.peer(*network.first_holder(word)).store, word);
+      return ending && ending->phase == Phase::frozen;
     }));
   }
 
@@ -122,7 +123,7 @@ TEST_F(HandoverTest, APlanThatOnlyACutOffFirstHolderStoredGivesWay) {
   network.world.fabric().isolate(network.world.host(cut_off).address());
   network.begin_proposal(cut_off, {abandoned});
   network.world.run_for(100ms);
-  ASSERT_EQ(stored_fate(network.peer(cut_off).store, kFirstWord)->plan, abandoned);
+  ASSERT_EQ(stored_ending(network.peer(cut_off).store, kFirstWord)->plan, abandoned);
   network.begin_publish(cut_off, random_codes(20, random));
   network.begin_proposal((cut_off + 1) % kPeers, {chosen});
   network.world.run_for(30s);
@@ -217,7 +218,7 @@ TEST(Audit, CountsWhatHoldersReallyStore) {
   EXPECT_EQ(audit().min_machines, 4);
 
   dht::Batch tombstone;
-  Posting{{image, 7}, dht::Version{9}, std::nullopt}.add_to(tombstone, kFirstWord);
+  storage::Posting{{image, 7}, dht::Version{9}, std::nullopt}.add_to(tombstone, kFirstWord);
   ASSERT_TRUE(network.peer(*network.first_holder(kFirstWord)).store.apply(tombstone));
   EXPECT_EQ(audit().min_copies, 3);
   network.remove(image);
@@ -234,7 +235,7 @@ TEST(Stripes, EachIsAskedOnceAndALookupFailsIfOneCannotBeRead) {
 
   const uint64_t reads_before = network.peer(0).dht.reads().counters().reads;
   const auto repeated = network.world.run(network.peer(0).look_up(std::vector(20, vision::Code{})));
-  EXPECT_EQ(std::ranges::count(repeated, true, &std::optional<Nearest>::has_value), 20);
+  EXPECT_EQ(std::ranges::count(repeated, true, &std::optional<storage::Nearest>::has_value), 20);
   EXPECT_EQ(network.peer(0).dht.reads().counters().reads - reads_before, stripes.fanout());
 
   const std::vector<dht::PeerInfo> holders = network.peer(0).dht.directory().route(stripes.successor(5))->holders;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "index/lookups.h"
+#include "index/postings/lookups.h"
 
 namespace mosaic::index {
 namespace {
@@ -31,13 +31,14 @@ IndexPeer::IndexPeer(simulated::Host& host, const dht::Options& dht_options, con
       dht(runtime, rpc, store, dht_options),
       index(runtime, rpc, dht, store, options) {}
 
-Task<std::vector<std::optional<Nearest>>> IndexPeer::look_up(std::vector<vision::Code> codes, Duration patience) {
-  std::vector<std::optional<Nearest>> answers(codes.size());
+Task<std::vector<std::optional<storage::Nearest>>> IndexPeer::look_up(std::vector<vision::Code> codes,
+                                                                      Duration patience) {
+  std::vector<std::optional<storage::Nearest>> answers(codes.size());
   std::optional<Lookups> lookups;
   dht::ReadSession session(
       dht.reads(), runtime.clock.now() + patience,
       [&](uint64_t tag, std::optional<std::string_view> answer) { lookups->on_read(tag, answer); });
-  lookups.emplace(index, session, [&](uint32_t lookup, const Nearest* answer) {
+  lookups.emplace(index, session, [&](uint32_t lookup, const storage::Nearest* answer) {
     if (answer != nullptr) {
       answers[lookup] = *answer;
     }
@@ -102,7 +103,7 @@ dht::Key IndexNetwork::begin_publish(size_t via, std::vector<vision::Code> codes
 }
 
 Task<> IndexNetwork::publishing(size_t via, dht::Key image, std::vector<vision::Code> codes) {
-  std::vector<PostingValue> values;
+  std::vector<storage::PostingValue> values;
   values.reserve(codes.size());
   for (const vision::Code& code : codes) {
     values.push_back({code, {}});
@@ -169,27 +170,27 @@ void IndexNetwork::expect_found(size_t via, size_t stride) {
       asked.push_back(codes[ordinal]);
     }
   }
-  const std::vector<std::optional<Nearest>> answers = world.run(peer(via).look_up(asked));
+  const std::vector<std::optional<storage::Nearest>> answers = world.run(peer(via).look_up(asked));
   size_t failed = 0;
   size_t missed = 0;
   for (size_t lookup = 0; lookup < answers.size(); ++lookup) {
-    const std::optional<Nearest>& answer = answers[lookup];
+    const std::optional<storage::Nearest>& answer = answers[lookup];
     failed += answer ? 0 : 1;
-    missed += answer && std::ranges::count(answer->hits(), owners[lookup], &Hit::image) != 1 ? 1 : 0;
+    missed += answer && std::ranges::count(answer->hits(), owners[lookup], &storage::Hit::image) != 1 ? 1 : 0;
   }
   EXPECT_EQ(failed, 0) << "of " << answers.size();
   EXPECT_EQ(missed, 0) << "of " << answers.size();
 }
 
 void IndexNetwork::expect_stored_exactly() {
-  std::map<std::pair<Word, PostingId>, size_t> copies;
+  std::map<std::pair<Word, storage::PostingId>, size_t> copies;
   for (const size_t number : running()) {
     for (const dht::RangeStatus& held : peer(number).dht.status().ranges) {
       if (held.role != "serving") {
         continue;
       }
       peer(number).store.scan(held.range.first, "", held.range.last(), [&](const dht::Entry& entry) {
-        if (const std::optional<Posting> posting = Posting::parse(entry); posting && posting->value) {
+        if (const std::optional<storage::Posting> posting = storage::Posting::parse(entry); posting && posting->value) {
           ++copies[{entry.key, posting->id}];
         }
         return true;

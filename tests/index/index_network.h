@@ -15,11 +15,11 @@ struct IndexPeer {
   IndexPeer(simulated::Host& host, const dht::Options& dht_options, const IndexOptions& options);
 
   // Nothing for a lookup that failed.
-  Task<std::vector<std::optional<Nearest>>> look_up(std::vector<vision::Code> codes, Duration patience = 30s);
+  Task<std::vector<std::optional<storage::Nearest>>> look_up(std::vector<vision::Code> codes, Duration patience = 30s);
 
   Runtime& runtime;
   transport::Rpc rpc;
-  DiskStore store;
+  storage::DiskStore store;
   dht::Dht dht;
   Index index;
 };

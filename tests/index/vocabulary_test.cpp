@@ -1,12 +1,12 @@
-#include "index/vocabulary.h"
+#include "index/vocabulary/vocabulary.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
 
-#include "index/shared_vocabulary.h"
-#include "index/vocabulary_file.h"
+#include "index/vocabulary/shared_vocabulary.h"
+#include "index/vocabulary/vocabulary_file.h"
 #include "runtime/simulated/seeded_random.h"
 #include "runtime/simulated/world.h"
 #include "tests/index/clusters.h"

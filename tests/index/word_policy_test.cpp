@@ -1,4 +1,4 @@
-#include "index/word_policy.h"
+#include "index/upkeep/word_policy.h"
 
 #include <gtest/gtest.h>
 

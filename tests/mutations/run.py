@@ -18,7 +18,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "build-mutations"
-TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests"]
+TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests", "storage_tests"]
 SECONDS_FOR_SHARD = 120
 TIMED_OUT = " (timed out)"
 

@@ -1,6 +1,6 @@
 #include "tests/simulator/censor.h"
 
-#include "dht/writes/detours.h"
+#include "dht/replication/detours.h"
 #include "runtime/bytes.h"
 #include "transport/frame.h"
 

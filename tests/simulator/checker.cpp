@@ -12,13 +12,13 @@ namespace {
 constexpr size_t kPromisedCopies = 3;
 
 // Which of the picture's postings the store has, under any word.
-std::vector<bool> postings_in(index::DiskStore& store, const Picture& picture) {
+std::vector<bool> postings_in(storage::DiskStore& store, const Picture& picture) {
   std::vector<bool> found(picture.codes.size());
-  const index::PostingName first({.image = picture.id.key});
-  const std::string_view of_image = first.view().substr(0, index::PostingName::kBytes - sizeof(uint16_t));
-  for (const index::ListSummary& list : store.lists_in({})) {
+  const storage::PostingName first({.image = picture.id.key});
+  const std::string_view of_image = first.view().substr(0, storage::PostingName::kBytes - sizeof(uint16_t));
+  for (const storage::ListSummary& list : store.lists_in({})) {
     store.scan_prefix(list.word, of_image, [&](const dht::Entry& entry) {
-      if (const auto posting = index::Posting::parse(entry); posting && posting->value) {
+      if (const auto posting = storage::Posting::parse(entry); posting && posting->value) {
         found.at(posting->id.ordinal) = posting->value->code == picture.codes.at(posting->id.ordinal);
       }
       return true;
@@ -85,7 +85,7 @@ bool Checker::holders_store_every_posting(Moment now) {
     }
   }
   for (Peer* peer : cluster_.running()) {
-    for (const index::ListSummary& list : peer->node->store().lists_in({})) {
+    for (const storage::ListSummary& list : peer->node->store().lists_in({})) {
       if (list.length > 0 && vocabulary.retirement_of(list.word) != nullptr &&
           std::ranges::count(cluster_.holders_of(list.word), peer) > 0) {
         report("clean-up", fmt::format("{} keeps the list of the retired word {}", peer->name(), text_of(list.word)));
@@ -109,7 +109,7 @@ void Checker::holders_store(const Image& image, Span now, Inspection& inspection
       if (inspection.awaiting_repair.contains({holder->number, word})) {
         continue;
       }
-      index::DiskStore& store = holder->node->store();
+      storage::DiskStore& store = holder->node->store();
       const uint64_t damage_found = holder->may_hide_damage ? store.totals().damage_found : 0;
       const auto posting = store.find_posting(word, {picture.id.key, static_cast<uint16_t>(ordinal)});
       if (excuses_loss(*holder, word, damage_found)) {
@@ -144,7 +144,7 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
         continue;
       }
       peer->node->store().scan(status.range.first, {}, status.range.last(), [&](const dht::Entry& entry) {
-        if (const auto posting = index::Posting::parse(entry);
+        if (const auto posting = storage::Posting::parse(entry);
             posting && posting->value && removed.contains(posting->id.image)) {
           report("clean-up", *removed[posting->id.image], read,
                  fmt::format("holder {} of word {} keeps posting {}", peer->name(), text_of(entry.key),
@@ -250,8 +250,11 @@ void Checker::words_add_up(const search::SearchAnswer& answer, size_t descriptor
   }
 }
 
-void Checker::answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer) {
-  const auto is_posting = [&](const index::Hit& hit) { return hit.image == image.picture.id.key && hit.distance == 0; };
+void Checker::answered_lookup_has_posting(const Image& image, size_t ordinal, Span read,
+                                          const storage::Nearest& answer) {
+  const auto is_posting = [&](const storage::Hit& hit) {
+    return hit.image == image.picture.id.key && hit.distance == 0;
+  };
   if (image.history.of_image(read) == Expected::present && std::ranges::none_of(answer.hits(), is_posting)) {
     report("promise 4", image, read, fmt::format("a lookup was answered without posting {}", ordinal));
   }

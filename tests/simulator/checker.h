@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "index/store/lookup.h"
+#include "storage/lookup.h"
 #include "tests/simulator/cluster.h"
 #include "tests/simulator/history.h"
 #include "tests/simulator/pictures.h"
@@ -42,7 +42,7 @@ class Checker {
   // Promise 4.
   void failure_is_busy(const search::Failure& failure);
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);
-  void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const index::Nearest& answer);
+  void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const storage::Nearest& answer);
 
   // In a settled network. No promise covers this, but such postings would take room and crowd lookups for good.
   // It also looks for the descriptors and the thumbnail, at every peer.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 
 namespace mosaic::simulator {
 namespace {
@@ -206,8 +206,9 @@ std::optional<std::string> Cluster::why_ranges_unsettled() {
       return fmt::format("{} is served by {} of the {} holders of epoch {}", range.text(), seen.serving,
                          seen.status.serving.size(), seen.status.epoch);
     }
-    if (const size_t seats = seen.serving + seen.status.witnesses.size(); seats < std::min(kVoters, members().size())) {
-      return fmt::format("{} has only {} voters", range.text(), seats);
+    if (const size_t replicas = seen.serving + seen.status.witnesses.size();
+        replicas < std::min(kVoters, members().size())) {
+      return fmt::format("{} has only {} voters", range.text(), replicas);
     }
     for (const dht::PeerInfo& witness : seen.status.witnesses) {
       if (Peer* peer = peer_at(witness.address);

@@ -36,7 +36,7 @@ Picture Painter::paint(size_t descriptors) {
   for (size_t i = 0; i < descriptors; ++i) {
     features.descriptors.push_back(next_descriptor());
   }
-  search::Draft draft = search::Draft::of(features);
+  search::NewRecord draft = search::NewRecord::of(features);
   return {.features = std::move(features), .id = draft.id, .codes = std::move(draft.body.codes)};
 }
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "runtime/simulated/seeded_random.h"
-#include "search/records/draft.h"
+#include "search/records/new_record.h"
 
 namespace mosaic::simulator {
 

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "index/lookups.h"
+#include "index/postings/lookups.h"
 
 namespace mosaic::simulator {
 namespace {
@@ -214,7 +214,7 @@ Task<Answer> Users::run_lookups(Peer* peer, const Image* image, Time deadline) {
       peer->node->dht().reads(), deadline,
       [&](uint64_t tag, std::optional<std::string_view> answer) { lookups->on_read(tag, answer); });
   index::Index& index = peer->node->index();
-  lookups.emplace(index, session, [&](uint32_t lookup, const index::Nearest* answer) {
+  lookups.emplace(index, session, [&](uint32_t lookup, const storage::Nearest* answer) {
     if (answer == nullptr) {
       outcome = Answer::partial;
     } else {

@@ -20,7 +20,7 @@
 #include "app/peer/addresses.h"
 #include "app/peer/invite.h"
 #include "app/peer/secret_files.h"
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 #include "search/hex.h"
 
 namespace mosaic::app {

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "app/web/assets.h"
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 
 namespace mosaic::app {
 

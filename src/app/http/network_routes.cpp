@@ -3,8 +3,8 @@
 #include "app/http/json.h"
 #include "app/http/routes.h"
 #include "app/peer/invite.h"
-#include "dht/routing/directory.h"
-#include "index/vocabulary_file.h"
+#include "dht/directory/directory.h"
+#include "index/vocabulary/vocabulary_file.h"
 
 namespace mosaic::app {
 

@@ -7,8 +7,8 @@
 
 #include "app/http/json.h"
 #include "app/http/routes.h"
-#include "dht/routing/directory.h"
-#include "dht/routing/reads.h"
+#include "dht/directory/directory.h"
+#include "dht/reads/reads.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -143,7 +143,7 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
 }
 
 void add_index_metrics(Metrics& metrics, search::Node& node) {
-  const index::StoreTotals store = node.store().totals();
+  const storage::StoreTotals store = node.store().totals();
   metrics.add("mosaic_postings_stored", "Live postings on this peer.", store.postings);
   metrics.add("mosaic_images_stored", "Records on this peer.", node.images_stored());
   metrics.add("mosaic_records_to_tidy", "Records awaiting a check or clean-up.", node.records_to_tidy());
@@ -174,7 +174,7 @@ Reply get_status(Call call) {
   search::Node& node = site.node;
   const dht::Status status = node.dht().status();
   const index::IndexStatus words = node.index().status();
-  const index::StoreTotals store = node.store().totals();
+  const storage::StoreTotals store = node.store().totals();
   const Reachability& reachability = site.probes.reachability();
   const ProcessUsage usage = ProcessUsage::now();
   Json answer = {{"ready", status.ready},

@@ -7,7 +7,7 @@
 #include "app/peer/commands.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 
 namespace mosaic::app {
 

@@ -12,7 +12,7 @@
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/secret_files.h"
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 #include "runtime/hash.h"
 
 namespace mosaic::app {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 
 namespace mosaic::app {
 
@@ -30,7 +30,7 @@ Probes::Probes(Runtime& runtime, search::Node& node, dht::Options options)
 
 wire::PeerReport Probes::own_report() const {
   const dht::Status status = node_.dht().status();
-  const index::StoreTotals totals = node_.store().totals();
+  const storage::StoreTotals totals = node_.store().totals();
   wire::PeerReport report;
   report.set_machine(options_.machine);
   report.set_region(options_.region);

@@ -49,13 +49,13 @@ void Balancer::tick() {
     fruitless_tries_ = 0;
     rest_until_ = context_.now() + kPatience;
   }
-  const bool moving = shedding_ || std::ranges::any_of(seats_.all(), [](const auto& entry) {
+  const bool moving = shedding_ || std::ranges::any_of(replicas_.all(), [](const auto& entry) {
                         return entry.second.holds() && entry.second.me()->retiring;
                       });
-  const std::vector<const Seat*> movable = settled();
-  for (const Seat* seat : movable) {
-    if (const std::optional<Wish> wish = seat->leads() ? reshape(*seat) : std::nullopt) {
-      steward_.wish(*seat, *wish);
+  const std::vector<const Replica*> movable = settled();
+  for (const Replica* replica : movable) {
+    if (const std::optional<Wish> wish = replica->leads() ? reshape(*replica) : std::nullopt) {
+      reconfigurer_.wish(*replica, *wish);
     }
   }
   if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_) {
@@ -63,8 +63,8 @@ void Balancer::tick() {
   }
 }
 
-std::optional<Wish> Balancer::reshape(const Seat& seat) const {
-  const Config& config = seat.config;
+std::optional<Wish> Balancer::reshape(const Replica& replica) const {
+  const Config& config = replica.config;
   const size_t peers = context_.directory.peer_count();
   // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
   if (config.range.depth < natural_depth(peers) && context_.runtime.random.below(1 + (peers / kSplitsASecond)) == 0) {
@@ -73,7 +73,7 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   if (!context_.options.balance || context_.has_teams()) {
     return std::nullopt;
   }
-  const Share share = loads_.share(seat);
+  const Share share = loads_.share(replica);
   const size_t holders = config.holder_count();
   if (config.extra_holders > 0 && share.reads < kCooledRange) {
     return Wish{.extra_holders = config.extra_holders / 2};
@@ -89,11 +89,11 @@ std::optional<Wish> Balancer::reshape(const Seat& seat) const {
   return std::nullopt;
 }
 
-std::vector<const Seat*> Balancer::settled() const {
-  std::vector<const Seat*> found;
-  for (const auto& [first, seat] : seats_.all()) {
-    if (seat.is_settled()) {
-      found.push_back(&seat);
+std::vector<const Replica*> Balancer::settled() const {
+  std::vector<const Replica*> found;
+  for (const auto& [first, replica] : replicas_.all()) {
+    if (replica.is_settled()) {
+      found.push_back(&replica);
     }
   }
   return found;
@@ -108,8 +108,8 @@ bool Balancer::wants_to_shed() const {
   return context_.store.room_bytes() == 0 || (context_.options.balance && uneven);
 }
 
-double Balancer::gain(const Seat& seat, const wire::Offer& offer) const {
-  const Share range = loads_.share(seat);
+double Balancer::gain(const Replica& replica, const wire::Offer& offer) const {
+  const Share range = loads_.share(replica);
   const Carrier taker{loads_.share(offer.load()), offer.load().capacity()};
   if (context_.store.room_bytes() == 0) {
     return kLeastGain + (range.data / (1 + added_strain(taker, range)));
@@ -127,18 +127,18 @@ Task<> Balancer::shed(Config config) {
   // A peer's ranges lie close together on the ring, so the offers for one of them will do for the others.
   double best_gain = kLeastGain;
   std::optional<Candidate> successor;
-  for (const Seat* seat : settled()) {
+  for (const Replica* replica : settled()) {
     for (const wire::Offer& offer : offers) {
       const PeerInfo peer = from_wire(offer.peer());
-      const std::optional<size_t> its_seat = seat->config.seat_of(peer);
-      if (offer.settling() || (its_seat && seat->config.members[*its_seat].holds()) ||
-          !has_room_for(offer, loads_.of(*seat)) || !keeps_spread(seat->config, context_.self, peer)) {
+      const std::optional<size_t> its_seat = replica->config.seat_of(peer);
+      if (offer.settling() || (its_seat && replica->config.members[*its_seat].holds()) ||
+          !has_room_for(offer, loads_.of(*replica)) || !keeps_spread(replica->config, context_.self, peer)) {
         continue;
       }
-      if (const double gained = gain(*seat, offer); gained > best_gain) {
+      if (const double gained = gain(*replica, offer); gained > best_gain) {
         best_gain = gained;
         successor = Candidate{peer};
-        config = seat->config;
+        config = replica->config;
       }
     }
   }
@@ -149,13 +149,13 @@ Task<> Balancer::shed(Config config) {
   if (successor && own_share() < kSwampedPeer && context_.store.room_bytes() > 0) {
     rest_until_ += kPatience;
   }
-  if (const Seat* heaviest = heaviest_to_split(settled(), loads_, context_.directory.peer_count(), kHeavyRange);
+  if (const Replica* heaviest = heaviest_to_split(settled(), loads_, context_.directory.peer_count(), kHeavyRange);
       heaviest != nullptr && fruitless_tries_ >= kTriesBeforeSplit) {
-    steward_.wish(*heaviest, {.split = true});
+    reconfigurer_.wish(*heaviest, {.split = true});
   }
   if (successor && co_await loads_.reserve(successor->peer)) {
-    if (const Seat* seat = seats_.at(config)) {
-      steward_.wish(*seat, {.successor = successor});
+    if (const Replica* replica = replicas_.at(config)) {
+      reconfigurer_.wish(*replica, {.successor = successor});
     }
   }
   shedding_ = false;

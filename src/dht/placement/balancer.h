@@ -8,26 +8,30 @@ namespace mosaic::dht {
 // In a large network it leaves that to `TeamBalancer`, unless this peer is full or in no team.
 class Balancer {
  public:
-  Balancer(Context& context, Seats& seats, Loads& loads, Steward& steward)
-      : context_(context), seats_(seats), loads_(loads), steward_(steward), teams_(context, seats, loads, steward) {}
+  Balancer(Context& context, Replicas& replicas, Loads& loads, Reconfigurer& reconfigurer)
+      : context_(context),
+        replicas_(replicas),
+        loads_(loads),
+        reconfigurer_(reconfigurer),
+        teams_(context, replicas, loads, reconfigurer) {}
 
   // Call it about once a second.
   void tick();
 
  private:
   // For the first holder: the change of shape that the range needs, if any.
-  std::optional<Wish> reshape(const Seat& seat) const;
-  std::vector<const Seat*> settled() const;
+  std::optional<Wish> reshape(const Replica& replica) const;
+  std::vector<const Replica*> settled() const;
   double own_share() const;
   bool wants_to_shed() const;
   Task<> shed(Config config);
   // How much more even the load would be if the offer's peer took the seat's range from this one.
-  double gain(const Seat& seat, const wire::Offer& offer) const;
+  double gain(const Replica& replica, const wire::Offer& offer) const;
 
   Context& context_;
-  Seats& seats_;
+  Replicas& replicas_;
   Loads& loads_;
-  Steward& steward_;
+  Reconfigurer& reconfigurer_;
   TeamBalancer teams_;
   bool shedding_ = false;
   Time rest_until_{};

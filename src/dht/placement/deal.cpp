@@ -5,7 +5,7 @@
 #include <numeric>
 #include <span>
 
-#include "dht/placement/draft.h"
+#include "dht/placement/config_draft.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -44,7 +44,7 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
     std::vector<Candidate> candidates;
     std::ranges::transform(window, std::back_inserter(candidates),
                            [&](const PeerInfo& peer) { return Candidate{peer, joined[peer.id]}; });
-    teams.push_back(Draft::found({}, candidates));
+    teams.push_back(ConfigDraft::found({}, candidates));
     bool overlaps = false;
     for (const PeerInfo& holder : teams.back().peers(Role::serving)) {
       overlaps |= joined[holder.id]++ > 0;

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 
 namespace mosaic::dht {
 

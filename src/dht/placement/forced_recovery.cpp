@@ -26,8 +26,8 @@ Config rebuilt_from(const Config& config, const std::vector<PeerInfo>& survivors
   return rebuilt;
 }
 
-Task<bool> force_if_stuck(Context& context, Seats& seats, Surveyor& surveyor, Config config) {
-  if (seats.at(config) == nullptr) {
+Task<bool> force_if_stuck(Context& context, Replicas& replicas, Surveyor& surveyor, Config config) {
+  if (replicas.at(config) == nullptr) {
     co_return false;
   }
   const Survey survey = co_await surveyor.survey(config, true);
@@ -39,14 +39,14 @@ Task<bool> force_if_stuck(Context& context, Seats& seats, Surveyor& surveyor, Co
     }
   }
   const bool has_data = config.first_holder() != nullptr || config.is_recovered_by(disks);
-  if (seats.at(config) == nullptr || (config.is_quorum(survivors) && has_data)) {
+  if (replicas.at(config) == nullptr || (config.is_quorum(survivors) && has_data)) {
     co_return false;
   }
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = config.epoch + kEpochLeap + static_cast<Epoch>(context.runtime.random.below(kEpochLeap));
   wire::Configs rebuilt;
   *rebuilt.add_configs() = to_wire(rebuilt_from(config, survivors, epoch));
-  seats.announce(rebuilt, {});
+  replicas.announce(rebuilt, {});
   context.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from {} of its {} members",
                                        config.range.text(), survivors.size(), config.members.size()));
   co_return true;
@@ -54,13 +54,13 @@ Task<bool> force_if_stuck(Context& context, Seats& seats, Surveyor& surveyor, Co
 
 }  // namespace
 
-Task<std::vector<Range>> force_recovery(Context& context, Seats& seats, Surveyor& surveyor) {
+Task<std::vector<Range>> force_recovery(Context& context, Replicas& replicas, Surveyor& surveyor) {
   std::vector<Range> ranges;
   std::vector<Task<bool>> attempts;
-  for (const auto& [first, seat] : seats.all()) {
-    if (!seat.outdated && seat.config.seat_of(context.self)) {
-      ranges.push_back(seat.config.range);
-      attempts.push_back(force_if_stuck(context, seats, surveyor, seat.config));
+  for (const auto& [first, replica] : replicas.all()) {
+    if (!replica.outdated && replica.config.seat_of(context.self)) {
+      ranges.push_back(replica.config.range);
+      attempts.push_back(force_if_stuck(context, replicas, surveyor, replica.config));
     }
   }
   const std::vector<bool> forced = co_await when_all(context.clock(), std::move(attempts));

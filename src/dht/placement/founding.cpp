@@ -26,7 +26,7 @@ struct UntoldMember {
   int tries = 0;
 };
 
-Task<bool> tell_in_turn(Context& context, Seats& seats, const Deal& deal, std::deque<UntoldMember>& untold) {
+Task<bool> tell_in_turn(Context& context, Replicas& replicas, const Deal& deal, std::deque<UntoldMember>& untold) {
   while (!untold.empty()) {
     UntoldMember member = std::move(untold.front());
     untold.pop_front();
@@ -37,7 +37,7 @@ Task<bool> tell_in_turn(Context& context, Seats& seats, const Deal& deal, std::d
       }
     }
     const std::optional<transport::Reply> reply = co_await context.rpc.call(
-        seats.contacts({member.peer}).front(), method::kLearn, news.SerializeAsString(), {.timeout = kTellTimeout});
+        replicas.contacts({member.peer}).front(), method::kLearn, news.SerializeAsString(), {.timeout = kTellTimeout});
     // Members pass their configurations on to each other, so a few that never answer do no harm.
     if (!reply && ++member.tries < kTellTries) {
       untold.push_back(std::move(member));
@@ -46,7 +46,7 @@ Task<bool> tell_in_turn(Context& context, Seats& seats, const Deal& deal, std::d
   co_return true;
 }
 
-Task<> tell_members(Context& context, Seats& seats, std::vector<PeerInfo> roster) {
+Task<> tell_members(Context& context, Replicas& replicas, std::vector<PeerInfo> roster) {
   const Deal deal(std::move(roster));
   std::map<PeerId, UntoldMember> members;
   for (uint32_t team = 0; team < deal.team_count(); ++team) {
@@ -59,7 +59,7 @@ Task<> tell_members(Context& context, Seats& seats, std::vector<PeerInfo> roster
   members.clear();
   std::vector<Task<bool>> tellers;
   while (tellers.size() < std::min(kToldAtOnce, untold.size())) {
-    tellers.push_back(tell_in_turn(context, seats, deal, untold));
+    tellers.push_back(tell_in_turn(context, replicas, deal, untold));
   }
   co_await when_all(context.clock(), std::move(tellers));
 }
@@ -89,12 +89,12 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
 
 }  // namespace
 
-Task<> found_network(Context& context, Seats& seats) {
+Task<> found_network(Context& context, Replicas& replicas) {
   Disk& disk = context.runtime.disk;
   std::vector<PeerInfo> roster = load_roster(disk);
   const size_t wanted = context.options.founding_peers;
   while (roster.empty()) {
-    if (wanted == 0 || context.directory.has_routes() || !seats.all().empty()) {
+    if (wanted == 0 || context.directory.has_routes() || !replicas.all().empty()) {
       co_return;
     }
     if (context.directory.peer_count() < std::max(wanted, kMinCopies)) {
@@ -108,7 +108,7 @@ Task<> found_network(Context& context, Seats& seats) {
     }
     context.runtime.log.info(fmt::format("founding the network with {} peers", roster.size()));
   }
-  co_await tell_members(context, seats, std::move(roster));
+  co_await tell_members(context, replicas, std::move(roster));
   disk.remove(std::string(kRosterFile));
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "dht/epochs/seats.h"
+#include "dht/consensus/replicas.h"
 
 namespace mosaic::dht {
 
 // Founds the network if this run has the right to, or finishes a founding that an earlier run began. The roster is
 // durable before anyone hears of it, so a founding that starts over gives the same configurations.
-Task<> found_network(Context& context, Seats& seats);
+Task<> found_network(Context& context, Replicas& replicas);
 
 }  // namespace mosaic::dht

@@ -3,13 +3,13 @@
 #include <optional>
 #include <string>
 
+#include "dht/placement/reconfigurer.h"
 #include "dht/placement/roll_call.h"
-#include "dht/placement/steward.h"
 
 namespace mosaic::dht {
 
-// See Dht::leave. The steward hands over the ranges; this waits until nothing depends on the peer any more.
-Task<std::optional<std::string>> leave(Context& context, Seats& seats, RollCall& roll_call, Steward& steward,
-                                       Time deadline);
+// See Dht::leave. The reconfigurer hands over the ranges; this waits until nothing depends on the peer any more.
+Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, RollCall& roll_call,
+                                       Reconfigurer& reconfigurer, Time deadline);
 
 }  // namespace mosaic::dht

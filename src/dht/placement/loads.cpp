@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
-#include "dht/epochs/leases.h"
+#include "dht/consensus/leases.h"
 #include "dht/gather.h"
 #include "dht/placement/shape.h"
 
@@ -37,13 +37,13 @@ constexpr size_t kPeersResampled = 24;
 constexpr size_t kAskedForTeamRepair = 18;
 constexpr Duration kRepairOfferLife = 500ms;
 
-double holders_sharing_reads(const Seat& seat) {
-  return static_cast<double>(std::max<size_t>(seat.config.count(Role::serving), 1));
+double holders_sharing_reads(const Replica& replica) {
+  return static_cast<double>(std::max<size_t>(replica.config.count(Role::serving), 1));
 }
 
 }  // namespace
 
-Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats), last_tick_(context.now()) {
+Loads::Loads(Context& context, Replicas& replicas) : context_(context), replicas_(replicas), last_tick_(context.now()) {
   own_.set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
     if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {
@@ -52,9 +52,9 @@ Loads::Loads(Context& context, Seats& seats) : context_(context), seats_(seats),
   });
 }
 
-Load Loads::of(const Seat& seat) const {
-  return {static_cast<double>(context_.store.bytes_in(seat.config.range)),
-          seat.holding.reads_per_second / holders_sharing_reads(seat)};
+Load Loads::of(const Replica& replica) const {
+  return {static_cast<double>(context_.store.bytes_in(replica.config.range)),
+          replica.holding.reads_per_second / holders_sharing_reads(replica)};
 }
 
 Share Loads::share(const wire::Load& load) const {
@@ -68,8 +68,8 @@ double Loads::typical_reads() const {
   return std::max({double{mean_.reads_per_second()}, kNetworkReadsWorthBalancing / peers, kPeerReadsWorthBalancing});
 }
 
-Share Loads::share(const Seat& seat) const {
-  const Load measured = of(seat);
+Share Loads::share(const Replica& replica) const {
+  const Load measured = of(replica);
   wire::Load load;
   load.set_bytes(static_cast<float>(measured.bytes));
   load.set_reads_per_second(static_cast<float>(measured.reads_per_second));
@@ -104,21 +104,21 @@ void Loads::measure_own(Duration elapsed) {
   const double reads_to_average = context_.has_teams() ? kReadsToAverageInTeams : kReadsToAverage;
   Load total;
   uint32_t ranges = 0;
-  for (auto& [first, seat] : seats_.all()) {
-    Seat::Holding& holding = seat.holding;
+  for (auto& [first, replica] : replicas_.all()) {
+    Replica::Holding& holding = replica.holding;
     // A hot range is soon counted, so it also soon shows that it has cooled.
-    const double counting_rate = std::max(typical_reads(), holding.reads_per_second / holders_sharing_reads(seat));
+    const double counting_rate = std::max(typical_reads(), holding.reads_per_second / holders_sharing_reads(replica));
     const Seconds memory = std::max(kShortestReadMemory, Seconds(reads_to_average / counting_rate));
-    if (seat.holds() && elapsed > 0s) {
+    if (replica.holds() && elapsed > 0s) {
       const double weight = 1 - std::exp(-Seconds(elapsed) / memory);
       const double rate = static_cast<double>(std::exchange(holding.reads_since_tick, 0)) / Seconds(elapsed).count();
-      holding.reads_per_second += weight * ((rate * holders_sharing_reads(seat)) - holding.reads_per_second);
-      total.bytes += of(seat).bytes;
-      total.reads_per_second += of(seat).reads_per_second;
+      holding.reads_per_second += weight * ((rate * holders_sharing_reads(replica)) - holding.reads_per_second);
+      total.bytes += of(replica).bytes;
+      total.reads_per_second += of(replica).reads_per_second;
       ++ranges;
     }
     // A new range's reads take a while to show in the rate.
-    if (seat.holds() && seat.me()->role == Role::filling && mean_.reads_per_second() >= typical_reads()) {
+    if (replica.holds() && replica.me()->role == Role::filling && mean_.reads_per_second() >= typical_reads()) {
       settling_until_ = context_.now() + std::chrono::duration_cast<Duration>(memory);
     }
   }
@@ -169,9 +169,10 @@ void Loads::find_team() {
     return;
   }
   std::map<PeerId, std::pair<int, PeerInfo>> shared;
-  for (const auto& [first, seat] : seats_.all()) {
-    for (const Member& member : seat.config.members) {
-      if (seat.holds() && !seat.outdated && member.holds() && !member.retiring && member.peer.id != context_.self.id) {
+  for (const auto& [first, replica] : replicas_.all()) {
+    for (const Member& member : replica.config.members) {
+      if (replica.holds() && !replica.outdated && member.holds() && !member.retiring &&
+          member.peer.id != context_.self.id) {
         auto& [ranges, peer] = shared[member.peer.id];
         ++ranges;
         peer = member.peer;
@@ -222,9 +223,9 @@ wire::Offer Loads::offer(bool reserve) {
   // Counted afresh, so that the repairs after a crash do not all choose the same peer.
   uint32_t ranges = 0;
   uint32_t filling = 0;
-  for (const auto& [first, seat] : seats_.all()) {
-    ranges += seat.holds() ? 1 : 0;
-    filling += seat.holds() && seat.me()->role == Role::filling ? 1 : 0;
+  for (const auto& [first, replica] : replicas_.all()) {
+    ranges += replica.holds() ? 1 : 0;
+    filling += replica.holds() && replica.me()->role == Role::filling ? 1 : 0;
   }
   offer.mutable_load()->set_ranges(ranges);
   offer.mutable_load()->set_bytes(own_.bytes() + static_cast<float>(filling * mean_.bytes() / (mean_ranges_ + 1)));
@@ -253,8 +254,8 @@ std::vector<PeerInfo> Loads::choose_candidates(const Config& config, const std::
     }
   }
   std::erase_if(near, [&](const PeerInfo& peer) {
-    const std::optional<size_t> seat = config.seat_of(peer);
-    return std::ranges::count(excluded, peer.id) > 0 || (seat && config.members[*seat].holds());
+    const std::optional<size_t> replica = config.seat_of(peer);
+    return std::ranges::count(excluded, peer.id) > 0 || (replica && config.members[*replica].holds());
   });
   std::ranges::shuffle(near, context_.runtime.random);
 

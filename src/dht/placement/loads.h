@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "dht/epochs/seats.h"
+#include "dht/consensus/replicas.h"
 
 namespace mosaic::dht {
 
@@ -27,21 +27,21 @@ struct Mate {
 // Measures this peer's load, samples other peers', and trades offers to take on ranges.
 class Loads {
  public:
-  Loads(Context& context, Seats& seats);
+  Loads(Context& context, Replicas& replicas);
 
   // Call it about once a second.
   void tick();
   void heard(Address from, const wire::Load& load);
 
   const wire::Load& own() const { return own_; }
-  Load of(const Seat& seat) const;
+  Load of(const Replica& replica) const;
   // For a peer of capacity 1.
   Load mean() const { return {mean_.bytes(), mean_.reads_per_second()}; }
   // The mean peer's read rate, or the least that is worth balancing.
   double typical_reads() const;
   // Not divided by the peer's capacity.
   Share share(const wire::Load& load) const;
-  Share share(const Seat& seat) const;
+  Share share(const Replica& replica) const;
   // For their capacities, with `extra` on top of each: the most data that any of the peers has, and their mean reads.
   // Readers favour the quickest holder, and no move would change that.
   Share share(const std::vector<Mate>& team, Share extra = {}) const;
@@ -78,7 +78,7 @@ class Loads {
   Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers);
 
   Context& context_;
-  Seats& seats_;
+  Replicas& replicas_;
   wire::Load own_;
   wire::Load mean_;
   double mean_ranges_ = 0;

@@ -32,11 +32,13 @@ bool has_room_for(const wire::Offer& offer, Load range) {
   return static_cast<double>(offer.room_bytes()) > 2 * range.bytes;
 }
 
-const Seat* heaviest_to_split(std::span<const Seat* const> seats, const Loads& loads, size_t peers, double least) {
-  const Seat* heaviest = nullptr;
-  for (const Seat* seat : seats) {
-    if (const double share = loads.share(*seat).largest(); share > least && may_split_for_load(seat->config, peers)) {
-      heaviest = seat;
+const Replica* heaviest_to_split(std::span<const Replica* const> replicas, const Loads& loads, size_t peers,
+                                 double least) {
+  const Replica* heaviest = nullptr;
+  for (const Replica* replica : replicas) {
+    if (const double share = loads.share(*replica).largest();
+        share > least && may_split_for_load(replica->config, peers)) {
+      heaviest = replica;
       least = share;
     }
   }

@@ -21,6 +21,7 @@ double gain_of_move(Share range, Carrier giver, Carrier taker, double fair);
 // Whether the peer could take a range of this size, and would not be filled by it.
 bool has_room_for(const wire::Offer& offer, Load range);
 // The heaviest of the seats whose ranges may still split, if its share is above `least`.
-const Seat* heaviest_to_split(std::span<const Seat* const> seats, const Loads& loads, size_t peers, double least);
+const Replica* heaviest_to_split(std::span<const Replica* const> replicas, const Loads& loads, size_t peers,
+                                 double least);
 
 }  // namespace mosaic::dht

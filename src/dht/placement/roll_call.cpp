@@ -38,7 +38,7 @@ bool may_name(const wire::Successors& value, const PeerInfo& peer) {
 
 }  // namespace
 
-RollCall::RollCall(Context& context, Seats& seats) : context_(context), seats_(seats) {
+RollCall::RollCall(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kRollCall, [this](const transport::Request& request) {
     if (wire::Peer caller; caller.ParseFromString(request.body)) {
       request.reply(answer(from_wire(caller)).SerializeAsString());
@@ -49,18 +49,18 @@ RollCall::RollCall(Context& context, Seats& seats) : context_(context), seats_(s
 wire::RollCallReply RollCall::answer(const PeerInfo& caller) const {
   wire::RollCallReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
-  for (const auto& [first, seat] : seats_.all()) {
+  for (const auto& [first, replica] : replicas_.all()) {
     // What a former member remembers may be long out of date.
-    if (!seat.outdated && seat.config.seat_of(context_.self) &&
-        (seat.config.seat_of(caller) || seat.config.lists(caller) ||
-         (seat.accepted && may_name(*seat.accepted, caller)))) {
-      *reply.mutable_binding()->add_configs() = to_wire(seat.config);
+    if (!replica.outdated && replica.config.seat_of(context_.self) &&
+        (replica.config.seat_of(caller) || replica.config.lists(caller) ||
+         (replica.accepted && may_name(*replica.accepted, caller)))) {
+      *reply.mutable_binding()->add_configs() = to_wire(replica.config);
     }
   }
   return reply;
 }
 
-Task<bool> RollCall::recall_seats() {
+Task<bool> RollCall::recall_replicas() {
   const std::optional<std::vector<Route>> routes =
       routes_around(context_.directory, Key{static_cast<uint64_t>(context_.self.id)});
   if (!routes) {
@@ -71,7 +71,7 @@ Task<bool> RollCall::recall_seats() {
     std::ranges::copy(route.holders, std::back_inserter(holders));
   }
   const std::vector<wire::RollCallReply> replies = co_await gather<wire::RollCallReply>(
-      context_, seats_.contacts(holders), method::kRollCall, to_wire(context_.self).SerializeAsString(), kTimeout,
+      context_, replicas_.contacts(holders), method::kRollCall, to_wire(context_.self).SerializeAsString(), kTimeout,
       [](const std::vector<wire::RollCallReply>& /*so_far*/) { return false; });
 
   std::set<PeerId> answered;
@@ -79,9 +79,9 @@ Task<bool> RollCall::recall_seats() {
     answered.insert(from_wire(reply.peer()).id);
     for (const wire::Config& named : reply.binding().configs()) {
       const Config config = from_wire(named);
-      seats_.adopt(config);
-      if (Seat* seat = seats_.at(config); seat != nullptr && !seat->binds(context_.self)) {
-        seat->consented = true;
+      replicas_.adopt(config);
+      if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
+        replica->consented = true;
       }
     }
   }

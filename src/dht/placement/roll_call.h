@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dht/epochs/seats.h"
+#include "dht/consensus/replicas.h"
 
 namespace mosaic::dht {
 
@@ -8,17 +8,17 @@ namespace mosaic::dht {
 // can tell that of its own disk. Also answers other peers' calls.
 class RollCall {
  public:
-  RollCall(Context& context, Seats& seats);
+  RollCall(Context& context, Replicas& replicas);
 
   // Asks the holders of the ranges around this peer, and takes up the seats that they name. False if some range had no
   // holder that answered.
-  Task<bool> recall_seats();
+  Task<bool> recall_replicas();
 
  private:
   wire::RollCallReply answer(const PeerInfo& caller) const;
 
   Context& context_;
-  Seats& seats_;
+  Replicas& replicas_;
 };
 
 }  // namespace mosaic::dht

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 
 namespace mosaic::dht {
 

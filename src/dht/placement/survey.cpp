@@ -34,7 +34,8 @@ bool Survey::finds_dead(const Config& config, size_t holder) const {
   return not_hearing >= config.majority();
 }
 
-Surveyor::Surveyor(Context& context, Seats& seats, Leases& leases) : context_(context), seats_(seats), leases_(leases) {
+Surveyor::Surveyor(Context& context, Replicas& replicas, Leases& leases)
+    : context_(context), replicas_(replicas), leases_(leases) {
   context_.rpc.serve(method::kSurvey, [this](const transport::Request& request) {
     if (wire::Config config; config.ParseFromString(request.body)) {
       request.reply(answer(from_wire(config)).SerializeAsString());
@@ -47,30 +48,30 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   *reply.mutable_peer() = to_wire(context_.self);
   reply.set_leaving(context_.leaving || context_.options.client_only);
   reply.set_intact(context_.store_is_intact());
-  seats_.adopt(config);
-  const Seat* seat = seats_.at(config);
-  if (seat == nullptr) {
-    seats_.answer_mismatch(config.range, config.epoch, *reply.mutable_newer());
+  replicas_.adopt(config);
+  const Replica* replica = replicas_.at(config);
+  if (replica == nullptr) {
+    replicas_.answer_mismatch(config.range, config.epoch, *reply.mutable_newer());
     return reply;
   }
   for (size_t member = 0; member < config.members.size(); ++member) {
     if (config.members[member].holds() &&
-        context_.now() - leases_.last_heard(*seat, member) >= kLease + context_.congestion.benefit_of_doubt()) {
+        context_.now() - leases_.last_heard(*replica, member) >= kLease + context_.congestion.benefit_of_doubt()) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
-  reply.set_filled(seat->holding.filled);
-  reply.set_damaged(seat->holding.damaged);
+  reply.set_filled(replica->holding.filled);
+  reply.set_damaged(replica->holding.damaged);
   return reply;
 }
 
 Task<Survey> Surveyor::survey(Config config, bool patient) {
-  const Seat& seat = *seats_.at(config);
+  const Replica& replica = *replicas_.at(config);
   // Whoever has missed a heartbeat, or is reported gone, is not waited for while a quorum can be had without it.
   std::vector<bool> awaited;
   for (size_t member = 0; member < config.members.size(); ++member) {
-    const bool late = seat.holds() && config.members[member].holds() &&
-                      context_.now() - leases_.last_heard(seat, member) > kHeartbeatInterval * 3 / 2;
+    const bool late = replica.holds() && config.members[member].holds() &&
+                      context_.now() - leases_.last_heard(replica, member) > kHeartbeatInterval * 3 / 2;
     awaited.push_back(patient || !(late || context_.directory.is_gone(config.members[member].peer.id)));
   }
 
@@ -88,10 +89,10 @@ Task<Survey> Surveyor::survey(Config config, bool patient) {
            (std::ranges::none_of(awaited, std::identity()) && config.is_quorum(survey.answered()));
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
-      context_, seats_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
+      context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
       context_.congestion.timeout(patient ? kPatientTimeout : kSurveyTimeout), is_enough);
   for (const wire::SurveyReply& reply : replies) {
-    seats_.adopt(reply.newer());
+    replicas_.adopt(reply.newer());
   }
   co_return survey;
 }

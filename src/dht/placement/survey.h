@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "dht/epochs/leases.h"
+#include "dht/consensus/leases.h"
 
 namespace mosaic::dht {
 
@@ -20,7 +20,7 @@ struct Survey {
 // Asks the members before a proposal, and answers such questions. A survey binds nobody.
 class Surveyor {
  public:
-  Surveyor(Context& context, Seats& seats, Leases& leases);
+  Surveyor(Context& context, Replicas& replicas, Leases& leases);
 
   // Adopts any newer configuration that it hears of. With `patient` it waits even for members that seem dead.
   Task<Survey> survey(Config config, bool patient);
@@ -29,7 +29,7 @@ class Surveyor {
   wire::SurveyReply answer(const Config& config);
 
   Context& context_;
-  Seats& seats_;
+  Replicas& replicas_;
   Leases& leases_;
 };
 

@@ -70,11 +70,11 @@ std::vector<Mate> newcomers(const Config& config, std::vector<Mate> team) {
 
 }  // namespace
 
-std::vector<const Seat*> TeamBalancer::led() const {
-  std::vector<const Seat*> found;
-  for (const auto& [first, seat] : seats_.all()) {
-    if (seat.leads() && seat.is_settled()) {
-      found.push_back(&seat);
+std::vector<const Replica*> TeamBalancer::led() const {
+  std::vector<const Replica*> found;
+  for (const auto& [first, replica] : replicas_.all()) {
+    if (replica.leads() && replica.is_settled()) {
+      found.push_back(&replica);
     }
   }
   return found;
@@ -82,8 +82,8 @@ std::vector<const Seat*> TeamBalancer::led() const {
 
 Share TeamBalancer::own_share() const { return loads_.share(Team{{context_.self, loads_.own()}}); }
 
-bool TeamBalancer::is_stray(const Seat& seat) const {
-  return seat.config.extra_holders == 0 && std::ranges::any_of(seat.config.members, [this](const Member& member) {
+bool TeamBalancer::is_stray(const Replica& replica) const {
+  return replica.config.extra_holders == 0 && std::ranges::any_of(replica.config.members, [this](const Member& member) {
            return member.holds() && !includes(loads_.team(), member.peer);
          });
 }
@@ -112,14 +112,14 @@ bool TeamBalancer::is_spare(const wire::Load& load) const {
                             : load.capacity() - loads_.share(load).largest() >= wanted;
 }
 
-std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) const {
-  const Share share = loads_.share(seat);
-  const size_t extra = seat.config.extra_holders;
+std::optional<size_t> TeamBalancer::fitting_extra_holders(const Replica& replica) const {
+  const Share share = loads_.share(replica);
+  const size_t extra = replica.config.extra_holders;
   if (extra > 0 && share.reads < kCooledRange) {
     return extra / 2;
   }
   // Mates that do not hold the range say nothing of how its holders cope.
-  const Share carried = is_stray(seat) ? own_share() : loads_.share(loads_.team());
+  const Share carried = is_stray(replica) ? own_share() : loads_.share(loads_.team());
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
   if (share.reads > kHotRange && share.data < 1 && extra < kMaxExtraHolders && carried.reads > kBusyWithReads) {
     const double holders = std::ceil(static_cast<double>(kHolders + extra) * share.reads / kSharedOutRange);
@@ -128,20 +128,21 @@ std::optional<size_t> TeamBalancer::fitting_extra_holders(const Seat& seat) cons
   return std::nullopt;
 }
 
-std::optional<size_t> TeamBalancer::wanted_extra_holders(const Seat& seat) const {
-  const auto misfit = misfits_.find(seat.config.range);
-  return misfit != misfits_.end() && has_lasted(misfit->second) ? fitting_extra_holders(seat) : std::nullopt;
+std::optional<size_t> TeamBalancer::wanted_extra_holders(const Replica& replica) const {
+  const auto misfit = misfits_.find(replica.config.range);
+  return misfit != misfits_.end() && has_lasted(misfit->second) ? fitting_extra_holders(replica) : std::nullopt;
 }
 
 bool TeamBalancer::has_work() const {
-  return std::ranges::any_of(
-      led(), [this](const Seat* seat) { return wanted_extra_holders(*seat) || is_stray(*seat) || is_overloaded(); });
+  return std::ranges::any_of(led(), [this](const Replica* replica) {
+    return wanted_extra_holders(*replica) || is_stray(*replica) || is_overloaded();
+  });
 }
 
 void TeamBalancer::watch() {
   const Time now = context_.now();
-  const std::vector<const Seat*> seats = led();
-  const bool has_strays = std::ranges::any_of(seats, [this](const Seat* seat) { return is_stray(*seat); });
+  const std::vector<const Replica*> replicas = led();
+  const bool has_strays = std::ranges::any_of(replicas, [this](const Replica* replica) { return is_stray(*replica); });
   strays_since_ = has_strays ? std::optional(strays_since_.value_or(now)) : std::nullopt;
   high_reads_ = loads_.share(loads_.team()).reads > kBusyTeam
                     ? std::optional(Spell::extend(high_reads_, loads_.own().reads_per_second(), now))
@@ -156,17 +157,17 @@ void TeamBalancer::watch() {
   usual_reads_ = std::min(usual_reads_ * kUsualGrowth, loads_.typical_reads());
   // Repairs go first, and so do those after a loss elsewhere that is large enough to be felt everywhere.
   const auto peers = static_cast<double>(context_.directory.peer_count());
-  const bool repairing = std::ranges::any_of(seats_.all(), [](const auto& entry) {
+  const bool repairing = std::ranges::any_of(replicas_.all(), [](const auto& entry) {
     return entry.second.holds() && !entry.second.outdated && entry.second.config.count(Role::serving) < kHolders;
   });
   if (peers < kMassLoss * std::exchange(peers_before_, peers) || repairing) {
     rest_until_ = std::max(rest_until_, now + context_.runtime.random.jitter(kRestAfterLoss));
   }
   const std::map<Range, Spell> before = std::exchange(misfits_, {});
-  for (const Seat* seat : seats) {
-    if (const Range range = seat->config.range; fitting_extra_holders(*seat)) {
+  for (const Replica* replica : replicas) {
+    if (const Range range = replica->config.range; fitting_extra_holders(*replica)) {
       // A cool range only gets cooler, so its rate is of no interest.
-      const double reads = loads_.share(*seat).reads > kHotRange ? loads_.of(*seat).reads_per_second : 0;
+      const double reads = loads_.share(*replica).reads > kHotRange ? loads_.of(*replica).reads_per_second : 0;
       misfits_[range] =
           Spell::extend(before.contains(range) ? std::optional(before.at(range)) : std::nullopt, reads, now);
     }
@@ -184,7 +185,7 @@ void TeamBalancer::tick() {
     steady_bytes_ = loads_.own().bytes();
   }
   // One range moves at a time, so that each decision sees the loads that the last one left.
-  const bool moving = std::ranges::any_of(seats_.all(), [](const auto& entry) {
+  const bool moving = std::ranges::any_of(replicas_.all(), [](const auto& entry) {
     return entry.second.holds() && (entry.second.me()->retiring || entry.second.me()->role == Role::filling);
   });
   if (!working_ && !moving && !context_.leaving && now >= rest_until_) {
@@ -205,19 +206,19 @@ Task<> TeamBalancer::work() {
 }
 
 Task<bool> TeamBalancer::reshape_or_move() {
-  for (const Seat* seat : led()) {
-    if (const std::optional<size_t> extra = wanted_extra_holders(*seat)) {
-      steward_.wish(*seat, {.extra_holders = extra});
+  for (const Replica* replica : led()) {
+    if (const std::optional<size_t> extra = wanted_extra_holders(*replica)) {
+      reconfigurer_.wish(*replica, {.extra_holders = extra});
       co_return true;
     }
   }
   const std::vector<Team> teams =
       teams_among(co_await loads_.ask_near({.range = led().front()->config.range}, {}, kCandidatesAsked));
   Move best;
-  for (const Seat* seat : led()) {
+  for (const Replica* replica : led()) {
     for (const Team& team : teams) {
-      if (const double gained = worth(*seat, team); gained > best.worth) {
-        best = {seat->config, team, gained};
+      if (const double gained = worth(*replica, team); gained > best.worth) {
+        best = {replica->config, team, gained};
       }
     }
   }
@@ -225,9 +226,9 @@ Task<bool> TeamBalancer::reshape_or_move() {
     co_return co_await make(std::move(best));
   }
   // Having found no move twice, a busy team probably has a range that is too heavy to move whole.
-  if (const Seat* heaviest = heaviest_to_split(led(), loads_, context_.directory.peer_count(), kHeavyRange);
+  if (const Replica* heaviest = heaviest_to_split(led(), loads_, context_.directory.peer_count(), kHeavyRange);
       heaviest != nullptr && rest_ > 0s && is_busy()) {
-    steward_.wish(*heaviest, {.split = true});
+    reconfigurer_.wish(*heaviest, {.split = true});
   }
   co_return false;
 }
@@ -260,22 +261,22 @@ std::vector<TeamBalancer::Team> TeamBalancer::teams_among(const std::vector<wire
   return teams;
 }
 
-double TeamBalancer::worth(const Seat& seat, const Team& to) const {
-  const std::vector<PeerInfo> holders = seat.config.peers(Role::serving);
-  const Team filling = newcomers(seat.config, to);
-  if (seat.config.extra_holders > 0 || filling.empty() ||
+double TeamBalancer::worth(const Replica& replica, const Team& to) const {
+  const std::vector<PeerInfo> holders = replica.config.peers(Role::serving);
+  const Team filling = newcomers(replica.config, to);
+  if (replica.config.extra_holders > 0 || filling.empty() ||
       distinct(peers_of(to), &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
       distinct(peers_of(to), &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
     return 0;
   }
-  const Share range = loads_.share(seat);
+  const Share range = loads_.share(replica);
   const Share after = loads_.share(filling, range);
   if (includes(to, context_.self)) {
     // A mate may carry about what this peer does. One that is too small for that would only have the range moved on.
-    const bool mends = is_stray(seat) && after.largest() <= std::max(kBusyTeam, kFairShare * own_share().largest());
+    const bool mends = is_stray(replica) && after.largest() <= std::max(kBusyTeam, kFairShare * own_share().largest());
     return mends ? std::numeric_limits<double>::max() : 0;
   }
-  const bool dissolving = is_stray(seat) && strays_since_ && context_.now() - *strays_since_ > kWaitForSpare;
+  const bool dissolving = is_stray(replica) && strays_since_ && context_.now() - *strays_since_ > kWaitForSpare;
   if (dissolving && after.largest() <= kRoomForStrays) {
     return (1 + kRoomForStrays - after.largest()) / static_cast<double>(filling.size());
   }
@@ -291,9 +292,9 @@ Task<bool> TeamBalancer::make(Move move) {
     asking.push_back(loads_.reserve(mate.peer));
   }
   const std::vector<std::optional<wire::Offer>> offers = co_await when_all(context_.clock(), std::move(asking));
-  const Seat* seat = seats_.at(move.config);
+  const Replica* replica = replicas_.at(move.config);
   for (const std::optional<wire::Offer>& offer : offers) {
-    if (seat == nullptr || !offer || !has_room_for(*offer, loads_.of(*seat))) {
+    if (replica == nullptr || !offer || !has_room_for(*offer, loads_.of(*replica))) {
       co_return false;
     }
     // The run that answered may be newer than the one that its team mate named.
@@ -301,10 +302,10 @@ Task<bool> TeamBalancer::make(Move move) {
     std::ranges::replace_if(
         move.to, [&](const Mate& named) { return named.peer.address == fresh.peer.address; }, fresh);
   }
-  if (seat == nullptr || worth(*seat, move.to) <= 0) {
+  if (replica == nullptr || worth(*replica, move.to) <= 0) {
     co_return false;
   }
-  steward_.wish(*seat, {.team = peers_of(move.to)});
+  reconfigurer_.wish(*replica, {.team = peers_of(move.to)});
   co_return true;
 }
 

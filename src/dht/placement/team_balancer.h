@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "dht/placement/steward.h"
+#include "dht/placement/reconfigurer.h"
 
 namespace mosaic::dht {
 
@@ -13,8 +13,8 @@ namespace mosaic::dht {
 // repair has left it with holders that are no team. Peers that hold nothing mend teams, and form new ones.
 class TeamBalancer {
  public:
-  TeamBalancer(Context& context, Seats& seats, Loads& loads, Steward& steward)
-      : context_(context), seats_(seats), loads_(loads), steward_(steward) {}
+  TeamBalancer(Context& context, Replicas& replicas, Loads& loads, Reconfigurer& reconfigurer)
+      : context_(context), replicas_(replicas), loads_(loads), reconfigurer_(reconfigurer) {}
 
   // Call it about once a second.
   void tick();
@@ -36,9 +36,9 @@ class TeamBalancer {
   };
 
   // The settled ranges that this peer leads.
-  std::vector<const Seat*> led() const;
+  std::vector<const Replica*> led() const;
   Share own_share() const;
-  bool is_stray(const Seat& seat) const;
+  bool is_stray(const Replica& replica) const;
   // Notes since when reads have been uneven and strays have been about, and puts off moves at a bad time.
   void watch();
   bool has_lasted(Spell spell) const;
@@ -46,22 +46,22 @@ class TeamBalancer {
   bool is_busy() const;
   bool is_overloaded() const;
   bool is_spare(const wire::Load& load) const;
-  std::optional<size_t> fitting_extra_holders(const Seat& seat) const;
+  std::optional<size_t> fitting_extra_holders(const Replica& replica) const;
   // The same, once that has lasted.
-  std::optional<size_t> wanted_extra_holders(const Seat& seat) const;
+  std::optional<size_t> wanted_extra_holders(const Replica& replica) const;
   bool has_work() const;
 
   Task<> work();
   Task<bool> reshape_or_move();
   std::vector<Team> teams_among(const std::vector<wire::Offer>& offers) const;
   // Zero or less if the move should not be made.
-  double worth(const Seat& seat, const Team& to) const;
+  double worth(const Replica& replica, const Team& to) const;
   Task<bool> make(Move move);
 
   Context& context_;
-  Seats& seats_;
+  Replicas& replicas_;
   Loads& loads_;
-  Steward& steward_;
+  Reconfigurer& reconfigurer_;
   bool working_ = false;
   Time rest_until_{};
   Duration rest_{};

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "index/vocabulary.h"
+#include "index/vocabulary/vocabulary.h"
 #include "search/query/query.h"
 
 namespace mosaic::search {

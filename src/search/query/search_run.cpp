@@ -142,7 +142,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
       shortlist_.set_standing(image, take_record(image, RecordReader::parse(answer)));
     }
   });
-  lookups.emplace(index_, session, [&](uint32_t lookup, const index::Nearest* answer) {
+  lookups.emplace(index_, session, [&](uint32_t lookup, const storage::Nearest* answer) {
     if (answer == nullptr) {
       asked_[owners[lookup]].failed = true;
       return;
@@ -256,7 +256,7 @@ std::vector<Leftovers> SearchRun::leftovers() const {
     Leftovers leftovers{.image = image, .cleaned_at = cleaned_at};
     for (size_t i = 0; i < findings_.size(); ++i) {
       const Findings& found = findings_[i];
-      const auto hit = std::ranges::find(found.hits, image, &index::Hit::image);
+      const auto hit = std::ranges::find(found.hits, image, &storage::Hit::image);
       if (hit != found.hits.end() && hit->version < cleaned_at) {
         // A hit does not say which of the words it came from.
         for (const index::Word word : asked_[i].words) {

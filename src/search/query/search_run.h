@@ -16,9 +16,9 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/routing/reads.h"
+#include "dht/reads/reads.h"
 #include "index/index.h"
-#include "index/lookups.h"
+#include "index/postings/lookups.h"
 #include "search/outcome.h"
 #include "search/query/preparation.h"
 #include "search/query/query.h"

@@ -51,7 +51,7 @@ size_t Shortlist::count(Standing standing) const {
 
 std::vector<dht::Key> Shortlist::obvious_after(const Findings& found) {
   std::vector<dht::Key> obvious;
-  for (const index::Hit& hit : found.hits) {
+  for (const storage::Hit& hit : found.hits) {
     if (obvious_ == kMaxObvious || found.distinction(hit) < kClearDistinction) {
       break;
     }
@@ -70,7 +70,7 @@ bool Shortlist::mark_overlays(std::span<Findings> findings) const {
   }
   bool changed = false;
   for (Findings& found : findings) {
-    const auto is_overlay = [&](const index::Hit& hit) {
+    const auto is_overlay = [&](const storage::Hit& hit) {
       const bool is_match = found.closeness(hit) > 0 || hit == found.hits.front();
       return is_match && standing(hit.image) == Standing::overlay;
     };
@@ -145,14 +145,14 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
   if (count(Standing::convincing) >= wanted_results_) {
     return {};
   }
-  const auto is_explained = [this](const index::Hit& hit) {
+  const auto is_explained = [this](const storage::Hit& hit) {
     const Standing known = standing(hit.image);
     return known == Standing::convincing || is_withheld(known);
   };
   // Once the widest lookups have reached past the crowd, there is nothing more to find.
   const uint8_t widest = std::ranges::max_element(findings, {}, &Findings::wanted_hits)->wanted_hits;
   std::vector<size_t> positions;
-  for (size_t i = 0; i < findings.size() && positions.size() < kMaxWidened && widest < index::kMaxHits; ++i) {
+  for (size_t i = 0; i < findings.size() && positions.size() < kMaxWidened && widest < storage::kMaxHits; ++i) {
     const Findings& found = findings[i];
     if (found.wanted_hits == widest && found.full() && std::ranges::all_of(found.hits, is_explained)) {
       positions.push_back(i);
@@ -163,7 +163,7 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
 
 uint8_t Shortlist::widened_hits(const Findings& found) const {
   return std::min<size_t>(std::max(found.wanted_hits * kHitsGrowth, wanted_results_ + kSpareCandidates),
-                          index::kMaxHits);
+                          storage::kMaxHits);
 }
 
 }  // namespace mosaic::search

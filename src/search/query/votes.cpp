@@ -46,7 +46,7 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
     if (found.on_overlay) {
       continue;
     }
-    for (const index::Hit& hit : found.hits) {
+    for (const storage::Hit& hit : found.hits) {
       const float distinction = found.distinction(hit);
       const float strength = std::max(distinction, kSharedVote * found.closeness(hit));
       if (strength == 0 && !hit.keypoint.known()) {
@@ -86,27 +86,28 @@ float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoin
 
 }  // namespace
 
-void Findings::add(std::span<const index::Hit> more, uint16_t their_background) {
+void Findings::add(std::span<const storage::Hit> more, uint16_t their_background) {
   if (background == 0) {
     background = their_background;
   }
   const bool first = hits.empty();
   hits.insert(hits.end(), more.begin(), more.end());
   if (!first) {
-    std::ranges::sort(hits, {}, [](const index::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
-    hits.erase(std::ranges::unique(hits, {}, &index::Hit::image).begin(), hits.end());
-    std::ranges::sort(hits, {}, [](const index::Hit& hit) { return std::pair(hit.distance, hit.image); });
+    std::ranges::sort(hits, {},
+                      [](const storage::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
+    hits.erase(std::ranges::unique(hits, {}, &storage::Hit::image).begin(), hits.end());
+    std::ranges::sort(hits, {}, [](const storage::Hit& hit) { return std::pair(hit.distance, hit.image); });
   }
   hits.resize(std::min<size_t>(hits.size(), wanted_hits));
 }
 
-float Findings::distinction(const index::Hit& hit) const {
+float Findings::distinction(const storage::Hit& hit) const {
   const float last = full() ? static_cast<float>(hits.back().distance)
                             : std::max(kLastShareOfBackground * static_cast<float>(background), kNeverClose);
   return nearness(hit.distance, std::min(last, kFarthestMatch));
 }
 
-float Findings::closeness(const index::Hit& hit) const {
+float Findings::closeness(const storage::Hit& hit) const {
   return nearness(hit.distance,
                   std::clamp(kCloseShareOfBackground * static_cast<float>(background), kAlwaysClose, kNeverClose));
 }

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "index/store/lookup.h"
+#include "storage/lookup.h"
 
 namespace mosaic::search {
 
@@ -19,16 +19,16 @@ struct Findings {
   // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
   bool on_overlay = false;
   // Nearest first, one for each image, and at most `wanted_hits`.
-  boost::container::small_vector<index::Hit, 4> hits;
+  boost::container::small_vector<storage::Hit, 4> hits;
 
   // Merges in an answer from another word, or a longer one from the same.
-  void add(std::span<const index::Hit> more, uint16_t their_background);
+  void add(std::span<const storage::Hit> more, uint16_t their_background);
   // Whether the index may hold further hits.
   bool full() const { return hits.size() == wanted_hits; }
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
-  float distinction(const index::Hit& hit) const;
+  float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
-  float closeness(const index::Hit& hit) const;
+  float closeness(const storage::Hit& hit) const;
   // The closeness of the last hit. It is high if the descriptor is in many copies, or in many unrelated images.
   float crowding() const { return full() && !on_overlay ? closeness(hits.back()) : 0; }
 };

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "index/vocabulary.h"
+#include "index/vocabulary/vocabulary.h"
 
 namespace mosaic::search {
 

@@ -34,17 +34,17 @@ struct Cursor {
 static_assert(layout::kCatalogueShards == 256);
 
 // Nothing for a listing that was removed, or an intent that is closed.
-std::optional<std::string_view> label_to_show(index::DiskStore& store, const dht::Entry& entry) {
+std::optional<std::string_view> label_to_show(storage::DiskStore& store, const dht::Entry& entry) {
   if (!entry.name.starts_with(layout::kIntentKind)) {
     return layout::catalogue_label(entry.value);
   }
   // Only a removal closes it. A live entry may be at this holder alone, and missing from the one that is read next.
-  const std::optional<index::StoredValue> listed = store.get(entry.key, layout::catalogue_name_of_intent(entry.name));
+  const std::optional<storage::StoredValue> listed = store.get(entry.key, layout::catalogue_name_of_intent(entry.name));
   const bool open = !listed || listed->version < entry.version || !listed->value.empty();
   return open ? std::optional(std::string_view()) : std::nullopt;
 }
 
-wire::CatalogueAnswer read_shard(index::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
+wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
   wire::CatalogueAnswer answer;
   size_t bytes = 0;
   size_t scanned = 0;
@@ -88,7 +88,7 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
 
 }  // namespace
 
-CatalogueReader::CatalogueReader(dht::Reads& reads, index::DiskStore& store) : reads_(reads) {
+CatalogueReader::CatalogueReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
   reads.serve(kCatalogueService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
                 wire::CatalogueQuestion question;
                 if (question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {

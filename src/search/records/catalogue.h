@@ -7,10 +7,10 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/routing/reads.h"
-#include "index/store/disk_store.h"
+#include "dht/reads/reads.h"
 #include "search/outcome.h"
 #include "search/records/record.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -42,7 +42,7 @@ struct CatalogueQuery {
 // Reads catalogues, and answers such reads from this peer's store.
 class CatalogueReader {
  public:
-  CatalogueReader(dht::Reads& reads, index::DiskStore& store);
+  CatalogueReader(dht::Reads& reads, storage::DiskStore& store);
 
   // The order is arbitrary, but the same on every peer.
   Task<Outcome<CataloguePage>> list(CatalogueQuery query, Time deadline);

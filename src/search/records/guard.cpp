@@ -10,7 +10,7 @@ namespace {
 // What a listing adds to an answer besides its label.
 constexpr size_t kListingOverheadBytes = sizeof(PublisherId) + 16;
 
-std::optional<Objection> object_to_statement(index::DiskStore& store, const dht::Entry& entry) {
+std::optional<Objection> object_to_statement(storage::DiskStore& store, const dht::Entry& entry) {
   if (!is_genuine_statement(entry)) {
     return Objection{.kind = Objection::Kind::bad_signature};
   }
@@ -34,7 +34,7 @@ std::optional<Objection> object_to_statement(index::DiskStore& store, const dht:
   return std::nullopt;
 }
 
-std::optional<Objection> object_to_summary(index::DiskStore& store, const dht::Entry& entry) {
+std::optional<Objection> object_to_summary(storage::DiskStore& store, const dht::Entry& entry) {
   const std::optional<layout::ParsedName> name = layout::parse_name(entry);
   const std::optional<layout::Summary> summary = layout::Summary::parse(entry.value);
   if (!name || !summary || summary->keypoint_count > 0) {
@@ -66,7 +66,7 @@ std::string Objection::reason() const {
   return std::string(bytes_of(kind)).append(bytes_of(summary)).append(bytes_of_all(std::span(keypoints)));
 }
 
-std::optional<Objection> object_to(index::DiskStore& store, const dht::Entry& entry) {
+std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry) {
   if (entry.name.starts_with(layout::kListingKind)) {
     return object_to_statement(store, entry);
   }

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "index/store/disk_store.h"
 #include "search/records/layout.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -31,6 +31,6 @@ struct Objection {
 };
 
 // Nothing for an entry that may be stored, or that is not part of a record.
-std::optional<Objection> object_to(index::DiskStore& store, const dht::Entry& entry);
+std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry);
 
 }  // namespace mosaic::search

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "dht/epochs/config.h"
-#include "dht/routing/directory.h"
+#include "dht/config.h"
+#include "dht/directory/directory.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::search {
@@ -22,11 +22,11 @@ struct Turn {
   std::optional<std::string> next;
 };
 
-Turn find_leftovers(index::DiskStore& store, index::Word word, std::string_view from) {
+Turn find_leftovers(storage::DiskStore& store, index::Word word, std::string_view from) {
   Turn turn;
-  std::vector<index::Posting> postings;
+  std::vector<storage::Posting> postings;
   store.scan(word, from, word, [&](const dht::Entry& entry) {
-    const std::optional<index::Posting> posting = index::Posting::parse(entry);
+    const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
     if (posting && postings.size() == kPostingsPerTurn) {
       turn.next = entry.name;
     } else if (posting) {
@@ -34,7 +34,7 @@ Turn find_leftovers(index::DiskStore& store, index::Word word, std::string_view 
     }
     return posting && !turn.next;
   });
-  for (const index::Posting& posting : postings) {
+  for (const storage::Posting& posting : postings) {
     if (posting.value && posting.version < cleaned_at(store, posting.id.image)) {
       turn.leftovers_by_image[posting.id.image].push_back({posting.id.ordinal, posting.value->code, word});
     }
@@ -43,9 +43,9 @@ Turn find_leftovers(index::DiskStore& store, index::Word word, std::string_view 
 }
 
 // False if the word has no leftovers.
-Task<bool> sweep_word(Clock* clock, index::DiskStore* store, index::Index* index, index::Word word) {
+Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* index, index::Word word) {
   bool found = false;
-  for (std::optional<std::string> from = std::string(1, index::kPostingKind); from;) {
+  for (std::optional<std::string> from = std::string(1, storage::kPostingKind); from;) {
     Turn turn = find_leftovers(*store, word, *from);
     from = std::move(turn.next);
     std::vector<Task<bool>> erasures;
@@ -62,7 +62,7 @@ Task<bool> sweep_word(Clock* clock, index::DiskStore* store, index::Index* index
 
 }  // namespace
 
-Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, index::DiskStore* store, index::Index* index) {
+Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index) {
   // Erasures can fail and handovers move postings, so only a pass that finds nothing is the last.
   for (bool again = true; again;) {
     co_await Sleep(*clock, kLeftoverSweepDelay);
@@ -74,7 +74,7 @@ Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, index::DiskStore* store, ind
       continue;
     }
     again = false;
-    for (const index::ListSummary& list : store->lists_in(dht::Range{})) {
+    for (const storage::ListSummary& list : store->lists_in(dht::Range{})) {
       again |= co_await sweep_word(clock, store, index, list.word);
     }
   }

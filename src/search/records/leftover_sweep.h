@@ -11,6 +11,6 @@ inline constexpr Duration kLeftoverSweepDelay = 5min;
 
 // Once after a start, erases at every holder the postings in this peer's store whose image has been cleaned up.
 // Does nothing in a network with more peers than a range has holders.
-Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, index::DiskStore* store, index::Index* index);
+Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index);
 
 }  // namespace mosaic::search

@@ -53,7 +53,7 @@ std::optional<Failure> check_limits(const vision::Features& features, const Labe
 }
 
 // Mends the draft if that meets the objection, and otherwise returns the failure.
-std::optional<Failure> meet(Objection objection, Draft& draft) {
+std::optional<Failure> meet(Objection objection, NewRecord& draft) {
   switch (objection.kind) {
     case Objection::Kind::below_fence:
       return std::nullopt;
@@ -88,14 +88,14 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   if (!ticket) {
     co_return refusal(ticket);
   }
-  Task<std::optional<Draft>> drafting = runtime_.spare_cores.compute(
+  Task<std::optional<NewRecord>> drafting = runtime_.spare_cores.compute(
       &runtime_.clock, deadline, kDraftTime,
-      [features = std::move(features)]() mutable { return Draft::of(std::move(features)); });
-  std::optional<Draft> drafted = co_await drafting;
+      [features = std::move(features)]() mutable { return NewRecord::of(std::move(features)); });
+  std::optional<NewRecord> drafted = co_await drafting;
   if (!drafted) {
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
   }
-  Draft& draft = *drafted;
+  NewRecord& draft = *drafted;
   // The record goes first: postings without one could never be found again, to be finished or deleted.
   const Outcome<dht::Version> version = co_await save_record(&draft, label, deadline);
   if (!version) {
@@ -115,7 +115,7 @@ Task<Outcome<ImageId>> Publisher::publish(vision::Features features, Label label
   co_return draft.id;
 }
 
-Task<Outcome<dht::Version>> Publisher::save_record(Draft* draft, Label label, Time deadline) {
+Task<Outcome<dht::Version>> Publisher::save_record(NewRecord* draft, Label label, Time deadline) {
   while (const std::optional<dht::Version> version = co_await dht_.take_version(draft->id.key, deadline)) {
     // A removal by name must be able to find every listing, however this publish ends.
     if (!label.name.empty()) {

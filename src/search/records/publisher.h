@@ -9,7 +9,7 @@
 #include "index/index.h"
 #include "search/outcome.h"
 #include "search/records/catalogue.h"
-#include "search/records/draft.h"
+#include "search/records/new_record.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
@@ -44,7 +44,7 @@ class Publisher {
   Task<Outcome<Removal>> remove_named(std::string name, std::optional<ImageId> keep, Time deadline);
 
  private:
-  Task<Outcome<dht::Version>> save_record(Draft* draft, Label label, Time deadline);
+  Task<Outcome<dht::Version>> save_record(NewRecord* draft, Label label, Time deadline);
   Task<Outcome<Removal>> remove_listings(ImageId id, std::optional<std::string> name, Time deadline);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   void mark_done(ImageId id, layout::Slot slot, dht::Version version);

@@ -10,7 +10,7 @@ namespace {
 constexpr dht::ServiceId kRecordService{16};
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
-// Keeps an answer within one message. The janitor sees to any others.
+// Keeps an answer within one message. The finisher sees to any others.
 constexpr int kMostEndedSlots = 512;
 
 std::string encode_question(const RecordQuery& query) {
@@ -24,7 +24,7 @@ std::string encode_question(const RecordQuery& query) {
   return question.SerializeAsString();
 }
 
-void describe_ended(index::DiskStore& store, const StoredRecord& record, wire::RecordAnswer& answer) {
+void describe_ended(storage::DiskStore& store, const StoredRecord& record, wire::RecordAnswer& answer) {
   for (const StoredListing& listing : record.unsettled_listings(store)) {
     if (!listing.live && answer.ended_slots_size() < kMostEndedSlots) {
       answer.add_ended_slots(std::string(bytes_of(listing.slot)));
@@ -32,7 +32,7 @@ void describe_ended(index::DiskStore& store, const StoredRecord& record, wire::R
   }
 }
 
-void describe_live(index::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question,
+void describe_live(storage::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question,
                    wire::RecordAnswer& answer) {
   answer.set_key(static_cast<uint64_t>(record.id.key));
   answer.set_tail(record.id.tail);
@@ -45,7 +45,8 @@ void describe_live(index::DiskStore& store, StoredRecord record, const wire::Rec
     }
   }
   if (question.body()) {
-    std::optional<index::StoredValue> body = store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
+    std::optional<storage::StoredValue> body =
+        store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
     answer.set_body(body ? std::move(body->value) : "");
   } else if (question.thumbnail()) {
     if (auto thumbnail = store.get(record.id.key, layout::part_name(layout::kThumbnailKind, record.id))) {
@@ -54,7 +55,7 @@ void describe_live(index::DiskStore& store, StoredRecord record, const wire::Rec
   }
 }
 
-wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::RecordQuestion& question) {
+wire::RecordAnswer look_up(storage::DiskStore& store, dht::Key key, const wire::RecordQuestion& question) {
   const std::vector<ImageId> ids =
       question.has_tail() ? std::vector<ImageId>{{key, question.tail()}} : images_under(store, key);
   wire::RecordAnswer answer;
@@ -76,7 +77,7 @@ wire::RecordAnswer look_up(index::DiskStore& store, dht::Key key, const wire::Re
 
 }  // namespace
 
-RecordReader::RecordReader(dht::Reads& reads, index::DiskStore& store) : reads_(reads) {
+RecordReader::RecordReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
   reads.serve(kRecordService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
                 if (wire::RecordQuestion question;
                     question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "dht/routing/reads.h"
-#include "index/store/disk_store.h"
+#include "dht/reads/reads.h"
 #include "search/records/record.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -27,7 +27,7 @@ struct RecordQuery {
 // live.
 class RecordReader {
  public:
-  RecordReader(dht::Reads& reads, index::DiskStore& store);
+  RecordReader(dht::Reads& reads, storage::DiskStore& store);
 
   // Nothing means that no holder answered in time.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline);

@@ -31,7 +31,7 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
 
 }  // namespace
 
-StoredRecord StoredRecord::read(index::DiskStore& store, ImageId id) {
+StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
   StoredRecord record{.id = id};
   record.fence = store.version_of(id.key, layout::part_name(layout::kFenceKind, id)).value_or(dht::Version::none);
   if (const auto summary = store.get(id.key, layout::part_name(layout::kSummaryKind, id))) {
@@ -58,7 +58,7 @@ StoredRecord StoredRecord::read(index::DiskStore& store, ImageId id) {
 
 bool StoredRecord::has_live_listing() const { return std::ranges::any_of(listings, &StoredListing::live); }
 
-std::vector<StoredListing> StoredRecord::unsettled_listings(index::DiskStore& store) const {
+std::vector<StoredListing> StoredRecord::unsettled_listings(storage::DiskStore& store) const {
   std::vector<StoredListing> unsettled;
   std::ranges::copy_if(listings, std::back_inserter(unsettled), [&](const StoredListing& listing) {
     return store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, listing.slot)) < listing.version;
@@ -66,18 +66,18 @@ std::vector<StoredListing> StoredRecord::unsettled_listings(index::DiskStore& st
   return unsettled;
 }
 
-std::optional<Body> StoredRecord::read_body(index::DiskStore& store) const {
-  const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
+std::optional<Body> StoredRecord::read_body(storage::DiskStore& store) const {
+  const std::optional<storage::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
   return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
 }
 
-std::vector<vision::Code> StoredRecord::read_codes(index::DiskStore& store) const {
-  const std::optional<index::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
+std::vector<vision::Code> StoredRecord::read_codes(storage::DiskStore& store) const {
+  const std::optional<storage::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
   return summary && body ? layout::parse_body(body->value, *summary).value_or(Body()).codes
                          : std::vector<vision::Code>();
 }
 
-std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
+std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key) {
   std::vector<ImageId> ids;
   store.scan_names(layout::kSummaryKind, key, key, [&](const dht::Entry& entry) {
     if (const auto name = layout::parse_name(entry)) {
@@ -88,7 +88,7 @@ std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key) {
   return ids;
 }
 
-dht::Version cleaned_at(index::DiskStore& store, dht::Key key) {
+dht::Version cleaned_at(storage::DiskStore& store, dht::Key key) {
   const std::vector<ImageId> ids = images_under(store, key);
   if (ids.size() != 1) {
     return dht::Version::none;
@@ -99,7 +99,7 @@ dht::Version cleaned_at(index::DiskStore& store, dht::Key key) {
   return summary && summary == fence ? *summary : dht::Version::none;
 }
 
-bool is_settled(index::DiskStore& store, ImageId id) {
+bool is_settled(storage::DiskStore& store, ImageId id) {
   const auto version_of = [&](const std::string& name) {
     return store.version_of(id.key, name).value_or(dht::Version::none);
   };

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "index/store/disk_store.h"
 #include "search/records/layout.h"
+#include "storage/disk_store.h"
 
 namespace mosaic::search {
 
@@ -34,26 +34,26 @@ struct StoredRecord {
   // Of the newest tombstone that covers all of a publisher's listings.
   dht::Version removed_at = dht::Version::none;
 
-  static StoredRecord read(index::DiskStore& store, ImageId id);
+  static StoredRecord read(storage::DiskStore& store, ImageId id);
   bool has_live_listing() const;
   // Those whose postings or catalogue entry may not reflect them yet.
-  std::vector<StoredListing> unsettled_listings(index::DiskStore& store) const;
+  std::vector<StoredListing> unsettled_listings(storage::DiskStore& store) const;
   // Nothing unless the body is there, and was written together with the summary.
-  std::optional<Body> read_body(index::DiskStore& store) const;
+  std::optional<Body> read_body(storage::DiskStore& store) const;
   // From the body of any publish, since all have the same. Empty if there is no body or no summary.
-  std::vector<vision::Code> read_codes(index::DiskStore& store) const;
+  std::vector<vision::Code> read_codes(storage::DiskStore& store) const;
 };
 
 // The version below which all postings with this key are dead. None unless the key has one image, and that has been
 // cleaned up. It never touches the disk.
-dht::Version cleaned_at(index::DiskStore& store, dht::Key key);
+dht::Version cleaned_at(storage::DiskStore& store, dht::Key key);
 
 // Nearly always one, or none. Images that have been cleaned up count.
-std::vector<ImageId> images_under(index::DiskStore& store, dht::Key key);
+std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key);
 
 // True only if nothing is left to finish or clean up, and nearly always then. It looks at names and versions alone,
 // so it never touches the disk.
 // It relies on listings being marked done only after the clean-up that their end called for.
-bool is_settled(index::DiskStore& store, ImageId id);
+bool is_settled(storage::DiskStore& store, ImageId id);
 
 }  // namespace mosaic::search

@@ -1,8 +1,8 @@
-#include "dht/epochs/config.h"
+#include "dht/config.h"
 
 #include <gtest/gtest.h>
 
-#include "dht/placement/draft.h"
+#include "dht/placement/config_draft.h"
 
 namespace mosaic::dht {
 namespace {
@@ -26,7 +26,7 @@ Config founded(uint32_t size) {
   for (uint32_t number = 1; number <= size; ++number) {
     candidates.push_back({peer(number)});
   }
-  return Draft::found({}, candidates);
+  return ConfigDraft::found({}, candidates);
 }
 
 using Peers = std::vector<PeerInfo>;
@@ -50,7 +50,7 @@ TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {
 }
 
 TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
-  Draft replacing(founded(7));
+  ConfigDraft replacing(founded(7));
   replacing.dismiss(0, false);
   replacing.dismiss(1, false);
   replacing.recruit(std::vector<Candidate>{{peer(5)}, {peer(6)}});
@@ -63,15 +63,15 @@ TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
   EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{peer(1), true}}));
   EXPECT_FALSE(short_of_copies.is_recovered_by(Disks{{restarted(1), true}, {peer(5), true}}));
 
-  Draft promoting(short_of_copies);
+  ConfigDraft promoting(short_of_copies);
   promoting.promote(*short_of_copies.seat_of(peer(5)));
   EXPECT_FALSE(promoting.finish()->lists(peer(1)));
   EXPECT_FALSE(promoting.finish()->lists(peer(6)));
 }
 
-TEST(Draft, NeverSeatsTwoPeersAtOneAddress) {
+TEST(ConfigDraft, NeverSeatsTwoPeersAtOneAddress) {
   for (const bool known_dead : {false, true}) {
-    Draft draft(founded(4));
+    ConfigDraft draft(founded(4));
     if (known_dead) {
       draft.dismiss(0, false);
     }

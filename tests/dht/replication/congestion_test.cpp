@@ -1,4 +1,4 @@
-#include "dht/congestion.h"
+#include "dht/flow/congestion.h"
 
 #include <gtest/gtest.h>
 

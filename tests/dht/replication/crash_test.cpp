@@ -1,4 +1,4 @@
-#include "dht/epochs/seat.h"
+#include "dht/consensus/replica.h"
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {

@@ -1,4 +1,4 @@
-#include "dht/epochs/queue_gauge.h"
+#include "dht/flow/queue_gauge.h"
 
 #include <gtest/gtest.h>
 

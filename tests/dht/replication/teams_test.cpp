@@ -1,7 +1,7 @@
 // Networks that are large enough to keep their ranges with teams of four.
 #include <ranges>
 
-#include "dht/placement/draft.h"
+#include "dht/placement/config_draft.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
 
@@ -73,15 +73,15 @@ TEST(Teams, AHandOverChangesTheRouteToTheNewTeamBeforeTheOldOneGoes) {
     const PeerInfo peer{PeerId{i}, Incarnation{i}, {i, 1}, i, 0};
     i <= 7 ? founders.push_back({peer}) : team.push_back(peer);
   }
-  Config config = Draft::found({}, founders);
+  Config config = ConfigDraft::found({}, founders);
   const std::vector<PeerInfo> old_team = config.route().holders;
-  Draft handing(config);
+  ConfigDraft handing(config);
   handing.hand_over(team);
   config = handing.finish().value();
   EXPECT_EQ(config.route().holders, old_team);
   for (const PeerInfo& filled : std::views::reverse(team)) {
     EXPECT_EQ(config.first_holder()->peer, old_team.front());
-    Draft promoting(config);
+    ConfigDraft promoting(config);
     promoting.promote(config.place_of(filled.incarnation).value());
     config = promoting.finish().value();
   }

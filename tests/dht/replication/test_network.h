@@ -9,9 +9,9 @@
 #include <set>
 
 #include "dht/dht.h"
+#include "dht/directory/directory.h"
 #include "dht/placement/deal.h"
-#include "dht/routing/directory.h"
-#include "dht/routing/reads.h"
+#include "dht/reads/reads.h"
 #include "runtime/simulated/world.h"
 #include "tests/dht/replication/memory_store.h"
 

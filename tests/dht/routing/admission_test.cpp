@@ -1,4 +1,4 @@
-#include "dht/routing/admission.h"
+#include "dht/flow/admission.h"
 
 #include <gtest/gtest.h>
 

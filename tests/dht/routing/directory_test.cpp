@@ -1,11 +1,11 @@
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "dht/routing/peer_table.h"
-#include "dht/routing/route_table.h"
+#include "dht/directory/peer_table.h"
+#include "dht/directory/route_table.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "dht/routing/route_table.h"
+#include "dht/directory/route_table.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {

@@ -1,11 +1,11 @@
-#include "dht/routing/gossip.h"
+#include "dht/gossip/gossip.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "dht/routing/methods.h"
-#include "dht/routing/route_table.h"
+#include "dht/directory/route_table.h"
+#include "dht/routing_methods.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {

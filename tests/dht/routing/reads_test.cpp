@@ -1,4 +1,4 @@
-#include "dht/routing/reads.h"
+#include "dht/reads/reads.h"
 
 #include <gtest/gtest.h>
 

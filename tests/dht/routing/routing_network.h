@@ -8,11 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "dht/routing/directory.h"
-#include "dht/routing/gossip.h"
-#include "dht/routing/peer_table.h"
-#include "dht/routing/reads.h"
-#include "dht/routing/routing.pb.h"
+#include "dht/directory/directory.h"
+#include "dht/directory/peer_table.h"
+#include "dht/gossip/gossip.h"
+#include "dht/reads/reads.h"
+#include "dht/routing.pb.h"
 #include "runtime/simulated/world.h"
 
 namespace mosaic::dht::testing {

@@ -5,11 +5,11 @@
 namespace mosaic::search {
 namespace {
 
-index::Hit hit(uint64_t image, uint16_t ordinal, uint16_t distance) {
+storage::Hit hit(uint64_t image, uint16_t ordinal, uint16_t distance) {
   return {.image = dht::Key{image}, .ordinal = ordinal, .distance = distance};
 }
 
-Findings findings(uint16_t descriptor, const std::vector<index::Hit>& hits) {
+Findings findings(uint16_t descriptor, const std::vector<storage::Hit>& hits) {
   Findings found{.descriptor = descriptor, .wanted_hits = 3};
   found.add(hits, 600);
   return found;

@@ -1,7 +1,7 @@
 // What publishers see when nothing fails.
 #include <set>
 
-#include "dht/routing/admission.h"
+#include "dht/flow/admission.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
 #include "tests/search/records/record_network.h"

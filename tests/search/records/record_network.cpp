@@ -1,6 +1,6 @@
 #include "tests/search/records/record_network.h"
 
-#include "dht/routing/directory.h"
+#include "dht/directory/directory.h"
 #include "tests/vision/made_up_descriptors.h"
 
 namespace mosaic::search {

@@ -25,7 +25,7 @@ class RecordNetwork {
   static constexpr size_t kTheirs = kHolders + 1;
   static constexpr PublisherSeed kOurKey{1};
   static constexpr PublisherSeed kTheirKey{2};
-  // Longer than the janitor ever waits.
+  // Longer than the finisher ever waits.
   static constexpr Duration kTidyTime = 40s;
 
   // Any `more_holders` come after the clients.

@@ -1,6 +1,6 @@
 // Orders of events that would break a promise about listings and removal, were it not for one rule each.
-#include "search/records/draft.h"
 #include "search/records/guard.h"
+#include "search/records/new_record.h"
 #include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
 
@@ -45,7 +45,7 @@ class RemovalRaces : public testing::Test {
 
   dht::Batch record(const PublisherSeed& seed, dht::Version version) const {
     dht::Batch batch;
-    Draft::of(image).add_to(batch, version);
+    NewRecord::of(image).add_to(batch, version);
     add_listing(batch, PublisherKey(seed), id, version, {.name = "late"});
     return batch;
   }
@@ -258,7 +258,7 @@ TEST_F(RemovalRaces, PostingsThatReturnAfterCleanUpStayDeleted) {
   ASSERT_TRUE(network.remove(kOurs, id));
   world.run_for(RecordNetwork::kTidyTime);
 
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(image).body),
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(image).body),
                                                          {.deadline = network.in(10s, kOurs)})));
   EXPECT_EQ(network.postings_stored(), 0);
 }
@@ -270,7 +270,7 @@ TEST_F(RemovalRaces, ASearchDeletesDeadPostingsThatHaveNoTombstone) {
   world.run_for(RecordNetwork::kTidyTime);
   // Ordinals past the image's own have no tombstones, just as if those had expired.
   const vision::Features longer = made_up_image(2, 2 * image.descriptors.size());
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(Draft::of(longer).body),
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(longer).body),
                                                          {.deadline = network.in(10s, kOurs)})));
   const uint64_t returned = network.postings_stored();
   ASSERT_EQ(returned, 4 * image.descriptors.size());

@@ -39,7 +39,7 @@ class Leftovers : public testing::Test {
   // Leaves every holder with the summary and listing of the other publisher, and the earlier body.
   void tear_another_publish(Image& image) {
     Peer& full = *cluster.holders_of(image.picture.id.key).front();
-    full.host.disk().set_capacity(index::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
+    full.host.disk().set_capacity(storage::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
     ASSERT_EQ(full.node->store().room_bytes(), 0);
     image.picture.features.keypoints.resize(image.picture.codes.size());
     image.picture.features.width = image.picture.features.height = 100;

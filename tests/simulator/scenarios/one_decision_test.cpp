@@ -1,8 +1,8 @@
 // The check that no epoch is decided twice must tell a rival decision from news of a split that is still on its way.
 #include <gtest/gtest.h>
 
+#include "dht/config.h"
 #include "dht/context.h"
-#include "dht/epochs/config.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {

@@ -106,8 +106,8 @@ TEST_F(PostingCheck, FailsWhenTheRepairDoesNotBringThePostingBack) {
 
 TEST_F(PostingCheck, FailsWhenOneHolderKeepsAPostingOfARemovedImage) {
   Image& image = simulation_.images.front();
-  const index::PostingName name({.image = image.picture.id.key});
-  const index::StoredValue posting = holder_.node->store().get(word_of(0), name.view()).value();
+  const storage::PostingName name({.image = image.picture.id.key});
+  const storage::StoredValue posting = holder_.node->store().get(word_of(0), name.view()).value();
   ASSERT_EQ(simulation_.world.run(simulation_.users.remove(holder_, image)), Answer::complete);
   simulation_.require_full_recovery();
   ASSERT_FALSE(simulation_.failed());

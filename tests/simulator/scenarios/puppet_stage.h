@@ -7,8 +7,8 @@
 #include <deque>
 
 #include "dht/common_wire.h"
+#include "dht/consensus/replica.h"
 #include "dht/context.h"
-#include "dht/epochs/seat.h"
 #include "runtime/simulated/world.h"
 #include "search/node.h"
 

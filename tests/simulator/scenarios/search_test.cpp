@@ -169,7 +169,7 @@ TEST_F(Searching, LeftoverPostingsHideNoLiveCopyAndAreErased) {
   }
   simulation.require_settling();
   // Postings that the clean-up did not know of, as if a repair had brought them back.
-  std::vector<index::PostingValue> values;
+  std::vector<storage::PostingValue> values;
   for (const vision::Code& code : vision::codes_of(vision::joined(fresh(1), original))) {
     values.push_back({.code = code});
   }

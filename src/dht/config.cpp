@@ -1,0 +1,179 @@
+#include "dht/config.h"
+
+#include <algorithm>
+#include <set>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+// How many voters of a range may come back on an old or empty disk at once.
+constexpr size_t kForgetfulVoters = 2;
+
+// Which of `peers` the peer answers for.
+template <typename Peers, typename Info>
+std::optional<size_t> answers_for(const PeerInfo& peer, const Peers& peers, Info info) {
+  auto found = std::ranges::find_if(peers, [&](const auto& other) { return std::invoke(info, other).id == peer.id; });
+  if (found == peers.end()) {
+    found = std::ranges::find_if(peers,
+                                 [&](const auto& other) { return std::invoke(info, other).address == peer.address; });
+  }
+  return found == peers.end() ? std::nullopt : std::optional<size_t>(found - peers.begin());
+}
+
+bool includes(const DiskSet& larger, const DiskSet& smaller) {
+  return std::ranges::all_of(
+      smaller, [&](const PeerInfo& peer) { return std::ranges::count(larger, peer.id, &PeerInfo::id) > 0; });
+}
+
+}  // namespace
+
+std::optional<size_t> Config::place_of(Incarnation incarnation) const {
+  const auto found =
+      std::ranges::find(members, incarnation, [](const Member& member) { return member.peer.incarnation; });
+  return found == members.end() ? std::nullopt : std::optional<size_t>(found - members.begin());
+}
+
+std::optional<size_t> Config::seat_of(const PeerInfo& peer) const { return answers_for(peer, members, &Member::peer); }
+
+std::vector<PeerInfo> Config::peers(Role role) const {
+  std::vector<PeerInfo> found;
+  for (const Member& member : members) {
+    if (member.role == role) {
+      found.push_back(member.peer);
+    }
+  }
+  return found;
+}
+
+size_t Config::count(Role role) const { return std::ranges::count(members, role, &Member::role); }
+
+size_t Config::voter_count() const { return std::ranges::count(members, true, &Member::votes); }
+
+const Member* Config::first_holder() const {
+  const auto found = std::ranges::find(members, Role::serving, &Member::role);
+  return found == members.end() ? nullptr : &*found;
+}
+
+bool Config::lists(const PeerInfo& peer) const {
+  return std::ranges::any_of(history,
+                             [&](const DiskSet& set) { return answers_for(peer, set, std::identity()).has_value(); });
+}
+
+Route Config::route() const {
+  Route route{range, epoch, peers(Role::serving)};
+  const size_t wanted = kHolders + extra_holders;
+  // Serving holders are the first members.
+  if (route.holders.size() > wanted && std::ranges::none_of(std::span(members).first(wanted), &Member::retiring)) {
+    route.holders.resize(wanted);
+  }
+  return route;
+}
+
+bool Config::is_quorum(std::span<const PeerInfo> answered) const {
+  std::set<size_t> unrestarted;
+  std::set<size_t> on_own_disk;
+  std::set<size_t> of_any_kind;
+  for (const PeerInfo& peer : answered) {
+    const std::optional<size_t> replica = seat_of(peer);
+    if (!replica || !members[*replica].votes) {
+      continue;
+    }
+    of_any_kind.insert(*replica);
+    if (members[*replica].peer.id == peer.id) {
+      on_own_disk.insert(*replica);
+    }
+    if (members[*replica].peer.incarnation == peer.incarnation) {
+      unrestarted.insert(*replica);
+    }
+  }
+  const size_t recovery_quorum = std::min(voter_count(), majority() + kForgetfulVoters);
+  // A wiped voter is known to have forgotten. Without this limit, new peers at reused addresses would let a
+  // long-absent peer decide an old epoch again.
+  const size_t wiped_allowed = std::min(kForgetfulVoters, majority() - 1);
+  return unrestarted.size() >= majority() ||
+         (of_any_kind.size() >= recovery_quorum && on_own_disk.size() + wiped_allowed >= recovery_quorum);
+}
+
+bool Config::is_recovered_by(std::span<const DiskRead> read) const {
+  return std::ranges::all_of(history, [&](const DiskSet& set) {
+    std::set<size_t> disks;
+    bool any_unwiped = false;
+    for (const auto& [peer, intact] : read) {
+      if (intact && std::ranges::count(set, peer.incarnation, &PeerInfo::incarnation) > 0) {
+        return true;
+      }
+      if (const std::optional<size_t> disk = answers_for(peer, set, std::identity())) {
+        disks.insert(*disk);
+        any_unwiped |= set[*disk].id == peer.id;
+      }
+    }
+    return any_unwiped && disks.size() >= std::min(kMinCopies, set.size());
+  });
+}
+
+void Config::record_holders() {
+  DiskSet holders = peers(Role::serving);
+  if (holders.size() >= kMinCopies) {
+    history = {holders};
+    history_since = epoch;
+    return;
+  }
+  std::ranges::copy(peers(Role::filling), std::back_inserter(holders));
+  const bool writable = holders.size() >= kMinCopies && first_holder() != nullptr;
+  // What is saved at all of a larger set is also saved at all of a smaller one inside it.
+  if (writable && std::ranges::none_of(history, [&](const DiskSet& set) { return includes(holders, set); })) {
+    history.push_back(holders);
+  }
+}
+
+wire::Config to_wire(const Config& config) {
+  wire::Config out;
+  *out.mutable_range() = to_wire(config.range);
+  out.set_epoch(config.epoch);
+  for (const Member& member : config.members) {
+    wire::Member& added = *out.add_members();
+    *added.mutable_peer() = to_wire(member.peer);
+    added.set_role(static_cast<uint32_t>(member.role));
+    added.set_admitted(member.admitted);
+    added.set_votes(member.votes);
+    added.set_retiring(member.retiring);
+  }
+  for (const DiskSet& set : config.history) {
+    wire::DiskSet& added = *out.add_history();
+    for (const PeerInfo& peer : set) {
+      *added.add_peers() = to_wire(peer);
+    }
+  }
+  out.set_history_since(config.history_since);
+  out.set_extra_holders(config.extra_holders);
+  return out;
+}
+
+Config from_wire(const wire::Config& config) {
+  Config out{.range = from_wire(config.range()),
+             .epoch = config.epoch(),
+             .history_since = config.history_since(),
+             .extra_holders = config.extra_holders()};
+  for (const wire::Member& member : config.members()) {
+    out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
+                           member.votes(), member.retiring()});
+  }
+  for (const wire::DiskSet& set : config.history()) {
+    DiskSet& added = out.history.emplace_back();
+    for (const wire::Peer& peer : set.peers()) {
+      added.push_back(from_wire(peer));
+    }
+  }
+  return out;
+}
+
+wire::RangeEpoch range_epoch(const Config& config) {
+  wire::RangeEpoch out;
+  *out.mutable_range() = to_wire(config.range);
+  out.set_epoch(config.epoch);
+  return out;
+}
+
+}  // namespace mosaic::dht

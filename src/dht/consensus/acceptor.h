@@ -1,0 +1,24 @@
+#pragma once
+
+#include "dht/consensus/replicas.h"
+
+namespace mosaic::dht {
+
+// The voter's half of the one round of Paxos by which the voters of an epoch decide the next. It votes whether or not
+// it has restarted: the proposer decides what that vote is worth. A recruit's vote counts towards no quorum: it
+// is the recruit's consent to be named, which binds it until it learns of a later epoch.
+class Acceptor {
+ public:
+  Acceptor(Context& context, Replicas& replicas);
+
+ private:
+  Task<wire::Vote> vote(wire::Proposal proposal);
+  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out.
+  static Time withhold_leases(Replica& replica, const wire::Successors& value);
+
+  Context& context_;
+  Replicas& replicas_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

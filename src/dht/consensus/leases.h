@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/consensus/replicas.h"
+#include "dht/flow/queue_gauge.h"
+
+namespace mosaic::dht {
+
+inline constexpr Duration kHeartbeatInterval = 1s;
+
+// Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
+// silent, and brings whichever of them is behind up to date.
+class Leases {
+ public:
+  // Replies carry the replier's load, since neighbours are a free sample of the network.
+  struct LoadExchange {
+    std::function<wire::Load()> own;
+    std::function<void(Address, const wire::Load&)> heard;
+  };
+
+  Leases(Context& context, Replicas& replicas, LoadExchange loads);
+
+  // Call it every kHeartbeatInterval.
+  void beat();
+  // Asks every voter, soon, for the leases that are missing or about to end.
+  void hurry();
+
+  // When the member was last known to be there. Time that this peer spent stalled does not count as silence.
+  Time last_heard(const Replica& replica, size_t member) const;
+  // How long heartbeats to the member have gone unanswered. Only the first holder sends them to every witness.
+  Duration unanswered_for(const Member& member) const;
+
+ private:
+  struct Claim {
+    Range range;
+    Epoch epoch;
+  };
+  struct Message {
+    transport::Contact to;
+    std::vector<Claim> claims;
+  };
+  using Round = std::map<Address, Message>;
+  struct Neighbour {
+    Time heard{};
+    Time last_used{};
+    std::optional<Time> unanswered_since;
+    Time awaited_until{};
+    QueueGauge gauge;
+  };
+
+  void add_routine_claims(Round& round, Replica& replica);
+  void claim(Round& round, const Replica& replica, transport::Contact to);
+  void renew_short_leases();
+  bool is_short(const Replica& replica) const;
+  void send(Round round);
+  Task<> exchange(Message message);
+  void measure(Neighbour& neighbour, Address address, Duration round_trip);
+  // Nothing if no neighbour has answered lately.
+  std::optional<Duration> middling_excess() const;
+  wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
+  bool promise(Replica& replica, Incarnation holder);
+  void count_grant(Replica& replica, Incarnation voter, Time asked_at);
+
+  Context& context_;
+  Replicas& replicas_;
+  LoadExchange loads_;
+  std::map<Incarnation, Neighbour> neighbours_;
+  Time last_beat_;
+  Time awake_since_;
+  Time last_hurried_{};
+  Duration retry_after_;
+  Timer retry_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,131 @@
+#include "dht/consensus/proposer.h"
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+#include "dht/gather.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Long enough for a sync on a busy disk, and longer where syncs have lately been slow.
+constexpr Duration kVoteTimeout = 3s;
+constexpr Duration kUnwillingFor = 10s;
+
+bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes) {
+  std::vector<PeerInfo> voters;
+  for (const wire::Vote& vote : votes) {
+    if (vote.granted()) {
+      voters.push_back(from_wire(vote.voter()));
+    }
+  }
+  return config.is_quorum(voters);
+}
+
+std::vector<PeerInfo> members_of(const Config& config) {
+  std::vector<PeerInfo> peers;
+  std::ranges::transform(config.members, std::back_inserter(peers), &Member::peer);
+  return peers;
+}
+
+// The peers that `value` names, and that answer for no member yet.
+std::vector<PeerInfo> recruits_of(const Config& current, const wire::Successors& value) {
+  std::vector<PeerInfo> recruits;
+  for (const wire::Config& successor : value.configs()) {
+    std::ranges::copy_if(members_of(from_wire(successor)), std::back_inserter(recruits),
+                         [&](const PeerInfo& peer) { return !current.seat_of(peer); });
+  }
+  return recruits;
+}
+
+bool has_voted(const PeerInfo& peer, const std::vector<wire::Vote>& votes) {
+  return std::ranges::any_of(votes, [&](const wire::Vote& vote) { return from_wire(vote.voter()).id == peer.id; });
+}
+
+}  // namespace
+
+bool Proposer::is_unwilling(PeerId peer) const {
+  const auto found = unwilling_until_.find(peer);
+  return found != unwilling_until_.end() && context_.now() < found->second;
+}
+
+bool Proposer::all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& granted) {
+  const Time now = context_.now();
+  std::erase_if(unwilling_until_, [&](const auto& entry) { return entry.second <= now; });
+  bool all = true;
+  for (const PeerInfo& recruit : recruits) {
+    if (!has_voted(recruit, granted)) {
+      unwilling_until_[recruit.id] = now + kUnwillingFor;
+      all = false;
+    }
+  }
+  return all;
+}
+
+Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current, wire::Proposal proposal,
+                                                                 std::vector<PeerInfo> recruits, Duration timeout) {
+  std::vector<PeerInfo> asked = members_of(current);
+  for (const PeerInfo& recruit : recruits) {
+    asked.push_back(recruit);
+    proposal.add_recruits(static_cast<uint64_t>(recruit.id));
+  }
+  const auto is_over = [&](const std::vector<wire::Vote>& so_far) {
+    return so_far.back().has_promised() || so_far.back().has_newer() ||
+           (has_quorum(current, so_far) &&
+            std::ranges::all_of(recruits, [&](const PeerInfo& recruit) { return has_voted(recruit, so_far); }));
+  };
+  std::vector<wire::Vote> votes =
+      co_await gather<wire::Vote>(context_, replicas_.contacts(asked), method::kPropose, proposal.SerializeAsString(),
+                                  context_.congestion.with_sync(timeout), is_over);
+  for (const wire::Vote& vote : votes) {
+    replicas_.adopt(vote.newer());
+    highest_round_ = std::max(highest_round_, vote.promised().round());
+  }
+  // Then the recruits were not waited for, and their silence is not held against them.
+  const bool outbid = !recruits.empty() && std::ranges::any_of(votes, &wire::Vote::has_promised);
+  if (replicas_.at(current) == nullptr || !has_quorum(current, votes) || outbid) {
+    co_return std::nullopt;
+  }
+  std::erase_if(votes, [](const wire::Vote& vote) { return !vote.granted(); });
+  co_return votes;
+}
+
+Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> value) {
+  const Replica* replica = replicas_.at(current);
+  if (replica == nullptr) {
+    co_return false;
+  }
+  highest_round_ = std::max(highest_round_, replica->promised.round) + 1;
+  wire::Proposal proposal;
+  *proposal.mutable_current() = to_wire(current);
+  *proposal.mutable_ballot() = to_wire(Ballot{highest_round_, context_.self.incarnation});
+
+  const std::vector<PeerInfo> recruits = recruits_of(current, value.value_or(wire::Successors()));
+  const auto promises = co_await run_phase(current, proposal, recruits, kVoteTimeout);
+  if (!promises) {
+    co_return false;
+  }
+  const wire::Vote& latest = *std::ranges::max_element(
+      *promises, {}, [](const wire::Vote& vote) { return from_wire(vote.accepted_ballot()); });
+  const bool is_own = !latest.has_accepted();
+  if (is_own && !(value && all_consented(recruits, *promises))) {
+    co_return false;
+  }
+  *proposal.mutable_value() = is_own ? *value : latest.accepted();
+  if (!co_await run_phase(current, proposal, {}, kLease + kVoteTimeout)) {
+    co_return false;
+  }
+
+  ++epochs_decided_;
+  wire::Configs decided;
+  *decided.mutable_configs() = proposal.value().configs();
+  std::vector<PeerInfo> former = members_of(current);
+  std::ranges::copy(recruits, std::back_inserter(former));
+  for (const DiskSet& set : current.history) {
+    std::ranges::copy(set, std::back_inserter(former));
+  }
+  replicas_.announce(decided, std::move(former));
+  co_return is_own;
+}
+
+}  // namespace mosaic::dht

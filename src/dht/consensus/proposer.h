@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "dht/consensus/replicas.h"
+
+namespace mosaic::dht {
+
+// The proposer's half of Paxos.
+class Proposer {
+ public:
+  Proposer(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
+
+  // Tries once to decide the epoch after `current`, and announces the decision. That is `value` unless a voter has
+  // accepted something else. Without a value it only finishes another's proposal. Returns whether `value` was decided.
+  // `value` goes to the vote only with the consent of every peer that it adds.
+  Task<bool> propose(Config current, std::optional<wire::Successors> value);
+
+  // Whether the peer was lately asked for its consent in vain, so that naming it again would hold a range up.
+  bool is_unwilling(PeerId peer) const;
+  uint64_t epochs_decided() const { return epochs_decided_; }
+
+ private:
+  // The granted votes, if they are a quorum. It also asks the recruits, and waits for their answers.
+  Task<std::optional<std::vector<wire::Vote>>> run_phase(Config current, wire::Proposal proposal,
+                                                         std::vector<PeerInfo> recruits, Duration timeout);
+  // Remembers those that have not.
+  bool all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& granted);
+
+  Context& context_;
+  Replicas& replicas_;
+  // Only grows, so that this run never uses one ballot for two values.
+  uint64_t highest_round_ = 0;
+  uint64_t epochs_decided_ = 0;
+  std::map<PeerId, Time> unwilling_until_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "dht/consensus/replica.h"
+#include "dht/context.h"
+#include "dht/replica_view.h"
+
+namespace mosaic::dht {
+
+// This peer's seats, which never overlap, and the spreading of decided configurations. A seat is kept for good, so
+// that a former voter can answer an old epoch with a newer one. Do not keep a pointer to a seat across a wait.
+class Replicas : public ReplicaView {
+ public:
+  // Loads the seats that earlier runs left. `on_change` runs after each adoption, with the range's earlier
+  // configuration if one was known. It must not adopt anything.
+  Replicas(Context& context, std::function<void(Replica&, const std::optional<Config>& earlier)> on_change);
+
+  std::map<Key, Replica>& all() { return replicas_; }
+  const std::map<Key, Replica>& all() const { return replicas_; }
+  Replica* containing(Key key);
+  const Replica* containing(Key key) const;
+  // Null unless exactly this range and epoch is the newest known.
+  Replica* at(Range range, Epoch epoch);
+  Replica* at(const Config& config) { return at(config.range, config.epoch); }
+
+  // Takes in a decided configuration, unless something as new is known. Deletes data that is no longer needed.
+  void adopt(const Config& config);
+  void adopt(const wire::Configs& configs);
+  // Adopts the configurations, and tells their members and `others`.
+  void announce(const wire::Configs& configs, std::vector<PeerInfo> others);
+  // Tells a peer that is behind.
+  void teach(transport::Contact contact, const Replica& replica);
+  // For a message that names an epoch other than the newest known: adds to `newer` what its sender lacks.
+  wire::Verdict answer_mismatch(Range range, Epoch epoch, wire::Configs& newer) const;
+  // Durable after the store's next sync.
+  void save(const Replica& replica);
+
+  // Call it about once a second.
+  void tick();
+
+  // Where the peers may be found: at their named addresses, and at any newer ones that gossip has brought.
+  std::vector<transport::Contact> contacts(const std::vector<PeerInfo>& peers) const;
+  std::vector<transport::Contact> contacts(const Config& config) const;
+
+  bool can_answer(Key key) const override;
+  void count_read(Key key) override;
+
+ private:
+  std::vector<const Replica*> overlapping(Range range) const;
+  // Makes room for `range`, leaving the rest of a wider seat behind as outdated parts.
+  std::optional<Replica> carve(Range range);
+  Replica& install(Config config, const std::optional<Replica>& earlier);
+  void load_notes();
+  void publish_route(const Replica& replica);
+  void drop_unneeded_data(const Replica& replica);
+  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
+  // REQUIRES: this peer has acknowledged nothing since its admission.
+  void drop_stale_copy(const Replica& replica);
+  // Replies only if the configurations are on disk.
+  Task<> learn(transport::Request request);
+  Task<> tell(transport::Contact contact, std::string configs);
+
+  Context& context_;
+  std::function<void(Replica&, const std::optional<Config>&)> on_change_;
+  std::map<Key, Replica> replicas_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

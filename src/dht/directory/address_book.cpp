@@ -1,0 +1,193 @@
+#include "dht/directory/address_book.h"
+
+#include <algorithm>
+#include <ranges>
+#include <string>
+#include <utility>
+
+#include "dht/config.h"
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr const char* kFileName = "addresses";
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMaxRemembered = 64;
+constexpr size_t kStrangersReferred = 8;
+constexpr size_t kMatesReferred = 64;
+constexpr uint64_t kKnocksAtHome = 2;
+constexpr size_t kChildren = 4;
+// Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
+constexpr Duration kLongestSaveGap = 10min;
+
+// A damaged file counts as none.
+std::vector<Address> load(Disk& disk) {
+  std::vector<Address> addresses;
+  if (const auto file = disk.map(kFileName)) {
+    ByteReader reader(file->bytes());
+    const auto checksum = reader.read<uint64_t>();
+    if (checksum == hash64(reader.rest()) && reader.read<uint32_t>() == kFormatVersion) {
+      while (!reader.done()) {
+        addresses.push_back(Address::unpack(reader.read<uint64_t>()));
+      }
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts)
+    : runtime_(runtime),
+      peers_(peers),
+      contacts_(std::move(contacts)),
+      remembered_(load(runtime.disk)),
+      last_saved_(runtime.clock.now()),
+      save_timer_(runtime.clock) {
+  std::erase(contacts_, peers.self().address);
+  std::ranges::sort(contacts_);
+  std::erase(remembered_, peers.self().address);
+}
+
+void AddressBook::save_soon() {
+  if (!save_timer_.pending()) {
+    save_timer_.set(last_saved_ + save_gap_, [this] { save(); });
+  }
+}
+
+void AddressBook::save() {
+  last_saved_ = runtime_.clock.now();
+  save_gap_ = std::min(2 * save_gap_, kLongestSaveGap);
+  peers_.forget_long_gone();
+
+  std::vector<Address> addresses;
+  const auto remember = [&](Address address) {
+    if (addresses.size() < kMaxRemembered && address != peers_.self().address &&
+        std::ranges::find(addresses, address) == addresses.end()) {
+      addresses.push_back(address);
+    }
+  };
+  // Half of the room is left for older addresses, in case this peer is on the small side of a partition.
+  for (const PeerInfo& peer : peers_.sample(kMaxRemembered / 2)) {
+    remember(peer.address);
+  }
+  std::ranges::for_each(remembered_, remember);
+  std::ranges::sort(remembered_);
+  const bool changed = !std::ranges::all_of(
+      addresses, [this](Address address) { return std::ranges::binary_search(remembered_, address); });
+  remembered_ = std::move(addresses);
+  if (!changed) {
+    return;
+  }
+
+  std::string body;
+  append(body, kFormatVersion);
+  for (const Address address : remembered_) {
+    append(body, address.packed());
+  }
+  // If the write fails, the older file still serves.
+  (void)runtime_.disk.replace(kFileName, std::string(bytes_of(hash64(body))) + body);
+}
+
+std::optional<transport::Contact> AddressBook::random_partner() {
+  for (const PeerInfo& peer : peers_.sample(2)) {
+    if (peer.id != peers_.self().id) {
+      return peer.contact();
+    }
+  }
+  return std::nullopt;
+}
+
+// Remembered addresses go first, so that a network that restarts does not descend on the invite's contacts.
+std::optional<transport::Contact> AddressBook::seed() {
+  const bool contact_turn = ++seeds_given_ % 3 == 0 && !contacts_.empty();
+  // So does a contact that may be the gateway of this machine.
+  const auto above = std::ranges::lower_bound(contacts_, peers_.self().address);
+  if (seeds_given_ <= kKnocksAtHome && remembered_.empty() && above != contacts_.begin() &&
+      std::prev(above)->host == peers_.self().address.host) {
+    return transport::Contact{*std::prev(above)};
+  }
+  const std::vector<Address>& pool = contact_turn || remembered_.empty() ? contacts_ : remembered_;
+  if (pool.empty()) {
+    return std::nullopt;
+  }
+  return transport::Contact{pool[runtime_.random.below(pool.size())]};
+}
+
+std::optional<transport::Contact> AddressBook::long_shot() {
+  const auto any_of = [this](const std::vector<Address>& pool) { return pool[runtime_.random.below(pool.size())]; };
+  std::vector<Address> pool = contacts_;
+  if (!remembered_.empty()) {
+    pool.push_back(any_of(remembered_));
+  }
+  const std::optional<PeerInfo> missing = peers_.sample_missing();
+  if (missing && missing->address != peers_.self().address) {
+    pool.push_back(missing->address);
+  }
+  peers_.rows().ascend({}, [&](const PeerRow& row) {
+    if (row.alive()) {
+      std::erase(pool, row.info.address);
+    }
+    return !pool.empty();
+  });
+  if (pool.empty()) {
+    return std::nullopt;
+  }
+  // Most turns go to a missing peer, since that is how a partition shows.
+  const bool its_turn = missing && pool.back() == missing->address && runtime_.random.below(4) != 0;
+  return its_turn ? missing->contact() : transport::Contact{any_of(pool)};
+}
+
+void AddressBook::unreachable(transport::Contact contact) {
+  if (const auto peer = peers_.at_address(contact.address); peer && peer->incarnation == contact.incarnation) {
+    peers_.report_gone(*peer);
+  }
+}
+
+void AddressBook::introduce(const Topic::Visitor& visit) {
+  if (const PeerRow* self = peers_.find(peers_.self().id)) {
+    visit(self->fact());
+  }
+}
+
+void AddressBook::refer(uint32_t machine, const Topic::Visitor& visit) {
+  if (machine == peers_.self().machine) {
+    for (const auto& [address, id] : peers_.mates() | std::views::take(kMatesReferred)) {
+      visit(peers_.find(id)->fact());
+    }
+  } else if (const PeerRow* gateway = peers_.first_on(machine)) {
+    visit(gateway->fact());
+  }
+  for (const PeerInfo& peer : peers_.sample(kStrangersReferred)) {
+    visit((peers_.count() >= kLeastPeersForTeams ? peers_.first_on(peer.machine) : peers_.find(peer.id))->fact());
+  }
+}
+
+bool AddressBook::is_gateway() const {
+  return peers_.mates().empty() || peers_.mates().begin()->first >= peers_.self().address;
+}
+
+std::optional<transport::Contact> AddressBook::parent(bool any) {
+  const PeerTable::Mates& mates = peers_.mates();
+  const auto rank = static_cast<size_t>(std::distance(mates.begin(), mates.lower_bound({peers_.self().address, {}})));
+  if (rank == 0) {
+    return std::nullopt;
+  }
+  // Leaving out the nearer half keeps the tree shallow.
+  const size_t chosen =
+      any ? runtime_.random.below(std::min(rank, std::max(2 * kChildren, rank / 2))) : (rank - 1) / kChildren;
+  return peers_.find(std::next(mates.begin(), static_cast<ptrdiff_t>(chosen))->second)->info.contact();
+}
+
+std::optional<transport::Contact> AddressBook::random_gateway() {
+  for (const PeerInfo& peer : peers_.sample(kStrangersReferred)) {
+    if (peer.machine != machine()) {
+      return peers_.first_on(peer.machine)->info.contact();
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace mosaic::dht

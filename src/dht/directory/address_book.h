@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "dht/directory/peer_table.h"
+#include "dht/gossip/partners.h"
+#include "runtime/runtime.h"
+
+namespace mosaic::dht {
+
+// Chooses gossip partners, and keeps some addresses on disk so that the next run needs no invite.
+class AddressBook : public Partners {
+ public:
+  AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts);
+
+  // Call it when the peers have changed.
+  void save_soon();
+
+  size_t network_size() const override { return peers_.count(); }
+  std::optional<transport::Contact> random_partner() override;
+  std::optional<transport::Contact> seed() override;
+  std::optional<transport::Contact> long_shot() override;
+  void unreachable(transport::Contact contact) override;
+  void introduce(const Topic::Visitor& visit) override;
+  void refer(uint32_t machine, const Topic::Visitor& visit) override;
+
+  uint32_t machine() const override { return peers_.self().machine; }
+  size_t machine_count() const override { return peers_.machine_count(); }
+  size_t mate_count() const override { return peers_.mates().size(); }
+  bool is_gateway() const override;
+  std::optional<transport::Contact> parent(bool any) override;
+  std::optional<transport::Contact> random_gateway() override;
+
+ private:
+  void save();
+
+  Runtime& runtime_;
+  PeerTable& peers_;
+  std::vector<Address> contacts_;
+  std::vector<Address> remembered_;
+  uint64_t seeds_given_ = 0;
+  Time last_saved_;
+  Duration save_gap_ = 500ms;
+  Timer save_timer_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,284 @@
+#include "dht/directory/peer_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+#include <utility>
+
+#include "runtime/bytes.h"
+
+namespace mosaic::dht {
+namespace {
+
+// A few gone peers cost little to keep, and their addresses are what heals a long partition.
+constexpr size_t kFewGone = 256;
+constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
+constexpr std::chrono::seconds kKeepManyGone = 1h;
+constexpr RingOrder kRingEnd{std::numeric_limits<uint64_t>::max(), 1};
+
+std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
+  ByteReader reader(fact);
+  PeerRow row;
+  row.info.id = reader.read<PeerId>();
+  row.info.incarnation = reader.read<Incarnation>();
+  row.info.address.host = reader.read<uint32_t>();
+  row.info.address.port = reader.read<uint16_t>();
+  row.info.machine = reader.read<uint32_t>();
+  row.info.region = reader.read<uint32_t>();
+  row.stamp = reader.read<uint32_t>();
+  row.gone_at = reader.read<uint8_t>() != 0 ? age_seconds + 1 : 0;
+  return reader.ok() && reader.done() ? std::optional(row) : std::nullopt;
+}
+
+auto rank(const PeerRow& row) {
+  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone());
+}
+
+Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
+
+}  // namespace
+
+std::string PeerRow::fact() const {
+  std::string out;
+  out.reserve(sizeof(PeerRow));
+  append(out, info.id);
+  append(out, info.incarnation);
+  append(out, info.address.host);
+  append(out, info.address.port);
+  append(out, info.machine);
+  append(out, info.region);
+  append(out, stamp);
+  append(out, static_cast<uint8_t>(gone()));
+  return out;
+}
+
+PeerTable::PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only,
+                     std::function<void()> on_change)
+    : runtime_(runtime), gossip_(gossip), self_(self), client_only_(client_only), started_(runtime.clock.now()) {
+  gossip.add_topic(TopicId::peers, *this);
+  if (!client_only) {
+    store({.info = self, .stamp = 1});
+  }
+  on_change_ = std::move(on_change);
+}
+
+uint32_t PeerTable::age_seconds() const { return static_cast<uint32_t>((runtime_.clock.now() - started_) / 1s); }
+
+void PeerTable::merge(std::string_view fact) {
+  if (const std::optional<PeerRow> claim = parse(fact, age_seconds())) {
+    consider(*claim);
+  }
+}
+
+void PeerTable::consider(PeerRow claim) {
+  const PeerRow* known = find(claim.info.id);
+  // Refusing tombstones of strangers is what lets each peer forget them in its own time.
+  if (known != nullptr ? rank(claim) <= rank(*known) : claim.gone()) {
+    return;
+  }
+  if (claim.info.id == self_.id) {
+    answer_claim_about_self(claim);
+    return;
+  }
+  if (claim.info.address == self_.address && !client_only_) {
+    claim.gone_at = age_seconds() + 1;
+  }
+  store(claim);
+}
+
+void PeerTable::answer_claim_about_self(PeerRow claim) {
+  if (client_only_) {
+    claim.gone_at = age_seconds() + 1;
+    store(claim);
+  } else {
+    store({self_, claim.stamp + 1, find(self_.id)->gone_at});
+  }
+}
+
+void PeerTable::store(const PeerRow& row) {
+  if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
+    gossip_.removed(TopicId::peers, place_of(*old), old->fact());
+    count_out(old->info);
+  }
+  if (row.gone()) {
+    gossip_.announce(TopicId::peers, place_of(row), row.fact());
+  } else if (row.alive()) {
+    gossip_.added(TopicId::peers, place_of(row), row.fact());
+    count_in(row.info);
+  }
+  rows_.put(row);
+  if (on_change_) {
+    on_change_();
+  }
+}
+
+void PeerTable::count_in(const PeerInfo& peer) {
+  ++alive_;
+  const Mates::value_type rank{peer.address, peer.id};
+  Machine& machine = machines_[peer.machine];
+  if (machine.alive++ == 0 || (machine.first && rank < *machine.first)) {
+    machine.first = rank;
+  }
+  if (peer.machine == self_.machine) {
+    mates_.insert(rank);
+  }
+}
+
+void PeerTable::count_out(const PeerInfo& peer) {
+  --alive_;
+  const Mates::value_type rank{peer.address, peer.id};
+  Machine& machine = machines_.at(peer.machine);
+  if (--machine.alive == 0) {
+    machines_.erase(peer.machine);
+  } else if (machine.first == rank) {
+    machine.first.reset();
+  }
+  mates_.erase(rank);
+}
+
+const PeerRow* PeerTable::first_on(uint32_t machine) {
+  const auto known = machines_.find(machine);
+  if (known == machines_.end()) {
+    return nullptr;
+  }
+  std::optional<Mates::value_type>& first = known->second.first;
+  if (!first) {
+    rows_.ascend({}, [&](const PeerRow& row) {
+      const Mates::value_type rank{row.info.address, row.info.id};
+      if (row.info.machine == machine && row.alive() && (!first || rank < *first)) {
+        first = rank;
+      }
+      return true;
+    });
+  }
+  return first ? find(first->second) : nullptr;
+}
+
+void PeerTable::recall(Key place, const Visitor& visit) const {
+  if (const PeerRow* row = find(PeerId{static_cast<uint64_t>(place)})) {
+    // A tombstone counts only with those who have heard of the peer.
+    if (row->gone()) {
+      visit(PeerRow{row->info, row->stamp}.fact());
+    }
+    visit(row->fact());
+  }
+}
+
+void PeerTable::scan(Range places, const Visitor& visit) const {
+  rows_.ascend({static_cast<uint64_t>(places.first), 0}, [&](const PeerRow& row) {
+    const bool inside = places.contains(place_of(row));
+    if (inside && (row.alive() || row.gone())) {
+      visit(row.fact());
+    }
+    return inside;
+  });
+}
+
+void PeerTable::mention(const PeerInfo& peer) {
+  if (find(peer.id) == nullptr) {
+    consider({.info = peer});
+  }
+}
+
+void PeerTable::report_gone(const PeerInfo& peer) {
+  if (const PeerRow* row = find(peer.id); row != nullptr && !row->gone() && row->info.incarnation == peer.incarnation) {
+    store({row->info, row->stamp, age_seconds() + 1});
+  }
+}
+
+void PeerTable::report_staying() {
+  if (const PeerRow* row = find(self_.id); !client_only_ && row->gone()) {
+    store({.info = self_, .stamp = row->stamp + 1});
+  }
+}
+
+void PeerTable::forget_long_gone() {
+  const std::chrono::seconds keep = rows_.size() - alive_ > kFewGone ? kKeepManyGone : kKeepFewGone;
+  const int64_t cutoff = age_seconds() - keep.count();
+  std::vector<RingOrder> expired;
+  rows_.ascend({}, [&](const PeerRow& row) {
+    if (row.gone() && row.gone_at < cutoff && row.info.id != self_.id) {
+      expired.push_back(row.order());
+    }
+    return true;
+  });
+  for (const RingOrder order : expired) {
+    rows_.erase(order);
+  }
+}
+
+std::vector<PeerInfo> PeerTable::near(Key key, size_t count) const {
+  count = std::min(count, alive_);
+  const auto place = static_cast<uint64_t>(key);
+  std::vector<PeerInfo> peers;
+  size_t wanted = 0;
+  const auto take = [&](const PeerRow& row) {
+    if (row.alive() && peers.size() < wanted) {
+      peers.push_back(row.info);
+    }
+    return peers.size() < wanted;
+  };
+  wanted = count;
+  if (rows_.ascend({place, 0}, take)) {
+    rows_.ascend({}, take);
+  }
+  // The two walks must not meet.
+  wanted = std::min(2 * count, alive_);
+  if (rows_.descend({place, 0}, take)) {
+    rows_.descend(kRingEnd, take);
+  }
+  std::ranges::sort(peers, {}, [place](const PeerInfo& peer) {
+    const auto id = static_cast<uint64_t>(peer.id);
+    return std::pair(std::min(id - place, place - id), id);
+  });
+  peers.resize(count);
+  return peers;
+}
+
+std::vector<PeerInfo> PeerTable::sample(size_t count) const {
+  std::vector<PeerInfo> peers;
+  if (2 * std::min(count, alive_) >= alive_) {
+    peers = near(Key{}, alive_);
+    std::shuffle(peers.begin(), peers.end(), runtime_.random);
+    peers.resize(std::min(count, alive_));
+    return peers;
+  }
+  while (peers.size() < count) {
+    const PeerRow& row = rows_.at(runtime_.random.below(rows_.size()));
+    if (row.alive() && std::ranges::find(peers, row.info) == peers.end()) {
+      peers.push_back(row.info);
+    }
+  }
+  return peers;
+}
+
+std::optional<PeerInfo> PeerTable::at_address(Address address) const {
+  std::optional<PeerInfo> found;
+  rows_.ascend({}, [&](const PeerRow& row) {
+    if (row.info.address == address && row.alive()) {
+      found = row.info;
+    }
+    return !found;
+  });
+  return found;
+}
+
+std::optional<PeerInfo> PeerTable::sample_missing() const {
+  std::vector<const PeerRow*> missing;
+  if (rows_.size() > alive_) {
+    rows_.ascend({}, [&](const PeerRow& row) {
+      if (!row.alive() && row.info.id != self_.id) {
+        missing.push_back(&row);
+      }
+      return true;
+    });
+  }
+  if (missing.empty()) {
+    return std::nullopt;
+  }
+  const PeerRow* one = missing[runtime_.random.below(missing.size())];
+  const PeerRow* other = missing[runtime_.random.below(missing.size())];
+  return (one->gone_at > other->gone_at ? one : other)->info;
+}
+
+}  // namespace mosaic::dht

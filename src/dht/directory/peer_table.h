@@ -1,0 +1,96 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/directory/ring_table.h"
+#include "dht/gossip/gossip.h"
+#include "dht/peer_info.h"
+#include "runtime/runtime.h"
+
+namespace mosaic::dht {
+
+struct PeerRow {
+  PeerInfo info;
+  // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
+  // rests on neither a disk nor a calendar. Zero marks hearsay.
+  uint32_t stamp = 0;
+  // Zero unless the peer is gone. Otherwise one more than the table's age, in seconds, when it heard.
+  uint32_t gone_at = 0;
+
+  bool gone() const { return gone_at != 0; }
+  // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
+  bool alive() const { return stamp != 0 && !gone(); }
+  RingOrder order() const { return {static_cast<uint64_t>(info.id), 0}; }
+  std::string fact() const;
+};
+
+// The peers topic: the newest known run of every peer that is not a client.
+class PeerTable : public Topic {
+ public:
+  using Mates = std::set<std::pair<Address, PeerId>>;
+
+  PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only, std::function<void()> on_change);
+
+  void merge(std::string_view fact) override;
+  void scan(Range places, const Visitor& visit) const override;
+  void recall(Key place, const Visitor& visit) const override;
+
+  // Keeps an unknown peer's address until its own word arrives. Meanwhile it is neither counted nor spread.
+  void mention(const PeerInfo& peer);
+  void report_gone(const PeerInfo& peer);
+  void report_staying();
+  void forget_long_gone();
+
+  const PeerInfo& self() const { return self_; }
+  const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
+  const RingTable<PeerRow>& rows() const { return rows_; }
+
+  // These leave out peers that are not alive.
+  size_t count() const { return alive_; }
+  std::vector<PeerInfo> near(Key key, size_t count) const;
+  std::vector<PeerInfo> sample(size_t count) const;
+  size_t machine_count() const { return machines_.size(); }
+  // The peers of this machine.
+  const Mates& mates() const { return mates_; }
+  // The peer of that machine with the lowest address, or null.
+  const PeerRow* first_on(uint32_t machine);
+  // Takes a pass over the table.
+  std::optional<PeerInfo> at_address(Address address) const;
+
+  // A random peer that is not alive, more likely one that went lately. Takes a pass over the table.
+  std::optional<PeerInfo> sample_missing() const;
+
+ private:
+  struct Machine {
+    uint32_t alive = 0;
+    // Nothing if it has gone, until somebody asks for the next.
+    std::optional<Mates::value_type> first;
+  };
+
+  void count_in(const PeerInfo& peer);
+  void count_out(const PeerInfo& peer);
+  uint32_t age_seconds() const;
+  void consider(PeerRow claim);
+  void answer_claim_about_self(PeerRow claim);
+  void store(const PeerRow& row);
+
+  Runtime& runtime_;
+  Gossip& gossip_;
+  const PeerInfo self_;
+  const bool client_only_;
+  const Time started_;
+  std::function<void()> on_change_;
+  RingTable<PeerRow> rows_;
+  size_t alive_ = 0;
+  boost::unordered_flat_map<uint32_t, Machine> machines_;
+  Mates mates_;
+};
+
+}  // namespace mosaic::dht

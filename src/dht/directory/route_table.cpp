@@ -1,0 +1,160 @@
+#include "dht/directory/route_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "runtime/bytes.h"
+
+namespace mosaic::dht {
+namespace {
+
+RingOrder order_of(Range range) { return {static_cast<uint64_t>(range.first), range.depth}; }
+
+}  // namespace
+
+RouteTable::RouteTable(Gossip& gossip, std::function<void()> on_change)
+    : gossip_(gossip), on_change_(std::move(on_change)) {
+  gossip.add_topic(TopicId::routes, *this);
+}
+
+std::span<const PeerId> RouteTable::holders(const RouteRow& row) const {
+  if (row.holder_count <= row.few_holders.size()) {
+    return {row.few_holders.data(), row.holder_count};
+  }
+  return many_holders_.at(row.range());
+}
+
+std::string RouteTable::fact(const RouteRow& row) const {
+  std::string out;
+  out.reserve(sizeof row);
+  append(out, row.first);
+  append(out, row.depth);
+  append(out, row.epoch);
+  out += bytes_of_all(holders(row));
+  return out;
+}
+
+void RouteTable::merge(std::string_view fact) {
+  ByteReader reader(fact);
+  const Range range{reader.read<Key>(), reader.read<uint8_t>()};
+  const auto epoch = reader.read<Epoch>();
+  std::array<PeerId, kMaxRouteHolders> ids{};
+  size_t count = 0;
+  while (!reader.done() && count < ids.size()) {
+    ids[count++] = reader.read<PeerId>();
+  }
+  if (reader.ok() && reader.done() && range.depth <= Range::kMaxDepth &&
+      range == Range::around(range.first, range.depth)) {
+    learn(range, epoch, {ids.data(), count});
+  }
+}
+
+void RouteTable::scan(Range places, const Visitor& visit) const {
+  rows_.ascend({static_cast<uint64_t>(places.first), 0}, [&](const RouteRow& row) {
+    const bool inside = places.contains(row.first);
+    if (inside) {
+      visit(fact(row));
+    }
+    return inside;
+  });
+}
+
+bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
+  ids = ids.first(std::min(ids.size(), kMaxRouteHolders));
+  if (const RouteRow* outer = deepest_around(range.first, range.depth)) {
+    // Rival routes of one epoch can only follow a forced recovery. Any rule will do, if all peers share it.
+    const bool loses_tie = outer->depth == range.depth && !std::ranges::lexicographical_compare(holders(*outer), ids);
+    if (outer->epoch > epoch || (outer->epoch == epoch && loses_tie)) {
+      return false;
+    }
+  }
+  if (covered(range, range.depth + 1, epoch)) {
+    return false;
+  }
+  erase_older_inside(range, epoch);
+  RouteRow row{range.first, epoch, range.depth, static_cast<uint8_t>(ids.size())};
+  if (ids.size() <= row.few_holders.size()) {
+    std::ranges::copy(ids, row.few_holders.begin());
+  } else {
+    many_holders_[range].assign(ids.begin(), ids.end());
+  }
+  rows_.put(row);
+  shallowest_ = std::min(shallowest_, row.depth);
+  gossip_.added(TopicId::routes, row.first, fact(row));
+  erase_if_covered_around(range);
+  on_change_();
+  return true;
+}
+
+const RouteRow* RouteTable::deepest_around(Key key, uint8_t max_depth) const {
+  while (max_depth >= shallowest_) {
+    const RouteRow* before = nullptr;
+    rows_.descend({static_cast<uint64_t>(key), max_depth + 1}, [&](const RouteRow& row) {
+      before = &row;
+      return false;
+    });
+    if (before == nullptr || before->range().contains(key)) {
+      return before;
+    }
+    // Any earlier row that reaches the key contains this one too.
+    max_depth = std::countl_zero(static_cast<uint64_t>(before->first) ^ static_cast<uint64_t>(key));
+    key = Range::around(key, max_depth).first;
+  }
+  return nullptr;
+}
+
+bool RouteTable::covered(Range range, uint8_t depth, Epoch epoch) const {
+  Key next = range.first;
+  bool whole = false;
+  rows_.ascend({static_cast<uint64_t>(range.first), depth}, [&](const RouteRow& row) {
+    if (row.first > next) {
+      return false;
+    }
+    if (row.first == next && row.epoch >= epoch) {
+      whole = row.range().last() == range.last();
+      next = Key{static_cast<uint64_t>(row.range().last()) + 1};
+    }
+    return !whole;
+  });
+  return whole;
+}
+
+bool RouteTable::covers_ring() const {
+  covers_ring_ = covers_ring_ || covered(Range{}, 0, 0);
+  return covers_ring_;
+}
+
+void RouteTable::erase_older_inside(Range range, Epoch epoch) {
+  std::vector<RouteRow> older;
+  rows_.ascend(order_of(range), [&](const RouteRow& row) {
+    const bool inside = range.contains(row.first);
+    if (inside && (row.epoch < epoch || row.depth == range.depth)) {
+      older.push_back(row);
+    }
+    return inside;
+  });
+  for (const RouteRow& row : older) {
+    erase(row);
+  }
+}
+
+// Rows further out were already hidden wherever the nearest one lies, so only that one can have lost its last key.
+void RouteTable::erase_if_covered_around(Range range) {
+  if (range.depth == 0) {
+    return;
+  }
+  const auto depth = static_cast<uint8_t>(range.depth - 1);
+  const RouteRow* outer = deepest_around(Range::around(range.first, depth).first, depth);
+  if (outer != nullptr && covered(outer->range(), outer->depth + 1, 0)) {
+    erase(*outer);
+  }
+}
+
+void RouteTable::erase(RouteRow row) {
+  gossip_.removed(TopicId::routes, row.first, fact(row));
+  many_holders_.erase(row.range());
+  rows_.erase(row.order());
+}
+
+}  // namespace mosaic::dht

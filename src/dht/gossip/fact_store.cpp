@@ -1,0 +1,64 @@
+#include "dht/gossip/fact_store.h"
+
+#include <algorithm>
+
+#include "runtime/bytes.h"
+#include "runtime/check.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kFillingTime = 3min;
+
+}  // namespace
+
+void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
+  check(fact.size() <= kMaxFactBytes, "a fact fits its limit");
+  append(out, topic);
+  append(out, static_cast<uint16_t>(fact.size()));
+  out.append(fact);
+}
+
+uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64(fact)); }
+
+void FactStore::added(TopicId id, Key place, std::string_view fact) {
+  Shelf& shelf = (*this)[static_cast<size_t>(id)];
+  const uint64_t hash = hash64(fact);
+  shelf.digests.toggle(place, hash);
+  const bool grows = ++shelf.count > shelf.highest_count;
+  shelf.highest_count = std::max(shelf.highest_count, shelf.count);
+  if (shelf.count >= 2 * shelf.count_when_doubled) {
+    shelf.count_when_doubled = shelf.count;
+    shelf.filling_until = clock_.now() + kFillingTime;
+  }
+  shelf.log.add({place, static_cast<uint32_t>(hash), source_of(fact), grows && is_filling(static_cast<size_t>(id))});
+}
+
+void FactStore::removed(TopicId id, Key place, std::string_view fact) {
+  Shelf& shelf = (*this)[static_cast<size_t>(id)];
+  shelf.digests.toggle(place, hash64(fact));
+  --shelf.count;
+}
+
+void FactStore::announce(TopicId id, Key place, std::string_view fact) {
+  (*this)[static_cast<size_t>(id)].log.add({place, short_hash(fact), source_of(fact), false});
+}
+
+size_t FactStore::merge(std::string_view packed, transport::Incarnation source) {
+  size_t merged = 0;
+  merging_source_ = source_tag(source);
+  for (ByteReader reader(packed); !reader.done();) {
+    Topic* owner = topic(reader.read<uint8_t>());
+    merging_ = reader.take(reader.read<uint16_t>());
+    if (owner != nullptr && reader.ok() && merging_.size() <= kMaxFactBytes) {
+      ++merged;
+      owner->merge(merging_);
+    }
+  }
+  merging_ = {};
+  counters_.facts_received += merged;
+  return merged;
+}
+
+}  // namespace mosaic::dht

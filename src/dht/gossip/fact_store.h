@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "dht/gossip/digest_tree.h"
+#include "dht/gossip/gossip.h"
+#include "dht/gossip/news_log.h"
+
+namespace mosaic::dht {
+
+using Topics = std::bitset<kTopicCount>;
+
+void pack_fact(std::string& out, TopicId topic, std::string_view fact);
+
+inline uint32_t source_tag(transport::Incarnation run) {
+  return static_cast<uint32_t>(static_cast<uint64_t>(run) >> 33) | 1;
+}
+uint32_t short_hash(std::string_view fact);
+
+// A topic, and what gossip keeps beside it.
+struct Shelf {
+  // Null until the topic's owner has registered it.
+  Topic* topic = nullptr;
+  DigestTree digests;
+  NewsLog log;
+  size_t count = 0;
+  size_t highest_count = 0;
+  size_t count_when_doubled = 0;
+  Time filling_until = Time::min();
+  // A pull is bringing so much that it cannot be news to the rest of the network.
+  bool in_bulk = false;
+};
+
+class FactStore {
+ public:
+  explicit FactStore(const Clock& clock) : clock_(clock) {}
+
+  // REQUIRES: id < kTopicCount.
+  Shelf& operator[](size_t id) { return shelves_.at(id); }
+  Topic* topic(uint32_t id) const { return id < kTopicCount ? shelves_.at(id).topic : nullptr; }
+  // Whether the table has lately doubled, as when a peer or a network starts. That cannot happen often, so budgets
+  // make an exception for it.
+  bool is_filling(size_t id) const { return clock_.now() < shelves_.at(id).filling_until; }
+
+  // As in Gossip.
+  void added(TopicId id, Key place, std::string_view fact);
+  void removed(TopicId id, Key place, std::string_view fact);
+  void announce(TopicId id, Key place, std::string_view fact);
+
+  // Hands packed facts to their topics, and returns how many there were.
+  size_t merge(std::string_view packed, transport::Incarnation source);
+
+  Gossip::Counters& counters() { return counters_; }
+
+ private:
+  uint32_t source_of(std::string_view fact) const { return fact == merging_ ? merging_source_ : 0; }
+
+  const Clock& clock_;
+  std::array<Shelf, kTopicCount> shelves_;
+  std::string_view merging_;
+  uint32_t merging_source_ = 0;
+  Gossip::Counters counters_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "dht/gossip/fact_store.h"
+#include "dht/routing.pb.h"
+
+namespace mosaic::dht {
+
+// One end of the flow of news along a link: how far each end has followed the other's logs, and what may be sent.
+class Feed {
+ public:
+  // Forgets what was heard from any other run.
+  void meet(transport::Incarnation run);
+  bool has_heard() const { return heard_[0] != 0; }
+  bool has_told() const { return told_[0] != 0; }
+  uint64_t told(size_t topic) const { return told_.at(topic); }
+
+  bool has_news(FactStore& facts) const;
+  // Adds as much news as one message and the other end's allowance have room for. Returns whether it was the message
+  // that had no more.
+  bool tell(FactStore& facts, Time now, wire::News& news);
+  // Says only where both ends stand.
+  void withhold(wire::News& news) const;
+  // Returns the topics in which news was missed.
+  Topics hear(FactStore& facts, const wire::News& news);
+  // Goes on from where the other end says that it stands.
+  void resume(const wire::News& news);
+  void start_again() { told_ = {}; }
+
+ private:
+  struct Room;
+
+  void earn(Time now);
+  void pack(Shelf& shelf, size_t topic, Room& room, std::string& out);
+
+  transport::Incarnation run_{};
+  // Zero is nowhere.
+  std::array<uint64_t, kTopicCount> heard_{};
+  std::array<uint64_t, kTopicCount> told_{};
+  // Topics take turns to go first, so that a flood in one does not stop the others.
+  size_t first_topic_ = 0;
+  // In bytes a second. Zero is no limit.
+  uint32_t allowance_ = 0;
+  double credit_bytes_ = 0;
+  // For the vocabulary alone. It is refilled by credit that goes unused.
+  double word_reserve_bytes_ = 0;
+  Time earned_at_ = Time::min();
+};
+
+}  // namespace mosaic::dht

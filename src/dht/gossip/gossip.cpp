@@ -1,0 +1,325 @@
+// Along each link both ends pass on their news logs, so a fact crosses it at most once each way. An end that finds a
+// gap in what it was told, as on a new link, catches up by difference.
+#include "dht/gossip/gossip.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "dht/gossip/fact_store.h"
+#include "dht/gossip/links.h"
+#include "dht/gossip/reconciler.h"
+#include "dht/routing_methods.h"
+
+namespace mosaic::dht {
+namespace {
+
+using transport::Contact;
+using transport::Incarnation;
+
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kClientPoll = 1s;
+// Lets the facts of one event leave in one message.
+constexpr Duration kGather = 2ms;
+
+// The budgets in a large network, in bytes a second. News comes along one link on a shared machine, but along about
+// four to a peer that is alone. A gateway's links and pulls serve all its mates.
+constexpr uint32_t kSharedAllowance = 12'000;
+constexpr uint32_t kLoneAllowance = 3'000;
+constexpr uint32_t kPullAllowance = 3'000;
+constexpr Duration kExtraRestThatHalvesNews = 2s;
+
+constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
+constexpr Duration kGapBetweenMates = 1s;
+constexpr Duration kGapBetweenGateways = 250ms;
+// After a full message. It lets 10,000 facts or a megabyte pass in a second.
+constexpr Duration kGapInBulk = 50ms;
+// Of the extra rest, this part goes between the messages of a bulk transfer.
+constexpr int kRestsInExtraRest = 16;
+// A secondary link may end at once, or its other end may still be fetching, so a pull waits for this long.
+constexpr Duration kProbation = 2s;
+
+}  // namespace
+
+class Gossip::Engine {
+ public:
+  Engine(Runtime& runtime, transport::Rpc& rpc, bool client_only)
+      : runtime_(runtime),
+        rpc_(rpc),
+        client_only_(client_only),
+        facts_(runtime.clock),
+        reconciler_(runtime.clock, rpc, facts_),
+        timer_(runtime.clock) {}
+
+  FactStore& facts() { return facts_; }
+  bool caught_up() const { return caught_up_; }
+
+  void set_extra_rest(Duration rest) { extra_rest_ = rest; }
+
+  void start(Partners& partners) {
+    partners_ = &partners;
+    links_ = std::make_unique<Links>(runtime_, partners, rpc_.self().address, client_only_);
+    rpc_.serve(kNewsMethod, [this](const transport::Request& request) { on_request(request); });
+    wake_by(now());
+  }
+
+  void spread_soon() {
+    if (links_ && !in_exchange_) {
+      wake_by(now() + kGather);
+    }
+  }
+
+ private:
+  Time now() const { return runtime_.clock.now(); }
+
+  void wake_by(Time when) {
+    if (!timer_.pending() || when < wake_at_) {
+      wake_at_ = when;
+      timer_.set(when, [this] { advance(); });
+    }
+  }
+
+  // Does all that is due, and sleeps until something else is.
+  void advance() {
+    Time next = links_->review();
+    for (auto& [address, link] : links_->all()) {
+      if (const Time due = link.call ? Time::max() : call_due(link); due <= now()) {
+        call(link);
+      } else {
+        next = std::min(next, due);
+      }
+    }
+    forget_told_news();
+    wake_by(std::min(next, pull_if_due()));
+  }
+
+  void forget_told_news() {
+    for (size_t topic = 0; topic < kTopicCount; ++topic) {
+      NewsLog& log = facts_[topic].log;
+      uint64_t needed = log.end();
+      for (const auto& [address, link] : links_->all()) {
+        if (const uint64_t told = link.feed.told(topic); log.reaches(told)) {
+          needed = std::min(needed, told);
+        }
+      }
+      log.forget_before(needed);
+    }
+  }
+
+  Duration news_gap(const Link& link) const {
+    const Duration usual = kNewsGap.at(links_->network_size());
+    if (link.told_in_full) {
+      return links_->is_large() ? kGapInBulk + (extra_rest_ / kRestsInExtraRest) : usual;
+    }
+    return links_->shares_machine() ? std::min(usual, link.is_mate ? kGapBetweenMates : kGapBetweenGateways) : usual;
+  }
+
+  Time call_due(Link& link) {
+    Time due = link.kept_since ? link.last_called + (client_only_ ? kClientPoll : kKeepAlive) : Time::max();
+    if (link.failures > 0 || link.purpose == Link::Purpose::farewell) {
+      due = now();
+    } else if (link.feed.has_news(facts_)) {
+      due = std::min(due, link.last_told + news_gap(link));
+    }
+    return due;
+  }
+
+  static Topic::Visitor peer_packer(wire::News& news) {
+    return [&news](std::string_view fact) { pack_fact(*news.mutable_facts(), TopicId::peers, fact); };
+  }
+
+  // News is withheld while it is not known how much the other end has heard.
+  wire::News tell(Link& link, bool introduce, bool withhold) {
+    wire::News news;
+    if (introduce) {
+      partners_->introduce(peer_packer(news));
+    }
+    if (withhold) {
+      link.feed.withhold(news);
+    } else {
+      link.told_in_full = link.feed.tell(facts_, now(), news);
+      // Little news climbs the tree, so it need not wait because other news has just come down.
+      if (!news.facts().empty() || news.is_behind() || !links_->is_large() || !links_->is_parent(link)) {
+        link.last_told = now();
+      }
+    }
+    if (links_->is_large()) {
+      const uint32_t allowance = links_->shares_machine() ? kSharedAllowance : kLoneAllowance;
+      news.set_allowance(std::max<uint32_t>(1, allowance / (1 + (extra_rest_ / kExtraRestThatHalvesNews))));
+    }
+    links_->describe_self(news);
+    return news;
+  }
+
+  void hear(Link& link, const wire::News& news) {
+    links_->heard(link, news);
+    in_exchange_ = true;
+    link.gaps |= link.feed.hear(facts_, news);
+    in_exchange_ = false;
+  }
+
+  std::string encode(const wire::News& news) {
+    std::string bytes = news.SerializeAsString();
+    facts_.counters().bytes_sent += bytes.size();
+    return bytes;
+  }
+
+  void call(Link& link) {
+    wire::News news = tell(link, !link.feed.has_heard(), link.failures > 0);
+    if (client_only_ || link.purpose == Link::Purpose::probe) {
+      news.set_link(wire::News::VISIT);
+    } else if (link.purpose == Link::Purpose::farewell) {
+      news.set_link(wire::News::CLOSED);
+    } else if (link.kept_since) {
+      news.set_link(wire::News::KEEP);
+    }
+    news.set_heard_run(static_cast<uint64_t>(link.contact.incarnation));
+    link.last_called = now();
+    ++facts_.counters().calls;
+    link.call.emplace(
+        rpc_.start(link.contact, kNewsMethod, encode(news), {kCallTimeout, !link.is_long_shot()},
+                   [this, &link](const std::optional<transport::Reply>& reply) { on_reply(link, reply); }));
+  }
+
+  // Ends the call, and may end the link.
+  void on_reply(Link& link, const std::optional<transport::Reply>& reply) {
+    link.call.reset();
+    if (wire::News news; reply && news.ParseFromString(reply->body)) {
+      link.meet(reply->from);
+      link.feed.resume(news);
+      hear(link, news);
+      // An address of our own can turn up among the seeds under another name.
+      if (news.link() == wire::News::CLOSED || link.purpose == Link::Purpose::probe ||
+          reply->from == rpc_.self().incarnation) {
+        links_->all().erase(Address(link.contact.address));
+      }
+    } else {
+      links_->failed(link);
+    }
+    advance();
+  }
+
+  void on_request(const transport::Request& request) {
+    wire::News news;
+    if (!news.ParseFromString(request.body)) {
+      return;
+    }
+    Link passing;
+    Link* lasting = links_->accept(request.from, news);
+    Link& link = lasting != nullptr ? *lasting : passing;
+    link.meet(request.from.incarnation);
+    const bool is_stranger = Incarnation{news.heard_run()} != rpc_.self().incarnation;
+    const bool crosses_call = link.call && link.healthy() && !is_stranger;
+    if (is_stranger) {
+      link.feed.start_again();
+    } else if (!crosses_call) {
+      link.feed.resume(news);
+    }
+    hear(link, news);
+    const bool is_new = !link.feed.has_told();
+    wire::News reply = tell(link, is_new, crosses_call);
+    const bool is_refused = lasting == nullptr && news.link() != wire::News::VISIT;
+    if (is_refused) {
+      reply.set_link(wire::News::CLOSED);
+    }
+    if (news.link() == wire::News::KEEP && (is_refused || (is_new && links_->is_large()))) {
+      partners_->refer(news.machine(), peer_packer(reply));
+    }
+    request.reply(encode(reply));
+    advance();
+  }
+
+  std::optional<Reconciler::Pace> pull_pace() const {
+    if (!links_->is_large()) {
+      return std::nullopt;
+    }
+    const bool serves_mates = links_->shares_machine() && !links_->wants_parent();
+    return Reconciler::Pace{serves_mates ? kSharedAllowance : kPullAllowance, extra_rest_ / kRestsInExtraRest};
+  }
+
+  // Returns when to look again.
+  Time pull_if_due() {
+    reconciler_.set_pace(pull_pace());
+    // The links that this peer relies on go first, and otherwise they take turns.
+    const auto turn = [this](const Link& link) {
+      return std::pair(links_->is_secondary(link), link.contact.address <= last_source_);
+    };
+    Link* chosen = nullptr;
+    Time next = Time::max();
+    for (auto& [address, link] : links_->all()) {
+      if (pulling_ || link.gaps.none() || !link.healthy()) {
+        continue;
+      }
+      const Time due = links_->is_secondary(link) ? std::max(next_pull_, link.made + kProbation) : next_pull_;
+      if (due > now()) {
+        next = std::min(next, due);
+      } else if (chosen == nullptr || turn(link) < turn(*chosen)) {
+        chosen = &link;
+      }
+    }
+    if (chosen != nullptr) {
+      last_source_ = chosen->contact.address;
+      chosen->is_pulled = true;
+      tasks_.spawn(pull(chosen->contact, std::exchange(chosen->gaps, {})));
+    }
+    return next;
+  }
+
+  Task<> pull(Contact source, Topics topics) {
+    pulling_ = true;
+    const bool complete = co_await reconciler_.pull(source, topics);
+    pulling_ = false;
+    caught_up_ = caught_up_ || complete;
+    next_pull_ = now() + (kNewsGap.at(links_->network_size()) / 4);
+    if (const auto link = links_->all().find(source.address); link != links_->all().end()) {
+      link->second.is_pulled = false;
+      link->second.gaps |= complete ? Topics() : topics;
+    }
+    wake_by(now());
+  }
+
+  Runtime& runtime_;
+  transport::Rpc& rpc_;
+  const bool client_only_;
+  FactStore facts_;
+  Reconciler reconciler_;
+  // Both are null until the start.
+  Partners* partners_ = nullptr;
+  std::unique_ptr<Links> links_;
+  // An exchange ends by calling `advance`, so the news that it brings needs no wake-up.
+  bool in_exchange_ = false;
+
+  bool pulling_ = false;
+  bool caught_up_ = false;
+  Address last_source_;
+  Time next_pull_ = Time::min();
+  Duration extra_rest_{};
+
+  Time wake_at_;
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+Gossip::Gossip(Runtime& runtime, transport::Rpc& rpc, bool client_only)
+    : engine_(std::make_unique<Engine>(runtime, rpc, client_only)) {}
+Gossip::~Gossip() = default;
+
+void Gossip::add_topic(TopicId id, Topic& topic) { engine_->facts()[static_cast<size_t>(id)].topic = &topic; }
+
+void Gossip::added(TopicId id, Key place, std::string_view fact) {
+  engine_->facts().added(id, place, fact);
+  engine_->spread_soon();
+}
+
+void Gossip::announce(TopicId id, Key place, std::string_view fact) {
+  engine_->facts().announce(id, place, fact);
+  engine_->spread_soon();
+}
+
+void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->facts().removed(id, place, fact); }
+void Gossip::set_extra_rest(Duration rest) { engine_->set_extra_rest(rest); }
+void Gossip::start(Partners& partners) { engine_->start(partners); }
+bool Gossip::caught_up() const { return engine_->caught_up(); }
+const Gossip::Counters& Gossip::counters() const { return engine_->facts().counters(); }
+
+}  // namespace mosaic::dht

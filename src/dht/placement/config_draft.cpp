@@ -1,0 +1,282 @@
+#include "dht/placement/config_draft.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace mosaic::dht {
+namespace {
+
+// The candidate with the lowest rank, of those that have one.
+template <typename Rank>
+const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
+  const Candidate* best = nullptr;
+  decltype(rank(candidates.front())) best_rank;
+  for (const Candidate& candidate : candidates) {
+    if (const auto ranked = rank(candidate); ranked && (!best_rank || *ranked < *best_rank)) {
+      best = &candidate;
+      best_rank = ranked;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+ConfigDraft::ConfigDraft(const Config& current)
+    : current_(current), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
+  for (const Member& member : current.members) {
+    slots_.push_back({member});
+  }
+}
+
+Config ConfigDraft::found(Range range, std::span<const Candidate> candidates) {
+  ConfigDraft draft(Config{.range = range});
+  draft.recruit(candidates);
+  for (size_t member = 0; member < draft.slots_.size(); ++member) {
+    draft.promote(member);
+  }
+  return *draft.finish();
+}
+
+void ConfigDraft::readmit(size_t member, const PeerInfo& run) {
+  slots_[member].peer = run;
+  slots_[member].retiring = false;
+  refill(member);
+}
+
+void ConfigDraft::refill(size_t member) {
+  if (Slot& slot = slots_[member]; slot.holds()) {
+    slot.role = Role::filling;
+    slot.admitted = epoch_;
+  }
+}
+
+void ConfigDraft::promote(size_t member) {
+  if (Slot& slot = slots_[member]; slot.holds()) {
+    slot.role = Role::serving;
+  }
+}
+
+void ConfigDraft::dismiss(size_t member, bool for_good) {
+  release(member);
+  slots_[member].presence = for_good ? Presence::gone_for_good : Presence::absent;
+}
+
+void ConfigDraft::retire(size_t member, bool retiring) { slots_[member].retiring = retiring && slots_[member].holds(); }
+
+void ConfigDraft::release(size_t member) {
+  Slot& slot = slots_[member];
+  slot.role = Role::witness;
+  slot.admitted = 0;
+  slot.retiring = false;
+}
+
+void ConfigDraft::hand_over(const std::vector<PeerInfo>& team) {
+  for (size_t member = 0; member < slots_.size(); ++member) {
+    retire(member, std::ranges::count(team, slots_[member].peer.id, &PeerInfo::id) == 0);
+  }
+  std::vector<Candidate> candidates;
+  std::ranges::transform(team, std::back_inserter(candidates), [](const PeerInfo& peer) { return Candidate{peer}; });
+  recruit(candidates);
+}
+
+void ConfigDraft::set_extra_holders(size_t count) {
+  extra_holders_ = count;
+  for (auto slot = slots_.rbegin(); has_surplus(); ++slot) {
+    slot->retiring = slot->holds();
+  }
+}
+
+const ConfigDraft::Slot* ConfigDraft::slot_of(PeerId id) const {
+  const auto found = std::ranges::find(slots_, id, [](const Slot& slot) { return slot.peer.id; });
+  return found == slots_.end() ? nullptr : &*found;
+}
+
+bool ConfigDraft::stands_in(const PeerInfo& peer) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.presence == Presence::present && slot.peer.address == peer.address && slot.peer.id != peer.id;
+  });
+}
+
+size_t ConfigDraft::present_on(uint32_t machine, PeerId besides) const {
+  return std::ranges::count_if(slots_, [&](const Slot& slot) {
+    return slot.presence == Presence::present && !slot.retiring && slot.peer.machine == machine &&
+           slot.peer.id != besides;
+  });
+}
+
+size_t ConfigDraft::holders_on(uint32_t machine) const {
+  return std::ranges::count_if(
+      slots_, [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.machine == machine; });
+}
+
+size_t ConfigDraft::present_count() const { return std::ranges::count(slots_, Presence::present, &Slot::presence); }
+
+size_t ConfigDraft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
+
+size_t ConfigDraft::serving_besides(size_t member, bool count_retiring) const {
+  return std::ranges::count_if(slots_, [&](const Slot& slot) {
+    return &slot != &slots_[member] && slot.role == Role::serving && (count_retiring || !slot.retiring);
+  });
+}
+
+bool ConfigDraft::any_filling() const { return std::ranges::count(slots_, Role::filling, &Slot::role) > 0; }
+
+std::optional<size_t> ConfigDraft::crowded_holder() const {
+  for (size_t member = slots_.size(); extra_holders_ == 0 && member-- > 0;) {
+    if (slots_[member].stays_as_holder() && holders_on(slots_[member].peer.machine) > 1) {
+      return member;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ConfigDraft::has_crowded_machine() const {
+  return extra_holders_ == 0 && std::ranges::any_of(slots_, [this](const Slot& slot) {
+           return !slot.retiring && present_on(slot.peer.machine, slot.peer.id) > 0;
+         });
+}
+
+bool ConfigDraft::lacks_members() const {
+  return staying_holders() < wanted_holders() || present_count() < kVoters || has_crowded_machine();
+}
+
+const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
+  using Rank = std::tuple<size_t, size_t, double, size_t>;
+  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+    const PeerInfo& peer = candidate.peer;
+    const Slot* slot = slot_of(peer.id);
+    if (!candidate.can_hold || stands_in(peer) ||
+        (slot != nullptr && (slot->holds() || slot->presence != Presence::present))) {
+      return std::nullopt;
+    }
+    const size_t in_region = std::ranges::count_if(
+        slots_, [&](const Slot& other) { return other.stays_as_holder() && other.peer.region == peer.region; });
+    return Rank(holders_on(peer.machine), in_region, candidate.load, present_on(peer.machine, peer.id));
+  });
+}
+
+const Candidate* ConfigDraft::best_witness(std::span<const Candidate> candidates) const {
+  using Rank = std::tuple<size_t, size_t>;
+  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+    const PeerInfo& peer = candidate.peer;
+    if (slot_of(peer.id) != nullptr || stands_in(peer)) {
+      return std::nullopt;
+    }
+    const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
+    return Rank(present_on(peer.machine, peer.id), in_region);
+  });
+}
+
+ConfigDraft::Slot& ConfigDraft::replica(const PeerInfo& peer) {
+  if (const Slot* own = slot_of(peer.id)) {
+    Slot& slot = slots_[own - slots_.data()];
+    slot.peer = peer;
+    return slot;
+  }
+  // Once the peer is a member in its own right, it no longer answers for the one formerly at its address.
+  for (Slot& slot : slots_) {
+    if (slot.presence != Presence::present && slot.peer.address == peer.address) {
+      return slot = {{.peer = peer}};
+    }
+  }
+  return slots_.emplace_back(Slot{{.peer = peer}});
+}
+
+void ConfigDraft::add_holder(const PeerInfo& peer) {
+  Slot& slot = replica(peer);
+  slot.role = Role::filling;
+  slot.admitted = epoch_;
+}
+
+void ConfigDraft::recruit(std::span<const Candidate> candidates) {
+  if (const std::optional<size_t> crowded = crowded_holder(); crowded && !any_filling()) {
+    const Candidate* better = best_holder(candidates);
+    if (better != nullptr && holders_on(better->peer.machine) == 0 && staying_holders() == wanted_holders()) {
+      retire(*crowded, true);
+    }
+  }
+  while (staying_holders() < wanted_holders()) {
+    const Candidate* chosen = best_holder(candidates);
+    if (chosen == nullptr) {
+      break;
+    }
+    add_holder(chosen->peer);
+  }
+  while (const Candidate* chosen = best_witness(candidates)) {
+    const size_t crowding = present_on(chosen->peer.machine, chosen->peer.id);
+    const bool spreads_votes = present_count() == kVoters && std::ranges::any_of(slots_, [&](const Slot& slot) {
+                                 return !slot.holds() && present_on(slot.peer.machine, slot.peer.id) > crowding;
+                               });
+    if (present_count() >= kVoters && !spreads_votes) {
+      break;
+    }
+    replica(chosen->peer);
+  }
+}
+
+std::vector<bool> ConfigDraft::choose_voters() const {
+  std::vector<bool> votes(slots_.size());
+  size_t voting_holders = 0;
+  for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
+    // The first holders vote because their heartbeats then make up each other's majority.
+    const auto rank = [&](size_t member) {
+      const Slot& slot = slots_[member];
+      size_t crowding = 0;
+      for (size_t other = 0; other < slots_.size(); ++other) {
+        crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
+      }
+      const bool core = slot.stays_as_holder() && voting_holders < kHolders;
+      return std::tuple(bool{votes[member]}, slot.presence, !core, slot.holds(), crowding);
+    };
+    size_t best = 0;
+    for (size_t member = 1; member < slots_.size(); ++member) {
+      best = rank(member) < rank(best) ? member : best;
+    }
+    if (slots_[best].presence == Presence::gone_for_good && chosen >= kMinCopies) {
+      break;
+    }
+    votes[best] = true;
+    voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
+  }
+  return votes;
+}
+
+void ConfigDraft::put_successors_first(std::vector<Member>& members) const {
+  const auto serving = std::span(members).first(std::ranges::count(members, Role::serving, &Member::role));
+  const auto retiring = static_cast<size_t>(std::ranges::count_if(serving, &Member::retiring));
+  if (retiring == 0 || serving.size() - retiring < wanted_holders()) {
+    return;
+  }
+  const bool changes_team = retiring > 1 && serving.front().retiring;
+  // The same peer then leads all of a team's ranges, whichever filled first.
+  const std::vector<Member> before(serving.begin(), serving.end());
+  std::ranges::sort(serving, {}, [&](const Member& member) {
+    return std::tuple(member.retiring, changes_team ? member.peer.id : PeerId{}, std::ranges::find(before, member));
+  });
+}
+
+std::optional<Config> ConfigDraft::finish() const {
+  Config next = current_;
+  next.members.clear();
+  next.extra_holders = extra_holders_;
+  const std::vector<bool> votes = choose_voters();
+  // Serving holders come first and keep their order, so the first holder changes only when it must.
+  for (const Role role : {Role::serving, Role::filling, Role::witness}) {
+    for (size_t member = 0; member < slots_.size(); ++member) {
+      if (slots_[member].role == role && (slots_[member].holds() || votes[member])) {
+        next.members.push_back(static_cast<const Member&>(slots_[member]));
+        next.members.back().votes = votes[member];
+      }
+    }
+  }
+  put_successors_first(next.members);
+  if (next == current_) {
+    return std::nullopt;
+  }
+  next.epoch = epoch_;
+  next.record_holders();
+  return next;
+}
+
+}  // namespace mosaic::dht

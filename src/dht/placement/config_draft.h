@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dht/config.h"
+
+namespace mosaic::dht {
+
+// A peer that is willing to vote.
+struct Candidate {
+  PeerInfo peer;
+  // Only the order matters: the lowest is chosen, other things being equal.
+  double load = 0;
+  bool can_hold = true;
+};
+
+// The next epoch's configuration while it is being worked out. It knows nothing of time or the network.
+// Members are named by their place in the current configuration.
+class ConfigDraft {
+ public:
+  explicit ConfigDraft(const Config& current);
+  // The first configuration of a range, in which every holder serves because there is nothing to fill.
+  static Config found(Range range, std::span<const Candidate> candidates);
+
+  // The member has restarted, or `run` has taken over its address. A holder must fill again.
+  void readmit(size_t member, const PeerInfo& run);
+  // A holder has lost data.
+  void refill(size_t member);
+  void promote(size_t member);
+  // The member stops holding and is replaced as a voter. If nobody can replace it, it keeps its seat unless `for_good`.
+  void dismiss(size_t member, bool for_good);
+  // The holder is to be replaced, and serves until then.
+  void retire(size_t member, bool retiring);
+  // A retiring holder lets go, and stays on as a witness if one is needed.
+  void release(size_t member);
+  // These peers are to be the holders, and the others serve until they do.
+  void hand_over(const std::vector<PeerInfo>& team);
+  void set_extra_holders(size_t count);
+
+  // Whether `recruit` could improve the draft.
+  bool lacks_members() const;
+  bool has_surplus() const { return staying_holders() > wanted_holders(); }
+  // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow.
+  void recruit(std::span<const Candidate> candidates);
+  // Holders that are not retiring.
+  size_t staying_holders() const;
+  size_t wanted_holders() const { return kHolders + extra_holders_; }
+  size_t serving_besides(size_t member, bool count_retiring) const;
+  bool any_filling() const;
+
+  // Nothing if nothing has changed.
+  std::optional<Config> finish() const;
+
+ private:
+  enum class Presence : uint8_t { present, absent, gone_for_good };
+  struct Slot : Member {
+    Presence presence = Presence::present;
+
+    bool stays_as_holder() const { return holds() && !retiring; }
+  };
+
+  const Slot* slot_of(PeerId id) const;
+  // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
+  bool stands_in(const PeerInfo& peer) const;
+  size_t present_on(uint32_t machine, PeerId besides) const;
+  size_t holders_on(uint32_t machine) const;
+  size_t present_count() const;
+  // A holder that shares its machine with an earlier one.
+  std::optional<size_t> crowded_holder() const;
+  bool has_crowded_machine() const;
+  const Candidate* best_holder(std::span<const Candidate> candidates) const;
+  const Candidate* best_witness(std::span<const Candidate> candidates) const;
+  // The peer's slot, made as a witness's if it has none.
+  Slot& replica(const PeerInfo& peer);
+  void add_holder(const PeerInfo& peer);
+  std::vector<bool> choose_voters() const;
+  void put_successors_first(std::vector<Member>& members) const;
+
+  Config current_;
+  Epoch epoch_;
+  std::vector<Slot> slots_;
+  size_t extra_holders_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,158 @@
+#include "dht/reads/holder_choice.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "dht/config.h"
+#include "dht/directory/peer_table.h"
+#include "runtime/bytes.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Holders that are this close to the quickest count as equal, so that batching can decide between them.
+constexpr Duration kSlack = 1ms;
+constexpr Duration kGonePenalty = 10s;
+// A holder's worth is scaled by a number between this and twice this. Without it, the peers with the most ranges
+// would draw far more than their share.
+constexpr uint32_t kLeastLuck = 256;
+
+// The slot of the entry that matches, or the empty one where it belongs.
+template <typename Matches>
+uint32_t& probe(std::vector<uint32_t>& slots, uint64_t value, Matches matches) {
+  for (size_t index = hash64(bytes_of(value));; ++index) {
+    uint32_t& slot = slots[index & (slots.size() - 1)];
+    if (slot == HolderChoice::kNobody || matches(slot)) {
+      return slot;
+    }
+  }
+}
+
+}  // namespace
+
+void HolderChoice::choose(std::span<Wish> wishes) {
+  candidates_.clear();
+  options_.clear();
+  groups_.clear();
+  group_slots_.assign(std::bit_ceil(2 * wishes.size()), kNobody);
+  size_t holders = 0;
+  for (Wish& wish : wishes) {
+    const RouteRow* route = directory_.routes().find(wish.key);
+    wish.chosen = kNobody;
+    if (route != nullptr) {
+      if (wish.tried->epoch != route->epoch) {
+        *wish.tried = {route->epoch, 0};
+      }
+      wish.chosen = group_for(*route, wish.tried->places);
+      holders += groups_[wish.chosen].reads++ == 0 ? route->holder_count : 0;
+    }
+  }
+
+  candidate_slots_.assign(std::bit_ceil(2 * holders), kNobody);
+  for (Group& group : groups_) {
+    list_options(group);
+  }
+  const PeerId self = directory_.self().id;
+  const auto own = std::ranges::find(candidates_, self, [](const Candidate& candidate) { return candidate.info.id; });
+  if (own != candidates_.end()) {
+    take(own - candidates_.begin(), groups_);
+  }
+  for (Group& group : groups_) {
+    decide(group);
+  }
+
+  for (Wish& wish : wishes) {
+    if (wish.chosen != kNobody) {
+      const Option option = groups_[wish.chosen].chosen;
+      wish.chosen = option.candidate;
+      wish.tried->places |= option.candidate != kNobody ? uint64_t{1} << option.place : 0;
+    }
+  }
+}
+
+uint32_t HolderChoice::group_for(const RouteRow& route, uint64_t tried) {
+  uint32_t& slot = probe(group_slots_, static_cast<uint64_t>(route.first), [&](uint32_t index) {
+    return groups_[index].route == &route && groups_[index].tried == tried;
+  });
+  if (slot == kNobody) {
+    slot = groups_.size();
+    groups_.push_back({&route, tried});
+  }
+  return slot;
+}
+
+uint32_t HolderChoice::candidate_for(PeerId id) {
+  uint32_t& slot = probe(candidate_slots_, static_cast<uint64_t>(id),
+                         [&](uint32_t index) { return candidates_[index].info.id == id; });
+  if (slot == kNobody) {
+    if (const PeerRow* row = directory_.peers().find(id)) {
+      const Duration expected = id == directory_.self().id ? 0us : latency_.expected(row->info);
+      const auto luck = static_cast<uint32_t>(kLeastLuck + random_.below(kLeastLuck));
+      slot = candidates_.size();
+      candidates_.push_back(
+          {.info = row->info, .expected = expected + (row->gone() ? kGonePenalty : 0us), .luck = luck});
+    }
+  }
+  return slot;
+}
+
+void HolderChoice::list_options(Group& group) {
+  group.first_option = options_.size();
+  const std::span<const PeerId> holders = directory_.routes().holders(*group.route);
+  Duration quickest = Duration::max();
+  for (uint32_t place = 0; place < holders.size(); ++place) {
+    const uint32_t candidate = (group.tried >> place & 1) == 0 ? candidate_for(holders[place]) : kNobody;
+    if (candidate != kNobody) {
+      options_.push_back({candidate, place});
+      quickest = std::min(quickest, candidates_[candidate].expected);
+    }
+  }
+  const auto slower = [&](Option option) {
+    return candidates_[option.candidate].expected > quickest + (quickest / 4) + kSlack;
+  };
+  options_.erase(std::remove_if(options_.begin() + group.first_option, options_.end(), slower), options_.end());
+  // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
+  if (holders.size() > kHolders && directory_.peer_count() >= kLeastPeersForTeams &&
+      options_.size() > group.first_option) {
+    options_[group.first_option] = options_[group.first_option + random_.below(options_.size() - group.first_option)];
+    options_.resize(group.first_option + 1);
+  }
+  group.option_count = options_.size() - group.first_option;
+  for (const Option option : options(group)) {
+    candidates_[option.candidate].open_reads += group.reads;
+  }
+}
+
+std::span<const HolderChoice::Option> HolderChoice::options(const Group& group) const {
+  return std::span(options_).subspan(group.first_option, group.option_count);
+}
+
+void HolderChoice::decide(Group& group) {
+  if (group.chosen.candidate != kNobody || group.option_count == 0) {
+    return;
+  }
+  const auto worth = [this](Option option) {
+    return uint64_t{candidates_[option.candidate].open_reads} * candidates_[option.candidate].luck;
+  };
+  take(std::ranges::max(options(group), {}, worth).candidate, {&group, groups_.data() + groups_.size()});
+}
+
+// Gives the candidate every undecided group that it is an option for.
+void HolderChoice::take(uint32_t candidate, std::span<Group> groups) {
+  for (Group& group : groups) {
+    if (candidates_[candidate].open_reads == 0) {
+      return;
+    }
+    const std::span<const Option> offered = options(group);
+    const auto option = std::ranges::find(offered, candidate, &Option::candidate);
+    if (group.chosen.candidate == kNobody && option != offered.end()) {
+      group.chosen = *option;
+      for (const Option other : offered) {
+        candidates_[other.candidate].open_reads -= group.reads;
+      }
+    }
+  }
+}
+
+}  // namespace mosaic::dht

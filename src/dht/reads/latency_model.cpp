@@ -1,0 +1,106 @@
+#include "dht/reads/latency_model.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace mosaic::dht {
+namespace {
+
+// How far one sample can move a quantile, as a share of its value.
+constexpr double kStep = 0.1;
+constexpr double kTailQuantile = 0.97;
+constexpr Duration kShortestQuantile = 50us;
+constexpr Duration kNearGuess = 2ms;
+constexpr Duration kFarGuess = 100ms;
+// A peer that has our label and yet is this far away is classed with others at its distance, to within a factor of two.
+constexpr Duration kFar = 20ms;
+
+constexpr Duration kNotableQueue = 500us;
+constexpr Duration kQueueReportLife = 100ms;
+constexpr Duration kFirstAvoidance = 20ms;
+constexpr int kMaxStrikes = 5;
+// A peer that is being avoided is still better than one across an ocean, unless it is late again and again.
+constexpr Duration kPenaltyForEachStrike = 50ms;
+
+}  // namespace
+
+RunningQuantile::RunningQuantile(double quantile, Duration guess)
+    : quantile_(quantile), micros_(static_cast<double>(std::max(guess, kShortestQuantile).count())) {}
+
+void RunningQuantile::add(Duration sample) {
+  micros_ *= 1 + (kStep * (std::max(sample, kShortestQuantile) > value() ? quantile_ : quantile_ - 1));
+}
+
+LatencyModel::RegionId LatencyModel::region_id(const PeerInfo& peer) const {
+  const Duration round_trip = peer.region != own_region_ ? 0us : rpc_.round_trip(peer.address).value_or(0us);
+  const uint64_t distance_class = std::bit_width(static_cast<uint64_t>(round_trip / kFar));
+  return (distance_class << 32) | peer.region;
+}
+
+LatencyModel::Region& LatencyModel::region_of(const PeerInfo& peer) {
+  const RegionId id = region_id(peer);
+  if (const auto known = std::ranges::find(regions_, id, &Region::id); known != regions_.end()) {
+    return *known;
+  }
+  if (regions_.size() == kMaxRegions) {
+    regions_.pop_back();
+  }
+  const bool foreign = peer.region != own_region_;
+  const Duration guess = foreign ? kFarGuess : std::max(kNearGuess, rpc_.round_trip(peer.address).value_or(0us));
+  return regions_.emplace_back(Region{id, foreign, {0.5, guess}, {kTailQuantile, 2 * guess}});
+}
+
+LatencyModel::Peer& LatencyModel::exception_for(PeerId id) {
+  if (exceptions_.size() == kMaxExceptions && !exceptions_.contains(id)) {
+    exceptions_.erase(std::ranges::min_element(exceptions_, {}, [](const auto& entry) {
+      return std::max(entry.second.avoid_until, entry.second.reported_at);
+    }));
+  }
+  return exceptions_[id];
+}
+
+Duration LatencyModel::expected(const PeerInfo& peer) {
+  Duration delay = region_of(peer).median.value();
+  if (const auto found = exceptions_.find(peer.id); found != exceptions_.end()) {
+    const Peer& known = found->second;
+    const Time now = clock_.now();
+    delay += now < known.reported_at + kQueueReportLife ? known.queue_delay : 0us;
+    delay += now < known.avoid_until ? kPenaltyForEachStrike * known.strikes : 0us;
+  }
+  return delay;
+}
+
+Duration LatencyModel::patience(const PeerInfo& peer) {
+  const Region& region = region_of(peer);
+  return std::max(region.tail.value(), (region.median.value() * 11 / 10) + kLeastMargin);
+}
+
+void LatencyModel::answered(const PeerInfo& peer, bool in_time, Duration queue_delay) {
+  if (in_time && queue_delay < kNotableQueue) {
+    exceptions_.erase(peer.id);
+  } else {
+    Peer& known = exception_for(peer.id);
+    known.reported_at = clock_.now();
+    known.queue_delay = queue_delay;
+    known.strikes = in_time ? 0 : known.strikes;
+  }
+}
+
+void LatencyModel::measured(const PeerInfo& peer, Duration took) {
+  Region& region = region_of(peer);
+  if (region.guessed) {
+    region = {region.id, false, {0.5, took}, {kTailQuantile, took}};
+  }
+  region.median.add(took);
+  region.tail.add(took);
+}
+
+void LatencyModel::late(const PeerInfo& peer) {
+  // Messages that were sent together are late together, and that is one offence.
+  if (Peer& known = exception_for(peer.id); known.strikes == 0 || known.avoid_until <= clock_.now()) {
+    known.strikes = std::min(known.strikes + 1, kMaxStrikes);
+    known.avoid_until = clock_.now() + (kFirstAvoidance * (1 << (2 * (known.strikes - 1))));
+  }
+}
+
+}  // namespace mosaic::dht

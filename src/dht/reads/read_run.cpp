@@ -1,0 +1,373 @@
+#include "dht/reads/read_run.h"
+
+#include <algorithm>
+#include <boost/container/flat_map.hpp>
+#include <tuple>
+#include <utility>
+
+#include "dht/routing_methods.h"
+#include "runtime/check.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr double kHedgesForEachRead = 0.2;
+constexpr double kMaxHedgeBudget = 2000;
+// A read that cannot be hedged is still sent again, but only after the longer of these. Anything sooner would multiply
+// the load just when every holder is slow.
+constexpr int kPatienceWithoutBudget = 8;
+constexpr Duration kWaitWithoutBudget = 300ms;
+constexpr Duration kFirstRest = 5ms;
+constexpr Duration kLongestRest = 200ms;
+constexpr Duration kLeastCallTimeout = 1s;
+constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
+constexpr size_t kQuestionHeaderBytes = 11;
+// Room for a search's first round, since growing to it would allocate and copy eight times.
+constexpr size_t kUsualReads = 128;
+
+}  // namespace
+
+ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
+    : clock(runtime.clock),
+      network(runtime.network),
+      rpc(rpc),
+      directory(directory),
+      admission(runtime.clock, runtime.random),
+      server(runtime.spare_cores, rpc, directory, replicas, admission, counters),
+      latency(runtime.clock, rpc, directory.self().region),
+      choice(directory, latency, runtime.random),
+      hedge_budget(kMaxHedgeBudget) {}
+
+// The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
+Duration ReadContext::patience(const PeerInfo& holder) {
+  return std::max(latency.patience(holder), 2 * admission.delay());
+}
+
+bool ReadContext::can_afford_haste() const { return hedge_budget > kMaxHedgeBudget / 2 && !admission.overloaded(); }
+
+ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)
+    : context_(context),
+      deadline_(deadline),
+      on_answer_(std::move(on_answer)),
+      next_rest_(kFirstRest),
+      timer_(context.clock) {
+  reads_.reserve(kUsualReads);
+  queued_.reserve(kUsualReads);
+  question_bytes_.reserve(kUsualReads * kUsualQuestionBytes);
+}
+
+void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_t tag) {
+  check(question.size() <= kMaxQuestionBytes, "a question fits its limit");
+  reads_.push_back({.key = key,
+                    .tag = tag,
+                    .question_start = static_cast<uint32_t>(question_bytes_.size()),
+                    .question_size = static_cast<uint16_t>(question.size()),
+                    .service = service});
+  question_bytes_ += question;
+  ++open_reads_;
+  ++context_.counters.reads;
+  context_.hedge_budget = std::min(kMaxHedgeBudget, context_.hedge_budget + kHedgesForEachRead);
+  enqueue(reads_.size() - 1);
+  if (!std::exchange(will_advance_, true)) {
+    context_.clock.post([weak = weak_from_this()] {
+      if (const std::shared_ptr<ReadRun> run = weak.lock()) {
+        run->advance();
+      }
+    });
+  }
+}
+
+Future<> ReadRun::finish() {
+  const Promise<>& finished = finished_.emplace(context_.clock);
+  if (open_reads_ == 0) {
+    finished.set();
+  }
+  return finished.future();
+}
+
+ServiceQuestion ReadRun::question_of(const Read& read) const {
+  return {read.service, {read.key, std::string_view(question_bytes_).substr(read.question_start, read.question_size)}};
+}
+
+void ReadRun::enqueue(uint32_t read) {
+  reads_[read].attempt = kNoAttempt;
+  queued_.push_back(read);
+}
+
+void ReadRun::end(uint32_t read, std::optional<std::string_view> answer) {
+  reads_[read].ended = true;
+  --open_reads_;
+  context_.counters.failed_reads += answer ? 0 : 1;
+  on_answer_(reads_[read].tag, answer);
+}
+
+void ReadRun::advance() {
+  will_advance_ = true;
+  while (!queued_.empty() && context_.clock.now() < deadline_) {
+    dispatch();
+  }
+  will_advance_ = false;
+  if (open_reads_ == 0) {
+    timer_.cancel();
+    if (finished_) {
+      finished_->set();
+    }
+    return;
+  }
+  Time earliest = deadline_;
+  for (const Attempt& attempt : attempts_) {
+    earliest = std::min(earliest, due(attempt));
+  }
+  if (!timer_.pending() || earliest < timer_due_) {
+    timer_due_ = earliest;
+    // If this peer was itself held up, the replies are waiting in its socket. The second timer lets them in first.
+    timer_.set(earliest, [this] { timer_.set(context_.clock.now(), [this] { on_timer(); }); });
+  }
+}
+
+Time ReadRun::due(const Attempt& attempt) const {
+  return attempt.volley ? volleys_[*attempt.volley].due() : attempt.due;
+}
+
+void ReadRun::on_timer() {
+  will_advance_ = true;
+  const Time now = context_.clock.now();
+  if (now >= deadline_) {
+    // The handler may add reads, and those end here too.
+    for (uint32_t read = 0; read < reads_.size(); ++read) {
+      if (!reads_[read].ended) {
+        end(read, std::nullopt);
+      }
+    }
+    queued_.clear();
+  } else {
+    for (uint32_t attempt = 0; attempt < attempts_.size(); ++attempt) {
+      if (due(attempts_[attempt]) <= now) {
+        move_on(attempt);
+      }
+    }
+  }
+  advance();
+}
+
+void ReadRun::move_on(uint32_t index) {
+  Attempt& attempt = attempts_[index];
+  attempt.due = Time::max();
+  attempt.volley.reset();
+  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
+  const auto waits = [&](uint32_t read) { return !reads_[read].ended && reads_[read].attempt == index; };
+  const auto waiting = static_cast<double>(std::ranges::count_if(reads, waits));
+  if (attempt.holder && !attempt.over_budget) {
+    context_.latency.late(*attempt.holder);
+    if (waiting > context_.hedge_budget || context_.admission.overloaded()) {
+      attempt.over_budget = true;
+      attempt.due = context_.clock.now() +
+                    std::max(kWaitWithoutBudget, kPatienceWithoutBudget * context_.patience(*attempt.holder));
+      return;
+    }
+    context_.hedge_budget -= waiting;
+  }
+  for (const uint32_t read : reads) {
+    if (waits(read)) {
+      enqueue(read);
+    }
+  }
+}
+
+void ReadRun::dispatch() {
+  std::vector<uint32_t> batch = std::exchange(queued_, {});
+  std::erase_if(batch, [this](uint32_t read) { return reads_[read].ended; });
+  std::vector<HolderChoice::Wish>& wishes = context_.wishes;
+  wishes.clear();
+  bool repeats = false;
+  for (const uint32_t read : batch) {
+    wishes.push_back({reads_[read].key, &reads_[read].tried});
+    repeats = repeats || reads_[read].tried.places != 0;
+  }
+  context_.choice.choose(wishes);
+
+  // By holder, and within a message by service, so that each service sees its questions in one run.
+  std::vector<uint64_t> order(batch.size());
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const auto service = static_cast<uint8_t>(reads_[batch[index]].service);
+    order[index] = (uint64_t{wishes[index].chosen + 1} << 40) | (uint64_t{service} << 32) | batch[index];
+  }
+  std::ranges::sort(order);
+  std::ranges::transform(order, batch.begin(), [](uint64_t packed) { return static_cast<uint32_t>(packed); });
+
+  const uint32_t first_new = attempts_.size();
+  std::vector<uint32_t> remote;
+  remote.reserve(batch.size());
+  for (size_t start = 0, end = 0; start < batch.size(); start = end) {
+    for (size_t bytes = 0; end < batch.size() && order[end] >> 40 == order[start] >> 40 && bytes < kMaxRequestBytes;) {
+      bytes += kQuestionHeaderBytes + reads_[batch[end++]].question_size;
+    }
+    const uint32_t chosen = static_cast<uint32_t>(order[start] >> 40) - 1;
+    const auto holder = chosen != HolderChoice::kNobody ? std::optional(context_.choice.peer(chosen)) : std::nullopt;
+    const uint32_t attempt = open_attempt(holder, std::span(batch).subspan(start, end - start));
+    if (!holder) {
+      rest(attempt);
+    } else if (holder->id != context_.directory.self().id) {
+      remote.push_back(attempt);
+    }
+  }
+  context_.counters.hedge_messages += repeats ? remote.size() : 0;
+  send_all(remote);
+  // Last, so that the other holders work meanwhile.
+  for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
+    if (const auto& holder = attempts_[attempt].holder; holder && holder->id == context_.directory.self().id) {
+      answer_locally(attempt);
+    }
+  }
+}
+
+uint32_t ReadRun::open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads) {
+  const uint32_t attempt = attempts_.size();
+  attempts_.push_back({holder, static_cast<uint32_t>(attempted_.size()), static_cast<uint32_t>(reads.size())});
+  attempted_.insert(attempted_.end(), reads.begin(), reads.end());
+  for (const uint32_t read : reads) {
+    reads_[read].attempt = attempt;
+  }
+  return attempt;
+}
+
+void ReadRun::rest(uint32_t index) {
+  Attempt& attempt = attempts_[index];
+  attempt.due = context_.clock.now() + next_rest_;
+  next_rest_ = std::min(2 * next_rest_, kLongestRest);
+  for (const uint32_t read : std::span(attempted_).subspan(attempt.first, attempt.count)) {
+    reads_[read].tried = {};
+    context_.directory.refresh_in_background(reads_[read].key);
+  }
+}
+
+void ReadRun::answer_locally(uint32_t index) {
+  context_.questions.clear();
+  for (const uint32_t read : std::span(attempted_).subspan(attempts_[index].first, attempts_[index].count)) {
+    context_.questions.push_back(question_of(reads_[read]));
+  }
+  context_.counters.local_reads += context_.questions.size();
+  if (!context_.server.should_answer_aside(context_.questions)) {
+    take_reply(index, context_.server.answer(context_.questions));
+    return;
+  }
+  context_.server.answer_aside(request_of(attempts_[index]),
+                               [weak = weak_from_this(), index](const std::string& reply) {
+                                 if (const std::shared_ptr<ReadRun> run = weak.lock()) {
+                                   run->on_reply(index, reply);
+                                 }
+                               });
+}
+
+std::string ReadRun::request_of(const Attempt& attempt) const {
+  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
+  std::string request;
+  request.reserve(reads.size() * (kQuestionHeaderBytes + reads_[reads.front()].question_size));
+  for (const uint32_t read : reads) {
+    pack_question(request, question_of(reads_[read]));
+  }
+  return request;
+}
+
+void ReadRun::send_all(std::span<const uint32_t> attempts) {
+  const auto holder_of = [this](uint32_t attempt) { return attempts_[attempt].holder.value_or(PeerInfo{}); };
+  boost::container::flat_map<LatencyModel::RegionId, std::vector<uint32_t>> by_region;
+  for (const uint32_t attempt : attempts) {
+    by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
+  }
+  const SendTogether together(context_.network);
+  for (const auto& [region, alike] : by_region) {
+    const bool is_volley = alike.size() >= Volley::kLeastMessages;
+    const Duration patience = context_.patience(holder_of(alike.front()));
+    for (uint32_t place = 0; const uint32_t attempt : alike) {
+      attempts_[attempt].place_in_volley = place++;
+      send(attempt, patience, is_volley);
+    }
+    if (is_volley) {
+      volleys_.emplace_back(alike.size(), patience, context_.can_afford_haste() ? LatencyModel::kLeastMargin : patience,
+                            context_.clock.now());
+    }
+  }
+}
+
+void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
+  Attempt& attempt = attempts_[index];
+  const PeerInfo holder = attempt.holder.value_or(PeerInfo{});
+  const Time sent = context_.clock.now();
+  if (in_volley) {
+    attempt.volley = volleys_.size();
+  } else {
+    attempt.due = sent + patience;
+  }
+  ++context_.counters.messages;
+
+  const auto call = context_.calls.emplace(context_.calls.end());
+  const auto on_reply = [&context = context_, weak = weak_from_this(), call, holder, sent, in_volley,
+                         index](const std::optional<transport::Reply>& reply) {
+    if (reply) {
+      const std::shared_ptr<ReadRun> run = weak.lock();
+      // The wait in this peer's own socket says nothing of holders.
+      const Duration took = context.clock.now() - sent - context.network.waited();
+      const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
+      const bool in_time = in_volley ? volley != nullptr : took <= context.latency.patience(holder);
+      context.latency.answered(holder, in_time, reply->queue_delay);
+      // Only the first reply to a volley has not queued behind the others.
+      if (!in_volley || (in_time && !volley->has_replies())) {
+        context.latency.measured(holder, took);
+      }
+      context.admission.observe(std::max(reply->queue_delay, context.rpc.queue_delay()));
+      if (run) {
+        run->on_reply(index, reply->body);
+      }
+    }
+    context.calls.erase(call);
+  };
+  const transport::CallOptions options{std::max(kLeastCallTimeout, kPatienceWithoutBudget * patience), false};
+  *call = context_.rpc.start(holder.contact(), kReadMethod, request_of(attempt), options, on_reply);
+}
+
+const Volley* ReadRun::volley_awaiting(uint32_t index) const {
+  const std::optional<uint32_t> volley = attempts_[index].volley;
+  return volley ? &volleys_[*volley] : nullptr;
+}
+
+void ReadRun::on_reply(uint32_t index, std::string_view reply) {
+  if (const std::optional<uint32_t> volley = std::exchange(attempts_[index].volley, std::nullopt)) {
+    volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
+  }
+  will_advance_ = true;
+  take_reply(index, reply);
+  if (nearly_done_ && !volleys_.empty() && std::ranges::all_of(volleys_, &Volley::awaits_only_stragglers) &&
+      context_.can_afford_haste()) {
+    std::exchange(nearly_done_, nullptr)();
+  }
+  advance();
+}
+
+void ReadRun::take_reply(uint32_t index, std::string_view reply) {
+  attempts_[index].due = Time::max();
+  ReplyReader reader(reply);
+  bool redirected = false;
+  for (uint32_t offset = 0; offset < attempts_[index].count; ++offset) {
+    const uint32_t read = attempted_[attempts_[index].first + offset];
+    const ReplyReader::Item item = reader.next();
+    if (item.verdict == Verdict::not_mine) {
+      redirected = true;
+      context_.directory.absorb(item.bytes);
+    }
+    if (reads_[read].ended) {
+      continue;
+    }
+    if (item.verdict == Verdict::answered) {
+      end(read, item.bytes);
+    } else if (reads_[read].attempt == index) {
+      if (item.verdict == Verdict::deferred) {
+        reads_[read].tried = {};
+      }
+      enqueue(read);
+    }
+  }
+  context_.counters.redirects += redirected ? 1 : 0;
+}
+
+}  // namespace mosaic::dht

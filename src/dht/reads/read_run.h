@@ -1,0 +1,125 @@
+// The asking side of reads.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/flow/admission.h"
+#include "dht/reads/holder_choice.h"
+#include "dht/reads/latency_model.h"
+#include "dht/reads/read_server.h"
+#include "dht/reads/reads.h"
+#include "dht/reads/volley.h"
+
+namespace mosaic::dht {
+
+// What all of a peer's sessions share.
+struct ReadContext {
+  ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+
+  // After how long a message to the holder is hedged.
+  Duration patience(const PeerInfo& holder);
+  // Whether to spend messages on saving a little time.
+  bool can_afford_haste() const;
+
+  Clock& clock;
+  Network& network;
+  transport::Rpc& rpc;
+  Directory& directory;
+  ReadCounters counters;
+  Admission admission;
+  ReadServer server;
+  LatencyModel latency;
+  HolderChoice choice;
+  // How many reads may still be hedged. First tries refill it.
+  double hedge_budget;
+  // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
+  std::list<transport::Rpc::Call> calls;
+  // Kept between uses for their capacity.
+  std::vector<HolderChoice::Wish> wishes;
+  std::vector<ServiceQuestion> questions;
+};
+
+// The state of one ReadSession.
+class ReadRun : public std::enable_shared_from_this<ReadRun> {
+ public:
+  ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer);
+
+  void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  void when_nearly_done(std::function<void()> callback) { nearly_done_ = std::move(callback); }
+  Future<> finish();
+
+ private:
+  static constexpr uint32_t kNoAttempt = ~uint32_t{0};
+
+  struct Read {
+    Key key{};
+    uint64_t tag = 0;
+    uint32_t question_start = 0;
+    uint16_t question_size = 0;
+    ServiceId service{};
+    bool ended = false;
+    // The one attempt whose failure sends this read elsewhere. Earlier ones may still answer it.
+    uint32_t attempt = kNoAttempt;
+    TriedHolders tried;
+  };
+
+  // Reads that went to one peer in one message, or that rest because nobody is left to try.
+  struct Attempt {
+    std::optional<PeerInfo> holder;
+    // Their indexes are in `attempted_`.
+    uint32_t first = 0;
+    uint32_t count = 0;
+    // When to move on. Time::max() once that is settled, or while a volley decides it.
+    Time due = Time::max();
+    // The index of its volley, until it is answered or late.
+    std::optional<uint32_t> volley{};
+    uint32_t place_in_volley = 0;
+    bool over_budget = false;
+  };
+
+  ServiceQuestion question_of(const Read& read) const;
+  void enqueue(uint32_t read);
+  // Sends what is queued, then ends the session or sets its timer.
+  void advance();
+  void dispatch();
+  uint32_t open_attempt(std::optional<PeerInfo> holder, std::span<const uint32_t> reads);
+  std::string request_of(const Attempt& attempt) const;
+  void send_all(std::span<const uint32_t> attempts);
+  void send(uint32_t attempt, Duration patience, bool in_volley);
+  // Null if the attempt went alone, or is already late.
+  const Volley* volley_awaiting(uint32_t attempt) const;
+  Time due(const Attempt& attempt) const;
+  void answer_locally(uint32_t attempt);
+  void rest(uint32_t attempt);
+  void on_reply(uint32_t attempt, std::string_view reply);
+  void take_reply(uint32_t attempt, std::string_view reply);
+  void on_timer();
+  void move_on(uint32_t attempt);
+  void end(uint32_t read, std::optional<std::string_view> answer);
+
+  ReadContext& context_;
+  const Time deadline_;
+  ReadSession::AnswerHandler on_answer_;
+  std::function<void()> nearly_done_;
+  std::string question_bytes_;
+  std::vector<Read> reads_;
+  std::vector<uint32_t> queued_;
+  std::vector<Attempt> attempts_;
+  std::vector<uint32_t> attempted_;
+  std::vector<Volley> volleys_;
+  size_t open_reads_ = 0;
+  Duration next_rest_;
+  // Whether `advance` is sure to run soon.
+  bool will_advance_ = false;
+  std::optional<Promise<>> finished_;
+  Time timer_due_;
+  Timer timer_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,178 @@
+#include "dht/reads/read_server.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "dht/directory/directory.h"
+#include "dht/directory/route_table.h"
+#include "dht/routing_methods.h"
+#include "runtime/check.h"
+
+namespace mosaic::dht {
+namespace {
+
+// An item's header is its size, shifted past its verdict.
+constexpr int kVerdictBits = 8;
+constexpr size_t kUsualAnswerBytes = 256;
+// Leaves room for the header that says `deferred`.
+constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t);
+
+bool parse_request(std::string_view request, std::vector<ServiceQuestion>& questions) {
+  questions.clear();
+  ByteReader reader(request);
+  while (!reader.done()) {
+    questions.push_back({reader.read<ServiceId>(), {reader.read<Key>(), reader.take(reader.read<uint16_t>())}});
+  }
+  return reader.ok();
+}
+
+// The questions at the front that are for one service.
+void list_first_run(std::span<const ServiceQuestion> questions, std::vector<Question>& run) {
+  run.clear();
+  for (size_t index = 0; index < questions.size() && questions[index].service == questions.front().service; ++index) {
+    run.push_back(questions[index].question);
+  }
+}
+
+}  // namespace
+
+void pack_question(std::string& request, const ServiceQuestion& asked) {
+  append(request, asked.service);
+  append(request, asked.question.key);
+  append(request, static_cast<uint16_t>(asked.question.bytes.size()));
+  request += asked.question.bytes;
+}
+
+ReplyReader::Item ReplyReader::next() {
+  ByteReader ahead = reader_;
+  const auto header = ahead.read<uint32_t>();
+  const Item item{static_cast<Verdict>(static_cast<uint8_t>(header)), ahead.take(header >> kVerdictBits)};
+  if (!ahead.ok() || item.verdict > Verdict::deferred) {
+    return {Verdict::not_mine, {}};
+  }
+  // One `deferred` stands for all the questions that are left.
+  if (item.verdict != Verdict::deferred) {
+    reader_ = ahead;
+  }
+  return item;
+}
+
+ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
+                       Admission& admission, ReadCounters& counters)
+    : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), counters_(counters) {
+  rpc.serve(kReadMethod, [this, &admission](transport::Request request) {
+    admission.observe(request.waited);
+    on_request(std::move(request));
+  });
+}
+
+void ReadServer::serve(ServiceId id, ReadService service) {
+  check(static_cast<size_t>(id) < kServiceCount && find(id) == nullptr, "a read service has an id of its own");
+  services_[static_cast<size_t>(id)] = std::move(service);
+}
+
+const ReadService* ReadServer::find(ServiceId id) const {
+  const auto index = static_cast<size_t>(id);
+  return index < kServiceCount && services_[index].answer ? &services_[index] : nullptr;
+}
+
+void ReadServer::on_request(transport::Request request) {
+  if (!parse_request(request.body, parsed_)) {
+    return;
+  }
+  if (should_answer_aside(parsed_)) {
+    answer_aside(std::move(request.body), std::move(request.reply));
+  } else {
+    request.reply(answer(parsed_));
+  }
+}
+
+bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
+  const ReadService* service = questions.empty() ? nullptr : find(questions.front().service);
+  if (service == nullptr || !service->prepare_aside ||
+      !spare_cores_.would_help(service->time_for_each * std::ssize(questions))) {
+    return false;
+  }
+  // The check after the read is not enough here: a range that is still filling may be whole by then.
+  return std::ranges::all_of(questions,
+                             [this](const ServiceQuestion& asked) { return replicas_.can_answer(asked.question.key); });
+}
+
+void ReadServer::answer_aside(std::string request, std::function<void(std::string)> reply) {
+  ++counters_.messages_answered_aside;
+  answering_aside_.spawn(prepare_aside_and_answer(std::move(request), std::move(reply)));
+}
+
+Task<> ReadServer::prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply) {
+  std::vector<ServiceQuestion> questions;
+  std::vector<Question> run;
+  questions.reserve(request.size() / kUsualQuestionBytes);
+  run.reserve(questions.capacity());
+  parse_request(request, questions);
+  list_first_run(questions, run);
+  co_await find(questions.front().service)->prepare_aside(run);
+  reply(answer(questions, true));
+}
+
+std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared) {
+  std::string out;
+  out.reserve(questions.size() * kUsualAnswerBytes);
+  described_.clear();
+  for (size_t index = 0; index < questions.size(); ++index) {
+    if (index == 0 ? !first_run_is_prepared : questions[index].service != questions[index - 1].service) {
+      prepare(questions.subspan(index));
+    }
+    const size_t start = out.size();
+    append(out, uint32_t{0});
+    const Verdict verdict = append_answer(questions[index], out);
+    if (out.size() > kMaxReplyBytes) {
+      out.resize(start);
+      append(out, static_cast<uint32_t>(Verdict::deferred));
+      break;
+    }
+    const size_t size = out.size() - start - sizeof(uint32_t);
+    const auto header = static_cast<uint32_t>((size << kVerdictBits) | static_cast<uint8_t>(verdict));
+    std::memcpy(&out[start], &header, sizeof header);
+  }
+  return out;
+}
+
+// Shows a service the run of its questions at the front.
+void ReadServer::prepare(std::span<const ServiceQuestion> questions) {
+  const ReadService* service = find(questions.front().service);
+  if (service == nullptr || !service->prepare) {
+    return;
+  }
+  list_first_run(questions, batch_);
+  service->prepare(batch_);
+}
+
+Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::string& out) {
+  const Key key = asked.question.key;
+  if (const ReadService* service = find(asked.service)) {
+    const size_t start = out.size();
+    service->answer(key, asked.question.bytes, out);
+    // Only now: a pause during the read could have outlasted the lease.
+    if (out.size() - start <= kMaxAnswerBytes && replicas_.can_answer(key)) {
+      if (!service->is_obsolete || !service->is_obsolete(key)) {
+        replicas_.count_read(key);
+      }
+      ++counters_.reads_served;
+      return Verdict::answered;
+    }
+    out.resize(start);
+  }
+  append_route(key, out);
+  return Verdict::not_mine;
+}
+
+void ReadServer::append_route(Key key, std::string& out) {
+  const RouteRow* row = directory_.routes().find(key);
+  if (row != nullptr && std::ranges::find(described_, row->range()) == described_.end()) {
+    described_.push_back(row->range());
+    out += directory_.describe_route(key);
+  }
+}
+
+}  // namespace mosaic::dht

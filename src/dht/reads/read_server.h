@@ -1,0 +1,84 @@
+// The holder's side of a read, and the messages that both sides share. See docs/formats/routing.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/flow/admission.h"
+#include "dht/reads/reads.h"
+#include "runtime/bytes.h"
+
+namespace mosaic::dht {
+
+struct ServiceQuestion {
+  ServiceId service{};
+  Question question;
+};
+
+inline constexpr size_t kUsualQuestionBytes = 72;
+
+void pack_question(std::string& request, const ServiceQuestion& asked);
+
+enum class Verdict : uint8_t {
+  answered,
+  // With a description of the holder's route for the key, unless the reply has that already.
+  not_mine,
+  // The reply is full. Ask again.
+  deferred,
+};
+
+// Takes a reply apart. A malformed one reads as a series of `not_mine`.
+class ReplyReader {
+ public:
+  struct Item {
+    Verdict verdict;
+    std::string_view bytes;
+  };
+
+  explicit ReplyReader(std::string_view reply) : reader_(reply) {}
+
+  Item next();
+
+ private:
+  ByteReader reader_;
+};
+
+class ReadServer {
+ public:
+  ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
+             Admission& admission, ReadCounters& counters);
+
+  void serve(ServiceId id, ReadService service);
+  // The reply to these questions.
+  std::string answer(std::span<const ServiceQuestion> questions) { return answer(questions, false); }
+  // Whether `answer_aside` may and should be used for them now.
+  bool should_answer_aside(std::span<const ServiceQuestion> questions);
+  // Lets a spare core work on the packed questions, and gives the reply later.
+  void answer_aside(std::string request, std::function<void(std::string)> reply);
+
+ private:
+  void on_request(transport::Request request);
+  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared);
+  Task<> prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply);
+  const ReadService* find(ServiceId id) const;
+  void prepare(std::span<const ServiceQuestion> questions);
+  Verdict append_answer(const ServiceQuestion& asked, std::string& out);
+  void append_route(Key key, std::string& out);
+
+  SpareCores& spare_cores_;
+  Directory& directory_;
+  ReplicaView& replicas_;
+  ReadCounters& counters_;
+  std::array<ReadService, kServiceCount> services_;
+  // Kept between messages for their capacity.
+  std::vector<ServiceQuestion> parsed_;
+  std::vector<Question> batch_;
+  std::vector<Range> described_;
+  TaskScope answering_aside_;
+};
+
+}  // namespace mosaic::dht

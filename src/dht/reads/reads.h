@@ -1,0 +1,133 @@
+// Read from any one holder: both the asking and the answering side.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/flow/ticket.h"
+#include "dht/peer_info.h"
+#include "dht/replica_view.h"
+#include "runtime/runtime.h"
+#include "transport/rpc.h"
+
+namespace mosaic::dht {
+
+class Directory;
+class ReadRun;
+
+// Ids: 0-15 index, 16-31 search.
+enum class ServiceId : uint8_t {};
+inline constexpr size_t kServiceCount = 32;
+inline constexpr size_t kMaxQuestionBytes = size_t{32} * 1024;
+inline constexpr size_t kMaxAnswerBytes = size_t{192} * 1024;
+
+struct Question {
+  Key key{};
+  std::string_view bytes;
+};
+
+struct ReadService {
+  // Appends the answer to `out`, and leaves what is already there alone. An answer that is over kMaxAnswerBytes, or
+  // whose key this peer turns out not to serve, is discarded. Questions come from other peers, so check them.
+  std::function<void(Key key, std::string_view question, std::string& out)> answer;
+  // Optional. Sees a message's questions before `answer` is called for them in the same order, so it can prefetch.
+  std::function<void(std::span<const Question>)> prepare;
+  // Optional. Stands in for `prepare` when a spare core would help. `answer` follows as soon as it ends, and its
+  // answers must cover all that was stored when it began. Other messages are answered meanwhile.
+  std::function<Task<>(std::span<const Question>)> prepare_aside{};
+  // Roughly, of the work that `prepare_aside` hands over.
+  Duration time_for_each{};
+  // Optional. True if the key is read only by peers that lack some news. Such reads will stop, and are no reason to
+  // move a range.
+  std::function<bool(Key)> is_obsolete{};
+};
+
+struct HolderAnswer {
+  PeerInfo holder;
+  // Nothing if the holder was silent or does not serve the key.
+  std::optional<std::string> answer;
+};
+
+struct ReadCounters {
+  // As the asker.
+  uint64_t reads = 0;
+  uint64_t local_reads = 0;
+  uint64_t failed_reads = 0;
+  uint64_t messages = 0;
+  uint64_t hedge_messages = 0;
+  uint64_t redirects = 0;
+  // As a holder.
+  uint64_t reads_served = 0;
+  uint64_t messages_answered_aside = 0;
+  // At the door.
+  uint64_t searches_admitted = 0;
+  uint64_t searches_refused = 0;
+  uint64_t writes_refused = 0;
+};
+
+class Reads {
+ public:
+  Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas);
+  ~Reads();
+
+  void serve(ServiceId id, ReadService service);
+
+  // The door: call it before any work on a search. A refusal means that this peer or its holders are overloaded, and
+  // the whole search must be answered `busy`.
+  Ticket admit();
+  // The same for a publish, which yields to searches: it may wait up to a few seconds, and is refused sooner.
+  Task<Ticket> admit_write(Time deadline);
+  Ticket admit_removal();
+  // The door then lets in only as many requests at once as can be sent in time. Zero is no limit.
+  void limit_upload(uint64_t bytes_per_second);
+  // Tells the door how long a client's request queued before it got there.
+  void note_wait(Duration waited);
+
+  // The door closes as this grows.
+  void set_congestion(Duration delay);
+
+  // Nothing if no holder answered by the deadline.
+  Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
+  // One result for each holder of the key's newest route, or none if no route was found. A silent holder is given up
+  // after a second or so.
+  Task<std::vector<HolderAnswer>> read_all(ServiceId service, Key key, std::string question, Time deadline);
+
+  const ReadCounters& counters() const;
+
+ private:
+  friend class ReadSession;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// Reads that share a deadline. Those added in one turn of the event loop travel together, one message to each peer
+// whatever their services. Destroying the session abandons them. It must not outlive the Reads.
+class ReadSession {
+ public:
+  // Runs exactly once for each read, never inside `add`, with nothing if no holder answered by the deadline. The
+  // answer is valid during the call only. It may add reads, but must not destroy the session.
+  using AnswerHandler = std::function<void(uint64_t tag, std::optional<std::string_view> answer)>;
+
+  ReadSession(Reads& reads, Time deadline, AnswerHandler on_answer);
+  ~ReadSession();
+
+  // Copies the question. REQUIRES: it is within kMaxQuestionBytes.
+  void add(ServiceId service, Key key, std::string_view question, uint64_t tag);
+  // Runs `callback` when reads that went to many peers await only their slowest few, unless load is high. Reads that
+  // it adds then overlap with that wait. It runs at most once, and must not destroy the session.
+  void when_nearly_done(std::function<void()> callback);
+  // Ready once every read added so far, or meanwhile, has ended. The session can then be used again.
+  Future<> finish();
+
+ private:
+  std::shared_ptr<ReadRun> run_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,165 @@
+#include "dht/replication/filler.h"
+
+#include <algorithm>
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kRetryPause = 100ms;
+// The first try fails harmlessly if a source has yet to hear of the epoch.
+constexpr int kTriesWithAllSources = 2;
+// After the loss of a machine, hundreds of fills would start on each of the others just as stalled writes resume.
+constexpr Duration kSpreadRepairsOver = 12s;
+constexpr Duration kRoutineComparison = 6h;
+// A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
+constexpr Duration kComparisonAfterCrash = 30s;
+
+}  // namespace
+
+Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_filled)
+    : context_(context), replicas_(replicas), on_filled_(std::move(on_filled)), difference_(context, replicas) {}
+
+void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
+  const Range range = replica.config.range;
+  if (replica.holds() && replica.me()->role == Role::filling && !replica.holding.filled &&
+      fills_.emplace(range, replica.me()->admitted).second) {
+    tasks_.spawn(fill(range, replica.me()->admitted));
+  }
+  const Member* former = earlier ? earlier->first_holder() : nullptr;
+  const Member* first = replica.config.first_holder();
+  if (replica.is_whole() && former != nullptr && !former->retiring && former->peer != first->peer) {
+    compare_soon(replica);
+    replica.holding.lost_first_holder = former->peer.id;
+  }
+  // It may come back long after that comparison.
+  if (std::optional<PeerId>& lost = replica.holding.lost_first_holder;
+      lost && std::ranges::count(replica.config.peers(Role::serving), *lost, &PeerInfo::id) > 0) {
+    compare_soon(replica);
+    lost.reset();
+  }
+}
+
+void Filler::compare_soon(Replica& replica) {
+  replica.holding.compare_at = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
+}
+
+Replica* Filler::filling(Range range, Epoch admitted) {
+  Replica* replica = replicas_.containing(range.first);
+  const bool goes_on = replica->config.range == range && !replica->outdated && replica->holds() &&
+                       replica->me()->role == Role::filling && replica->me()->admitted == admitted &&
+                       !replica->holding.damaged;
+  return goes_on ? replica : nullptr;
+}
+
+Task<> Filler::fill(Range range, Epoch admitted) {
+  const Replica* admitting = filling(range, admitted);
+  const bool can_wait = context_.has_teams() && admitting != nullptr &&
+                        admitting->config.count(Role::serving) == kMinCopies && context_.store.bytes_in(range) == 0;
+  co_await Sleep(context_.clock(),
+                 can_wait ? context_.runtime.random.jitter(kSpreadRepairsOver) - (kSpreadRepairsOver / 2) : 0s);
+  Difference::Cursor cursor{range.first, {}};
+  std::vector<DiskRead> disks_read;
+  Epoch disks_read_in = 0;
+  int tries = 0;
+  while (const Replica* replica = filling(range, admitted)) {
+    const Config config = replica->config;
+    std::vector<PeerInfo> sources = config.peers(Role::serving);
+    bool complete = false;
+    if (sources.empty()) {
+      if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
+        disks_read.clear();
+      }
+      complete = co_await read_history(config, disks_read);
+    } else {
+      std::ranges::shuffle(sources, context_.runtime.random);
+      // One that cannot be reached spoils every pull that it is part of, so later tries make do with fewer.
+      sources.resize(++tries > kTriesWithAllSources ? 1 + context_.runtime.random.below(sources.size())
+                                                    : sources.size());
+      std::vector<transport::Contact> contacts;
+      std::ranges::transform(sources, std::back_inserter(contacts), &PeerInfo::contact);
+      complete = (co_await difference_.pull(config, contacts, Difference::Source::serving_holder, cursor)).has_value();
+    }
+    if (complete && co_await context_.store.sync()) {
+      if (Replica* filled = filling(range, admitted)) {
+        filled->holding.filled = true;
+        on_filled_();
+      }
+      break;
+    }
+    co_await Sleep(context_.clock(), context_.runtime.random.jitter(kRetryPause));
+  }
+  fills_.erase({range, admitted});
+}
+
+Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
+  std::vector<PeerInfo> listed;
+  for (const DiskSet& set : config.history) {
+    std::ranges::copy(set, std::back_inserter(listed));
+  }
+  if (read.empty()) {
+    read.push_back({context_.self, context_.store_is_intact()});
+  }
+  // Holders have just shown that they are there, so all of them are read, for slack. The others may well be dead, and
+  // are tried only if that was not enough.
+  for (const bool holders : {true, false}) {
+    std::vector<Task<std::optional<DiskRead>>> pulls;
+    for (const transport::Contact& contact : replicas_.contacts(listed)) {
+      const bool is_holder = std::ranges::any_of(config.members, [&](const Member& member) {
+        return member.holds() && member.peer.address == contact.address;
+      });
+      if (is_holder == holders &&
+          std::ranges::none_of(read, [&](const DiskRead& disk) { return disk.peer.address == contact.address; })) {
+        pulls.push_back(pull_all(config, contact, Difference::Source::listed_disk));
+      }
+    }
+    for (const std::optional<DiskRead>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
+      if (disk) {
+        read.push_back(*disk);
+      }
+    }
+    if (config.is_recovered_by(read)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
+  Difference::Cursor cursor{config.range.first, {}};
+  co_return co_await difference_.pull(std::move(config), std::vector(1, from), source, cursor);
+}
+
+void Filler::tick() {
+  const Time now = context_.now();
+  for (auto& [first, replica] : replicas_.all()) {
+    if (!replica.is_whole() || replica.outdated) {
+      continue;
+    }
+    std::optional<Time>& due = replica.holding.compare_at;
+    const bool is_due = due && *due <= now && !comparing_ && replica.config.count(Role::filling) == 0;
+    if (is_due || !due) {
+      due = now + context_.runtime.random.jitter(kRoutineComparison);
+    }
+    if (is_due) {
+      tasks_.spawn(compare_with_holders(replica.config));
+    }
+  }
+}
+
+Task<> Filler::compare_with_holders(Config config) {
+  comparing_ = true;
+  bool complete = true;
+  for (const PeerInfo& holder : config.peers(Role::serving)) {
+    if (holder != context_.self) {
+      complete &= (co_await pull_all(config, holder.contact(), Difference::Source::serving_holder)).has_value();
+    }
+  }
+  for (auto& [first, replica] : replicas_.all()) {
+    if (!complete && replica.is_whole() && replica.config.range.overlaps(config.range)) {
+      compare_soon(replica);
+    }
+  }
+  comparing_ = false;
+}
+
+}  // namespace mosaic::dht

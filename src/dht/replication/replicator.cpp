@@ -1,0 +1,297 @@
+#include "dht/replication/replicator.h"
+
+#include <algorithm>
+#include <set>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+// With one more parcel and its largest entry on top, a round still fits one message.
+constexpr size_t kFullFlushBytes = size_t{48} * 1024;
+constexpr size_t kForwardBytes = size_t{96} * 1024;
+// Beyond this, writers are told to retry. It fills up while a dead holder has not been dropped yet.
+constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
+constexpr Duration kForwardTimeout = 6s;
+
+Haste haste_of(const wire::WriteRequest& request) {
+  if (request.patient()) {
+    return Haste::patient;
+  }
+  return request.crowded() ? Haste::crowded : Haste::prompt;
+}
+
+}  // namespace
+
+void Replicator::Round::finish(bool saved) {
+  for (const Promise<bool>& waiter : waiters) {
+    waiter.set(saved);
+  }
+}
+
+void Replicator::Round::count_holder(bool synced) {
+  if (!synced || --holders_waiting == 0) {
+    finish(synced);
+  }
+}
+
+Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
+    : context_(context), replicas_(replicas), detours_(detours), pace_(context), flush_timer_(context.clock()) {
+  transport::Rpc& rpc = context_.rpc;
+  rpc.serve(method::kVersion, [this](const transport::Request& request) {
+    if (wire::VersionRequest asked; asked.ParseFromString(request.body)) {
+      request.reply(hand_out_version(Key{asked.key()}).SerializeAsString());
+    }
+  });
+  for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
+    rpc.answer<wire::WriteRequest>(write, tasks_, [this](transport::Contact /*from*/, wire::WriteRequest request) {
+      return take_write(std::move(request));
+    });
+  }
+  rpc.answer<wire::Forward>(method::kForward, tasks_, [this](transport::Contact /*from*/, wire::Forward forward) {
+    return take_forward(std::move(forward));
+  });
+}
+
+Version Replicator::next_version(const Replica& replica) {
+  check(replica.leads(), "only the first holder hands out versions");
+  return Version{(uint64_t{replica.config.epoch} << kTicketBits) | ++tickets_};
+}
+
+wire::VersionReply Replicator::hand_out_version(Key key) {
+  wire::VersionReply reply;
+  if (const Replica* replica = replicas_.containing(key); replica != nullptr && replica->leads()) {
+    reply.set_version(static_cast<uint64_t>(next_version(*replica)));
+  } else {
+    reply.set_route(context_.directory.describe_route(key));
+  }
+  return reply;
+}
+
+std::map<Key, Batch> Replicator::admit(const Batch& batch, Epoch only_in_epoch, wire::WriteReply& reply) {
+  std::set<Key> excluded;
+  for (const Entry& entry : batch) {
+    if (excluded.contains(entry.key)) {
+      continue;
+    }
+    const Replica* replica = replicas_.containing(entry.key);
+    if (only_in_epoch != 0 && replica != nullptr && replica->config.epoch > only_in_epoch) {
+      reply.set_epoch_over(true);
+      return {};
+    }
+    if (replica == nullptr || !replica->leads() || replica->config.epoch < only_in_epoch) {
+      excluded.insert(entry.key);
+      reply.add_unsaved_keys(static_cast<uint64_t>(entry.key));
+      std::string route = context_.directory.describe_route(entry.key);
+      if (std::ranges::count(reply.routes(), route) == 0) {
+        reply.add_routes(std::move(route));
+      }
+      continue;
+    }
+    for (const WriteGuard& guard : guards_) {
+      if (std::optional<std::string> reason = guard(entry)) {
+        excluded.insert(entry.key);
+        wire::WriteReply::Refusal& refusal = *reply.add_refusals();
+        refusal.set_key(static_cast<uint64_t>(entry.key));
+        refusal.set_reason(std::move(*reason));
+        break;
+      }
+    }
+  }
+  std::map<Key, Batch> by_range;
+  for (const Entry& entry : batch) {
+    if (!excluded.contains(entry.key)) {
+      by_range[replicas_.containing(entry.key)->config.range.first].add(entry);
+    }
+  }
+  return by_range;
+}
+
+Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
+  wire::WriteReply reply;
+  const std::optional<Batch> batch = Batch::parse(std::move(*request.mutable_entries()));
+  if (!batch) {
+    // An empty reply would mean saved. This one makes the sender report the write as busy.
+    reply.add_unsaved_keys(0);
+    co_return reply;
+  }
+  const std::map<Key, Batch> by_range = admit(*batch, request.only_in_epoch(), reply);
+  std::vector<Future<bool>> outcomes;
+  outcomes.reserve(by_range.size());
+  for (const auto& [first, entries] : by_range) {
+    outcomes.push_back(write_as_first_holder(*replicas_.containing(first), entries, haste_of(request)));
+  }
+  auto outcome = outcomes.begin();
+  for (const auto& [first, entries] : by_range) {
+    if (!co_await *outcome++) {
+      std::set<uint64_t> keys;
+      for (const Entry& entry : entries) {
+        keys.insert(static_cast<uint64_t>(entry.key));
+      }
+      reply.mutable_unsaved_keys()->Add(keys.begin(), keys.end());
+    }
+  }
+  co_return reply;
+}
+
+bool Replicator::apply(Replica& replica, const Batch& batch) {
+  if (!context_.store.apply(batch)) {
+    context_.store_failed_at = context_.now();
+    replica.holding.unfit = true;
+    return false;
+  }
+  bytes_since_flush_ += batch.bytes().size();
+  return true;
+}
+
+Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
+  const Promise<bool> saved(context_.clock());
+  // Damage can come to light between a caller's check and its write.
+  if (!replica.leads() || replica.config.holder_count() < kMinCopies || bytes_in_flight_ > kMaxBytesInFlight ||
+      !apply(replica, batch)) {
+    saved.set(false);
+    return saved.future();
+  }
+  auto open = std::ranges::find_if(gathering_, [&](const std::shared_ptr<Round>& round) {
+    return round->config.range == replica.config.range && round->config.epoch == replica.config.epoch &&
+           round->entries.bytes().size() < kFullFlushBytes;
+  });
+  if (open == gathering_.end()) {
+    std::erase_if(unfinished_, [](const std::weak_ptr<Round>& round) { return round.expired(); });
+    gathering_.push_back(std::make_shared<Round>(replica.config));
+    unfinished_.push_back(gathering_.back());
+    open = std::prev(gathering_.end());
+  }
+  (*open)->entries.add(batch);
+  (*open)->waiters.push_back(saved);
+  (*open)->patient &= haste == Haste::patient;
+  schedule_flush(haste);
+  return saved.future();
+}
+
+void Replicator::epoch_changed(Range range) {
+  for (const std::weak_ptr<Round>& unfinished : unfinished_) {
+    if (const std::shared_ptr<Round> round = unfinished.lock(); round && round->config.range.overlaps(range)) {
+      round->finish(false);
+    }
+  }
+}
+
+Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
+  wire::ForwardReply reply;
+  for (wire::Forward::Part& part : *forward.mutable_parts()) {
+    const Range range = from_wire(part.at().range());
+    Replica* replica = replicas_.at(range, part.at().epoch());
+    if (replica == nullptr) {
+      reply.add_verdicts(replicas_.answer_mismatch(range, part.at().epoch(), *reply.mutable_newer()));
+      continue;
+    }
+    const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()));
+    reply.add_verdicts(replica->holds() && batch && apply(*replica, *batch) ? wire::GRANTED : wire::REFUSED);
+  }
+  if (std::ranges::count(reply.verdicts(), wire::GRANTED) > 0) {
+    const Promise<bool> synced(context_.clock());
+    awaiting_sync_.push_back(synced);
+    schedule_flush(forward.patient() ? Haste::passed_on : Haste::prompt);
+    if (!co_await synced.future()) {
+      std::ranges::fill(*reply.mutable_verdicts(), wire::REFUSED);
+    }
+  }
+  co_return reply;
+}
+
+void Replicator::schedule_flush(Haste haste) {
+  const Time wanted = bytes_since_flush_ >= kFullFlushBytes ? context_.now() : pace_.next_for(haste);
+  if (!flush_timer_.pending() || wanted < flush_at_) {
+    flush_at_ = wanted;
+    flush_timer_.set(wanted, [this] { flush(); });
+  }
+}
+
+void Replicator::flush() {
+  pace_.count_flush();
+  bytes_since_flush_ = 0;
+
+  struct Outgoing {
+    PeerInfo holder;
+    Rounds rounds;
+    size_t bytes = 0;
+  };
+  std::map<Incarnation, Outgoing> messages;
+  Rounds rounds = std::exchange(gathering_, {});
+  for (const std::shared_ptr<Round>& round : rounds) {
+    round->holders_waiting = round->config.holder_count();
+    const size_t bytes = round->entries.bytes().size();
+    for (const Member& member : round->config.members) {
+      if (!member.holds() || member.peer == context_.self) {
+        continue;
+      }
+      Outgoing& message = messages.try_emplace(member.peer.incarnation, Outgoing{.holder = member.peer}).first->second;
+      if (message.bytes > 0 && message.bytes + bytes > kForwardBytes) {
+        tasks_.spawn(pass_on(message.holder, std::exchange(message.rounds, {})));
+        message.bytes = 0;
+      }
+      message.rounds.push_back(round);
+      message.bytes += bytes;
+    }
+  }
+  for (auto& [incarnation, message] : messages) {
+    tasks_.spawn(pass_on(message.holder, std::move(message.rounds)));
+  }
+  tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {})));
+}
+
+Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
+  const bool synced = co_await context_.timed_sync();
+  if (!synced) {
+    context_.store_failed_at = context_.now();
+    for (auto& [first, replica] : replicas_.all()) {
+      replica.holding.unfit = replica.holds();
+    }
+  }
+  for (const std::shared_ptr<Round>& round : rounds) {
+    round->count_holder(synced);
+  }
+  for (const Promise<bool>& follower : followers) {
+    follower.set(synced);
+  }
+}
+
+Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
+  const bool patient = std::ranges::all_of(rounds, &Round::patient);
+  std::string body;
+  {
+    wire::Forward forward;
+    forward.set_patient(patient);
+    for (const std::shared_ptr<Round>& round : rounds) {
+      wire::Forward::Part& part = *forward.add_parts();
+      *part.mutable_at() = range_epoch(round->config);
+      part.set_entries(round->entries.bytes());
+    }
+    body = forward.SerializeAsString();
+  }
+  const size_t bytes = body.size();
+  const Detours::Errand errand{.holder = holder,
+                               .key = rounds.front()->config.range.first,
+                               .method = method::kForward,
+                               .timeout = kForwardTimeout,
+                               .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
+  bytes_in_flight_ += bytes;
+  const std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body));
+  bytes_in_flight_ -= bytes;
+
+  wire::ForwardReply answered;
+  const bool understood =
+      reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
+  replicas_.adopt(answered.newer());
+  for (size_t i = 0; i < rounds.size(); ++i) {
+    const wire::Verdict verdict = understood ? answered.verdicts(static_cast<int>(i)) : wire::REFUSED;
+    if (const Replica* replica = replicas_.at(rounds[i]->config); replica != nullptr && verdict == wire::BEHIND) {
+      replicas_.teach(holder.contact(), *replica);
+    }
+    rounds[i]->count_holder(verdict == wire::GRANTED && reply->from == holder.incarnation);
+  }
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "dht/consensus/replicas.h"
+#include "dht/replication/detours.h"
+#include "dht/replication/flush_pace.h"
+
+namespace mosaic::dht {
+
+// The holders' side of writes. The first holder stores a write and passes it to every other holder, and it is saved
+// once all have synced it, each having stored it while in the same epoch. Passing on and syncing happen in shared
+// flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
+class Replicator {
+ public:
+  Replicator(Context& context, Replicas& replicas, Detours& detours);
+
+  // See the methods of Dht with these names.
+  void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
+  Version next_version(const Replica& replica);
+  Future<bool> write_as_first_holder(Replica& replica, const Batch& batch, Haste haste = Haste::prompt);
+
+  // Fails the writes that were waiting on an epoch that has ended, so that they are retried in the new one.
+  void epoch_changed(Range range);
+
+ private:
+  // Writes to one range that are passed on together.
+  struct Round {
+    Config config;
+    Batch entries;
+    std::vector<Promise<bool>> waiters;
+    size_t holders_waiting = 0;
+    bool patient = true;
+
+    void finish(bool saved);
+    void count_holder(bool synced);
+  };
+  using Rounds = std::vector<std::shared_ptr<Round>>;
+
+  wire::VersionReply hand_out_version(Key key);
+  Task<wire::WriteReply> take_write(wire::WriteRequest request);
+  // Sorts the entries that this peer may store by range, and explains the rest in `reply`.
+  std::map<Key, Batch> admit(const Batch& batch, Epoch only_in_epoch, wire::WriteReply& reply);
+  Task<wire::ForwardReply> take_forward(wire::Forward forward);
+  bool apply(Replica& replica, const Batch& batch);
+
+  void schedule_flush(Haste haste);
+  void flush();
+  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers);
+  Task<> pass_on(PeerInfo holder, Rounds rounds);
+
+  Context& context_;
+  Replicas& replicas_;
+  Detours& detours_;
+  std::vector<WriteGuard> guards_;
+  uint64_t tickets_ = 0;
+
+  Rounds gathering_;
+  std::vector<Promise<bool>> awaiting_sync_;
+  std::list<std::weak_ptr<Round>> unfinished_;
+  size_t bytes_since_flush_ = 0;
+  size_t bytes_in_flight_ = 0;
+  FlushPace pace_;
+  Time flush_at_{};
+  Timer flush_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,72 @@
+#include "index/postings/lookup_service.h"
+
+#include <algorithm>
+
+#include "index/postings/lookup_wire.h"
+#include "index/services.h"
+
+namespace mosaic::index {
+namespace {
+
+// Bounds the answers that wait in memory, at up to 8 KB each.
+constexpr size_t kMaxPrepared = 128;
+constexpr Duration kLookupTime = 10us;
+
+void parse_lookups(std::span<const dht::Question> questions, std::vector<storage::Lookup>& lookups) {
+  lookups.clear();
+  lookups.reserve(std::min(questions.size(), kMaxPrepared));
+  for (const dht::Question& question : questions.first(std::min(questions.size(), kMaxPrepared))) {
+    if (const std::optional<storage::Lookup> lookup = parse_question(question.key, question.bytes)) {
+      lookups.push_back(*lookup);
+    }
+  }
+}
+
+}  // namespace
+
+LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, TrafficMeter& traffic)
+    : store_(store), traffic_(traffic) {
+  reads.serve(
+      kLookupService,
+      {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
+       .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
+       .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
+       .time_for_each = kLookupTime,
+       .is_obsolete = [this](Word word) { return has_retired(store_, word); }});
+}
+
+void LookupService::prepare(std::span<const dht::Question> questions) {
+  parse_lookups(questions, prepared_);
+  next_prepared_ = 0;
+  answers_.resize(std::max(answers_.size(), prepared_.size()));
+  store_.look_up(prepared_, std::span(answers_).first(prepared_.size()));
+}
+
+Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
+  std::vector<storage::Lookup> lookups;
+  parse_lookups(questions, lookups);
+  co_await store_.look_up_aside(lookups, &answers_);
+  prepared_ = std::move(lookups);
+  next_prepared_ = 0;
+}
+
+void LookupService::answer(Word word, std::string_view question, std::string& out) {
+  const std::optional<storage::Lookup> lookup = parse_question(word, question);
+  if (!lookup) {
+    return;
+  }
+  if (!has_retired(store_, word)) {
+    traffic_.count(word, lookup->code);
+  }
+  // The ending is read after the list, so that a list which has been deleted is never taken for an empty one.
+  const auto reply = [&](const storage::Nearest& nearest) {
+    append_answer(out, nearest, lookup->code, stored_ending(store_, word));
+  };
+  if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
+    reply(answers_[next_prepared_++]);
+  } else {
+    reply(store_.look_up(*lookup));
+  }
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "dht/reads/reads.h"
+#include "index/postings/traffic_meter.h"
+#include "storage/disk_store.h"
+
+namespace mosaic::index {
+
+// A holder's side of a lookup.
+class LookupService {
+ public:
+  LookupService(dht::Reads& reads, storage::DiskStore& store, TrafficMeter& traffic);
+
+ private:
+  // Looks a message's questions up together, so that their reads of memory overlap.
+  void prepare(std::span<const dht::Question> questions);
+  Task<> prepare_aside(std::span<const dht::Question> questions);
+  void answer(Word word, std::string_view question, std::string& out);
+
+  storage::DiskStore& store_;
+  TrafficMeter& traffic_;
+  std::vector<storage::Lookup> prepared_;
+  std::vector<storage::Nearest> answers_;
+  size_t next_prepared_ = 0;
+};
+
+}  // namespace mosaic::index

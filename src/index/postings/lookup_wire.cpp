@@ -1,0 +1,63 @@
+#include "index/postings/lookup_wire.h"
+
+#include <algorithm>
+
+namespace mosaic::index {
+
+std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes) {
+  if (bytes.size() != sizeof(LookupQuestion)) {
+    return std::nullopt;
+  }
+  const auto question = ByteReader(bytes).read<LookupQuestion>();
+  return storage::Lookup{word, question.code, question.wanted_hits, question.effort};
+}
+
+void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
+                   const std::optional<Ending>& ending) {
+  append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
+  append(out, nearest.background);
+  append(out, nearest.hit_count);
+  for (const storage::Hit& hit : nearest.hits()) {
+    hit.append_to(out);
+  }
+  if (!ending) {
+    return;
+  }
+  const Plan& plan = ending->plan;
+  if (plan.rule() == Rule::stripe) {
+    append(out, static_cast<uint8_t>(plan.fanout()));
+    for (size_t stripe = 0; stripe < plan.fanout(); ++stripe) {
+      append(out, plan.successor(stripe));
+    }
+  } else {
+    append(out, uint8_t{1});
+    append(out, plan.successor_for(code, {}));
+  }
+  if (ending->phase == Phase::retired) {
+    plan.append_to(out);
+  }
+}
+
+bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect) {
+  ByteReader reader(bytes);
+  nearest.list_length = reader.read<uint32_t>();
+  nearest.background = reader.read<uint16_t>();
+  nearest.hit_count = reader.read<uint8_t>();
+  static_assert(storage::kMaxHits == UINT8_MAX);
+  for (size_t hit = 0; hit < nearest.hit_count; ++hit) {
+    nearest.hit_slots[hit] = storage::Hit::read(reader);
+  }
+  if (!reader.done()) {
+    redirect.successors.resize(reader.read<uint8_t>());
+    for (Word& successor : redirect.successors) {
+      successor = reader.read<Word>();
+    }
+  }
+  if (!reader.done()) {
+    redirect.retirement = Plan::parse(reader.rest());
+    return redirect.retirement.has_value();
+  }
+  return reader.ok();
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,34 @@
+// A lookup and its answer, packed. See docs/formats/vocabulary.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "index/postings/ending.h"
+#include "storage/lookup.h"
+
+namespace mosaic::index {
+
+struct LookupQuestion {
+  vision::Code code{};
+  uint8_t wanted_hits = 0;
+  uint8_t effort = 0;
+};
+
+std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes);
+
+// What a holder adds to its hits when the word is ending.
+struct Redirect {
+  // The words to ask next.
+  std::vector<Word> successors;
+  // Only once the word has retired.
+  std::optional<Plan> retirement;
+};
+
+void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
+                   const std::optional<Ending>& ending);
+// False if the bytes are malformed.
+bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect);
+
+}  // namespace mosaic::index

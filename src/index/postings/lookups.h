@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "dht/reads/reads.h"
+#include "storage/lookup.h"
+
+namespace mosaic::index {
+
+class Index;
+class SharedVocabulary;
+
+// One search's lookups, inside the search's own read session. A lookup follows handovers and stripes, and is answered
+// only when every word that may hold its postings has answered.
+//
+// The session's handler must pass every answer whose tag this class `owns` to `on_read`. Then all lookups have ended
+// when the session has finished.
+class Lookups {
+ public:
+  // Runs exactly once for each lookup, never inside `add`, with null if it failed. It may add lookups.
+  using Handler = std::function<void(uint32_t lookup, const storage::Nearest* answer)>;
+
+  Lookups(Index& index, dht::ReadSession& session, Handler on_end);
+
+  // Lookups are numbered from zero. `lookup.word` is a word of `Vocabulary::quantize`, best or second.
+  uint32_t add(const storage::Lookup& lookup);
+
+  static bool owns(uint64_t tag) { return (tag & kTagBit) != 0; }
+  void on_read(uint64_t tag, std::optional<std::string_view> answer);
+
+ private:
+  static constexpr uint64_t kTagBit = uint64_t{1} << 63;
+
+  struct Open {
+    storage::Lookup lookup;
+    uint16_t reads_sent = 0;
+    uint16_t reads_waiting = 0;
+    bool failed = false;
+    // Only for a lookup that takes several reads.
+    std::unique_ptr<storage::Nearest> gathered;
+    // Later lookups that are the same as this one, and share its answer.
+    std::vector<uint32_t> twins;
+  };
+
+  // Asks the words that stand for `word` now.
+  void ask(uint32_t number, dht::Key word);
+
+  SharedVocabulary& vocabulary_;
+  dht::ReadSession& session_;
+  Handler on_end_;
+  std::vector<Open> open_;
+  // The lookups that went to several stripes.
+  std::vector<uint32_t> striped_;
+  std::vector<dht::Key> words_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,154 @@
+#include "index/postings/posting_writer.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kMaxFrozenPlans = 1024;
+constexpr size_t kMaxPlansOffered = 512;
+// An offer to hundreds of holders takes about a second, and a full-size seed needs over a hundred offers.
+constexpr size_t kMaxOffersAtOnce = 8;
+constexpr size_t kTombstonesInABatch = 4096;
+// About the time that saving a plan takes.
+constexpr Duration kUndecidedWait = 20ms;
+
+}  // namespace
+
+Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteOptions options) {
+  options.only_in_epoch.reset();
+  while (!postings.empty()) {
+    dht::Batch batch;
+    for (RoutedPosting& routed : postings) {
+      routed.word = word_for(routed);
+      routed.posting.add_to(batch, routed.word);
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), options);
+    if (result.status != dht::WriteResult::Status::saved) {
+      co_return false;
+    }
+    std::set<Word> refused;
+    for (const dht::Refusal& refusal : result.refusals) {
+      refused.insert(refusal.key);
+    }
+    std::erase_if(postings, [&refused](const RoutedPosting& routed) { return !refused.contains(routed.word); });
+    if (!postings.empty() && !co_await heed(std::move(result.refusals), options.deadline)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> PostingWriter::spread(std::vector<storage::Posting> tombstones, Plan plan, dht::WriteOptions options) {
+  std::set<Word> reached;
+  std::vector<Word> waiting;
+  const auto follow = [&](const Plan& ending) {
+    // An imported vocabulary would multiply each tombstone by all of its words.
+    for (size_t i = 0; i < ending.fanout() && ending.cause() != Cause::imported; ++i) {
+      if (reached.insert(ending.successor(i)).second) {
+        waiting.push_back(ending.successor(i));
+      }
+    }
+  };
+  follow(plan);
+  while (!waiting.empty() && !tombstones.empty()) {
+    dht::Batch batch;
+    for (size_t added = 0; added < kTombstonesInABatch && !waiting.empty();) {
+      const Word word = waiting.back();
+      waiting.pop_back();
+      if (const Plan* ending = ending_of(word)) {
+        follow(*ending);
+        continue;
+      }
+      for (const storage::Posting& tombstone : tombstones) {
+        tombstone.add_to(batch, word);
+      }
+      added += tombstones.size();
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), options);
+    std::ranges::transform(result.refusals, std::back_inserter(waiting), &dht::Refusal::key);
+    if (result.status != dht::WriteResult::Status::saved ||
+        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options.deadline))) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
+  std::vector<Task<bool>> lanes;
+  while (lanes.size() < kMaxOffersAtOnce && lanes.size() * kMaxPlansOffered < plans.size()) {
+    lanes.push_back(offer_in_turn(plans, deadline));
+  }
+  co_return std::ranges::all_of(co_await when_all(runtime_.clock, std::move(lanes)), std::identity());
+}
+
+Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadline) {
+  std::vector<Plan> offered;
+  while (true) {
+    // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
+    std::erase_if(offered, [this](const Plan& plan) { return ending_of(plan.word()) != nullptr; });
+    for (; offered.size() < kMaxPlansOffered && !waiting.empty(); waiting.pop_back()) {
+      if (ending_of(waiting.back().word()) == nullptr) {
+        offered.push_back(std::move(waiting.back()));
+      }
+    }
+    if (offered.empty()) {
+      co_return true;
+    }
+    // A proposal travels as a write of the ending. The first holder's guard takes it up, and always refuses the entry.
+    dht::Batch batch;
+    for (const Plan& plan : offered) {
+      batch.add(Ending{plan}.as_entry());
+    }
+    dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
+    if (result.status != dht::WriteResult::Status::saved || !co_await heed(std::move(result.refusals), deadline)) {
+      co_return false;
+    }
+  }
+}
+
+Word PostingWriter::word_for(const RoutedPosting& routed) const {
+  const dht::Key image = routed.posting.id.image;
+  Word word = vocabulary_.known().word_for(routed.code, image, routed.word);
+  for (size_t step = 0; step < frozen_.size(); ++step) {
+    const auto frozen = frozen_.find(word);
+    if (frozen == frozen_.end()) {
+      break;
+    }
+    word = vocabulary_.known().word_for(routed.code, image, frozen->second.successor_for(routed.code, image));
+  }
+  return word;
+}
+
+const Plan* PostingWriter::ending_of(Word word) const {
+  const auto frozen = frozen_.find(word);
+  return frozen != frozen_.end() ? &frozen->second : vocabulary_.known().retirement_of(word);
+}
+
+Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline) {
+  std::erase_if(frozen_, [this](const auto& frozen) { return vocabulary_.known().retirement_of(frozen.first); });
+  if (frozen_.size() >= kMaxFrozenPlans) {
+    frozen_.clear();
+  }
+  bool undecided = false;
+  for (const dht::Refusal& refusal : refusals) {
+    std::optional<Ending> ending = Ending::parse(refusal.reason);
+    if (!ending || ending->phase == Phase::proposed) {
+      undecided = true;
+    } else if (ending->phase == Phase::frozen) {
+      frozen_.insert_or_assign(refusal.key, std::move(ending->plan));
+    } else {
+      vocabulary_.learn(std::move(ending->plan));
+    }
+  }
+  if (undecided) {
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(kUndecidedWait));
+  }
+  co_return runtime_.clock.now() < deadline;
+}
+
+}  // namespace mosaic::index

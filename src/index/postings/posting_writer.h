@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/postings/ending.h"
+#include "index/vocabulary/shared_vocabulary.h"
+
+namespace mosaic::index {
+
+struct RoutedPosting {
+  storage::Posting posting;
+  // A tombstone has no code of its own, but must take the same way as its posting.
+  vision::Code code{};
+  // The posting belongs under this word.
+  Word word = kFirstWord;
+};
+
+// Saves postings at the words that take them now. A word that is ending refuses them and hands back its ending.
+class PostingWriter {
+ public:
+  PostingWriter(Runtime& runtime, dht::Dht& dht, SharedVocabulary& vocabulary)
+      : runtime_(runtime), dht_(dht), vocabulary_(vocabulary) {}
+
+  // True once all are saved, false if the deadline passed.
+  Task<bool> write(std::vector<RoutedPosting> postings, dht::WriteOptions options);
+  // Saves tombstones, whose codes are not known, at every word that now takes postings of the plan's word.
+  Task<bool> spread(std::vector<storage::Posting> tombstones, Plan plan, dht::WriteOptions options);
+  // See Index::propose.
+  Task<bool> propose(std::vector<Plan> plans, Time deadline);
+
+ private:
+  // Takes plans from `waiting`, which several of these may share, until each one's word is ending.
+  Task<bool> offer_in_turn(std::vector<Plan>& waiting, Time deadline);
+  Word word_for(const RoutedPosting& routed) const;
+  // Null unless the word is known to be frozen or retired.
+  const Plan* ending_of(Word word) const;
+  // Learns the plans, and waits a little if some word's plan is not decided yet. False if the deadline has passed.
+  Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline);
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  SharedVocabulary& vocabulary_;
+  // The plans of frozen words. They spare writes a refusal, but lookups must not skip these words yet.
+  std::map<Word, Plan> frozen_;
+};
+
+}  // namespace mosaic::index

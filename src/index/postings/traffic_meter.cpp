@@ -1,0 +1,71 @@
+#include "index/postings/traffic_meter.h"
+
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+constexpr double kSmoothingSeconds = 10;
+constexpr double kLatelySeconds = 2;
+constexpr double kQuietPerSecond = 0.05;
+// At full size a hot word draws only a few lookups a second, so after a while a smaller sample has to do.
+constexpr size_t kSampleSize = 1024;
+constexpr size_t kLeastSampleSize = 128;
+constexpr Duration kSamplingTime = 10s;
+// Lookups for words that do not exist must not fill the memory.
+constexpr size_t kMaxWords = 65'536;
+
+}  // namespace
+
+void TrafficMeter::count(Word word, const vision::Code& code) {
+  if (words_.size() >= kMaxWords && !words_.contains(word)) {
+    return;
+  }
+  Traffic& traffic = words_[word];
+  ++traffic.since_update;
+  if (traffic.sampling_since && traffic.sample.size() < kSampleSize) {
+    traffic.sample.push_back(code);
+  } else if (traffic.sampling_since) {
+    traffic.sample[traffic.since_update % kSampleSize] = code;
+  }
+}
+
+void TrafficMeter::update(Time now) {
+  const double seconds = std::chrono::duration<double>(now - std::exchange(updated_, now)).count();
+  for (auto& [word, traffic] : words_) {
+    const auto counted = static_cast<double>(std::exchange(traffic.since_update, 0));
+    traffic.per_second = (traffic.per_second * kSmoothingSeconds + counted) / (kSmoothingSeconds + seconds);
+    traffic.per_second_lately = (traffic.per_second_lately * kLatelySeconds + counted) / (kLatelySeconds + seconds);
+  }
+  std::erase_if(words_, [](const auto& word) { return word.second.per_second < kQuietPerSecond; });
+}
+
+double TrafficMeter::per_second(Word word) const {
+  const auto found = words_.find(word);
+  return found == words_.end() ? 0 : found->second.per_second;
+}
+
+double TrafficMeter::total_per_second() const {
+  double total = 0;
+  for (const auto& [word, traffic] : words_) {
+    total += traffic.per_second;
+  }
+  return total;
+}
+
+void TrafficMeter::start_sample(Word word) {
+  Traffic& traffic = words_[word];
+  traffic.sampling_since = traffic.sampling_since.value_or(updated_);
+}
+
+std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
+  start_sample(word);
+  Traffic& traffic = words_[word];
+  if (traffic.sample.size() < (updated_ - *traffic.sampling_since < kSamplingTime ? kSampleSize : kLeastSampleSize)) {
+    return std::nullopt;
+  }
+  traffic.sampling_since.reset();
+  return std::exchange(traffic.sample, {});
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "index/vocabulary/word.h"
+#include "runtime/clock.h"
+#include "vision/code.h"
+
+namespace mosaic::index {
+
+// The lookups that this peer serves, by word.
+class TrafficMeter {
+ public:
+  struct Traffic {
+    // Smoothed over about ten seconds.
+    double per_second = 0;
+    // Over about two, so that it shows when a burst has ended.
+    double per_second_lately = 0;
+    uint64_t since_update = 0;
+    std::optional<Time> sampling_since;
+    std::vector<vision::Code> sample;
+  };
+
+  explicit TrafficMeter(Time now) : updated_(now) {}
+
+  void count(Word word, const vision::Code& code);
+  // Brings the rates up to date, and forgets words that have gone quiet.
+  void update(Time now);
+
+  double per_second(Word word) const;
+  double total_per_second() const;
+  const std::map<Word, Traffic>& words() const { return words_; }
+
+  // Starts to collect the codes that the word is asked for. Once there are enough, returns them and stops.
+  std::optional<std::vector<vision::Code>> take_sample(Word word);
+  // Begins to keep the latest lookups, so that the sample is ready when it is wanted.
+  void start_sample(Word word);
+
+ private:
+  std::map<Word, Traffic> words_;
+  Time updated_;
+};
+
+}  // namespace mosaic::index

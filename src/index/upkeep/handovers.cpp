@@ -1,0 +1,243 @@
+#include "index/upkeep/handovers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+namespace mosaic::index {
+namespace {
+
+// A chunk is read and routed in one turn of the event loop, so searches wait for no more than that.
+constexpr size_t kChunkPostings = 1024;
+// By their sizes in a message.
+constexpr size_t kTombstonesForAPosting = 3;
+// Over all of a peer's handovers. Each takes about 400 KB until it is saved.
+constexpr size_t kMaxChunksInFlight = 24;
+constexpr Duration kTurnPoll = 2ms;
+// Timers fire late and reading takes time. Without making that up, copying falls a third short of its rate.
+constexpr Duration kPacingSlack = 3ms;
+constexpr Duration kChunkTimeout = 10s;
+// What a change of first holder makes the next one copy again, at most.
+constexpr Duration kCheckpointPeriod = 1s;
+constexpr Duration kReminderPeriod = 30s;
+
+}  // namespace
+
+Handovers::Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, SharedVocabulary& vocabulary,
+                     PostingWriter& writer, uint64_t postings_per_second)
+    : runtime_(runtime),
+      dht_(dht),
+      store_(store),
+      vocabulary_(vocabulary),
+      writer_(writer),
+      postings_per_second_(postings_per_second) {
+  dht_.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
+}
+
+std::optional<std::string> Handovers::guard(const dht::Entry& entry) {
+  const bool is_proposal = entry.name == storage::kEndingName;
+  if (!is_proposal && !entry.name.starts_with(storage::kPostingKind)) {
+    return std::nullopt;
+  }
+  if (store_.version_of(entry.key, storage::kEndingName)) {
+    if (const auto running = running_.find(entry.key); running != running_.end()) {
+      return running->second.bytes();
+    }
+    const std::optional<Ending> stored = stored_ending(store_, entry.key);
+    if (stored && stored->phase != Phase::retired) {
+      begin(stored->plan);
+    }
+    return stored ? stored->bytes() : "";
+  }
+  if (!is_proposal) {
+    return std::nullopt;
+  }
+  if (std::optional<Ending> offered = Ending::parse(entry.value); offered && offered->plan.word() == entry.key) {
+    begin(std::move(offered->plan));
+  }
+  return "";
+}
+
+void Handovers::begin(Plan plan) {
+  const Word word = plan.word();
+  if (running_.try_emplace(word, Ending{std::move(plan)}).second) {
+    scope_.spawn(run(word));
+  }
+}
+
+Task<> Handovers::run(Word word) {
+  // The guard begins handovers, and must not write from inside another write.
+  co_await Sleep(runtime_.clock, 0s);
+  Ending& ending = running_.at(word);
+  if (co_await hand_over(ending)) {
+    runtime_.log.info(fmt::format("word {:016x} retired: {} for {}", static_cast<uint64_t>(word),
+                                  name_of(ending.plan.rule()), name_of(ending.plan.cause())));
+  }
+  running_.erase(word);
+}
+
+Task<bool> Handovers::hand_over(Ending& ending) {
+  const Word word = ending.plan.word();
+  // A stored plan may have been saved in an earlier epoch, so no other may be proposed. Reading it and recording the
+  // choice are one step.
+  if (std::optional<Ending> stored = stored_ending(store_, word)) {
+    ending = std::move(*stored);
+  }
+  if (ending.phase == Phase::retired || !dht_.leads(word)) {
+    co_return false;
+  }
+  if (ending.phase == Phase::proposed) {
+    if (!co_await record(ending)) {
+      co_return false;
+    }
+    ending.phase = Phase::frozen;
+  }
+  if (!co_await copy_list(ending) || !dht_.leads(word)) {
+    co_return false;
+  }
+  // The retirement is a fact from here on, whether or not this write reaches every holder: those that miss it hear of
+  // it by gossip, or copy again.
+  ending.phase = Phase::retired;
+  Future<bool> recorded = record(ending);
+  vocabulary_.learn(ending.plan);
+  co_await recorded;
+  co_return true;
+}
+
+Future<bool> Handovers::record(const Ending& ending) {
+  return dht_.write_as_first_holder(ending.as_entry(dht_.next_version(ending.plan.word())));
+}
+
+Task<bool> Handovers::copy_list(Ending& ending) {
+  struct Sent {
+    Future<bool> saved;
+    std::optional<dht::Key> next;
+  };
+
+  const Word word = ending.plan.word();
+  std::deque<Sent> sent;
+  std::optional<dht::Key> next = ending.copied_below;
+  Time checkpoint = runtime_.clock.now() + kCheckpointPeriod;
+  while (next || !sent.empty()) {
+    if (next && (sent.empty() || !sent.front().saved.await_ready()) && sent.size() < 2 * kMaxChunksInFlight) {
+      co_await wait_for_turn();
+      Chunk chunk = read_chunk(ending.plan, *next);
+      // Only a first holder's store is sure to have every acknowledged posting. Reading may reveal damage.
+      if (!dht_.leads(word)) {
+        co_return false;
+      }
+      next = chunk.next;
+      const Promise<bool> saved(runtime_.clock);
+      sent.push_back({saved.future(), next});
+      scope_.spawn(save_chunk(ending.plan, std::move(chunk), saved));
+      continue;
+    }
+    if (!co_await sent.front().saved) {
+      co_return false;
+    }
+    ending.copied_below = sent.front().next.value_or(ending.copied_below);
+    sent.pop_front();
+    if (runtime_.clock.now() >= checkpoint && dht_.leads(word)) {
+      checkpoint = runtime_.clock.now() + kCheckpointPeriod;
+      // A checkpoint that is lost only costs copying again.
+      std::ignore = record(ending);
+    }
+  }
+  co_return true;
+}
+
+Task<> Handovers::wait_for_turn() {
+  do {
+    const Duration wait = chunks_in_flight_ >= kMaxChunksInFlight ? kTurnPoll : 0s;
+    co_await Sleep(runtime_.clock, std::max(wait, next_turn_ - runtime_.clock.now()));
+  } while (chunks_in_flight_ >= kMaxChunksInFlight || next_turn_ > runtime_.clock.now());
+}
+
+Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
+  Chunk chunk;
+  size_t seen = 0;
+  dht::Key image = from;
+  store_.scan(plan.word(), storage::PostingName({from, 0}).view(), plan.word(), [&](const dht::Entry& entry) {
+    const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
+    if (!posting) {
+      return true;
+    }
+    if (++seen > kChunkPostings && posting->id.image != image) {
+      chunk.next = posting->id.image;
+      return false;
+    }
+    image = posting->id.image;
+    if (posting->value) {
+      chunk.postings.push_back({*posting, posting->value->code, plan.successor_for(posting->value->code, image)});
+    } else {
+      chunk.tombstones.push_back(*posting);
+      seen += plan.fanout() / kTombstonesForAPosting;
+    }
+    return true;
+  });
+  next_turn_ = std::max(next_turn_, runtime_.clock.now() - kPacingSlack) +
+               Duration(seen * Duration(1s).count() / postings_per_second_);
+  return chunk;
+}
+
+Task<> Handovers::save_chunk(Plan plan, Chunk chunk, Promise<bool> saved) {
+  ++chunks_in_flight_;
+  bool done = false;
+  while (!done && dht_.leads(plan.word())) {
+    const dht::WriteOptions options{.deadline = runtime_.clock.now() + kChunkTimeout, .background = true};
+    done = co_await writer_.write(chunk.postings, options) && co_await writer_.spread(chunk.tombstones, plan, options);
+  }
+  --chunks_in_flight_;
+  postings_copied_ += done ? chunk.postings.size() : 0;
+  saved.set(done);
+}
+
+Task<> Handovers::remind(Plan plan) {
+  co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kChunkTimeout);
+}
+
+void Handovers::review() {
+  const bool reminds = runtime_.clock.now() >= next_reminder_;
+  next_reminder_ = reminds ? runtime_.clock.now() + kReminderPeriod : next_reminder_;
+  for (const Word word : ending_words(store_)) {
+    if (const Plan* retirement = vocabulary_.known().retirement_of(word)) {
+      // If the disk refuses, the next review tries again.
+      std::ignore = store_.apply(Ending{*retirement, Phase::retired}.as_entry());
+    } else if (std::optional<Ending> ending = dht_.leads(word) ? stored_ending(store_, word) : std::nullopt) {
+      begin(std::move(ending->plan));
+    } else if (std::optional<Ending> orphan = reminds ? stored_ending(store_, word) : std::nullopt) {
+      scope_.spawn(remind(std::move(orphan->plan)));
+    }
+  }
+  for (const Word word : retired_words(store_)) {
+    if (vocabulary_.known().retirement_of(word) == nullptr) {
+      if (std::optional<Ending> ending = stored_ending(store_, word)) {
+        vocabulary_.learn(std::move(ending->plan));
+      }
+    }
+  }
+}
+
+std::optional<HandoverReport> Handovers::report(Word word) const {
+  const auto running = running_.find(word);
+  if (running == running_.end()) {
+    return std::nullopt;
+  }
+  // Image keys are hashes, so the cursor's place on the ring is the share copied.
+  const Ending& ending = running->second;
+  return HandoverReport{std::string(name_of(ending.plan.rule())), std::string(name_of(ending.plan.cause())),
+                        static_cast<double>(ending.copied_below) / 0x1p64};
+}
+
+std::vector<Word> Handovers::running_words() const {
+  std::vector<Word> words;
+  words.reserve(running_.size());
+  for (const auto& [word, ending] : running_) {
+    words.push_back(word);
+  }
+  return words;
+}
+
+}  // namespace mosaic::index

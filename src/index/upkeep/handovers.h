@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/postings/ending.h"
+#include "index/postings/posting_writer.h"
+#include "index/reports.h"
+
+namespace mosaic::index {
+
+// Carries out the plans of the words whose first holder this peer is: freeze the list, copy it, retire the word.
+// All that a later first holder needs in order to go on is in the word's ending.
+class Handovers {
+ public:
+  Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, SharedVocabulary& vocabulary,
+            PostingWriter& writer, uint64_t postings_per_second);
+
+  // Starts a handover, unless this peer is not the word's first holder. A plan that the word already has comes first.
+  void begin(Plan plan);
+  // Goes through the stored endings: resumes what has stalled or has been left to this peer, deletes the lists of words
+  // known to have retired, and spreads retirements that only the store knows.
+  void review();
+
+  size_t running() const { return running_.size(); }
+  // Nothing unless this peer is handing the word over.
+  std::optional<HandoverReport> report(Word word) const;
+  std::vector<Word> running_words() const;
+  uint64_t postings_copied() const { return postings_copied_; }
+
+ private:
+  struct Chunk {
+    std::vector<RoutedPosting> postings;
+    // They go on too, because a delayed write or another handover may yet bring their postings to a successor.
+    std::vector<storage::Posting> tombstones;
+    // The first image of the next chunk.
+    std::optional<dht::Key> next;
+  };
+
+  std::optional<std::string> guard(const dht::Entry& entry);
+  Task<> run(Word word);
+  // Offers a stored plan to the first holder, which lacks it if the proposal reached only some holders.
+  Task<> remind(Plan plan);
+  Task<bool> hand_over(Ending& ending);
+  Future<bool> record(const Ending& ending);
+  Task<bool> copy_list(Ending& ending);
+  Chunk read_chunk(const Plan& plan, dht::Key from);
+  Task<> wait_for_turn();
+  Task<> save_chunk(Plan plan, Chunk chunk, Promise<bool> saved);
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  storage::DiskStore& store_;
+  SharedVocabulary& vocabulary_;
+  PostingWriter& writer_;
+  uint64_t postings_per_second_;
+  // Ahead of the stored endings: a word is frozen here as soon as its proposal is saved.
+  std::map<Word, Ending> running_;
+  size_t chunks_in_flight_ = 0;
+  Time next_turn_{};
+  Time next_reminder_{};
+  uint64_t postings_copied_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace mosaic::index

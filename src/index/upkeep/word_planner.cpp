@@ -1,0 +1,282 @@
+#include "index/upkeep/word_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "dht/directory/directory.h"
+
+namespace mosaic::index {
+namespace {
+
+constexpr Duration kIdlePeriod = 2s;
+// While lists move, or grow by this share of their limit from one look to the next.
+constexpr Duration kBusyPeriod = 250ms;
+constexpr double kBriskGrowth = 1.0 / 16;
+constexpr size_t kMaxHandoversBegun = 4;
+constexpr size_t kLeastSample = 2048;
+constexpr size_t kSamplePerCentre = 128;
+// Outlasts a burst, and the lag of the network's mean load.
+constexpr Duration kHotPatience = 10s;
+// A long list costs more to move, and has to stay hot for longer.
+constexpr Duration kHotPatiencePerPosting = 20us;
+// The latest rate over the smoothed one: what keeps a word hot, and what it must have at the moment of splitting.
+constexpr double kStillAsked = 0.25;
+constexpr double kAskedAsEver = 0.9;
+// While a holder serves no more than this over the mean, placement is coping and its words need not split.
+constexpr double kBurdenedPeer = 1.2;
+constexpr Duration kMaxHotPatience = 10min;
+// A sample of peers may have had no reads at all.
+constexpr double kLeastMeanReads = 0.1;
+constexpr Duration kPollLife = 30s;
+constexpr Duration kAskTimeout = 5s;
+constexpr int kSurveysPerPatience = 3;
+
+bool holds_several_images(storage::DiskStore& store, Word word) {
+  std::optional<dht::Key> first;
+  bool several = false;
+  store.scan_prefix(word, {&storage::kPostingKind, 1}, [&](const dht::Entry& entry) {
+    if (const std::optional<storage::Posting> posting = storage::Posting::parse(entry); posting && posting->value) {
+      first = first.value_or(posting->id.image);
+      several = posting->id.image != first;
+    }
+    return !several;
+  });
+  return several;
+}
+
+}  // namespace
+
+WordPlanner::WordPlanner(Runtime& runtime, Tools tools, const IndexOptions& options)
+    : runtime_(runtime), tools_(tools), options_(options) {
+  scope_.spawn(tend_lists());
+  if (!options_.frozen) {
+    scope_.spawn(tend_families());
+  }
+}
+
+Limits WordPlanner::limits() const {
+  const dht::Load mean = tools_.dht.mean_load();
+  const auto postings = static_cast<double>(tools_.store.totals().postings);
+  const auto bytes = static_cast<double>(tools_.store.bytes_in({}));
+  // The DHT counts bytes, of records too. This peer's own mix converts them.
+  const double mean_postings = std::max(bytes > 0 ? mean.bytes * postings / bytes : 0,
+                                        runtime_.clock.now() - polled_at_ < kPollLife ? polled_mean_postings_ : 0);
+  return Limits::from({mean_postings, mean.reads_per_second}, {postings, tools_.traffic.total_per_second()},
+                      tools_.dht.directory().peer_count(), options_);
+}
+
+bool WordPlanner::is_live(Word word) const { return !tools_.store.version_of(word, storage::kEndingName); }
+
+Task<> WordPlanner::tend_lists() {
+  uint64_t postings = 0;
+  while (true) {
+    const auto before = static_cast<double>(std::exchange(postings, tools_.store.totals().postings));
+    const bool changed = std::abs(static_cast<double>(postings) - before) > kBriskGrowth * limits().most.postings;
+    // A new network's whole load goes to one list, and all that arrives before it splits has to be copied.
+    const bool busy =
+        changed || tools_.handovers.running() > 0 || (tools_.dht.leads(kFirstWord) && is_live(kFirstWord));
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod));
+    tools_.traffic.update(runtime_.clock.now());
+    tools_.handovers.review();
+    if (!options_.frozen) {
+      co_await divide_long_words();
+      co_await divide_hot_words();
+    }
+  }
+}
+
+std::vector<storage::ListSummary> WordPlanner::long_lists() const {
+  std::vector<storage::ListSummary> lists = tools_.store.lists_in({});
+  std::erase_if(lists, [this, limit = limits().most.postings](const storage::ListSummary& list) {
+    return static_cast<double>(list.length) < limit || !tools_.dht.leads(list.word) || !is_live(list.word);
+  });
+  std::ranges::sort(lists, std::greater(),
+                    [](const storage::ListSummary& list) { return std::pair(list.length, list.word); });
+  return lists;
+}
+
+Task<> WordPlanner::divide_long_words() {
+  if (!options_.split_at && !long_lists().empty()) {
+    // The DHT's mean is up to half a minute old, which in a young network would split words that need not split.
+    polled_mean_postings_ = co_await tools_.census.mean_postings();
+    polled_at_ = runtime_.clock.now();
+  }
+  for (const storage::ListSummary list : long_lists()) {
+    if (tools_.handovers.running() < kMaxHandoversBegun && is_live(list.word)) {
+      co_await divide(list);
+      co_await Sleep(runtime_.clock, 0s);
+    }
+  }
+}
+
+Task<> WordPlanner::divide(storage::ListSummary list) {
+  // Stripes go by image, so one image with many identical codes would be striped again for ever.
+  if (!holds_several_images(tools_.store, list.word)) {
+    co_return;
+  }
+  const size_t fanout = fanout_for(list.length, limits());
+  std::vector<vision::Code> sample =
+      tools_.store.sample_codes(list.word, std::max(kLeastSample, fanout * kSamplePerCentre));
+  if (sample.empty()) {
+    co_return;
+  }
+  const Time deadline = runtime_.clock.now() + kAskTimeout;
+  const std::optional<Word> neighbour =
+      options_.border_merges ? neighbour_to_join(tools_.vocabulary, list.word, sample) : std::nullopt;
+  const std::optional<WordLoad> beyond =
+      neighbour ? co_await tools_.census.load_of(*neighbour, deadline) : std::nullopt;
+  // A neighbour that is due to split itself might choose another partner at the same moment.
+  const bool joining = beyond && beyond->postings < limits().most.postings;
+  storage::ListSummary whole = list;
+  if (joining) {
+    whole = {union_of(list.word, *neighbour), list.length + static_cast<uint64_t>(beyond->postings)};
+    const auto count = static_cast<uint16_t>(sample.size() * (whole.length - list.length) / list.length);
+    std::ranges::copy(co_await tools_.census.sample_of(*neighbour, count, deadline), std::back_inserter(sample));
+  }
+  // On the peer's thread: it takes a few milliseconds at most, and workers starve just when a split is most needed.
+  const Plan plan = plan_for_length(whole.word, whole.length, fanout, sample, runtime_.random());
+  if (!joining) {
+    tools_.handovers.begin(plan);
+  } else if (co_await tools_.writer.propose({plan}, deadline)) {
+    // The union has split before anything merges into it, so each posting moves once.
+    co_await tools_.writer.propose(
+        {Plan::merge(list.word, whole.word, Cause::border), Plan::merge(*neighbour, whole.word, Cause::border)},
+        deadline);
+  }
+}
+
+Task<> WordPlanner::divide_hot_words() {
+  const Limits limits = this->limits();
+  const Time now = runtime_.clock.now();
+  const bool burdened = tools_.traffic.total_per_second() > kBurdenedPeer * tools_.dht.mean_load().reads_per_second;
+  const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
+  for (const auto& [word, traffic] : tools_.traffic.words()) {
+    if (burdened && traffic.per_second >= limits.most.lookups_per_second &&
+        traffic.per_second_lately >= kStillAsked * traffic.per_second) {
+      const Duration patience = kHotPatience + (tools_.store.list_length(word) * kHotPatiencePerPosting);
+      hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now + patience, patience});
+    }
+  }
+  for (auto& [word, heat] : hot_) {
+    const uint64_t length = tools_.store.list_length(word);
+    if (length < limits.least_hot_postings || !is_live(word)) {
+      continue;
+    }
+    const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
+    if (now < heat.split_after || traffic.per_second_lately < kAskedAsEver * traffic.per_second) {
+      tools_.traffic.start_sample(word);
+      continue;
+    }
+    std::optional<std::vector<vision::Code>> sample = tools_.traffic.take_sample(word);
+    if (!sample) {
+      continue;
+    }
+    heat.patience = std::min(2 * heat.patience, kMaxHotPatience);
+    heat.split_after = now + heat.patience;
+    if (!co_await needs_relief_from(word)) {
+      continue;
+    }
+    if (std::optional<Plan> plan = plan_for_traffic(word, length, *sample, runtime_.random())) {
+      co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
+    }
+  }
+}
+
+Task<bool> WordPlanner::needs_relief_from(Word word) {
+  const auto needs_it = [this, word] {
+    std::vector<Member> live;
+    for (const auto& [asked, traffic] : tools_.traffic.words()) {
+      if (is_live(asked)) {
+        live.push_back({asked, {.lookups_per_second = traffic.per_second}});
+      }
+    }
+    const double share = tools_.dht.team_reads_per_second().value_or(0) /
+                         std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+    return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), share), word) > 0;
+  };
+  if (!tools_.dht.team_reads_per_second()) {
+    co_return true;
+  }
+  if (!needs_it()) {
+    co_return false;
+  }
+  // When the whole network gets busier, every peer is far above a mean that is some seconds old.
+  co_await tools_.dht.refresh_mean_load();
+  co_return needs_it();
+}
+
+Task<> WordPlanner::tend_families() {
+  while (true) {
+    const Duration patience = merge_patience(tools_.dht.directory().peer_count(), options_);
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(patience / kSurveysPerPatience));
+    std::vector<const Plan*> divisions;
+    for (const Word word : retired_words(tools_.store)) {
+      const Plan* plan = tools_.vocabulary.retirement_of(word);
+      // A seed's words are empty until they are published into, and that is no reason to merge them.
+      if (plan != nullptr && plan->rule() != Rule::merge && plan->cause() != Cause::imported &&
+          tools_.dht.leads(word)) {
+        divisions.push_back(plan);
+      }
+    }
+    const std::map<Word, Time> shrunk_before = std::exchange(shrunk_since_, {});
+    for (const Plan* division : divisions) {
+      const std::vector<Word> merging = co_await members_to_merge_now(division);
+      if (merging.empty()) {
+        continue;
+      }
+      const auto before = shrunk_before.find(division->word());
+      const Time since = before == shrunk_before.end() ? runtime_.clock.now() : before->second;
+      shrunk_since_.emplace(division->word(), since);
+      if (runtime_.clock.now() - since >= patience) {
+        std::vector<Plan> plans;
+        plans.reserve(merging.size());
+        for (const Word word : merging) {
+          plans.push_back(Plan::merge(word, division->pool(), Cause::shrunk));
+        }
+        co_await tools_.writer.propose(std::move(plans), runtime_.clock.now() + kAskTimeout);
+      }
+    }
+  }
+}
+
+Task<std::vector<Word>> WordPlanner::members_to_merge_now(const Plan* division) {
+  const Vocabulary& vocabulary = tools_.vocabulary;
+  std::vector<Word> words;
+  bool pool_in_use = false;
+  for (size_t index = 0; index < division->fanout(); ++index) {
+    if (const std::optional<Word> heir = vocabulary.heir_of(division->successor(index))) {
+      if (const Plan* merge = vocabulary.retirement_of(*heir)) {
+        pool_in_use |= merge->successor(0) == division->pool();
+      } else {
+        words.push_back(*heir);
+      }
+    }
+  }
+  const std::optional<Word> pool = vocabulary.heir_of(division->pool());
+  if (!pool || words.size() < (pool_in_use ? 1 : 2)) {
+    co_return {};
+  }
+
+  // One at a time, since most families are ruled out by their first few members.
+  const Limits limits = this->limits();
+  const Time deadline = runtime_.clock.now() + kAskTimeout;
+  std::vector<Member> members;
+  for (const Word word : words) {
+    const std::optional<WordLoad> load = co_await tools_.census.load_of(word, deadline);
+    if (!load) {
+      co_return {};
+    }
+    members.push_back({word, *load});
+    if (!has_shrunk(members, limits)) {
+      co_return {};
+    }
+  }
+  const std::optional<WordLoad> pooled = pool_in_use ? co_await tools_.census.load_of(*pool, deadline) : std::nullopt;
+  if (pool_in_use && !pooled) {
+    co_return {};
+  }
+  co_return members_to_merge(*division, std::move(members), pooled, limits);
+}
+
+}  // namespace mosaic::index

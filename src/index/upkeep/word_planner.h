@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "dht/dht.h"
+#include "index/upkeep/census.h"
+#include "index/upkeep/handovers.h"
+#include "index/upkeep/word_policy.h"
+
+namespace mosaic::index {
+
+// Watches this peer's words and starts the handovers that word_policy.h calls for. A word's first holder watches its
+// length, and every holder its own share of the traffic. The first holder of a word that was divided watches whether
+// the successors should merge again.
+class WordPlanner {
+ public:
+  struct Tools {
+    dht::Dht& dht;
+    storage::DiskStore& store;
+    const Vocabulary& vocabulary;
+    PostingWriter& writer;
+    Handovers& handovers;
+    TrafficMeter& traffic;
+    Census& census;
+  };
+
+  WordPlanner(Runtime& runtime, Tools tools, const IndexOptions& options);
+
+  Limits limits() const;
+
+ private:
+  struct Heat {
+    // The word is split if it stays hot until then.
+    Time split_after;
+    // Doubles with each fruitless attempt.
+    Duration patience;
+  };
+
+  Task<> tend_lists();
+  // Those whose first holder this peer is, longest first.
+  std::vector<storage::ListSummary> long_lists() const;
+  Task<> divide_long_words();
+  // Splits or stripes the word, together with a neighbour if their border is crowded.
+  Task<> divide(storage::ListSummary list);
+  Task<> divide_hot_words();
+  // Whether this holder's team cannot cope unless the word splits. In a small network every hot word counts as such.
+  Task<bool> needs_relief_from(Word word);
+  Task<> tend_families();
+  Task<std::vector<Word>> members_to_merge_now(const Plan* division);
+  bool is_live(Word word) const;
+
+  Runtime& runtime_;
+  Tools tools_;
+  IndexOptions options_;
+  double polled_mean_postings_ = 0;
+  Time polled_at_{};
+  std::map<Word, Heat> hot_;
+  // By the divided word.
+  std::map<Word, Time> shrunk_since_;
+  TaskScope scope_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,177 @@
+#include "index/upkeep/word_policy.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <utility>
+
+#include "dht/config.h"
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kFanout = 8;
+// The mean successor of a wide split starts at this share of the limit, which leaves room for uneven ones.
+constexpr double kFreshSuccessor = 0.4;
+constexpr double kShareOfMeanPeer = 1.0 / 3;
+// Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
+constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
+// A list's cells stop multiplying at about this length, and beyond it every lookup scans more.
+constexpr double kMostPostings = 4e6;
+// Over the whole network. A few searches a second trouble no holder.
+constexpr double kQuietLookupsPerSecond = 500;
+// More holders cost a team its few neighbours, so there a shorter list is split.
+constexpr uint64_t kLeastHotPostings = 1000;
+constexpr uint64_t kLeastHotPostingsInTeams = 200;
+// Every retirement is news for every peer. A large network therefore bears with a team up to this share of the mean
+// peer's reads, and is slow to undo a split: half an hour among 60,000.
+constexpr double kCopingShare = 1.75;
+constexpr Duration kMergePatienceForEachPeer = 30ms;
+// A split is fruitless if one successor takes more than this.
+constexpr double kMostKeptByLength = 0.9;
+constexpr double kMostKeptByTraffic = 0.6;
+// A border is crowded if this share of a word's postings lies within one step of it. See journal/border-merges.md.
+constexpr double kCrowdedBorder = 0.07;
+constexpr uint32_t kNearBorder = 16;
+// A pool is filled to this share of the limit at most, so it has to double before it splits.
+constexpr double kFullPool = 0.5;
+// A fresh split's successors add up to the limit, and none merges until they have fallen below this share of it.
+constexpr double kShrunkFamily = 0.75;
+
+double largest_share(const vision::Centres& centres, std::span<const vision::Code> codes) {
+  std::vector<size_t> counts(centres.size());
+  for (const vision::Code& code : codes) {
+    ++counts[centres.nearest(code).index];
+  }
+  return static_cast<double>(std::ranges::max(counts)) / static_cast<double>(codes.size());
+}
+
+WordLoad operator+(WordLoad one, WordLoad other) {
+  return {one.postings + other.postings, one.lookups_per_second + other.lookups_per_second};
+}
+
+WordLoad total_of(std::span<const Member> members) {
+  WordLoad total;
+  for (const Member& member : members) {
+    total = total + member.load;
+  }
+  return total;
+}
+
+}  // namespace
+
+Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const IndexOptions& options) {
+  const double quiet_rate = kQuietLookupsPerSecond / static_cast<double>(std::max<size_t>(peers, 1));
+  const bool quiet = mean_peer.lookups_per_second < quiet_rate;
+  if (quiet) {
+    mean_peer.lookups_per_second = quiet_rate / kShareOfMeanPeer;
+  }
+  const auto limit = [&](double WordLoad::* measure) {
+    return std::max(kLeastLimit.*measure, kShareOfMeanPeer * std::max(mean_peer.*measure, this_peer.*measure / 2));
+  };
+  const auto length = [&](double postings) {
+    return options.split_at ? static_cast<double>(*options.split_at) : std::min(postings, kMostPostings);
+  };
+  return {
+      .most = {length(limit(&WordLoad::postings)),
+               options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
+      .lasting_postings = length(kShareOfMeanPeer * mean_peer.postings),
+      .quiet = quiet,
+      .least_hot_postings = peers < dht::kLeastPeersForTeams ? kLeastHotPostings : kLeastHotPostingsInTeams,
+  };
+}
+
+double Limits::share(WordLoad load) const {
+  return std::max(load.postings / most.postings, load.lookups_per_second / most.lookups_per_second);
+}
+
+size_t fanout_for(uint64_t length, const Limits& limits) {
+  auto parts =
+      static_cast<size_t>(static_cast<double>(length) / std::max(1.0, kFreshSuccessor * limits.lasting_postings));
+  // If one split cannot make that many, it leaves whole ordinary splits to its successors.
+  while (parts > Plan::kMaxFanout) {
+    parts /= kFanout;
+  }
+  return std::max(parts, kFanout);
+}
+
+Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed) {
+  vision::Centres centres = vision::Centres::train(postings, fanout, seed);
+  if (largest_share(centres, postings) > kMostKeptByLength) {
+    return Plan::stripe(word, fanout, Cause::length, length);
+  }
+  return Plan::split(word, std::move(centres), Cause::length, length);
+}
+
+std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed) {
+  vision::Centres centres = vision::Centres::train(lookups, kFanout, seed);
+  if (largest_share(centres, lookups) > kMostKeptByTraffic) {
+    return std::nullopt;
+  }
+  return Plan::split(word, std::move(centres), Cause::traffic, length);
+}
+
+std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, std::span<const vision::Code> postings) {
+  std::map<Word, size_t> near;
+  for (const vision::Code& code : postings) {
+    const Quantized quantized = vocabulary.quantize(code);
+    if (quantized.word == word && quantized.second && quantized.margin < kNearBorder) {
+      ++near[*quantized.second];
+    }
+  }
+  const auto most = std::ranges::max_element(near, {}, [](const auto& neighbour) { return neighbour.second; });
+  if (most == near.end() ||
+      static_cast<double>(most->second) <= kCrowdedBorder * static_cast<double>(postings.size())) {
+    return std::nullopt;
+  }
+  return most->first;
+}
+
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share) {
+  std::ranges::sort(words, std::greater(),
+                    [](const Member& member) { return std::pair(member.load.lookups_per_second, member.word); });
+  double left = total_of(words).lookups_per_second;
+  std::vector<Word> hottest;
+  for (const Member& member : words) {
+    if (reads_share * left <= kCopingShare * lookups_per_second) {
+      break;
+    }
+    hottest.push_back(member.word);
+    left -= member.load.lookups_per_second;
+  }
+  return hottest;
+}
+
+Duration merge_patience(size_t peers, const IndexOptions& options) {
+  const bool large = peers >= dht::kLeastPeersForTeams;
+  return std::max(options.merge_patience, large ? kMergePatienceForEachPeer * static_cast<int64_t>(peers) : 0s);
+}
+
+bool has_shrunk(std::span<const Member> members, const Limits& limits) {
+  return limits.share(total_of(members)) < kShrunkFamily;
+}
+
+std::vector<Word> members_to_merge(const Plan& division, std::vector<Member> members, std::optional<WordLoad> pool,
+                                   const Limits& limits) {
+  WordLoad pooled = pool.value_or(WordLoad{});
+  // A lull is not a reason to undo a split for traffic: the same words are likely to be hot again.
+  const bool lull = division.cause() == Cause::traffic && limits.quiet &&
+                    (total_of(members) + pooled).postings > kFullPool * static_cast<double>(division.postings());
+  if (lull || !has_shrunk(members, limits)) {
+    return {};
+  }
+  std::ranges::sort(members, {},
+                    [&](const Member& member) { return std::pair(limits.share(member.load), member.word); });
+  std::vector<Word> merging;
+  for (const Member& member : members) {
+    pooled = pooled + member.load;
+    if (limits.share(pooled) > kFullPool) {
+      break;
+    }
+    merging.push_back(member.word);
+  }
+  // Moving one list into an empty pool would leave as many words as before.
+  return merging.size() > 1 || pool ? merging : std::vector<Word>{};
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,75 @@
+#include "index/vocabulary/shared_vocabulary.h"
+
+#include <utility>
+
+#include "index/vocabulary/vocabulary_file.h"
+
+namespace mosaic::index {
+namespace {
+
+constexpr auto kFileName = "vocabulary";
+// About a mebibyte. Checking centres costs as much as using them, and the first to be learned are used the most.
+constexpr size_t kPlansInMemory = 2048;
+constexpr size_t kPlansPerMapping = 1024;
+
+size_t first_byte(dht::Key key) { return static_cast<uint64_t>(key) >> 56; }
+
+}  // namespace
+
+SharedVocabulary::SharedVocabulary(Disk& disk, dht::Gossip& gossip) : disk_(disk), gossip_(gossip) {
+  gossip_.add_topic(dht::TopicId::vocabulary, *this);
+  const std::shared_ptr<const MappedFile> saved = disk_.map(kFileName);
+  file_ = disk_.create(kFileName);
+  file_->append_soon(std::string(kVocabularyFileHeader));
+  if (saved) {
+    read_vocabulary_file(saved->bytes(), [this](Plan retirement) { learn(std::move(retirement)); });
+  }
+}
+
+void SharedVocabulary::learn(Plan retirement) {
+  const Lender<Vocabulary>::Recall recalled(lender_);
+  if (!vocabulary_.add(std::move(retirement))) {
+    return;
+  }
+  const Plan& added = vocabulary_.retirements().back();
+  retired_.at(first_byte(added.word())).push_back(added.word());
+  gossip_.added(dht::TopicId::vocabulary, added.word(), added.bytes());
+  file_->append_soon(vocabulary_record(added));
+  if (vocabulary_.retirements().size() > kPlansInMemory) {
+    plan_ends_.push_back(file_->size() - kVocabularyChecksumBytes);
+    if (plan_ends_.size() == kPlansPerMapping) {
+      leave_centres_to_file();
+    }
+  }
+}
+
+void SharedVocabulary::leave_centres_to_file() {
+  // The file is short if the disk has refused a write.
+  if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName);
+      mapping && mapping->bytes().size() == file_->size()) {
+    mapping->expect_scattered_reads();
+    const size_t first = vocabulary_.retirements().size() - plan_ends_.size();
+    for (size_t i = 0; i < plan_ends_.size(); ++i) {
+      vocabulary_.leave_centres_to(first + i, mapping, plan_ends_[i]);
+    }
+  }
+  plan_ends_.clear();
+}
+
+void SharedVocabulary::merge(std::string_view fact) {
+  if (std::optional<Plan> retirement = Plan::parse(fact)) {
+    learn(std::move(*retirement));
+  }
+}
+
+void SharedVocabulary::scan(dht::Range places, const Visitor& visit) const {
+  for (size_t byte = first_byte(places.first); byte <= first_byte(places.last()); ++byte) {
+    for (const Word word : retired_.at(byte)) {
+      if (const Plan* retirement = places.contains(word) ? vocabulary_.retirement_of(word) : nullptr) {
+        visit(retirement->bytes());
+      }
+    }
+  }
+}
+
+}  // namespace mosaic::index

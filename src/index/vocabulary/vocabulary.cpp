@@ -1,0 +1,168 @@
+#include "index/vocabulary/vocabulary.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cmath>
+#include <set>
+
+namespace mosaic::index {
+namespace {
+
+// Ids derive from their predecessors' ids, so retirements form no cycle. This bound only keeps a peer running if it is
+// ever handed one.
+constexpr size_t kMaxSteps = 100'000;
+// A code keeps this many of its nearest borders, since the nearest may have vanished in a merge.
+constexpr size_t kBordersKept = 3;
+constexpr double kMarginUnitsPerStep = 16;
+
+// The distance from a code to the plane halfway between its two nearest centres.
+uint32_t margin_of(const vision::Centres& centres, const vision::NearestTwo& two) {
+  const uint32_t apart = std::max(1U, vision::distance(centres[two.first.index], centres[two.second.index]));
+  return static_cast<uint32_t>(kMarginUnitsPerStep * two.margin() / (2 * std::sqrt(apart)));
+}
+
+uint32_t nearest_centre(const Plan& split, const vision::Code& code) { return split.centres().nearest(code).index; }
+
+}  // namespace
+
+bool Vocabulary::add(Plan retirement) {
+  if (const auto known = by_word_.find(retirement.word()); known != by_word_.end()) {
+    if (!known->second->intact()) {
+      *known->second = std::move(retirement);
+    }
+    return false;
+  }
+  Plan& added = retirements_.emplace_back(std::move(retirement));
+  by_word_.emplace(added.word(), &added);
+  ++counts_.at(static_cast<size_t>(added.rule()));
+  digest_ ^= added.fingerprint();
+  word_count_.reset();
+  words_made_ += added.rule() != Rule::merge || pools_.insert(added.successor(0)).second ? added.fanout() : 0;
+  return true;
+}
+
+const Plan* Vocabulary::retirement_of(Word word) const {
+  const Plan* plan = unchecked_retirement_of(word);
+  return plan != nullptr && plan->intact() ? plan : nullptr;
+}
+
+const Plan* Vocabulary::unchecked_retirement_of(Word word) const {
+  const auto found = by_word_.find(word);
+  return found == by_word_.end() ? nullptr : found->second;
+}
+
+Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) const {
+  for (size_t step = 0; step < kMaxSteps; ++step) {
+    const Plan* plan = retirement_of(from);
+    if (plan == nullptr) {
+      break;
+    }
+    from = plan->successor_for(code, image);
+  }
+  return from;
+}
+
+Vocabulary::Fork Vocabulary::next_fork(Word from) const {
+  for (size_t step = 0; step < kMaxSteps; ++step) {
+    const Plan* plan = retirement_of(from);
+    if (plan == nullptr) {
+      break;
+    }
+    if (plan->rule() == Rule::split) {
+      return {.word = from, .split = plan};
+    }
+    if (plan->rule() == Rule::stripe && !has_reunited(*plan)) {
+      return {.word = from, .striped = true};
+    }
+    from = plan->rule() == Rule::merge ? plan->successor(0) : plan->pool();
+  }
+  return {.word = from};
+}
+
+template <typename OnSplit>
+Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_split) const {
+  Fork fork = next_fork(from);
+  for (size_t step = 0; step < kMaxSteps && fork.split != nullptr; ++step) {
+    fork = next_fork(fork.split->successor(on_split(*fork.split, code)));
+  }
+  return {.word = fork.word, .striped = fork.striped};
+}
+
+void Vocabulary::words_for(const vision::Code& code, Word from, std::vector<Word>& words) const {
+  const Quantized end = descend(code, from, nearest_centre);
+  if (end.striped) {
+    const Plan& stripes = *retirement_of(end.word);
+    for (size_t stripe = 0; stripe < stripes.fanout(); ++stripe) {
+      words_for(code, stripes.successor(stripe), words);
+    }
+  } else if (std::ranges::find(words, end.word) == words.end()) {
+    words.push_back(end.word);
+  }
+}
+
+Quantized Vocabulary::quantize(const vision::Code& code) const {
+  boost::container::static_vector<Border, kBordersKept + 1> borders;
+  Quantized result = descend(code, kFirstWord, [&borders](const Plan& split, const vision::Code& code) {
+    const vision::NearestTwo two = split.centres().nearest_two(code);
+    const Border border{margin_of(split.centres(), two), split.successor(two.second.index)};
+    borders.insert(std::ranges::upper_bound(borders, border.margin, {}, &Border::margin), border);
+    borders.resize(std::min(borders.size(), kBordersKept));
+    return two.first.index;
+  });
+  for (const Border& border : borders) {
+    const Quantized beyond = descend(code, border.beyond, nearest_centre);
+    if (beyond.word != result.word) {
+      result.margin = border.margin;
+      result.second = beyond.striped ? std::nullopt : std::optional(beyond.word);
+      break;
+    }
+  }
+  return result;
+}
+
+std::optional<Word> Vocabulary::heir_of(Word word) const {
+  for (size_t step = 0; step < kMaxSteps; ++step) {
+    const Plan* plan = unchecked_retirement_of(word);
+    if (plan == nullptr || plan->rule() == Rule::merge) {
+      return word;
+    }
+    if (!has_reunited(*plan)) {
+      break;
+    }
+    word = plan->pool();
+  }
+  return std::nullopt;
+}
+
+bool Vocabulary::has_reunited(const Plan& division) const {
+  for (size_t member = 0; member < division.fanout(); ++member) {
+    const std::optional<Word> heir = heir_of(division.successor(member));
+    const Plan* merge = heir ? unchecked_retirement_of(*heir) : nullptr;
+    if (merge == nullptr || merge->successor(0) != division.pool()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+uint64_t Vocabulary::word_count() const {
+  if (!word_count_) {
+    word_count_ = 0;
+    // Only a merge's successor can be reached twice.
+    std::set<Word> merged;
+    for (std::vector<Word> open{kFirstWord}; !open.empty();) {
+      const Plan* plan = unchecked_retirement_of(open.back());
+      open.pop_back();
+      if (plan == nullptr) {
+        ++*word_count_;
+      } else if (plan->rule() != Rule::merge || merged.insert(plan->successor(0)).second) {
+        for (size_t index = 0; index < plan->fanout(); ++index) {
+          open.push_back(plan->successor(index));
+        }
+      }
+    }
+  }
+  return *word_count_;
+}
+
+}  // namespace mosaic::index

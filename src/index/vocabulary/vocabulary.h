@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "index/vocabulary/plan.h"
+#include "index/vocabulary/word.h"
+
+namespace mosaic::index {
+
+// The retirements that one peer knows. They never conflict and may arrive in any order. With any subset of them a
+// code leads to a word whose holders either have its postings or know where those went.
+class Vocabulary {
+ public:
+  // False if the word's retirement was known already. It still replaces one that is no longer intact.
+  bool add(Plan retirement);
+  // Null unless the word is known to have retired, by a plan that is intact. Valid as long as the vocabulary.
+  const Plan* retirement_of(Word word) const;
+  // In the order of learning. Ask whether one is intact before using its centres.
+  const std::deque<Plan>& retirements() const { return retirements_; }
+  // See Plan::leave_centres_to. `index` is among `retirements`.
+  void leave_centres_to(size_t index, const std::shared_ptr<const MappedFile>& file, size_t end) {
+    retirements_.at(index).leave_centres_to(file, end);
+  }
+
+  // The word that takes a posting, for one that belongs under `from`.
+  Word word_for(const vision::Code& code, dht::Key image, Word from = kFirstWord) const;
+  // Appends, unless `words` has them, the words under `from` that may hold postings with the code. There is one unless
+  // the code leads into stripes.
+  void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
+  Quantized quantize(const vision::Code& code) const;
+
+  // Where merges lead from a word: to a split, to a word whose stripes are still apart, or else to a live word.
+  struct Fork {
+    Word word{};
+    const Plan* split = nullptr;
+    bool striped = false;
+  };
+  Fork next_fork(Word from) const;
+
+  // The word that stands for `word` in its family: itself or, if it was divided and its parts have all merged again,
+  // their pool. That one is live or has merged. Nothing while the word is divided.
+  std::optional<Word> heir_of(Word word) const;
+
+  // Words that have not retired. It takes a pass over the retirements if they have changed.
+  uint64_t word_count() const;
+  // The same at no cost, and exact unless some retirement is known before the one that made its word.
+  uint64_t rough_word_count() const { return words_made_ - std::min<uint64_t>(retirements_.size(), words_made_ - 1); }
+  uint64_t count(Rule rule) const { return counts_.at(static_cast<size_t>(rule)); }
+  // Equal for equal sets.
+  uint64_t digest() const { return digest_; }
+
+ private:
+  struct Border {
+    uint32_t margin = 0;
+    Word beyond{};
+  };
+
+  // Like `retirement_of`, for those who read no centres.
+  const Plan* unchecked_retirement_of(Word word) const;
+  // Whether every successor of a split or stripe has merged into their pool.
+  bool has_reunited(const Plan& division) const;
+  // Follows the code from `from` to a live word, or to a word whose stripes are still apart.
+  template <typename OnSplit>
+  Quantized descend(const vision::Code& code, Word from, OnSplit on_split) const;
+
+  std::deque<Plan> retirements_;
+  boost::unordered_flat_map<Word, Plan*, std::hash<Word>> by_word_;
+  std::array<uint64_t, 3> counts_{};
+  uint64_t digest_ = 0;
+  uint64_t words_made_ = 1;
+  // The successors of merges.
+  boost::unordered_flat_set<Word, std::hash<Word>> pools_;
+  mutable std::optional<uint64_t> word_count_;
+};
+
+}  // namespace mosaic::index

@@ -1,0 +1,306 @@
+#include "search/records/finisher.h"
+
+#include <algorithm>
+
+#include "dht/directory/directory.h"
+#include "search/records/guard.h"
+#include "search/records/new_record.h"
+#include "search/records/publisher.h"
+#include "search/records/statement.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr Duration kTick = 2s;
+// Long enough for a live coordinator to finish, and for its mark to arrive.
+constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
+constexpr Duration kRemovalGrace = 1s;
+// The first holder usually knows the record too, and gets this long to finish it before another holder sends it.
+constexpr Duration kHeadStart = 10s;
+// Each try sends all of an image's postings again, to more holders the larger the network. One swamped machine fails
+// nearly every publish there, and quick retries of them all would keep it swamped.
+constexpr Duration kRetryDelayForEachPeer = 125ms;
+constexpr Duration kShortestRetryDelay = 5s;
+constexpr Duration kLongestRetryDelay = 150s;
+constexpr Duration kWriteTime = 30s;
+constexpr size_t kMaxQueued = 16384;
+constexpr size_t kMaxWorkers = 8;
+// Records looked at before searches get a turn.
+constexpr size_t kRecordsPerTurn = 64;
+
+// This peer's lack of a summary says nothing of the other holders, which may have a publish that it never saw, or may
+// have missed a deletion. So every removal is followed by a deletion, which is repeated until the listings are settled.
+bool needs_deleting(const StoredRecord& record, std::span<const StoredListing> unsettled) {
+  return !record.has_live_listing() &&
+         (record.summary || record.removed_at > record.body_version || !unsettled.empty());
+}
+
+// Some finished records never look settled. Queued at every sweep, enough of them would overflow the queue for ever.
+std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
+  if (is_settled(store, id)) {
+    return std::nullopt;
+  }
+  const StoredRecord record = StoredRecord::read(store, id);
+  const std::vector<StoredListing> unsettled = record.unsettled_listings(store);
+  if (unsettled.empty() && !needs_deleting(record, unsettled)) {
+    return std::nullopt;
+  }
+  // A removed listing leaves the catalogue at once, even if the image has others.
+  const bool may_be_publishing = record.has_live_listing() && std::ranges::all_of(unsettled, &StoredListing::live);
+  return may_be_publishing ? kPublishGrace : kRemovalGrace;
+}
+
+}  // namespace
+
+Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
+    : runtime_(runtime), dht_(dht), store_(store), index_(index) {
+  dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
+  watcher_.spawn(watch_ranges());
+}
+
+std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
+  if (const std::optional<Objection> objection = object_to(store_, entry)) {
+    return objection->reason();
+  }
+  // A large record travels in two messages, and its summary may arrive without its listing.
+  const bool is_statement = entry.name.starts_with(layout::kListingKind);
+  if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
+    if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
+      check_later(name->id, is_statement && is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
+    }
+  }
+  return std::nullopt;
+}
+
+void Finisher::check_later(ImageId id, Duration wait) {
+  const Time when = runtime_.clock.now() + wait;
+  if (const auto queued = due_.find(id); queued != due_.end()) {
+    if (queued->second <= when) {
+      return;
+    }
+    queue_.erase({queued->second, id});
+  } else if (due_.size() >= kMaxQueued) {
+    overflowed_ = true;
+    return;
+  }
+  due_[id] = when;
+  queue_.emplace(when, id);
+}
+
+Task<> Finisher::watch_ranges() {
+  // For each range: its first holder and, if that is this peer, its epoch.
+  using Sweeps = std::map<dht::Range, std::pair<dht::Incarnation, std::optional<dht::Epoch>>>;
+  Sweeps swept;
+  uint64_t repair_bytes = 0;
+  bool repairing = false;
+  for (;;) {
+    co_await Sleep(runtime_.clock, kTick);
+    if (overflowed_ && due_.size() < kMaxQueued / 2) {
+      overflowed_ = false;
+      swept.clear();
+    }
+    // What a repair brings does not pass the guard, so a sweep follows each.
+    const dht::Status status = dht_.status();
+    const uint64_t received = status.repair_bytes_received;
+    const bool was_repairing = std::exchange(repairing, std::exchange(repair_bytes, received) != received);
+    if (was_repairing && !repairing) {
+      swept.clear();
+    }
+    Sweeps served;
+    for (const dht::RangeStatus& held : status.ranges) {
+      if (held.outdated || std::ranges::count(held.serving, dht_.self()) == 0) {
+        continue;
+      }
+      const std::optional<dht::Epoch> led = dht_.leads(held.range.first);
+      const auto& current = served[held.range] = {held.serving.front().incarnation, led};
+      if (const auto before = swept.find(held.range); before == swept.end() || before->second != current) {
+        co_await sweep(held.range, led ? 0s : kHeadStart);
+        start_workers();
+      }
+    }
+    swept = std::move(served);
+    start_workers();
+  }
+}
+
+void Finisher::start_workers() {
+  while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
+    workers_.spawn(work());
+  }
+}
+
+Task<> Finisher::sweep(dht::Range range, Duration extra_wait) {
+  for (const char kind : {layout::kSummaryKind, layout::kListingKind}) {
+    for (std::optional<dht::Key> from = range.first; from;) {
+      std::set<ImageId> ids;
+      store_.scan_names(kind, *std::exchange(from, std::nullopt), range.last(), [&](const dht::Entry& entry) {
+        if (ids.size() >= kRecordsPerTurn && ids.rbegin()->key != entry.key) {
+          from = entry.key;
+        } else if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
+          ids.insert(name->id);
+        }
+        return !from;
+      });
+      for (const ImageId id : ids) {
+        if (const std::optional<Duration> grace = grace_if_untidy(store_, id)) {
+          check_later(id, *grace + extra_wait);
+        }
+      }
+      co_await Sleep(runtime_.clock, 1ms);
+    }
+  }
+}
+
+Task<> Finisher::work() {
+  for (size_t visited = 1; !queue_.empty() && queue_.begin()->first <= runtime_.clock.now(); ++visited) {
+    const ImageId id = queue_.begin()->second;
+    queue_.erase(queue_.begin());
+    due_.erase(id);
+    if (!co_await tidy(id)) {
+      const Duration delay = kRetryDelayForEachPeer * static_cast<int64_t>(dht_.directory().peer_count());
+      check_later(id, runtime_.random.jitter(std::clamp(delay, kShortestRetryDelay, kLongestRetryDelay)));
+    }
+    if (visited % kRecordsPerTurn == 0) {
+      co_await Sleep(runtime_.clock, 1ms);
+    }
+  }
+}
+
+Task<bool> Finisher::tidy(ImageId id) {
+  if (!dht_.leads(id.key)) {
+    co_return co_await send_to_first_holder(id);
+  }
+  if (is_settled(store_, id)) {
+    co_return true;
+  }
+  StoredRecord record = StoredRecord::read(store_, id);
+  if (needs_deleting(record, record.unsettled_listings(store_)) && !co_await delete_image(record)) {
+    co_return false;
+  }
+  co_return co_await settle_listings(std::move(record));
+}
+
+// The entries keep their versions, as they would in a comparison between holders.
+Task<bool> Finisher::send_to_first_holder(ImageId id) {
+  if (!grace_if_untidy(store_, id)) {
+    co_return true;
+  }
+  const dht::Version fence = StoredRecord::read(store_, id).fence;
+  dht::Batch batch;
+  if (fence != dht::Version::none) {
+    batch.add({id.key, layout::part_name(layout::kFenceKind, id), fence, {}});
+  }
+  for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind, layout::kListingKind}) {
+    store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
+      // The guard would refuse the whole record for a listing that is empty or below the fence.
+      if (!entry.value.empty() && (entry.version > fence || (kind == layout::kListingKind && is_tombstone(entry)))) {
+        batch.add(entry);
+      }
+      return true;
+    });
+  }
+  // A refusal counts as saved too, and leaves the record to the next comparison.
+  co_return batch.empty() ||
+      (co_await dht_.write(std::move(batch), in_background())).status == dht::WriteResult::Status::saved;
+}
+
+Task<bool> Finisher::delete_image(StoredRecord record) {
+  const ImageId id = record.id;
+  const std::vector<vision::Code> codes = record.read_codes(store_);
+  // Damage would have hidden a live listing, and ends this peer's lead.
+  if (!dht_.leads(id.key)) {
+    co_return false;
+  }
+  // No write comes between seeing no live listing and storing the fence. From here on a listing is either refused, or
+  // has a higher version than the tombstones below, and so have its postings and its body.
+  const dht::Version version = dht_.next_version(id.key);
+  dht::Batch fence;
+  fence.add({id.key, layout::part_name(layout::kFenceKind, id), version, {}});
+  if (!co_await dht_.write_as_first_holder(fence)) {
+    co_return false;
+  }
+  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, in_background())) {
+    co_return false;
+  }
+  dht::Batch deletions;
+  for (const char kind : {layout::kThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
+    deletions.add({id.key, layout::part_name(kind, id), version, {}});
+  }
+  co_return co_await save_everywhere(std::move(deletions));
+}
+
+Task<bool> Finisher::settle_listings(StoredRecord record) {
+  const ImageId id = record.id;
+  std::vector<StoredListing> listings = record.unsettled_listings(store_);
+  const bool any_live = std::ranges::any_of(listings, &StoredListing::live);
+  const std::optional<Body> body = any_live ? record.read_body(store_) : std::nullopt;
+  if (!body) {
+    // Nothing to finish them from. The write was torn, so it was never acknowledged.
+    std::erase_if(listings, [](const StoredListing& listing) { return listing.live; });
+  }
+  if (listings.empty()) {
+    co_return true;
+  }
+  // This holder may be the only one that has them. If they died with it, nobody would ever delete the postings or
+  // correct the catalogue.
+  if (!co_await save_as_they_stand(id, listings)) {
+    co_return false;
+  }
+  // At the body's own version: finishing another's publish must not outrank a removal that came after it.
+  if (body && !co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
+    co_return false;
+  }
+  dht::Batch catalogue_entries;
+  dht::Batch marks;
+  for (const StoredListing& listing : listings) {
+    layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
+                                listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
+    marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
+  }
+  const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
+  co_return result.status == dht::WriteResult::Status::saved&& co_await save_everywhere(std::move(marks));
+}
+
+Task<bool> Finisher::save_as_they_stand(ImageId id, std::vector<StoredListing> listings) {
+  const auto add_stored = [&](dht::Batch& batch, const std::string& name) {
+    if (const std::optional<storage::StoredValue> stored = store_.get(id.key, name)) {
+      batch.add({id.key, name, stored->version, stored->value});
+    }
+  };
+  dht::Batch parts;
+  if (std::ranges::any_of(listings, &StoredListing::live)) {
+    for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind}) {
+      add_stored(parts, layout::part_name(kind, id));
+    }
+  }
+  dht::Batch statements;
+  for (const StoredListing& listing : listings) {
+    const std::string name = layout::slot_name(layout::kListingKind, id, listing.slot);
+    if (!listing.live && listing.has_text) {
+      statements.add({id.key, name, listing.version, {}});
+    } else {
+      add_stored(statements, name);
+    }
+  }
+  // Only damage leaves no statement.
+  co_return !statements.empty() && (parts.empty() || co_await save_everywhere(std::move(parts))) &&
+      co_await save_everywhere(std::move(statements));
+}
+
+Task<bool> Finisher::save_everywhere(dht::Batch batch) {
+  const dht::Key key = (*batch.begin()).key;
+  for (const Time deadline = in_background().deadline; dht_.leads(key) && runtime_.clock.now() < deadline;) {
+    if (co_await dht_.write_as_first_holder(batch)) {
+      co_return true;
+    }
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(kTick));
+  }
+  co_return false;
+}
+
+dht::WriteOptions Finisher::in_background() const {
+  return {.deadline = runtime_.clock.now() + kWriteTime, .background = true};
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,60 @@
+// The work that falls to a record's first holder: finishing what a coordinator left undone, and clean-up.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "dht/dht.h"
+#include "index/index.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+// It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
+// lead that range in an epoch, or after a repair. Every step may be repeated, by this peer or the next first holder.
+//
+// A first holder that is replaced may have passed an unacknowledged write to some holders, and not to its successor. So
+// the others look through their records too whenever the first holder changes, and send it those that stay unfinished.
+class Finisher {
+ public:
+  // Registers the records' write guard.
+  Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index);
+
+  size_t backlog() const { return due_.size() + workers_.size(); }
+
+ private:
+  std::optional<std::string> guard(const dht::Entry& entry);
+  void check_later(ImageId id, Duration wait);
+  Task<> watch_ranges();
+  Task<> sweep(dht::Range range, Duration extra_wait);
+  void start_workers();
+  Task<> work();
+  // These return false if the record needs another visit.
+  Task<bool> tidy(ImageId id);
+  Task<bool> send_to_first_holder(ImageId id);
+  Task<bool> delete_image(StoredRecord record);
+  Task<bool> settle_listings(StoredRecord record);
+  // Saves the listings at every holder: live ones with their record, and dead ones without their text.
+  Task<bool> save_as_they_stand(ImageId id, std::vector<StoredListing> listings);
+  // For entries that end a job. Once this peer has stored them it sees no job left, so it must not give up at the
+  // first failure. REQUIRES: they have one key.
+  Task<bool> save_everywhere(dht::Batch batch);
+  dht::WriteOptions in_background() const;
+
+  Runtime& runtime_;
+  dht::Dht& dht_;
+  storage::DiskStore& store_;
+  index::Index& index_;
+  // The same records, by id and by time.
+  std::map<ImageId, Time> due_;
+  std::set<std::pair<Time, ImageId>> queue_;
+  // Set when a record did not fit the queue, so that only a sweep can find it.
+  bool overflowed_ = false;
+  TaskScope workers_;
+  TaskScope watcher_;
+};
+
+}  // namespace mosaic::search

@@ -1,0 +1,283 @@
+#include "storage/disk_store.h"
+
+#include <fmt/format.h>
+
+#include "storage/compactor.h"
+#include "storage/contents.h"
+#include "storage/finder.h"
+#include "storage/log_records.h"
+#include "storage/saver.h"
+#include "storage/scrubber.h"
+
+namespace mosaic::storage {
+namespace {
+
+// In sixteenths of the limit: where the peer asks for no more, and where it takes no more. Merges need the rest.
+constexpr uint64_t kRoomEndsAt = 12;
+constexpr uint64_t kGrowthEndsAt = 14;
+// Entries up to this size, other than live postings, are taken on a full disk, so that removals still work.
+constexpr size_t kSmallValueBytes = 1024;
+
+bool takes_room(const dht::Entry& entry) {
+  return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes);
+}
+
+dht::Batch entries_before(const dht::Batch& batch, const dht::Entry& end) {
+  dht::Batch before;
+  for (auto entry = batch.begin(); (*entry).name.data() != end.name.data(); ++entry) {
+    before.add(*entry);
+  }
+  return before;
+}
+
+}  // namespace
+
+struct DiskStore::Parts {
+  Parts(Runtime& runtime, StoreOptions store_options)
+      : runtime(runtime),
+        options(store_options),
+        files(runtime.disk, options),
+        contents(runtime.clock, files, options, [this](dht::Key key) { report_loss(key); }),
+        writer(runtime, files, contents, options),
+        saver(runtime, files, contents, writer, options, recover_and_report(), [this] { after_checkpoint(); }),
+        compactor(runtime, files, contents, writer, saver, options),
+        scrubber(runtime, contents, options, [this] { compactor.review_soon(); }) {
+    opened = true;
+  }
+
+  Recovery recover_and_report() {
+    const Recovery recovery = recover(files, contents);
+    if (recovery.damaged_log_bytes > 0 || recovery.unreadable_parts > 0) {
+      ++totals.damage_found;
+      runtime.log.warn(fmt::format(
+          "The store is damaged: left out {} bytes of its log and {} other parts. Other peers will supply them again.",
+          recovery.damaged_log_bytes, recovery.unreadable_parts));
+    }
+    return recovery;
+  }
+
+  void report_loss(dht::Key key) {
+    ++totals.damage_found;
+    runtime.log.warn(fmt::format("The disk returned damaged data for key {:016x}. Other peers will supply it again.",
+                                 static_cast<uint64_t>(key)));
+    if (opened) {
+      compactor.review_soon();
+    }
+    if (loss_handler) {
+      loss_handler(dht::Range::around(key, dht::Range::kMaxDepth));
+    }
+  }
+
+  void after_checkpoint() {
+    compactor.start();
+    compactor.review_soon();
+  }
+
+  void record(Frame frame) {
+    saver.record(frame);
+    compactor.review_soon();
+  }
+
+  void count_lookups(size_t count) {
+    totals.lookups += count;
+    compactor.count_lookups(count);
+  }
+
+  uint64_t bytes_below(uint64_t sixteenths) const {
+    const uint64_t mark = files.limit_bytes() / 16 * sixteenths;
+    return mark - std::min(mark, files.used_bytes());
+  }
+
+  Runtime& runtime;
+  const StoreOptions options;
+  StoreTotals totals;
+  std::function<void(dht::Range)> loss_handler;
+  bool opened = false;
+  StoreFiles files;
+  Contents contents;
+  Finder finder{runtime.spare_cores, contents};
+  FileWriter writer;
+  Saver saver;
+  Compactor compactor;
+  Scrubber scrubber;
+};
+
+DiskStore::DiskStore(Runtime& runtime, StoreOptions options) : parts_(std::make_unique<Parts>(runtime, options)) {}
+
+DiskStore::~DiskStore() = default;
+
+bool DiskStore::apply(const dht::Batch& batch) {
+  if (!parts_->saver.accepts_entries()) {
+    return false;
+  }
+  if (parts_->bytes_below(kGrowthEndsAt) == 0) {
+    parts_->files.measure_disk();
+  }
+  const bool full = parts_->bytes_below(kGrowthEndsAt) == 0;
+  const uint32_t now = parts_->contents.running_seconds();
+  // What follows a missing entry under its key may depend on it, as a listing does on its image's body.
+  std::optional<dht::Key> incomplete;
+  // Only winners are logged. Usually all are, and then no copy is made.
+  std::optional<dht::Batch> winners;
+  const auto recalled = parts_->contents.recall();
+  for (const dht::Entry& entry : batch) {
+    bool won = false;
+    if (full && (takes_room(entry) || entry.key == incomplete)) {
+      if (version_of(entry.key, entry.name) < entry.version) {
+        incomplete = entry.key;
+      }
+    } else {
+      won = parts_->contents.merge(entry, now);
+    }
+    if (won && winners) {
+      winners->add(entry);
+    } else if (!won && !winners) {
+      winners = entries_before(batch, entry);
+    }
+  }
+  parts_->contents.fill_cells();
+  if (const dht::Batch& logged = winners ? *winners : batch; !logged.empty()) {
+    parts_->record({FrameKind::entries, logged.bytes()});
+  }
+  return !incomplete;
+}
+
+Future<bool> DiskStore::sync() { return parts_->saver.sync(); }
+
+void DiskStore::scan(dht::Key key, std::string_view name, dht::Key last, const Visitor& visit) {
+  parts_->contents.scan(key, name, last, visit);
+}
+
+void DiskStore::drop(dht::Range range) {
+  parts_->contents.drop(range);
+  parts_->record({FrameKind::drop, drop_payload(range)});
+}
+
+uint64_t DiskStore::bytes_in(dht::Range range) const {
+  uint64_t bytes = parts_->contents.values().bytes_in(range);
+  for (const auto& [word, list] : parts_->contents.lists_in(range)) {
+    bytes += list.current_bytes();
+  }
+  return bytes;
+}
+
+uint64_t DiskStore::room_bytes() const {
+  parts_->files.measure_disk();
+  return parts_->saver.accepts_entries() ? parts_->bytes_below(kRoomEndsAt) : 0;
+}
+
+void DiskStore::on_loss(std::function<void(dht::Range)> handler) { parts_->loss_handler = std::move(handler); }
+
+void DiskStore::put_note(std::string_view name, std::string_view value) {
+  std::string payload;
+  append_note(payload, name, value);
+  parts_->contents.put_note(name, value);
+  parts_->saver.record({FrameKind::note, payload});
+}
+
+const std::map<std::string, std::string, std::less<>>& DiskStore::notes() const { return parts_->contents.notes(); }
+
+std::optional<StoredValue> DiskStore::get(dht::Key key, std::string_view name) {
+  if (const std::optional<PostingId> id = PostingName::parse(name)) {
+    const std::optional<Posting> posting = find_posting(key, *id);
+    if (!posting) {
+      return std::nullopt;
+    }
+    return StoredValue{posting->version, std::string(posting->value ? bytes_of(*posting->value) : "")};
+  }
+  const std::optional<dht::Entry> entry = parts_->contents.values().get(key, name);
+  return entry ? std::optional(StoredValue{entry->version, std::string(entry->value)}) : std::nullopt;
+}
+
+std::optional<dht::Version> DiskStore::version_of(dht::Key key, std::string_view name) {
+  if (const std::optional<PostingId> id = PostingName::parse(name)) {
+    const std::optional<Posting> posting = find_posting(key, *id);
+    return posting ? std::optional(posting->version) : std::nullopt;
+  }
+  return parts_->contents.values().version_of(key, name);
+}
+
+void DiskStore::scan_prefix(dht::Key key, std::string_view prefix, const Visitor& visit) {
+  if (prefix.empty() || prefix.starts_with(kPostingKind)) {
+    scan(key, prefix, key, [&](const dht::Entry& entry) { return entry.name.starts_with(prefix) && visit(entry); });
+  } else {
+    parts_->contents.values().scan(
+        {.kind = ValueTable::kind_of(prefix), .key = key, .name = prefix, .last = key, .prefix = prefix}, visit);
+  }
+}
+
+void DiskStore::scan_names(char kind, dht::Key first, dht::Key last, const Visitor& visit) {
+  parts_->contents.values().scan(
+      {.kind = static_cast<ValueTable::Kind>(kind), .key = first, .last = last, .with_values = false}, visit);
+}
+
+uint64_t DiskStore::count_of_kind(char kind) const {
+  return parts_->contents.values().count_of_kind(static_cast<ValueTable::Kind>(kind));
+}
+
+void DiskStore::look_up(std::span<const Lookup> lookups, std::span<Nearest> answers) {
+  check(answers.size() >= lookups.size(), "there is room for every answer");
+  parts_->count_lookups(lookups.size());
+  parts_->finder.look_up(lookups, answers);
+}
+
+Task<> DiskStore::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* answers) {
+  parts_->count_lookups(lookups.size());
+  return parts_->finder.look_up_aside(std::move(lookups), answers);
+}
+
+Nearest DiskStore::look_up(const Lookup& lookup) {
+  Nearest answer;
+  look_up({&lookup, 1}, {&answer, 1});
+  return answer;
+}
+
+uint64_t DiskStore::list_length(dht::Key word) const {
+  const PostingList* list = parts_->contents.list(word);
+  return list != nullptr ? list->length() : 0;
+}
+
+std::vector<ListSummary> DiskStore::lists_in(dht::Range range) const {
+  std::vector<ListSummary> summaries;
+  for (const auto& [word, list] : parts_->contents.lists_in(range)) {
+    if (list.current_bytes() > 0) {
+      summaries.push_back({word, list.length()});
+    }
+  }
+  return summaries;
+}
+
+std::vector<vision::Code> DiskStore::sample_codes(dht::Key word, size_t count) {
+  PostingList* list = parts_->contents.list(word);
+  if (list == nullptr) {
+    return {};
+  }
+  std::vector<vision::Code> codes = list->sample_codes(count, parts_->runtime.random);
+  parts_->contents.settle_damage(*list);
+  return codes;
+}
+
+std::optional<Posting> DiskStore::find_posting(dht::Key word, PostingId id) {
+  PostingList* list = parts_->contents.list(word);
+  if (list == nullptr) {
+    return std::nullopt;
+  }
+  const std::optional<Posting> posting = list->find(id);
+  return parts_->contents.settle_damage(*list) ? list->find(id) : posting;
+}
+
+StoreTotals DiskStore::totals() const {
+  StoreTotals totals = parts_->totals;
+  for (const auto& [word, list] : parts_->contents.lists()) {
+    totals.postings += list.length();
+    totals.lists += list.current_bytes() > 0 ? 1 : 0;
+    totals.segments += list.segments().size();
+  }
+  totals.postings_scanned = parts_->finder.postings_scanned();
+  totals.disk_bytes = parts_->files.used_bytes();
+  totals.bytes_written = parts_->files.bytes_written();
+  totals.syncs = parts_->saver.syncs();
+  return totals;
+}
+
+}  // namespace mosaic::storage

@@ -1,0 +1,276 @@
+#include "storage/list_search.h"
+
+#include <algorithm>
+#include <array>
+
+#include "storage/cell_training.h"
+#include "storage/prefetch.h"
+
+namespace mosaic::storage {
+namespace {
+
+constexpr size_t kLeavesPerTwoEfforts = 3;
+constexpr size_t kHitsPerLeaf = 4;
+constexpr size_t kLeavesPerTwig = 3;
+// Cells other than the code's home are skipped once this many signatures for each wanted leaf are to be compared.
+constexpr size_t kMaxSignaturesPerLeaf = 5 * kPostingsPerLeaf;
+// No tree can divide a code that thousands of images share. A cell of this size in which that many signatures, evenly
+// spread, are all the same is sampled instead of scanned.
+constexpr uint32_t kLeastSampledCell = 768;
+constexpr uint32_t kSignaturesTested = 12;
+constexpr uint32_t kSampledSignatures = 256;
+// Codes read beyond the hits wanted, since signatures rank only roughly.
+constexpr size_t kSpareCandidates = 2;
+// When the candidates are superseded or of few images, more are examined up to this many.
+constexpr size_t kMaxExamined = 1024;
+// Without a trained tree, the background is the mean distance to this many postings of the longest run.
+constexpr uint32_t kBystanders = 8;
+// Asking for more at once gains nothing: the processor drops the requests that it has no room for.
+constexpr size_t kStretchesAhead = 3;
+constexpr uint32_t kMostPrefetchedSignatures = 512;
+
+// The smaller the part, the longer it stays cached as a store outgrows memory.
+struct ColdParts {
+  ColdReads cell_entries;
+  ColdReads cells;
+  ColdReads rows;
+};
+thread_local ColdParts cold_parts;
+
+// Keeps the nearest `wanted` hits, one for each image.
+void add_hit(Nearest& answer, const Hit& hit, size_t wanted, uint64_t draw) {
+  const auto is_nearer = [draw](const Hit& a, const Hit& b) {
+    const auto rank = [draw](const Hit& of) {
+      return std::tuple(of.distance, static_cast<uint64_t>(of.image) * (draw | 1), of.ordinal);
+    };
+    return rank(a) < rank(b);
+  };
+  size_t place = std::ranges::find(answer.hits(), hit.image, &Hit::image) - answer.hits().begin();
+  if (place == answer.hit_count && place < wanted) {
+    ++answer.hit_count;
+  } else if (place = std::min(place, wanted - 1); !is_nearer(hit, answer.hit_slots[place])) {
+    return;
+  }
+  for (; place > 0 && is_nearer(hit, answer.hit_slots[place - 1]); --place) {
+    answer.hit_slots[place] = answer.hit_slots[place - 1];
+  }
+  answer.hit_slots[place] = hit;
+}
+
+bool repeats_one_code(const CellContents& cell) {
+  if (cell.count < kLeastSampledCell) {
+    return false;
+  }
+  uint32_t same = 0;
+  for (uint64_t i = 0; i < kSignaturesTested; ++i) {
+    same += cell.signatures[i * cell.count / kSignaturesTested] == cell.signatures[0] ? 1 : 0;
+  }
+  return same == kSignaturesTested;
+}
+
+size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDifferenceBlock * kDifferenceBlock; }
+
+}  // namespace
+
+void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
+  list_ = &list;
+  lookup_ = &lookup;
+  draw_ = hash64(bytes_of(lookup.code));
+  wanted_leaves_ = std::clamp<size_t>(
+      std::max(lookup.effort * kLeavesPerTwoEfforts / 2, lookup.wanted_hits / kHitsPerLeaf), 1, kMaxChildren);
+  const size_t wanted_twigs = std::min(1 + (wanted_leaves_ / kLeavesPerTwig), kMaxFollowedTwigs);
+
+  descents_.clear();
+  for (const Run* run : list.runs()) {
+    const CellTree* tree = run->tree().get();
+    if (run->row_count(RowKind::posting) > 0 && std::ranges::find(descents_, tree, &Descent::tree) == descents_.end()) {
+      Descent& descent = descents_.emplace_back();
+      descent.tree = tree;
+      for (const Cell twig : tree->twigs_near(lookup.code, std::span(descent.twigs).first(wanted_twigs))) {
+        tree->prefetch_twig(twig);
+        ++descent.twig_count;
+      }
+    }
+  }
+}
+
+void ListSearch::choose_cells() {
+  stretches_.clear();
+  for (const Descent& descent : descents_) {
+    choose_cells_of(descent);
+  }
+}
+
+void ListSearch::choose_cells_of(const Descent& descent) {
+  const CellTree& tree = *descent.tree;
+  const std::span<const Cell> twigs = std::span(descent.twigs).first(descent.twig_count);
+  std::array<Signature, kMaxFollowedTwigs> queries;
+  for (size_t place = 0; place < twigs.size(); ++place) {
+    queries[place] = signature_kernels().sign(lookup_->code, tree.centre(twigs[place]));
+  }
+  const auto add_stretches = [&](Grain grain, Cell cell, size_t twig_place, bool home) {
+    for (const Run* run : list_->runs()) {
+      if (run->tree().get() == &tree && run->grain() == grain) {
+        const std::string_view entry = run->cell_entry(cell);
+        __builtin_prefetch(entry.data());
+        run->announce(entry, cold_parts.cell_entries);
+        stretches_.push_back({.run = run,
+                              .cell = cell,
+                              .home = home,
+                              .centre = &tree.centre(twigs[twig_place]),
+                              .query = queries[twig_place]});
+      }
+    }
+  };
+
+  const auto uses_leaves = [&](const Run* run) { return run->tree().get() == &tree && run->grain() == Grain::leaves; };
+  if (std::ranges::any_of(list_->runs(), uses_leaves)) {
+    std::array<CellTree::Leaf, kMaxChildren> leaves;
+    for (const CellTree::Leaf& leaf : tree.leaves_near(lookup_->code, twigs, std::span(leaves).first(wanted_leaves_))) {
+      add_stretches(Grain::leaves, leaf.cell, leaf.twig_place, &leaf == leaves.data());
+    }
+  }
+  for (size_t place = 0; place < twigs.size(); ++place) {
+    add_stretches(Grain::twigs, twigs[place], place, place == 0);
+  }
+}
+
+void ListSearch::locate_cells() {
+  compared_ = 0;
+  size_t kept = 0;
+  for (Stretch& stretch : stretches_) {
+    stretch.contents = stretch.run->cell(stretch.cell);
+    stretch.sampled = stretch.run->tree()->trained_length() > 0 && repeats_one_code(stretch.contents);
+    if (stretch.sampled) {
+      const uint32_t start = (draw_ >> 32) % (stretch.contents.count - kSampledSignatures + 1);
+      stretch.contents = {stretch.contents.signatures + start, stretch.contents.row_indexes + start,
+                          kSampledSignatures};
+    }
+    const uint32_t count = stretch.contents.count;
+    if (count == 0) {
+      stretch.run->check_cell(stretch.cell, 0);
+    } else if (stretch.home || compared_ + count <= wanted_leaves_ * kMaxSignaturesPerLeaf) {
+      // A whole cell's row indexes follow its signatures.
+      stretch.run->announce({reinterpret_cast<const char*>(stretch.contents.signatures),
+                             count * (stretch.sampled ? sizeof(Signature) : kCellBytesPerPosting)},
+                            cold_parts.cells);
+      stretch.position = compared_;
+      compared_ += count;
+      stretches_[kept++] = stretch;
+    }
+  }
+  stretches_.resize(kept);
+  for (size_t place = 0; place < kStretchesAhead; ++place) {
+    prefetch_stretch(place);
+  }
+}
+
+void ListSearch::prefetch_stretch(size_t place) const {
+  if (place < stretches_.size()) {
+    const CellContents& contents = stretches_[place].contents;
+    prefetch_all(std::span(contents.signatures, std::min(contents.count, kMostPrefetchedSignatures)));
+  }
+}
+
+void ListSearch::compare_signatures() {
+  differences_.resize(std::max(differences_.size(), whole_blocks(compared_) + kDifferenceBlock));
+  const auto compare = signature_kernels().compare;
+  for (size_t ahead = kStretchesAhead; const Stretch& stretch : stretches_) {
+    prefetch_stretch(ahead++);
+    const CellContents& contents = stretch.contents;
+    const uint64_t sum = compare(stretch.query, contents.signatures, contents.count, &differences_[stretch.position]);
+    if (!stretch.sampled) {
+      stretch.run->check_cell(stretch.cell, sum);
+    }
+  }
+  std::fill_n(&differences_[compared_], kDifferenceBlock, kTaken);
+  pick_candidates(lookup_->wanted_hits == 0 ? 0 : lookup_->wanted_hits + kSpareCandidates);
+}
+
+void ListSearch::pick_candidates(size_t count) {
+  positions_.resize(count);
+  positions_.resize(signature_kernels().pick_least(differences_.data(), whole_blocks(compared_), count,
+                                                   static_cast<uint32_t>(draw_), positions_.data()));
+  worst_difference_ = 0;
+  candidates_.clear();
+  const Stretch* stretch = stretches_.data();
+  for (const uint32_t position : positions_) {
+    worst_difference_ = std::max(worst_difference_, std::exchange(differences_[position], kTaken));
+    while (position >= stretch->position + stretch->contents.count) {
+      ++stretch;
+    }
+    const uint32_t slot = position - stretch->position;
+    __builtin_prefetch(&stretch->contents.row_indexes[slot]);
+    candidates_.push_back({.stretch = stretch, .slot = slot});
+  }
+}
+
+void ListSearch::locate_candidates() {
+  for (Candidate& candidate : candidates_) {
+    const Run& run = *candidate.stretch->run;
+    candidate.row_index = candidate.stretch->contents.row_indexes[candidate.slot];
+    if (candidate.row_index < run.row_count(RowKind::posting)) {
+      const Place place(RowKind::posting, candidate.row_index);
+      run.prefetch_row(place);
+      run.announce({reinterpret_cast<const char*>(&run.unchecked_row(place)), sizeof(PostingRow)}, cold_parts.rows);
+    }
+  }
+}
+
+ListSearch::Scanned ListSearch::finish(Nearest& answer) {
+  answer.list_length = list_->length();
+  answer.background = static_cast<uint16_t>(answer.list_length == 0 ? 0 : std::min(background(), vision::kMaxDistance));
+  answer.hit_count = 0;
+  rank_candidates(answer);
+  for (size_t examined = candidates_.size(); needs_more(answer, examined); examined += candidates_.size()) {
+    pick_candidates(examined);
+    locate_candidates();
+    rank_candidates(answer);
+  }
+  return {compared_, compared_ - std::min<uint32_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf)};
+}
+
+void ListSearch::rank_candidates(Nearest& answer) const {
+  const auto sign = signature_kernels().sign;
+  for (const Candidate& candidate : candidates_) {
+    const Stretch& stretch = *candidate.stretch;
+    const Run& run = *stretch.run;
+    const PostingRow* row = run.posting_row(candidate.row_index);
+    // A damaged index leads to a row that is intact, but has another signature.
+    if (row == nullptr || sign(row->value.code, *stretch.centre) != stretch.contents.signatures[candidate.slot]) {
+      run.mark_damaged();
+    } else if (!run.superseded().contains({RowKind::posting, candidate.row_index})) {
+      const auto distance = static_cast<uint16_t>(vision::distance(lookup_->code, row->value.code));
+      add_hit(answer, {row->image, row->version, row->ordinal, distance, row->value.keypoint}, lookup_->wanted_hits,
+              draw_);
+    }
+  }
+}
+
+bool ListSearch::needs_more(const Nearest& answer, size_t examined) const {
+  if (candidates_.empty() || examined == compared_) {
+    return false;
+  }
+  const bool full = answer.hit_count == lookup_->wanted_hits;
+  const bool same_code_may_remain = worst_difference_ == 0 && !(full && answer.hits().back().distance == 0);
+  return same_code_may_remain || (!full && examined < kMaxExamined);
+}
+
+uint32_t ListSearch::background() const {
+  for (const Descent& descent : descents_) {
+    if (descent.tree->trained_length() > 0) {
+      return descent.tree->mean_distance(lookup_->code, descent.twigs.front());
+    }
+  }
+  const Run& longest =
+      **std::ranges::max_element(list_->runs(), {}, [](const Run* run) { return run->row_count(RowKind::posting); });
+  uint32_t sum = 0;
+  for (uint64_t i = 0; i < kBystanders; ++i) {
+    if (const PostingRow* row = longest.posting_row(i * longest.row_count(RowKind::posting) / kBystanders)) {
+      sum += vision::distance(lookup_->code, row->value.code);
+    }
+  }
+  return sum / kBystanders;
+}
+
+}  // namespace mosaic::storage

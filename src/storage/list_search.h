@@ -1,0 +1,78 @@
+// Finds the postings nearest to a code: picks cells, compares their signatures, and ranks the best by their codes.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "storage/lookup.h"
+#include "storage/posting_list.h"
+
+namespace mosaic::storage {
+
+// One lookup. Each stage asks for the memory that the next will read, so a caller that takes several searches through
+// the stages side by side waits for memory and for the disk far less. The list must not change meanwhile. An object can
+// be reused.
+class ListSearch {
+ public:
+  struct Scanned {
+    uint32_t signatures = 0;
+    // Those beyond what the lookup's effort called for.
+    uint32_t excess = 0;
+  };
+
+  void choose_twigs(const PostingList& list, const Lookup& lookup);
+  void choose_cells();
+  void locate_cells();
+  void compare_signatures();
+  void locate_candidates();
+  Scanned finish(Nearest& answer);
+
+ private:
+  // The twigs followed in one of the trees that the list's runs use.
+  struct Descent {
+    const CellTree* tree = nullptr;
+    size_t twig_count = 0;
+    std::array<Cell, kMaxFollowedTwigs> twigs{};
+  };
+  // One cell of one run.
+  struct Stretch {
+    const Run* run = nullptr;
+    Cell cell = 0;
+    bool home = false;
+    // `contents` is only part of the cell.
+    bool sampled = false;
+    const vision::Code* centre = nullptr;
+    Signature query{};
+    CellContents contents;
+    // Of its first signature in `differences_`.
+    uint32_t position = 0;
+  };
+  struct Candidate {
+    const Stretch* stretch = nullptr;
+    uint32_t slot = 0;
+    uint32_t row_index = 0;
+  };
+
+  void choose_cells_of(const Descent& descent);
+  void prefetch_stretch(size_t place) const;
+  void pick_candidates(size_t count);
+  void rank_candidates(Nearest& answer) const;
+  bool needs_more(const Nearest& answer, size_t examined) const;
+  uint32_t background() const;
+
+  const PostingList* list_ = nullptr;
+  const Lookup* lookup_ = nullptr;
+  size_t wanted_leaves_ = 0;
+  // Decides ties.
+  uint64_t draw_ = 0;
+  std::vector<Descent> descents_;
+  std::vector<Stretch> stretches_;
+  uint32_t compared_ = 0;
+  std::vector<uint8_t> differences_;
+  std::vector<uint32_t> positions_;
+  std::vector<Candidate> candidates_;
+  // The greatest difference among the candidates picked last.
+  uint8_t worst_difference_ = 0;
+};
+
+}  // namespace mosaic::storage

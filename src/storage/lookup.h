@@ -1,0 +1,47 @@
+// What a holder is asked about one query descriptor, and what it answers.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "dht/key.h"
+#include "storage/posting.h"
+#include "vision/code.h"
+
+namespace mosaic::storage {
+
+inline constexpr uint8_t kMaxHits = 255;
+inline constexpr uint8_t kDefaultEffort = 4;
+
+struct Lookup {
+  dht::Key word{};
+  vision::Code code{};
+  uint8_t wanted_hits = 4;
+  // Scans one and a half cells of about 100 postings for each unit, however long the list is, and more if many hits are
+  // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
+  // it too, or its cell is swamped by hundreds of copies of one code.
+  uint8_t effort = kDefaultEffort;
+
+  bool operator==(const Lookup&) const = default;
+};
+
+struct Nearest {
+  // Leaves the slots uninitialized: they are many, and few are used.
+  Nearest() {}
+  // Live postings in the list.
+  uint64_t list_length = 0;
+  // The typical squared distance from the code to unrelated postings nearby. It does not depend on the hits, and is
+  // zero for an empty list.
+  uint16_t background = 0;
+  uint8_t hit_count = 0;
+  union {
+    std::array<Hit, kMaxHits> hit_slots;
+  };
+
+  // Nearest first, and at most one for each image. The code decides ties, so that different lookups bring back
+  // different copies of a picture that has too many.
+  std::span<const Hit> hits() const { return {hit_slots.data(), hit_count}; }
+};
+
+}  // namespace mosaic::storage

@@ -1,0 +1,168 @@
+#include "storage/segment.h"
+
+namespace mosaic::storage {
+namespace {
+
+// Where each section starts, from the start of the segment.
+struct Layout {
+  explicit Layout(const SegmentTrailer& trailer)
+      : tombstones(uint64_t{trailer.posting_count} * sizeof(PostingRow)),
+        cells((tombstones + (uint64_t{trailer.tombstone_count} * sizeof(TombstoneRow)) + kSegmentAlignment - 1) /
+              kSegmentAlignment * kSegmentAlignment),
+        cell_table(cells + (uint64_t{trailer.posting_count} * kCellBytesPerPosting)),
+        filter(cell_table + ((uint64_t{trailer.cell_count} + 1) * sizeof(CellTableEntry))),
+        overriding(filter + (uint64_t{trailer.filter_blocks} * sizeof(FilterBlock))),
+        end(overriding + (uint64_t{trailer.overriding_count} * sizeof(Place)) + kSealedTrailerBytes) {}
+
+  uint64_t tombstones;
+  uint64_t cells;
+  uint64_t cell_table;
+  uint64_t filter;
+  uint64_t overriding;
+  uint64_t end;
+};
+
+std::optional<SegmentTrailer> read_trailer(const StoredFile& file, uint64_t end) {
+  if (end < kSealedTrailerBytes || end > file.body.size()) {
+    return std::nullopt;
+  }
+  const std::optional<std::string_view> bytes =
+      unseal(file.body.substr(end - kSealedTrailerBytes, kSealedTrailerBytes), file.number);
+  return bytes ? std::optional(ByteReader(*bytes).read<SegmentTrailer>()) : std::nullopt;
+}
+
+}  // namespace
+
+std::shared_ptr<Segment> Segment::open(std::shared_ptr<const StoredFile> file, uint64_t end,
+                                       const TreeFinder& find_tree) {
+  const std::optional<SegmentTrailer> trailer = file ? read_trailer(*file, end) : std::nullopt;
+  if (!trailer || Layout(*trailer).end > end) {
+    return nullptr;
+  }
+  std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
+  if (!tree || tree->cell_count(static_cast<Grain>(trailer->grain)) != trailer->cell_count) {
+    return nullptr;
+  }
+  return std::make_shared<Segment>(std::move(file), end, *trailer, std::move(tree));
+}
+
+uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
+  return kSegmentAlignment + Layout({.cell_count = static_cast<uint32_t>(cell_count),
+                                     .filter_blocks = static_cast<uint32_t>((image_count / FilterBlock::kImages) + 1)})
+                                 .end;
+}
+
+Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
+                 std::shared_ptr<const CellTree> tree)
+    : Run(trailer.word, std::move(tree), static_cast<Grain>(trailer.grain), file->mapping.get()),
+      file_(std::move(file)),
+      end_(end),
+      trailer_(trailer) {
+  const Layout layout(trailer);
+  const char* start = file_->body.data() + (end - layout.end);
+  set_rows(RowKind::posting, start, trailer.posting_count);
+  set_rows(RowKind::tombstone, start + layout.tombstones, trailer.tombstone_count);
+  cells_ = start + layout.cells;
+  cell_table_ = reinterpret_cast<const CellTableEntry*>(start + layout.cell_table);
+  filter_ = {reinterpret_cast<const FilterBlock*>(start + layout.filter), trailer.filter_blocks};
+  overriding_ = {reinterpret_cast<const Place*>(start + layout.overriding), trailer.overriding_count};
+}
+
+uint64_t Segment::stored_bytes() const { return Layout(trailer_).end; }
+
+void Segment::read_ahead() const {
+  file_->mapping->read_ahead(file_->body.substr(end_ - stored_bytes(), stored_bytes()));
+}
+
+void Segment::read_rows_ahead(Place first, uint32_t count) const {
+  if (const uint32_t rows = row_count(first.kind()); first.index() < rows) {
+    file_->mapping->read_ahead({reinterpret_cast<const char*>(&unchecked_row(first)),
+                                std::min(count, rows - first.index()) * row_bytes(first.kind())});
+  }
+}
+
+bool Segment::may_hold(HashedImage image) const {
+  const uint64_t hash = image.hash;
+  const FilterBlock& block = filter_[FilterBlock::block_of(hash, filter_.size())];
+  if (block.checksum != block.expected_checksum()) {
+    mark_damaged();
+  }
+  uint32_t missing = 0;
+  for (size_t word = 0; word < block.words.size(); ++word) {
+    missing |= FilterBlock::bit_of(hash, word) & ~block.words[word];
+  }
+  return missing == 0;
+}
+
+std::optional<Place> Segment::find(PostingId id) const {
+  if (!may_hold(HashedImage(id.image))) {
+    return std::nullopt;
+  }
+  for (const RowKind kind : kRowKinds) {
+    const Place place(kind, rank_of(id, kind, nullptr));
+    if (place.index() < row_count(kind) && unchecked_row(place).id() == id) {
+      return place;
+    }
+  }
+  return std::nullopt;
+}
+
+std::span<const Place> Segment::overriding_rows() const {
+  if (!overriding_.empty()) {
+    file_->mapping->read_ahead(bytes_of_all(overriding_));
+  }
+  if (static_cast<uint32_t>(hash64(bytes_of_all(overriding_))) != trailer_.overriding_checksum) {
+    mark_damaged();
+    return {};
+  }
+  return overriding_;
+}
+
+CellContents Segment::cell(Cell cell) const {
+  const uint32_t first = cell_table_[cell].first;
+  const uint32_t end = cell_table_[cell + 1].first;
+  if (first > end || end > row_count(RowKind::posting)) {
+    mark_damaged();
+    return {};
+  }
+  const auto* signatures = reinterpret_cast<const Signature*>(cells_ + (size_t{first} * kCellBytesPerPosting));
+  return {signatures, reinterpret_cast<const uint32_t*>(signatures + (end - first)), end - first};
+}
+
+void Segment::check_cell(Cell cell, uint64_t sum) const {
+  if (cell_table_[cell].checksum != cell_checksum(cell_table_[cell].first, cell_table_[cell + 1].first, sum)) {
+    mark_damaged();
+  }
+}
+
+void Segment::verify_cells() const {
+  std::vector<bool> listed(row_count(RowKind::posting));
+  for (size_t number = 0; number < trailer_.cell_count; ++number) {
+    const CellContents contents = cell(static_cast<Cell>(number));
+    check_cell(static_cast<Cell>(number), signature_sum(contents.signatures, contents.count));
+    for (const uint32_t index : std::span(contents.row_indexes, contents.count)) {
+      if (index >= listed.size() || listed[index]) {
+        mark_damaged();
+        return;
+      }
+      listed[index] = true;
+    }
+  }
+}
+
+void Segment::verify() const {
+  read_ahead();
+  for (const RowKind kind : kRowKinds) {
+    for (uint32_t index = 0; index < row_count(kind); ++index) {
+      row({kind, index});
+    }
+  }
+  verify_cells();
+  overriding_rows();
+  const auto intact = [](const FilterBlock& block) { return block.checksum == block.expected_checksum(); };
+  if (!std::ranges::all_of(filter_, intact) || !read_trailer(*file_, end_)) {
+    mark_damaged();
+  }
+}
+
+}  // namespace mosaic::storage

@@ -1,0 +1,59 @@
+// An immutable run in a mapped file. Its rows are in order of id, and each id is there once.
+#pragma once
+
+#include <functional>
+
+#include "storage/run.h"
+#include "storage/segment_format.h"
+
+namespace mosaic::storage {
+
+class Segment final : public Run {
+ public:
+  // Null if the tree is missing.
+  using TreeFinder = std::function<std::shared_ptr<const CellTree>(FileNumber)>;
+
+  // The segment that ends at `end` in the file's body. Reads only its trailer, and gives null if that is damaged.
+  static std::shared_ptr<Segment> open(std::shared_ptr<const StoredFile> file, uint64_t end,
+                                       const TreeFinder& find_tree);
+  // At most what a segment takes beyond `Run::current_bytes`, apart from its overriding rows.
+  static uint64_t overhead_bytes(size_t cell_count, uint64_t image_count);
+
+  Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
+          std::shared_ptr<const CellTree> tree);
+
+  bool may_hold(HashedImage image) const override;
+  void prefetch_image(HashedImage image) const override {
+    __builtin_prefetch(&filter_[FilterBlock::block_of(image.hash, filter_.size())]);
+  }
+  std::optional<Place> find(PostingId id) const override;
+  std::shared_ptr<const RowOrder> order(std::shared_ptr<const RowOrder> /*known*/) const override { return nullptr; }
+  std::span<const Place> overriding_rows() const override;
+  uint32_t image_count() const override { return trailer_.image_count; }
+  void read_ahead() const override;
+  void read_rows_ahead(Place first, uint32_t count) const override;
+  std::string_view cell_entry(Cell cell) const override { return bytes_of_all(std::span(cell_table_ + cell, 2)); }
+  CellContents cell(Cell cell) const override;
+  void check_cell(Cell cell, uint64_t sum) const override;
+
+  // Reads everything, and marks the segment if any of it is damaged.
+  void verify() const;
+
+  const StoredFile& file() const { return *file_; }
+  uint64_t end() const { return end_; }
+  uint64_t stored_bytes() const;
+  uint32_t last_tombstone_at() const { return trailer_.last_tombstone_at; }
+
+ private:
+  void verify_cells() const;
+
+  const char* cells_ = nullptr;
+  const CellTableEntry* cell_table_ = nullptr;
+  std::span<const FilterBlock> filter_;
+  std::span<const Place> overriding_;
+  std::shared_ptr<const StoredFile> file_;
+  uint64_t end_;
+  SegmentTrailer trailer_;
+};
+
+}  // namespace mosaic::storage

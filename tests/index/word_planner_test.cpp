@@ -1,0 +1,161 @@
+#include <gtest/gtest.h>
+
+#include "tests/index/clusters.h"
+#include "tests/index/index_network.h"
+
+namespace mosaic::index {
+namespace {
+
+constexpr size_t kPeers = 8;
+
+IndexStatus status_of(IndexNetwork& network) { return network.peer(0).index.status(); }
+
+uint64_t longest_list(IndexNetwork& network) {
+  return network.world.run(network.peer(0).index.report_words(1, Time::max())).largest.at(0).postings;
+}
+
+void expect_no_more_changes(IndexNetwork& network) {
+  const uint64_t digest = status_of(network).digest;
+  network.world.run_for(2min);
+  EXPECT_EQ(status_of(network).digest, digest);
+}
+
+// A search is 80 lookups.
+template <typename DrawCode>
+void search_for(IndexNetwork& network, Duration length, DrawCode draw, Duration pause = 100ms) {
+  for (const Time end = network.world.now() + length; network.world.now() < end;) {
+    std::vector<vision::Code> codes(80);
+    std::ranges::generate(codes, draw);
+    network.world.run(network.peer(network.any_peer()).look_up(codes));
+    network.world.run_for(pause);
+  }
+}
+
+TEST(WordPlanner, WordsSplitAsListsGrowAndMergeAsTheyEmpty) {
+  IndexNetwork network(1, kPeers, {.split_at = 500});
+  network.publish(random_codes(15'000, network.world.random()), 100);
+  network.world.run_for(1min);
+  network.settle();
+  const uint64_t words = status_of(network).words;
+  EXPECT_GE(words, 30);
+  EXPECT_LT(longest_list(network), 500);
+  network.expect_stored_exactly();
+  expect_no_more_changes(network);
+
+  while (network.images.size() > 15) {
+    network.remove(network.images.begin()->first);
+  }
+  network.world.run_for(2min);
+  network.settle();
+  EXPECT_LE(status_of(network).words, words / 2);
+  network.expect_found(1);
+  network.expect_stored_exactly();
+  expect_no_more_changes(network);
+}
+
+TEST(WordPlanner, ACodeThatManyImagesShareIsStripedAwayFromTheOthers) {
+  IndexNetwork network(2, kPeers, {.split_at = 300});
+  const vision::Code shared = random_code(network.world.random());
+  for (int image = 0; image < 100; ++image) {
+    std::vector<vision::Code> codes = random_codes(10, network.world.random());
+    codes.insert(codes.end(), 10, shared);
+    network.publish(codes);
+  }
+  network.settle();
+  const Vocabulary& vocabulary = network.peer(0).index.vocabulary();
+  EXPECT_TRUE(vocabulary.quantize(shared).striped);
+  EXPECT_LT(longest_list(network), 300);
+  EXPECT_LT(std::ranges::count_if(network.images,
+                                  [&](const auto& image) { return vocabulary.quantize(image.second[0]).striped; }),
+            15);
+  EXPECT_EQ(network.world.run(network.peer(0).look_up({shared}))[0]->hits().size(), storage::Lookup{}.wanted_hits);
+  network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, OneImageOfIdenticalCodesIsNotStripedInALoop) {
+  IndexNetwork network(6, kPeers, {.split_at = 100});
+  network.publish(std::vector(900, vision::Code{}), 300);
+  network.settle();
+  EXPECT_GE(status_of(network).stripes, 1);
+  expect_no_more_changes(network);
+  network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, ABorderThroughANewClusterGivesWay) {
+  for (const bool border_merges : {true, false}) {
+    IndexNetwork network(5, kPeers, {.split_at = 1500, .border_merges = border_merges});
+    Random& random = network.world.random();
+    const vision::Code centre = random_code(random);
+    vision::Code one = centre;
+    vision::Code other = centre;
+    one[0] = 0x00;
+    other[0] = 0x77;
+    std::vector<vision::Code> codes = cluster(centre, 800, random);
+    for (vision::Code& code : codes) {
+      code[0] = random.below(2) == 0 ? 0x33 : 0x44;
+    }
+    network.begin_proposal(0, {Plan::split(kFirstWord, vision::Centres({one, other}), Cause::imported, 0)});
+    network.publish(codes, 200);
+    // Other clusters, all on one side, make that word split.
+    for (int later = 0; later < 6; ++later) {
+      std::vector<vision::Code> more = cluster(random_code(random), 200, random);
+      std::ranges::for_each(more, [](vision::Code& code) { code[0] = 0; });
+      network.publish(more, 200);
+    }
+    network.settle();
+
+    const Vocabulary& vocabulary = network.peer(0).index.vocabulary();
+    one[0] = 0x33;
+    other[0] = 0x44;
+    EXPECT_EQ(vocabulary.quantize(one).word == vocabulary.quantize(other).word, border_merges);
+    network.expect_stored_exactly();
+  }
+}
+
+TEST(WordPlanner, AHotWordSplitsStaysSplitInALullAndMergesOnceOthersAreHot) {
+  IndexNetwork network(3, kPeers, {.split_at = 100'000});
+  Random& random = network.world.random();
+  const vision::Code hot = random_code(random);
+  const vision::Code hot_later = random_code(random);
+  const Plan top = Plan::split(kFirstWord, vision::Centres({hot, hot_later}), Cause::imported, 0);
+  network.begin_proposal(0, {top});
+  network.publish(cluster(hot, 2000, random), 200);
+  network.publish(cluster(hot_later, 2000, random), 200);
+  const Vocabulary& vocabulary = network.peer(0).index.vocabulary();
+
+  search_for(network, 1min, [&] { return code_near(hot, random); });
+  ASSERT_NE(vocabulary.retirement_of(top.successor(0)), nullptr);
+  EXPECT_EQ(vocabulary.retirement_of(top.successor(0))->cause(), Cause::traffic);
+  expect_no_more_changes(network);
+
+  search_for(network, 2min, [&] { return code_near(hot_later, random); });
+  EXPECT_TRUE(vocabulary.heir_of(top.successor(0)));
+  EXPECT_FALSE(vocabulary.heir_of(top.successor(1)));
+  network.settle();
+  network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, BurstsOfSearchesSplitNothing) {
+  IndexNetwork network(7, kPeers, {});
+  Random& random = network.world.random();
+  network.publish(random_codes(2000, random), 200);
+  for (int burst = 0; burst < 4; ++burst) {
+    search_for(network, 3s, [&] { return random_code(random); }, 5ms);
+    network.world.run_for(15s);
+  }
+  EXPECT_EQ(status_of(network).words, 1);
+}
+
+TEST(WordPlanner, NeitherOneHotCodeNorTrafficWithoutAdaptationSplitsAWord) {
+  for (const bool adapt : {true, false}) {
+    IndexNetwork network(4, kPeers, {.adapt = adapt});
+    Random& random = network.world.random();
+    const vision::Code hot = random_code(random);
+    network.publish(cluster(hot, 2000, random), 200);
+    search_for(network, 1min, [&] { return adapt ? hot : code_near(hot, random); });
+    EXPECT_EQ(status_of(network).words, 1);
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::index

@@ -1,0 +1,244 @@
+#include <ranges>
+
+#include "search/records/statement.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+
+class Tidying : public testing::Test {
+ protected:
+  // The coordinator dies once every holder has the record, before it hears so.
+  void abandon_publish() {
+    {
+      TaskScope scope;
+      scope.spawn([](Task<Outcome<ImageId>> publishing) -> Task<> {
+        co_await publishing;
+      }(network.node(kOurs).publisher().publish(image, {.name = "a"}, network.in(10s, kOurs))));
+      ASSERT_TRUE(world.run_until([&] {
+        return std::ranges::all_of(holders,
+                                   [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
+      }));
+    }
+    network.crash(kOurs);
+    network.start(kOurs);
+    world.run_for(1s);
+    ASSERT_EQ(network.postings_stored(), 0);
+  }
+
+  // Bytes of the values under the record's key, at all its holders.
+  size_t bytes_stored(std::string_view kinds) {
+    size_t bytes = 0;
+    for (const size_t holder : network.holders_of(id)) {
+      network.node(holder).store().scan(id.key, "", id.key, [&](const dht::Entry& entry) {
+        bytes += kinds.find(entry.name[0]) == std::string_view::npos ? 0 : entry.value.size();
+        return true;
+      });
+    }
+    return bytes;
+  }
+
+  uint64_t disk_bytes_written() {
+    uint64_t bytes = 0;
+    for (size_t peer = 0; peer < RecordNetwork::kHolders; ++peer) {
+      bytes += network.node(peer).store().totals().bytes_written;
+    }
+    return bytes;
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const vision::Features image = with_keypoints(made_up_image(1, 100));
+  const ImageId id = id_of(image);
+  const std::vector<size_t> holders = network.holders_of(id);
+};
+
+TEST_F(Tidying, FinishesAPublishWhoseCoordinatorDied) {
+  abandon_publish();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+  const size_t word_holder = network.holders_of({.key = index::kFirstWord}).front();
+  EXPECT_EQ(network.node(word_holder).store().find_posting(index::kFirstWord, {id.key, 0})->version,
+            network.stored_at(holders[0], id).body_version)
+      << "finishing takes no version of its own";
+}
+
+TEST_F(Tidying, TheNextFirstHolderFinishesIt) {
+  abandon_publish();
+  network.crash(holders[0]);
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST(TidyingAmongManyPeers, LeavesSilentHoldersInPeaceBetweenTriesAndStillFinishes) {
+  RecordNetwork network(1, 240);
+  simulated::World& world = network.world;
+  const vision::Features image = made_up_image(1);
+  const std::vector<size_t> of_word = network.holders_of({.key = index::kFirstWord});
+  const size_t finisher = network.holders_of(id_of(image)).front();
+  for (const size_t holder : of_word) {
+    network.crash(holder);
+  }
+  ASSERT_FALSE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.stored_at(finisher, id_of(image)).has_live_listing());
+
+  std::vector<Time> sent;
+  world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
+    if (from == world.host(finisher).address() && to == world.host(of_word.front()).address()) {
+      sent.push_back(world.now());
+    }
+    return true;
+  });
+  world.run_for(100s);
+  world.fabric().set_filter(nullptr);
+  EXPECT_NE(std::ranges::adjacent_find(sent, [](Time one, Time next) { return next - one > 12s; }), sent.end());
+
+  for (const size_t holder : of_word) {
+    network.start(holder);
+  }
+  EXPECT_TRUE(world.run_until([&] { return network.node(finisher).records_to_tidy() == 0; }, 60s));
+  EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
+}
+
+// A first holder that retires starts no comparison between the holders.
+class TidyingAfterARetirement : public Tidying {
+ protected:
+  // The first holder's next write reaches only the last holder.
+  void cut_off_successors() {
+    for (const size_t holder : {holders[1], holders[2]}) {
+      world.fabric().block(world.host(holders[0]).address(), world.host(holder).address());
+    }
+  }
+
+  void retire(size_t peer) {
+    world.fabric().heal();
+    ASSERT_EQ(world.run(network.node(peer).dht().leave(network.in(10s, peer))), std::nullopt);
+    network.crash(peer);
+    world.run_for(1s);
+  }
+
+  size_t holders_with_listing() {
+    return std::ranges::count_if(network.holders_of(id),
+                                 [&](size_t holder) { return network.stored_at(holder, id).has_live_listing(); });
+  }
+};
+
+TEST_F(TidyingAfterARetirement, FinishesAPublishThatTheNewFirstHolderLacks) {
+  cut_off_successors();
+  ASSERT_FALSE(network.publish(kOurs, image, {}, 100ms));
+  retire(holders[0]);
+  ASSERT_FALSE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+  ASSERT_GT(holders_with_listing(), 0);
+
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(holders_with_listing(), 4);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST_F(TidyingAfterARetirement, FinishesARemovalThatTheNewFirstHolderLacks) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  world.run_for(5s);
+  cut_off_successors();
+  ASSERT_FALSE(network.remove(kOurs, id, {}, 100ms));
+  retire(holders[0]);
+  ASSERT_TRUE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+  ASSERT_LT(holders_with_listing(), 4);
+
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
+TEST_F(TidyingAfterARetirement, FinishesARemovalWhoseFenceWasHalfPassedOnToo) {
+  for (const bool tombstone_arrives : {true, false}) {
+    SCOPED_TRACE(tombstone_arrives);
+    ASSERT_TRUE(network.publish(kOurs, image));
+    world.run_for(5s);
+    const std::vector<size_t> now = network.holders_of(id);
+    dht::Dht& first = network.node(now[0]).dht();
+    dht::Batch passed_on;
+    if (tombstone_arrives) {
+      add_tombstone(passed_on, PublisherKey(RecordNetwork::kOurKey), id, first.next_version(id.key), std::nullopt);
+    }
+    passed_on.add({id.key, layout::part_name(layout::kFenceKind, id), first.next_version(id.key), {}});
+    ASSERT_TRUE(network.node(now[3]).store().apply(passed_on));
+    retire(now[0]);
+    ASSERT_TRUE(network.stored_at(network.holders_of(id).front(), id).has_live_listing());
+
+    world.run_for(2 * RecordNetwork::kTidyTime);
+    EXPECT_EQ(network.images_stored(), 0);
+    EXPECT_EQ(network.postings_stored(), 0);
+  }
+}
+
+TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
+  abandon_publish();
+  ASSERT_TRUE(network.remove(0, id));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_TRUE(network.list(kOurs).empty());
+}
+
+TEST_F(Tidying, LeavesAFinishedPublishAlone) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  world.run_for(5s);
+  const uint64_t written = disk_bytes_written();
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(disk_bytes_written(), written);
+  EXPECT_EQ(network.node(holders[0]).records_to_tidy(), 0);
+}
+
+TEST_F(Tidying, ASweepQueuesNoRecordThatNeedsNothing) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  for (int removal = 0; removal < 2; ++removal) {
+    ASSERT_TRUE(network.remove(kOurs, id));
+    world.run_for(RecordNetwork::kTidyTime);
+  }
+  ASSERT_FALSE(is_settled(network.node(holders[1]).store(), id)) << "its versions alone look unfinished";
+  network.crash(holders[0]);
+  const auto has_backlog = [&](size_t holder) { return network.node(holder).records_to_tidy() > 0; };
+  EXPECT_FALSE(world.run_until([&] { return std::ranges::any_of(holders | std::views::drop(1), has_backlog); },
+                               RecordNetwork::kTidyTime));
+}
+
+TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.title = std::string(1000, 't')}));
+  ASSERT_GT(bytes_stored("l"), 4 * 1000);
+  ASSERT_GT(bytes_stored("bst"), 4 * image.descriptors.size() * sizeof(vision::Code));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(bytes_stored("bst"), 0);
+  EXPECT_LT(bytes_stored("l"), 4 * 128) << "only the signed tombstone is left";
+  ASSERT_TRUE(network.publish(kOurs, image));
+  EXPECT_EQ(network.fewest_copies(id), 4);
+}
+
+TEST_F(Tidying, TheNextFirstHolderCleansUpAfterACrashBeforeTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  network.crash(holders[0]);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
+TEST_F(Tidying, TheNextFirstHolderCleansUpAfterACrashBehindTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[1], id).fence != dht::Version::none; }));
+  network.crash(holders[0]);
+  ASSERT_GT(network.postings_stored(), 0);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
+}  // namespace
+}  // namespace mosaic::search

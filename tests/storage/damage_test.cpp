@@ -1,0 +1,248 @@
+#include <algorithm>
+
+#include "storage/store_files.h"
+#include "tests/storage/store_rig.h"
+
+namespace mosaic::storage::testing {
+namespace {
+
+constexpr dht::Key kWord{42};
+
+using Snapshot = simulated::MemoryDisk::Snapshot;
+
+void edit_file(StoreRig& rig, const std::string& name, const std::function<void(std::string&)>& edit) {
+  Snapshot files = rig.host.disk().snapshot();
+  std::string bytes = *files.at(name);
+  edit(bytes);
+  files[name] = std::make_shared<const std::string>(std::move(bytes));
+  rig.host.disk().restore(files);
+}
+
+// Three entries in the log alone, after which the store is down.
+std::string log_of_three(StoreRig& rig) {
+  for (const std::string_view name : {"first", "second", "third"}) {
+    rig.save(batch_of(kWord, name, 1, name));
+  }
+  rig.crash();
+  return rig.files(".log").at(0);
+}
+
+std::vector<std::string> names_stored(StoreRig& rig) {
+  std::vector<std::string> names;
+  for (const auto& [place, stored] : rig.contents()) {
+    names.push_back(place.second);
+  }
+  return names;
+}
+
+// Segments with overriding rows and tombstones, a trained tree and value files, with nothing left in the log.
+std::vector<Posting> fill(StoreRig& rig) {
+  std::vector<Posting> postings = rig.save_images(kWord, 200, 8);
+  rig.settle();
+  rig.save_tombstones(kWord, std::span(postings).last(40));
+  postings.resize(postings.size() - 40);
+  for (uint64_t key = 0; key < 20; ++key) {
+    rig.save(batch_of(dht::Key{key}, "r", 1, std::string(300, static_cast<char>(key))));
+  }
+  rig.settle();
+  return postings;
+}
+
+void refill(StoreRig& rig) {
+  dht::Batch all;
+  for (const auto& [place, stored] : rig.model) {
+    all.add({place.first, place.second, stored.first, stored.second});
+  }
+  rig.save(all);
+}
+
+TEST(StoreDamage, ATornLogLosesOnlyItsLastWriteAndIsNoFault) {
+  for (size_t cut = 1; cut < 45; ++cut) {
+    StoreRig rig;
+    edit_file(rig, log_of_three(rig), [&](std::string& bytes) { bytes.resize(bytes.size() - cut); });
+    rig.open();
+    EXPECT_EQ(names_stored(rig), (std::vector<std::string>{"first", "second"}));
+    EXPECT_EQ(rig.store->totals().damage_found, 0);
+  }
+}
+
+TEST(StoreDamage, DamageInTheMiddleOfTheLogIsReportedAndSparesLaterWrites) {
+  for (size_t back = 0; back < 35; ++back) {
+    StoreRig rig;
+    edit_file(rig, log_of_three(rig), [&](std::string& bytes) { bytes[bytes.find("second") - back] ^= 4; });
+    rig.open();
+    EXPECT_EQ(names_stored(rig), (std::vector<std::string>{"first", "third"}));
+    EXPECT_EQ(rig.store->totals().damage_found, 1);
+  }
+}
+
+TEST(StoreDamage, AFrameInTheWrongPlaceIsNotTakenForOne) {
+  StoreRig rig;
+  rig.store->put_note("vote", "old");
+  ASSERT_TRUE(rig.sync());
+  const std::string log = rig.files(".log").at(0);
+  const std::string earlier = *rig.host.disk().snapshot().at(log);
+  rig.store->put_note("vote", "new");
+  ASSERT_TRUE(rig.sync());
+  rig.crash();
+  edit_file(rig, log, [&](std::string& bytes) { bytes += earlier; });
+  rig.open();
+  EXPECT_EQ(rig.store->notes().at("vote"), "new");
+}
+
+TEST(StoreDamage, ANewerFormatIsRefusedAndLeftAlone) {
+  StoreRig rig;
+  edit_file(rig, log_of_three(rig),
+            [](std::string& bytes) { bytes.replace(0, kFileHeaderBytes, file_header(kStoreFormatVersion + 1)); });
+  const Snapshot before = rig.host.disk().snapshot();
+  try {
+    rig.open();
+    ADD_FAILURE() << "the store opened";
+  } catch (const std::runtime_error& error) {
+    EXPECT_NE(std::string_view(error.what()).find("newer Mosaic"), std::string_view::npos);
+  }
+  rig.settle();
+  EXPECT_EQ(rig.host.disk().snapshot(), before);
+}
+
+TEST(StoreDamage, OtherFilesInTheFolderAreLeftAlone) {
+  StoreRig rig;
+  ASSERT_TRUE(rig.world.run(rig.host.disk().replace("store-notes.txt", "mine")));
+  rig.restart();
+  fill(rig);
+  EXPECT_EQ(rig.files(".txt").size(), 1);
+}
+
+TEST(StoreDamage, AnyFileMayBeMissingEmptyCutOffOrZeroed) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  const Snapshot intact = rig.host.disk().snapshot();
+  const std::array<std::function<void(std::string&)>, 3> edits{
+      [](std::string& bytes) { bytes.clear(); },
+      [](std::string& bytes) { bytes.resize(bytes.size() / 2); },
+      [](std::string& bytes) { std::fill_n(bytes.begin(), bytes.size() * 9 / 10, '\0'); },
+  };
+  for (const auto& [name, bytes] : intact) {
+    for (size_t edit = 0; edit <= edits.size(); ++edit) {
+      SCOPED_TRACE(name + ", edit " + std::to_string(edit));
+      Snapshot without = intact;
+      without.erase(name);
+      rig.host.disk().restore(edit == edits.size() ? without : intact);
+      if (edit < edits.size()) {
+        edit_file(rig, name, edits[edit]);
+      }
+      rig.open();
+      rig.contents();
+      refill(rig);
+      rig.settle();
+      rig.restart();
+      EXPECT_TRUE(rig.contents() == rig.model);
+      rig.crash();
+    }
+  }
+}
+
+// Opening may drop what is damaged. After that, every read is right unless a loss has been reported.
+TEST(StoreDamage, NoChangedBytesGiveAWrongAnswerInSilence) {
+  StoreRig rig;
+  const std::vector<Posting> postings = fill(rig);
+  rig.crash();
+  const Snapshot intact = rig.host.disk().snapshot();
+  std::map<std::string, int> late_losses;
+  for (const auto& [name, bytes] : intact) {
+    // Indexes, tables and trailers are at a file's end, so the offsets lie closer there.
+    for (size_t back = 1; back <= bytes->size() && !HasFailure(); back += 3 + (back / 5)) {
+      SCOPED_TRACE(name + ", " + std::to_string(back) + " from the end");
+      rig.host.disk().restore(intact);
+      edit_file(rig, name, [&](std::string& damaged) {
+        // One byte, or enough to hide a signature from every search.
+        for (char& byte : std::span(damaged).last(back).first(back % 2 == 0 ? std::min<size_t>(back, 40) : 1)) {
+          byte = static_cast<char>(~byte);
+        }
+      });
+      rig.open();
+      rig.losses.clear();
+      // Damage to a log's last frame cannot be told from a torn write.
+      const bool whole = rig.store->totals().damage_found == 0 && !(name.ends_with(".log") && back < 100);
+      for (const Posting& posting : postings) {
+        const Nearest nearest = rig.store->look_up({.word = kWord, .code = posting.value->code, .wanted_hits = 1});
+        const bool right =
+            !nearest.hits().empty() &&
+            nearest.hits()[0] == Hit{posting.id.image, posting.version, posting.id.ordinal, 0, posting.value->keypoint};
+        ASSERT_TRUE(right || !whole || !rig.losses.empty());
+        ASSERT_TRUE(rig.store->find_posting(kWord, posting.id) == posting || !whole || !rig.losses.empty());
+      }
+      const Model found = rig.contents();
+      for (const auto& [place, stored] : rig.model) {
+        const bool reported =
+            std::ranges::any_of(rig.losses, [&](dht::Range range) { return range.contains(place.first); });
+        ASSERT_TRUE((found.contains(place) && found.at(place) == stored) || !whole || reported);
+      }
+      for (const auto& [place, stored] : found) {
+        ASSERT_TRUE(stored == rig.model.at(place) || stored.first < rig.model.at(place).first);
+      }
+      late_losses[name.substr(name.find('.'))] += rig.losses.empty() ? 0 : 1;
+      rig.crash();
+    }
+  }
+  EXPECT_GT(late_losses[".postings"], 0);
+  EXPECT_GT(late_losses[".values"], 0);
+}
+
+TEST(StoreDamage, TheScrubFindsWhatNobodyReadsAndARefillRepairsIt) {
+  for (const std::string_view extension : {".postings", ".values"}) {
+    StoreRig rig;
+    fill(rig);
+    rig.crash();
+    rig.host.disk().damage(rig.files(extension).at(0), kFileHeaderBytes + 50);
+    rig.open();
+    rig.settle();
+    ASSERT_TRUE(rig.losses.empty());
+    rig.options.tombstone_lifetime = 1000h;
+    rig.restart();
+    rig.world.run_for(40h);
+    EXPECT_EQ(rig.losses.size(), 1);
+
+    refill(rig);
+    rig.settle();
+    rig.restart();
+    rig.world.run_for(40h);
+    EXPECT_TRUE(rig.contents() == rig.model);
+    EXPECT_EQ(rig.losses.size(), 1);
+  }
+}
+
+TEST(StoreDamage, AMergeDoesNotCarryDamageIntoANewFile) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  rig.host.disk().damage(rig.files(".postings").at(0), kFileHeaderBytes + 50'000);
+  rig.open();
+  rig.save_images(kWord, 800, 8);
+  rig.settle();
+  ASSERT_EQ(rig.losses.size(), 1);
+  refill(rig);
+  rig.settle();
+  EXPECT_TRUE(rig.contents() == rig.model);
+  EXPECT_EQ(rig.losses.size(), 1);
+}
+
+// A power cut may lose a frame and keep a later one, if neither was synced.
+TEST(StoreDamage, AListIsKeptUntilTheEntryThatEndsItIsDurable) {
+  StoreRig rig;
+  fill(rig);
+  const std::string log = rig.files(".log").back();
+  const size_t durable_bytes = rig.host.disk().map(log)->bytes().size();
+
+  rig.host.disk().set_latency(1h, 1h);
+  ASSERT_TRUE(rig.store->apply(batch_of(kWord, kEndingName, static_cast<uint64_t>(dht::Version::final), "plan")));
+  rig.settle();
+  rig.crash();
+  rig.host.disk().damage(log, durable_bytes);
+  rig.open();
+  EXPECT_TRUE(rig.contents() == rig.model);
+}
+
+}  // namespace
+}  // namespace mosaic::storage::testing
