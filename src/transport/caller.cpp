@@ -230,6 +230,7 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
       send_receipt(call, kEveryBurst);  // Lets the callee free a large reply.
     }
     ++channel_.counters().received[index_of(call.method.priority)].messages;
+    retries_.earn(RetryAccount::kForEachReply * frame.fragments);
     resends_[index_of(call.method.priority)].earn(ResendBudget::kForEachReply * frame.fragments);
     finish(call.id, Reply{.from = call.to.incarnation, .body = call.reply.take(), .queue_delay = Duration(frame.wait)});
     return;

@@ -5,6 +5,7 @@
 #include "runtime/token_bucket.h"
 #include "transport/fragments.h"
 #include "transport/request_queue.h"
+#include "transport/retry_account.h"
 #include "transport/windows.h"
 
 namespace mosaic::transport {
@@ -13,7 +14,7 @@ namespace mosaic::transport {
 class Caller {
  public:
   Caller(Runtime& runtime, Channel& channel, RequestQueue& queue)
-      : runtime_(runtime), channel_(channel), queue_(queue) {}
+      : runtime_(runtime), channel_(channel), queue_(queue), retries_(runtime.clock) {}
 
   uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   // Does nothing if the call has ended.
@@ -21,6 +22,8 @@ class Caller {
   bool was_heard(uint32_t id) const;
   bool goes_unheard(uint32_t id) const;
   std::optional<std::string_view> request(uint32_t id) const;
+
+  RetryAccount& retries() { return retries_; }
 
   // Takes replies, request receipts and hellos.
   void receive(Contact from, const Frame& frame, std::string_view payload);
@@ -75,6 +78,7 @@ class Caller {
   Channel& channel_;
   RequestQueue& queue_;
   std::unordered_map<uint32_t, Call> calls_;
+  RetryAccount retries_;
   Windows windows_;
   std::array<ResendBudget, kPriorities> resends_;
   uint32_t last_id_ = 0;

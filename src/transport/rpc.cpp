@@ -76,6 +76,8 @@ std::optional<Duration> Rpc::round_trip(Address to) const {
 
 Duration Rpc::queue_delay() const { return parts_->queue.delay(); }
 
+RetryAccount& Rpc::retries() { return parts_->caller.retries(); }
+
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }
 
 void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.limit_upload(bytes_per_second); }

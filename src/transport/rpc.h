@@ -11,6 +11,7 @@
 
 #include "runtime/runtime.h"
 #include "transport/messages.h"
+#include "transport/retry_account.h"
 
 namespace mosaic::transport {
 
@@ -61,6 +62,8 @@ class Rpc {
   std::optional<Duration> round_trip(Address to) const;
   // How long searches have lately waited at this peer, in its socket and its queue. It falls to zero when idle.
   Duration queue_delay() const;
+  // Whoever sends a message again, to the same peer or another, pays from this first.
+  RetryAccount& retries();
   const Counters& counters() const;
   // Bytes a second, or 0 for no limit. Classes take their turn by priority, and control is exempt.
   void limit_upload(uint64_t bytes_per_second);
