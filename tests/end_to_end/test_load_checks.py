@@ -5,7 +5,7 @@ import json
 import pytest
 from stand_in import serving
 
-from local_network import mosaic
+from local_network import mosaic, running_network, wait_for
 
 
 def load(fault, *options):
@@ -43,3 +43,11 @@ def test_a_stall_delays_every_request_that_was_due_during_it():
     """A generator that waited for each answer would see one slow search, and leave it out of the p99."""
     _, summary = load("stalls once")
     assert summary["search"]["p99_ms"] > 400
+
+
+def test_a_trained_seed_gives_a_network_its_words(tmp_path):
+    words = int(mosaic("load", "seed", tmp_path / "seed", "--images", 20, "--split-at", 500).stdout.split()[0])
+    assert words > 20 * 300 / 500
+    with running_network(3) as network:
+        network.peers[0].run("words", "--import", tmp_path / "seed")
+        wait_for(lambda: network.peers[1].status()["vocabulary"]["words"] == words, "the seed's words")

@@ -9,8 +9,10 @@
 #include "app/client/token.h"
 #include "app/load/open_loop.h"
 #include "app/load/passes.h"
+#include "app/load/seed_vocabulary.h"
 #include "app/load/summary.h"
 #include "app/open_files.h"
+#include "index/vocabulary/vocabulary_file.h"
 
 namespace mosaic::app::load {
 namespace {
@@ -31,12 +33,19 @@ struct Arguments {
   std::pair<unsigned, unsigned> shard{0, 1};
   std::optional<double> start_at;
   bool verify_afterwards = false;
+  uint64_t split_at = 0;
 
   bool as_json = false;
   bool with_timeline = false;
   fs::path output;
   std::vector<fs::path> paths;
 };
+
+void write_file(const fs::path& path, const std::string& bytes) {
+  if (!(std::ofstream(path, std::ios::binary) << bytes << std::flush)) {
+    throw std::runtime_error("cannot write " + path.string());
+  }
+}
 
 void finish(const Report& report, const Arguments& arguments) {
   const json summary = summarize(report);
@@ -46,8 +55,8 @@ void finish(const Report& report, const Arguments& arguments) {
   } else {
     fmt::print("{}{}", arguments.with_timeline ? timeline_text(summary) : "", summary_text(summary));
   }
-  if (!arguments.output.empty() && !(std::ofstream(arguments.output) << text_of(report.to_json()) << std::flush)) {
-    throw std::runtime_error("cannot write " + arguments.output.string());
+  if (!arguments.output.empty()) {
+    write_file(arguments.output, text_of(report.to_json()));
   }
   if (!report.passed()) {
     throw CLI::RuntimeError(1);
@@ -227,6 +236,18 @@ void add_load_commands(CLI::App& program) {
   exporting->callback([arguments, require_images] {
     require_images();
     export_copy_set(arguments->corpus, arguments->output);
+  });
+
+  CLI::App* training = add_step("seed", "Train a vocabulary on --images images, for `mosaic words --import`");
+  training->add_option("file", arguments->output, "Where")->required();
+  training->add_option("--split-at", arguments->split_at, "The most postings of those images that a word may have")
+      ->required()
+      ->check(CLI::Range(100.0, 1e12).description(""));
+  training->callback([arguments, require_images] {
+    require_images();
+    const index::Vocabulary seed = train_seed_vocabulary(Corpus(arguments->corpus), arguments->split_at);
+    write_file(arguments->output, index::export_vocabulary(seed));
+    fmt::print("{} words\n", seed.word_count());
   });
 }
 

@@ -1,4 +1,4 @@
-// When a word should end, and how. These rules only compute; word planner.h gathers the facts and acts.
+// When a word should end, and how. These rules only compute; word_planner.h gathers the facts and acts.
 #pragma once
 
 #include <optional>
