@@ -55,7 +55,7 @@ inline constexpr Method kBackgroundWrite{8, Priority::background};
 inline constexpr Method kForward{9, Priority::write};
 inline constexpr Method kDifference{10, Priority::background};
 inline constexpr Method kRollCall{11, Priority::control};
-inline constexpr Method kSuccessor{12, Priority::write};
+inline constexpr Method kInquiry{12, Priority::write};
 inline constexpr Method kRelay{13, Priority::write};
 
 }  // namespace method

@@ -11,7 +11,6 @@
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/replicator.h"
-#include "dht/replication/succession.h"
 #include "dht/replication/writer.h"
 #include "runtime/hash.h"
 
@@ -55,7 +54,6 @@ struct Dht::Parts {
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         detours(context),
         replicator(context, replicas, detours),
-        succession(context),
         writer(context, detours) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
@@ -68,7 +66,7 @@ struct Dht::Parts {
       context.congestion.expect_founding(founders);
     }
     replicator.epoch_changed(replica.config.range);
-    succession.epoch_changed();
+    detours.epoch_changed();
     filler.epoch_changed(replica, earlier);
     leases.hurry();
     reconfigurer.review_soon();
@@ -117,7 +115,6 @@ struct Dht::Parts {
   Filler filler;
   Detours detours;
   Replicator replicator;
-  Succession succession;
   Writer writer;
   bool was_ready = false;
   TaskScope tasks;
@@ -129,7 +126,7 @@ Dht::Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options)
 Dht::~Dht() = default;
 
 Task<WriteResult> Dht::write(Batch batch, WriteOptions options) {
-  return parts_->writer.write(std::move(batch), options);
+  return parts_->writer.write(std::move(batch), std::move(options));
 }
 
 Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {

@@ -38,13 +38,20 @@ struct Options {
 };
 
 struct WriteOptions {
-  Time deadline;
-  // Saves the write in this epoch or not at all. Use it for a version whose order matters.
+  Time deadline = Time::max();
+  // Saves the write in this epoch or not at all. Use it for a version whose order matters. It travels as one message,
+  // so the guards judge all of it together. REQUIRES: one key, and at most 160 KiB.
   std::optional<Epoch> only_in_epoch;
   // Yields to publishes, as copying and clean-up should.
   bool background = false;
   // Many peers may be writing to these keys at once. If so, the write waits somewhat longer to share a sync.
   bool crowded = false;
+  // However wide the write is, it waits only briefly to share a sync.
+  bool urgent = false;
+  // For entries that the first holder has already accepted or made.
+  bool past_guards = false;
+  // Asked before each try. Once it is false, the write ends as at its deadline.
+  std::function<bool()> is_wanted = nullptr;
 };
 
 struct Refusal {
@@ -107,7 +114,8 @@ class Dht {
   Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options);
   ~Dht();
 
-  // Retries through crashes and stale routes until the deadline. The batch may have any size and any keys.
+  // Retries what is unsaved, through crashes and stale routes, until the deadline. So give a long one rather than
+  // calling again. The batch may have any size and any keys.
   Task<WriteResult> write(Batch batch, WriteOptions options);
   // A version for the key. A write that carries it, saved with `only_in_epoch`, outranks every write to the key that
   // was saved before this call began. Nothing if the deadline passed.

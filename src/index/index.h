@@ -36,7 +36,7 @@ class Index {
   Lender<Vocabulary>::Loan lend_vocabulary() const;
 
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
-  // passed, and then any of them may still take effect. Only `deadline` and `background` of the options count.
+  // passed, and then any of them may still take effect. `only_in_epoch` is ignored.
   Task<bool> save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
                   dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.

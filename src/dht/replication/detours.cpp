@@ -2,40 +2,61 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
 #include <utility>
-#include <vector>
 
 #include "dht/common_wire.h"
-#include "dht/consensus/replica.h"
 
 namespace mosaic::dht {
 namespace {
 
+using Odds = transport::RetryAccount::Odds;
+
 // By then the transport has usually asked again, and a holder that is only slow has said so.
 constexpr Duration kSilence = 200ms;
-constexpr Duration kProbeTimeout = 750ms;
-constexpr double kProbesForEachFound = 2;
-constexpr size_t kMaxSilences = 256;
+// A holder that says so for this long may be losing its lead.
+constexpr Duration kSlowness = 1500ms;
+constexpr Duration kWatchInterval = 100ms;
+// The next holder is asked after this long. An inquiry stays open for longer than a new epoch takes.
+constexpr Duration kInquiryGap = 750ms;
+constexpr Duration kInquiryTime = 6s;
+constexpr size_t kMaxKeysInInquiry = 16;
+constexpr size_t kMaxSilences = 1024;
+constexpr size_t kMaxAsked = 1024;
 
 uint32_t milliseconds(Duration span) {
   return static_cast<uint32_t>(std::chrono::floor<std::chrono::milliseconds>(span).count());
 }
 
-std::string relay_of(const PeerInfo& holder, transport::Method method, std::string_view body,
-                     const transport::CallOptions& options) {
-  wire::Relay relay;
-  *relay.mutable_to() = to_wire(holder);
-  relay.set_method(method.id);
-  relay.set_body(body.data(), body.size());
-  relay.set_timeout_ms(milliseconds(options.timeout));
-  relay.set_resend(options.resend);
-  relay.set_expected_hold_ms(milliseconds(options.expected_hold));
-  return relay.SerializeAsString();
+bool has_other_first_holder(const Directory& directory, Key key, const PeerInfo& holder) {
+  const std::optional<Route> route = directory.route(key);
+  return route && !route->holders.empty() && route->holders.front().incarnation != holder.incarnation;
 }
 
 }  // namespace
 
+// One call under way.
+struct Detours::Trip {
+  Errand errand;
+  Time began;
+  Promise<std::optional<transport::Reply>> outcome;
+  Timer timer;
+  transport::Rpc::Call direct;
+  std::optional<PeerInfo> go_between;
+  transport::Rpc::Call relayed;
+  std::vector<transport::Rpc::Call> inquiries;
+  Time next_inquiry{};
+
+  Duration lateness(Time now) const { return now - began - errand.usual_hold; }
+  bool is_unheard() const { return !direct.was_heard() && !(go_between && relayed.was_heard()); }
+};
+
 Detours::Detours(Context& context) : context_(context) {
+  context_.rpc.serve(method::kInquiry, [this](transport::Request request) {
+    if (wire::Inquiry inquiry; inquiry.ParseFromString(request.body)) {
+      tasks_.spawn(take_inquiry({std::move(inquiry), context_.now() + kInquiryTime, std::move(request.reply)}));
+    }
+  });
   context_.rpc.serve(method::kRelay, [this](transport::Request request) {
     if (wire::Relay relay; relay.ParseFromString(request.body)) {
       tasks_.spawn(pass_on(std::move(relay), std::move(request.reply)));
@@ -43,106 +64,160 @@ Detours::Detours(Context& context) : context_(context) {
   });
 }
 
-Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string body, Watcher watcher) {
-  const Congestion& congestion = context_.congestion;
-  Trip trip{.errand = errand,
-            .options = {.timeout = errand.timeout, .expected_hold = congestion.stretch(errand.usual_hold)},
-            .deadline = context_.now() + errand.timeout,
-            .outcome = Outcome(context_.clock())};
-  const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
-    // Either the path is whole, or the detour was no better.
-    std::erase_if(silences_, [&](const Silence& silence) { return silence.holder == trip.errand.holder.incarnation; });
-    trip.outcome.set(std::move(reply));
-  };
-  trip.direct = context_.rpc.start(errand.holder.contact(), errand.method, std::move(body), trip.options, on_reply);
-  take_known_detour(trip);
-
-  TaskScope worries;
-  Timer overdue(context_.clock());
-  // Asking others about a holder that is merely slow would triple the messages of an overloaded network.
-  const Duration patience = errand.usual_hold + std::min(congestion.timeout(kSilence), kLease);
-  overdue.set(context_.now() + (errand.overdue_at_once ? 0s : patience), [&] {
-    if (watcher) {
-      worries.spawn(watcher(trip.direct, trip.outcome));
-    }
-    worries.spawn(seek_detour(&trip));
-  });
+Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string body) {
+  const Incarnation holder = errand.holder.incarnation;
+  const transport::CallOptions options{.timeout = errand.timeout, .expected_hold = errand.usual_hold};
+  Trip trip{.errand = std::move(errand),
+            .began = context_.now(),
+            .outcome = Promise<std::optional<transport::Reply>>(context_.clock()),
+            .timer = Timer(context_.clock())};
+  trip.direct = context_.rpc.start(trip.errand.holder.contact(), trip.errand.method, std::move(body), options,
+                                   [this, &trip, holder](std::optional<transport::Reply> reply) {
+                                     silences_.erase(holder);
+                                     if (reply && trip.lateness(context_.now()) < kSilence) {
+                                       last_timely_reply_ = context_.now();
+                                     }
+                                     trip.outcome.set(std::move(reply));
+                                   });
+  const Duration patience = silences_.contains(holder) ? 0s : options.expected_hold + kSilence;
+  trip.timer.set(trip.began + patience, [this, &trip] { watch(trip); });
   co_return co_await trip.outcome.future();
 }
 
-void Detours::take_known_detour(Trip& trip) {
-  const PeerInfo& holder = trip.errand.holder;
-  const Silence* silence = silence_of(holder.incarnation);
-  if (silence == nullptr || !silence->go_between || silence->go_between == trip.go_between || !trip.lacks_detour()) {
+void Detours::watch(Trip& trip) {
+  const Errand& errand = trip.errand;
+  const Time now = context_.now();
+  Silence& silence = silence_of(errand.holder.incarnation);
+  if (std::ranges::any_of(errand.led_keys,
+                          [&](Key key) { return has_other_first_holder(context_.directory, key, errand.holder); })) {
+    silence.is_superseded = true;
+    context_.rpc.retries().earn(static_cast<double>(std::exchange(trip.inquiries, {}).size()));
+    trip.outcome.set(std::nullopt);
     return;
   }
+  trip.timer.set(now + kWatchInterval, [this, &trip] { watch(trip); });
+  const Duration lateness = trip.lateness(now);
+  const bool may_lose_lead = !errand.led_keys.empty() && (silence.is_superseded || lateness >= kSlowness);
+  if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
+    take_detour(trip, *silence.go_between);
+  } else if ((may_lose_lead || (trip.is_unheard() && lateness >= kSilence)) && now >= trip.next_inquiry &&
+             (now >= silence.next_inquiry || silence.is_superseded)) {
+    inquire(trip, silence);
+  }
+}
+
+void Detours::inquire(Trip& trip, Silence& silence) {
+  const Errand& errand = trip.errand;
+  std::vector<PeerInfo> others = context_.directory.route(errand.key).value_or(Route{}).holders;
+  std::erase_if(others, [&](const PeerInfo& other) { return other.id == errand.holder.id || other == context_.self; });
+  const bool is_unheard = trip.is_unheard();
+  if (trip.inquiries.size() >= others.size()) {
+    // The whole route may be out of date.
+    if (is_unheard && !errand.led_keys.empty()) {
+      context_.directory.refresh_in_background(errand.key);
+    }
+    trip.next_inquiry = context_.now() + kInquiryTime;
+    return;
+  }
+  // If everyone is late, this holder is not to blame.
+  const bool stands_out = is_unheard && last_timely_reply_ > trip.began && silence.inquiries < others.size();
+  if (!context_.rpc.retries().spend(stands_out ? Odds::good : Odds::poor)) {
+    return;
+  }
+  trip.next_inquiry = silence.next_inquiry = context_.now() + kInquiryGap;
+  wire::Inquiry inquiry;
+  *inquiry.mutable_about() = to_wire(errand.holder);
+  inquiry.set_unheard(is_unheard && trip.lateness(context_.now()) >= kSilence);
+  for (const Key key : std::span(errand.led_keys).first(std::min(errand.led_keys.size(), kMaxKeysInInquiry))) {
+    inquiry.add_led_keys(static_cast<uint64_t>(key));
+  }
+  const PeerInfo other = others[silence.inquiries++ % others.size()];
+  const auto on_reply = [this, &trip, other](const std::optional<transport::Reply>& reply) {
+    if (wire::InquiryReply news; reply && news.ParseFromString(reply->body)) {
+      std::ranges::for_each(news.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
+      if (news.reachable() && trip.is_unheard()) {
+        silence_of(trip.errand.holder.incarnation).go_between = other;
+      }
+      trip.timer.set(context_.now(), [this, &trip] { watch(trip); });
+    }
+  };
+  trip.inquiries.push_back(context_.rpc.start(other.contact(), method::kInquiry, inquiry.SerializeAsString(),
+                                              {.timeout = kInquiryTime, .resend = false}, on_reply));
+}
+
+void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
+  const Errand& errand = trip.errand;
   const std::optional<std::string_view> body = trip.direct.request();
-  transport::CallOptions options = trip.options;
-  options.timeout = trip.deadline - context_.now();
+  const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
+                                       .expected_hold = errand.usual_hold};
   if (!body || options.timeout <= 0s) {
     return;
   }
-  const auto on_reply = [&trip](std::optional<transport::Reply> reply) {
+  wire::Relay relay;
+  *relay.mutable_to() = to_wire(errand.holder);
+  relay.set_method(errand.method.id);
+  relay.set_body(body->data(), body->size());
+  relay.set_timeout_ms(milliseconds(options.timeout));
+  relay.set_expected_hold_ms(milliseconds(options.expected_hold));
+  const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
     if (reply) {
+      // The inquiries have done their job.
+      context_.rpc.retries().earn(static_cast<double>(std::exchange(trip.inquiries, {}).size()));
       reply->from = trip.errand.holder.incarnation;
       trip.outcome.set(std::move(reply));
     }
   };
-  trip.go_between = silence->go_between;
-  trip.relayed = context_.rpc.start(silence->go_between->contact(), method::kRelay,
-                                    relay_of(holder, trip.errand.method, *body, options), options, on_reply);
+  trip.go_between = go_between;
+  trip.next_inquiry = context_.now() + errand.usual_hold + kInquiryGap;
+  trip.relayed = context_.rpc.start(go_between.contact(), method::kRelay, relay.SerializeAsString(), options, on_reply);
 }
 
-// Runs until it is cancelled.
-Task<> Detours::seek_detour(Trip* trip) {
-  while (true) {
-    take_known_detour(*trip);
-    if (trip->direct.goes_unheard() && trip->lacks_detour()) {
-      co_await probe(trip);
-      take_known_detour(*trip);
+Detours::Silence& Detours::silence_of(Incarnation holder) {
+  if (silences_.size() >= kMaxSilences && !silences_.contains(holder)) {
+    silences_.erase(
+        std::ranges::min_element(silences_, {}, [](const auto& known) { return known.second.next_inquiry; }));
+  }
+  return silences_[holder];
+}
+
+Task<> Detours::take_inquiry(Asked asked) {
+  if (answer(asked, Incarnation::unknown)) {
+    co_return;
+  }
+  const PeerInfo holder = from_wire(asked.inquiry.about());
+  const bool is_unheard = asked.inquiry.unheard();
+  while (!asked_.empty() && (asked_.size() >= kMaxAsked || asked_.front().until < context_.now())) {
+    asked_.pop_front();
+  }
+  asked_.push_back(std::move(asked));
+  // Every writer asks about a holder that is swamped, and all of them together must not add much to its queue.
+  if (is_unheard && probed_.insert(holder.incarnation).second) {
+    // Any peer answers this at once, and a version that is left unused does no harm.
+    const std::optional<transport::Reply> reply =
+        co_await context_.rpc.call(holder.contact(), method::kVersion, {}, {.timeout = kInquiryGap, .resend = false});
+    probed_.erase(holder.incarnation);
+    answer_inquiries(reply ? reply->from : Incarnation::unknown);
+  }
+}
+
+bool Detours::answer(const Asked& asked, Incarnation reached) const {
+  const PeerInfo holder = from_wire(asked.inquiry.about());
+  wire::InquiryReply news;
+  news.set_reachable(asked.inquiry.unheard() && holder.incarnation == reached);
+  for (const uint64_t key : asked.inquiry.led_keys()) {
+    if (has_other_first_holder(context_.directory, Key{key}, holder)) {
+      news.add_routes(context_.directory.describe_route(Key{key}));
     }
-    co_await Sleep(context_.clock(), kSilence);
   }
+  const bool has_news = news.reachable() || !news.routes().empty();
+  if (has_news) {
+    asked.reply(news.SerializeAsString());
+  }
+  return has_news;
 }
 
-Task<> Detours::probe(const Trip* trip) {
-  const PeerInfo& holder = trip->errand.holder;
-  if (const Silence* silence = silence_of(holder.incarnation);
-      silence != nullptr && context_.now() < silence->probing_until) {
-    co_return;
-  }
-  std::vector<PeerInfo> others = context_.directory.route(trip->errand.key).value_or(Route{}).holders;
-  std::erase_if(others, [&](const PeerInfo& other) { return other == holder || other == context_.self; });
-  if (others.empty() || !probes_.take(context_.now())) {
-    co_return;
-  }
-  // Any holder answers this at once, and a version that is left unused does no harm.
-  wire::VersionRequest request;
-  request.set_key(static_cast<uint64_t>(trip->errand.key));
-  const transport::CallOptions once{.timeout = context_.congestion.timeout(kProbeTimeout), .resend = false};
-  const std::string relay = relay_of(holder, method::kVersion, request.SerializeAsString(), once);
-  Silence& before = note_silence(holder.incarnation);
-  before.probing_until = context_.now() + once.timeout;
-  const PeerInfo other = others[before.probes_sent++ % others.size()];
-  if (co_await context_.rpc.call(other.contact(), method::kRelay, relay, once) && trip->direct.goes_unheard()) {
-    probes_.earn(kProbesForEachFound);
-    Silence& after = note_silence(holder.incarnation);
-    after.go_between = other;
-    after.probing_until = {};
-  }
-}
-
-Detours::Silence* Detours::silence_of(Incarnation holder) {
-  const auto found = std::ranges::find(silences_, holder, &Silence::holder);
-  return found != silences_.end() ? &*found : nullptr;
-}
-
-Detours::Silence& Detours::note_silence(Incarnation holder) {
-  if (Silence* known = silence_of(holder)) {
-    return *known;
-  }
-  silences_.resize(std::min(silences_.size(), kMaxSilences - 1));
-  return silences_.emplace_front(holder);
+void Detours::answer_inquiries(Incarnation reached) {
+  std::erase_if(asked_, [&](const Asked& asked) { return asked.until < context_.now() || answer(asked, reached); });
 }
 
 Task<> Detours::pass_on(wire::Relay relay, std::function<void(std::string)> reply) {
@@ -151,19 +226,10 @@ Task<> Detours::pass_on(wire::Relay relay, std::function<void(std::string)> repl
     co_return;
   }
   const PeerInfo holder = from_wire(relay.to());
-  // Every writer probes a holder that is swamped, and all their probes together must not add much to its queue.
-  const bool is_probe = !relay.resend();
-  if (is_probe && !probed_for_others_.insert(holder.incarnation).second) {
-    co_return;
-  }
   std::optional<transport::Reply> answer =
       co_await context_.rpc.call(holder.contact(), *method, std::move(*relay.mutable_body()),
                                  {.timeout = std::chrono::milliseconds(relay.timeout_ms()),
-                                  .resend = relay.resend(),
                                   .expected_hold = std::chrono::milliseconds(relay.expected_hold_ms())});
-  if (is_probe) {
-    probed_for_others_.erase(holder.incarnation);
-  }
   // The asker takes the reply for that very run's. A later run at its address may have lost what this one synced.
   if (answer && answer->from == holder.incarnation) {
     reply(std::move(answer->body));

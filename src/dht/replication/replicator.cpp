@@ -69,7 +69,10 @@ wire::VersionReply Replicator::hand_out_version(Key key) {
   return reply;
 }
 
-std::map<Key, Batch> Replicator::admit(const Batch& batch, Epoch only_in_epoch, wire::WriteReply& reply) {
+std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part,
+                                       wire::WriteReply::Outcome& outcome) {
+  const Epoch only_in_epoch = part.only_in_epoch();
+  outcome.set_status(wire::WriteReply::SAVED);
   std::set<Key> excluded;
   for (const Entry& entry : batch) {
     if (excluded.contains(entry.key)) {
@@ -77,22 +80,18 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, Epoch only_in_epoch, 
     }
     const Replica* replica = replicas_.containing(entry.key);
     if (only_in_epoch != 0 && replica != nullptr && replica->config.epoch > only_in_epoch) {
-      reply.set_epoch_over(true);
+      outcome.set_status(wire::WriteReply::EPOCH_OVER);
       return {};
     }
     if (replica == nullptr || !replica->leads() || replica->config.epoch < only_in_epoch) {
       excluded.insert(entry.key);
-      reply.add_unsaved_keys(static_cast<uint64_t>(entry.key));
-      std::string route = context_.directory.describe_route(entry.key);
-      if (std::ranges::count(reply.routes(), route) == 0) {
-        reply.add_routes(std::move(route));
-      }
+      outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
       continue;
     }
     for (const WriteGuard& guard : guards_) {
-      if (std::optional<std::string> reason = guard(entry)) {
+      if (std::optional<std::string> reason = part.past_guards() ? std::nullopt : guard(entry)) {
         excluded.insert(entry.key);
-        wire::WriteReply::Refusal& refusal = *reply.add_refusals();
+        wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
         refusal.set_key(static_cast<uint64_t>(entry.key));
         refusal.set_reason(std::move(*reason));
         break;
@@ -109,29 +108,38 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, Epoch only_in_epoch, 
 }
 
 Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
+  struct Saving {
+    wire::WriteReply::Outcome* outcome;
+    Batch entries;
+    Future<bool> saved;
+  };
   wire::WriteReply reply;
-  const std::optional<Batch> batch = Batch::parse(std::move(*request.mutable_entries()));
-  if (!batch) {
-    // An empty reply would mean saved. This one makes the sender report the write as busy.
-    reply.add_unsaved_keys(0);
-    co_return reply;
-  }
-  const std::map<Key, Batch> by_range = admit(*batch, request.only_in_epoch(), reply);
-  std::vector<Future<bool>> outcomes;
-  outcomes.reserve(by_range.size());
-  for (const auto& [first, entries] : by_range) {
-    outcomes.push_back(write_as_first_holder(*replicas_.containing(first), entries, haste_of(request)));
-  }
-  auto outcome = outcomes.begin();
-  for (const auto& [first, entries] : by_range) {
-    if (!co_await *outcome++) {
-      std::set<uint64_t> keys;
-      for (const Entry& entry : entries) {
-        keys.insert(static_cast<uint64_t>(entry.key));
+  std::vector<Saving> savings;
+  for (wire::WriteRequest::Part& part : *request.mutable_parts()) {
+    wire::WriteReply::Outcome* outcome = reply.add_outcomes();
+    if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
+      for (auto& [first, entries] : admit(*batch, part, *outcome)) {
+        Future<bool> saved = write_as_first_holder(*replicas_.containing(first), entries, haste_of(request));
+        savings.emplace_back(outcome, std::move(entries), std::move(saved));
       }
-      reply.mutable_unsaved_keys()->Add(keys.begin(), keys.end());
     }
   }
+  for (Saving& saving : savings) {
+    if (!co_await saving.saved) {
+      std::set<uint64_t> keys;
+      for (const Entry& entry : saving.entries) {
+        keys.insert(static_cast<uint64_t>(entry.key));
+      }
+      saving.outcome->mutable_unsaved_keys()->Add(keys.begin(), keys.end());
+    }
+  }
+  std::set<std::string> routes;
+  for (const wire::WriteReply::Outcome& outcome : reply.outcomes()) {
+    for (const uint64_t key : outcome.unsaved_keys()) {
+      routes.insert(context_.directory.describe_route(Key{key}));
+    }
+  }
+  reply.mutable_routes()->Add(routes.begin(), routes.end());
   co_return reply;
 }
 

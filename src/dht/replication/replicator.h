@@ -42,8 +42,9 @@ class Replicator {
 
   wire::VersionReply hand_out_version(Key key);
   Task<wire::WriteReply> take_write(wire::WriteRequest request);
-  // Sorts the entries that this peer may store by range, and explains the rest in `reply`.
-  std::map<Key, Batch> admit(const Batch& batch, Epoch only_in_epoch, wire::WriteReply& reply);
+  // Sorts the entries that this peer may store by range, and explains the rest in `outcome`.
+  std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part,
+                             wire::WriteReply::Outcome& outcome);
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
   bool apply(Replica& replica, const Batch& batch);
 

@@ -1,272 +1,280 @@
 #include "dht/replication/writer.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
+#include <utility>
 
-#include "dht/consensus/replica.h"
-#include "dht/replication.pb.h"
-#include "dht/replication/succession.h"
+#include "dht/replication/retry_pause.h"
 
 namespace mosaic::dht {
 namespace {
+
+using Odds = transport::RetryAccount::Odds;
 
 // Storing this much keeps the holder's thread from searches for about a third of a millisecond.
 constexpr size_t kParcelBytes = size_t{64} * 1024;
 // In a large network a publish goes to hundreds of peers. Sent at once, it would hold up every search on this machine.
 constexpr size_t kParcelsInAWave = 16;
 constexpr Duration kWaveGap = 20ms;
+// Messages in flight to one holder, besides one of retries. A healthy holder seldom has as many.
+constexpr size_t kFlight = 64;
+constexpr size_t kBackgroundFlight = 8;
 constexpr Duration kCallTimeout = 8s;
-constexpr Duration kWatchInterval = 200ms;
-// A healthy holder may take a second to answer, because it gathers batches.
-constexpr Duration kRefreshInterval = 2s;
+constexpr Duration kLongestBackgroundPause = 2s;
+// Longer than a healthy holder gathers.
+constexpr Duration kStall = 2s;
 constexpr Duration kHurryAfterStall = 1s;
-constexpr Duration kTurnPoll = 1s;
-constexpr size_t kMaxSuperseded = 64;
-constexpr double kQuestionsForEachAnswer = 2;
-constexpr Duration kFirstBackOff = 4ms;
-constexpr int kBackOffDoublings = 6;
-// The first retries are usually for a new epoch or a redirect, which need no search for a route.
-constexpr int kAttemptsBeforeRefresh = 3;
+// So many failures may only mean that news of an epoch is still on its way.
+constexpr int kPassingFailures = 4;
 
-void merge(WriteResult& total, WriteResult part) {
-  total.status = std::max(total.status, part.status);
-  for (Refusal& refusal : part.refusals) {
-    if (std::ranges::count(total.refusals, refusal.key, &Refusal::key) == 0) {
-      total.refusals.push_back(std::move(refusal));
-    }
-  }
-}
-
-bool has_unsaved_keys(transport::Method method, const std::string& answer) {
-  wire::WriteReply reply;
-  return method.id != method::kVersion.id && reply.ParseFromString(answer) &&
-         (reply.epoch_over() || !reply.unsaved_keys().empty());
-}
-
-Batch only_keys(const Batch& batch, const std::set<uint64_t>& keys) {
-  Batch kept;
-  for (const Entry& entry : batch) {
-    if (keys.contains(static_cast<uint64_t>(entry.key))) {
-      kept.add(entry);
-    }
-  }
-  return kept;
+PeerInfo first_holder(const std::optional<Route>& route) {
+  return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
 }
 
 }  // namespace
 
-std::optional<PeerInfo> Writer::first_holder(Key key) const {
-  const std::optional<Route> route = context_.directory.route(key);
-  return route && !route->holders.empty() ? std::optional(route->holders.front()) : std::nullopt;
+Task<WriteResult> Writer::write(Batch batch, WriteOptions options) {
+  const auto job = std::make_shared<Job>(std::move(options), context_.now(), Promise<>(context_.clock()));
+  std::vector<Parcel> parcels = pack(job, batch);
+  batch = {};
+  job->parcels_left = parcels.size();
+  if (!job->options.urgent && context_.now() >= hurry_until_) {
+    const Haste if_narrow = job->options.crowded ? Haste::crowded : Haste::prompt;
+    job->haste = parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow;
+  }
+  for (size_t i = 0; i < parcels.size(); ++i) {
+    if (i > 0 && i % kParcelsInAWave == 0) {
+      co_await Sleep(context_.clock(), kWaveGap);
+    }
+    enqueue(std::move(parcels[i]), false);
+  }
+  Timer deadline(context_.clock());
+  if (job->options.deadline != Time::max()) {
+    deadline.set(job->options.deadline, [&job] { job->ended.set(); });
+  }
+  if (job->parcels_left > 0) {
+    co_await job->ended.future();
+  }
+  job->result.status = job->parcels_left > 0 ? WriteResult::Status::busy : job->result.status;
+  co_return std::move(job->result);
 }
 
-std::vector<Writer::Parcel> Writer::pack(const Batch& batch) const {
+std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const Batch& batch) const {
   std::vector<Parcel> parcels;
-  std::map<Address, size_t> open_parcels;
-  std::map<Key, std::optional<PeerInfo>> holders;
+  std::map<Incarnation, size_t> open_parcels;
+  std::map<Key, std::optional<Route>> routes;
   for (const Entry& entry : batch) {
-    const auto [holder, is_new_key] = holders.try_emplace(entry.key);
+    const auto [known, is_new_key] = routes.try_emplace(entry.key);
     if (is_new_key) {
-      holder->second = first_holder(entry.key);
+      known->second = context_.directory.route(entry.key);
     }
-    const auto [open, is_new] = open_parcels.try_emplace(holder->second.value_or(PeerInfo{}).address);
-    if (is_new || parcels[open->second].batch.bytes().size() >= kParcelBytes) {
+    const std::optional<Route>& route = known->second;
+    const PeerInfo holder = first_holder(route);
+    const auto [open, is_new] = open_parcels.try_emplace(holder.incarnation);
+    if (is_new || (parcels[open->second].batch.bytes().size() >= kParcelBytes && !job->options.only_in_epoch)) {
       open->second = parcels.size();
-      parcels.push_back({holder->second, {}});
+      parcels.push_back({.job = job, .to = holder});
     }
-    parcels[open->second].batch.add(entry);
+    Parcel& parcel = parcels[open->second];
+    parcel.batch.add(entry);
+    parcel.routes.try_emplace(route ? route->range : Range{}, entry.key, route ? route->epoch : 0);
   }
   return parcels;
 }
 
-Task<WriteResult> Writer::write(Batch batch, WriteOptions options) {
-  if (options.background && !co_await wait_for_background_turn(options.deadline)) {
-    co_return WriteResult{WriteResult::Status::busy, {}};
-  }
-  co_return co_await deliver_all(std::move(batch), options, 0);
-}
-
-// Background writes pass no door, and an overload makes more of them: each publish that it cuts short must be finished.
-Task<bool> Writer::wait_for_background_turn(Time deadline) {
-  while (true) {
-    const Time now = context_.now();
-    const Time turn = last_background_write_ + context_.congestion.gap_between_background_writes();
-    if (now >= turn) {
-      last_background_write_ = now;
-      co_return true;
-    }
-    if (now >= deadline) {
-      co_return false;
-    }
-    co_await Sleep(context_.clock(), std::min({turn, deadline, now + kTurnPoll}) - now);
+void Writer::enqueue(Parcel parcel, bool has_failed) {
+  const QueueId id{.holder = parcel.to.incarnation,
+                   .background = parcel.job.lock()->options.background,
+                   .retries = has_failed || parcel.to.incarnation == Incarnation::unknown};
+  Queue& queue = queues_[id];
+  queue.waiting.push_back(std::move(parcel));
+  if (const size_t flight = id.background ? kBackgroundFlight : kFlight; queue.senders < (id.retries ? 1 : flight)) {
+    ++queue.senders;
+    senders_.spawn(send_from(id));
   }
 }
 
-Task<WriteResult> Writer::deliver_all(Batch batch, WriteOptions options, int attempt) {
-  std::vector<Task<WriteResult>> deliveries;
-  std::vector<Parcel> parcels = pack(batch);
-  const bool may_wait = attempt == 0 && !options.background && context_.now() >= hurry_until_;
-  const Haste if_narrow = options.crowded ? Haste::crowded : Haste::prompt;
-  const Haste haste = !may_wait ? Haste::prompt : (parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow);
-  for (Parcel& parcel : parcels) {
-    parcel.haste = haste;
-    const Duration wait = kWaveGap * static_cast<int64_t>(deliveries.size() / kParcelsInAWave);
-    deliveries.push_back(deliver(std::move(parcel), options, attempt, wait));
-  }
-  WriteResult total{WriteResult::Status::saved, {}};
-  for (WriteResult& part : co_await when_all(context_.clock(), std::move(deliveries))) {
-    merge(total, std::move(part));
-  }
-  co_return total;
-}
-
-Task<WriteResult> Writer::deliver(Parcel parcel, WriteOptions options, int attempt, Duration wait) {
-  if (wait > 0s) {
-    co_await Sleep(context_.clock(), wait);
-  }
-  WriteResult result{WriteResult::Status::saved, {}};
-  while (context_.now() < options.deadline) {
-    std::optional<std::string> body;
-    if (parcel.to) {
-      wire::WriteRequest request;
-      request.set_entries(parcel.batch.bytes());
-      request.set_only_in_epoch(options.only_in_epoch.value_or(0));
-      request.set_patient(parcel.haste == Haste::patient);
-      request.set_crowded(parcel.haste == Haste::crowded);
-      // A write waits for one flush at the first holder, and for another at each of the rest.
-      const Duration hold =
-          flush_gap(context_, parcel.haste) + flush_gap(context_, request.patient() ? Haste::passed_on : Haste::prompt);
-      body = co_await call(*parcel.to, (*parcel.batch.begin()).key,
-                           options.background ? method::kBackgroundWrite : method::kWrite, request.SerializeAsString(),
-                           hold, options.deadline);
+Task<> Writer::send_from(QueueId id) {
+  Queue& queue = queues_.at(id);
+  transport::RetryAccount& account = context_.rpc.retries();
+  for (int failures = 0; !queue.waiting.empty();) {
+    if (id.retries || failures > 0) {
+      co_await Sleep(context_.clock(), retry_pause(context_.runtime.random, failures,
+                                                   id.background ? kLongestBackgroundPause : kLongestRetryPause));
     }
-    if (wire::WriteReply reply; body && reply.ParseFromString(*body)) {
-      for (const std::string& route : reply.routes()) {
-        context_.directory.absorb(route);
+    std::deque<Parcel> waiting = std::exchange(queue.waiting, {});
+    for (Parcel& parcel : waiting) {
+      if (!dispose_of(parcel)) {
+        queue.waiting.push_back(std::move(parcel));
       }
-      for (const wire::WriteReply::Refusal& refusal : reply.refusals()) {
-        result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
-      }
-      if (reply.epoch_over()) {
-        result.status = WriteResult::Status::epoch_over;
-      }
-      if (reply.epoch_over() || reply.unsaved_keys().empty()) {
-        co_return result;
-      }
-      parcel.batch = only_keys(parcel.batch, {reply.unsaved_keys().begin(), reply.unsaved_keys().end()});
-      if (parcel.batch.empty()) {
+    }
+    if (queue.waiting.empty()) {
+      break;
+    }
+    // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
+    const bool may_go = id.retries ? pay_for_retry(failures, (*queue.waiting.front().batch.begin()).key)
+                                   : !id.background || context_.congestion.delay() == 0s || account.spend(Odds::poor);
+    ++failures;
+    if (!may_go || id.holder == Incarnation::unknown) {
+      continue;
+    }
+    std::vector<Parcel> merged;
+    for (size_t bytes = 0; !queue.waiting.empty(); queue.waiting.pop_front()) {
+      bytes += queue.waiting.front().batch.bytes().size();
+      if (bytes > kParcelBytes && !merged.empty()) {
         break;
       }
+      merged.push_back(std::move(queue.waiting.front()));
     }
-    co_await back_off((*parcel.batch.begin()).key, attempt++, options.deadline);
-    std::vector<Parcel> repacked = pack(parcel.batch);
-    if (repacked.size() > 1) {
-      merge(result, co_await deliver_all(std::move(parcel.batch), options, attempt));
-      co_return result;
+    if (co_await send(std::move(merged), id.background) || !id.retries) {
+      failures = 0;
+      account.earn(id.retries ? 1 : 0);
     }
-    parcel = std::move(repacked.front());
   }
-  result.status = WriteResult::Status::busy;
-  co_return result;
+  if (--queue.senders == 0) {
+    queues_.erase(id);
+  }
+}
+
+bool Writer::dispose_of(Parcel& parcel) {
+  const std::shared_ptr<Job> job = parcel.job.lock();
+  if (!job) {
+    return true;
+  }
+  if (context_.now() >= job->options.deadline || (job->options.is_wanted && !job->options.is_wanted())) {
+    job->ended.set();
+    return true;
+  }
+  if (std::ranges::all_of(parcel.routes, [&](const auto& went_by) {
+        const std::optional<Route> route = context_.directory.route(went_by.second.first);
+        return (route ? route->epoch : 0) == went_by.second.second && first_holder(route) == parcel.to;
+      })) {
+    return false;
+  }
+  // This happens once for each epoch, so it needs neither a pause nor the account.
+  if (!job->options.background && context_.now() - job->began > kStall) {
+    hurry_until_ = job->haste == Haste::patient ? hurry_until_ : context_.now() + kHurryAfterStall;
+    job->options.urgent = true;
+  }
+  repack(parcel, false);
+  return true;
+}
+
+void Writer::repack(const Parcel& parcel, bool has_failed) {
+  const std::shared_ptr<Job> job = parcel.job.lock();
+  std::vector<Parcel> parts = pack(job, parcel.batch);
+  job->parcels_left += parts.size() - 1;
+  for (Parcel& part : parts) {
+    const bool is_retry = has_failed && part.to == parcel.to;
+    enqueue(std::move(part), is_retry);
+  }
+}
+
+Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
+  Detours::Errand errand{.holder = parcels.front().to,
+                         .key = (*parcels.front().batch.begin()).key,
+                         .method = background ? method::kBackgroundWrite : method::kWrite};
+  wire::WriteRequest request;
+  Haste haste = Haste::patient;
+  for (const Parcel& parcel : parcels) {
+    const std::shared_ptr<const Job> job = parcel.job.lock();
+    wire::WriteRequest::Part& part = *request.add_parts();
+    part.set_entries(parcel.batch.bytes());
+    part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
+    part.set_past_guards(job->options.past_guards);
+    haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
+    errand.timeout = std::max(errand.timeout, std::min(kCallTimeout, job->options.deadline - context_.now()));
+    for (const auto& [range, went_by] : parcel.routes) {
+      if (std::ranges::none_of(errand.led_keys, [&range](Key key) { return range.contains(key); })) {
+        errand.led_keys.push_back(went_by.first);
+      }
+    }
+  }
+  request.set_patient(haste == Haste::patient);
+  request.set_crowded(haste == Haste::crowded);
+  // A write waits for one flush at the first holder, and for another at each of the rest.
+  errand.usual_hold =
+      flush_gap(context_, haste) + flush_gap(context_, request.patient() ? Haste::passed_on : Haste::prompt);
+  const std::optional<transport::Reply> answer =
+      co_await detours_.call(std::move(errand), std::exchange(request, {}).SerializeAsString());
+
+  wire::WriteReply reply;
+  if (!answer || !reply.ParseFromString(answer->body) || std::cmp_not_equal(reply.outcomes_size(), parcels.size())) {
+    reply.Clear();
+  }
+  std::ranges::for_each(reply.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
+  bool has_progressed = false;
+  for (int i = 0; Parcel & parcel : parcels) {
+    const size_t bytes = parcel.batch.bytes().size();
+    const std::shared_ptr<Job> job = parcel.job.lock();
+    if (const int place = i++; job && place < reply.outcomes_size()) {
+      settle(parcel, *job, reply.outcomes(place));
+    }
+    has_progressed |= parcel.batch.bytes().size() < bytes;
+    if (!parcel.batch.empty() && !dispose_of(parcel)) {
+      repack(parcel, true);
+    }
+  }
+  co_return has_progressed;
+}
+
+void Writer::settle(Parcel& parcel, Job& job, const wire::WriteReply::Outcome& outcome) {
+  for (const wire::WriteReply::Refusal& refusal : outcome.refusals()) {
+    if (std::ranges::count(job.result.refusals, Key{refusal.key()}, &Refusal::key) == 0) {
+      job.result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
+    }
+  }
+  if (outcome.status() == wire::WriteReply::EPOCH_OVER) {
+    job.result.status = WriteResult::Status::epoch_over;
+  } else if (outcome.status() != wire::WriteReply::SAVED) {
+    return;
+  }
+  const Batch sent = std::exchange(parcel.batch, {});
+  const std::set<uint64_t> unsaved(outcome.unsaved_keys().begin(), outcome.unsaved_keys().end());
+  for (auto entry = sent.begin(); !unsaved.empty() && entry != Batch::end(); ++entry) {
+    if (unsaved.contains(static_cast<uint64_t>((*entry).key))) {
+      parcel.batch.add(*entry);
+    }
+  }
+  if (parcel.batch.empty() && --job.parcels_left == 0) {
+    job.ended.set();
+  }
+}
+
+bool Writer::pay_for_retry(int failures, Key key) {
+  if (!context_.rpc.retries().spend(failures < kPassingFailures ? Odds::good : Odds::poor)) {
+    return false;
+  }
+  if (failures >= kPassingFailures) {
+    context_.directory.refresh_in_background(key);
+  }
+  return true;
 }
 
 Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
   wire::VersionRequest request;
   request.set_key(static_cast<uint64_t>(key));
-  for (int attempt = 0; context_.now() < deadline; ++attempt) {
-    if (const std::optional<PeerInfo> holder = first_holder(key)) {
-      const auto body = co_await call(*holder, key, method::kVersion, request.SerializeAsString(), 0s, deadline);
-      if (wire::VersionReply reply; body && reply.ParseFromString(*body)) {
+  const Time began = context_.now();
+  PeerInfo asked;
+  for (int failures = 0; context_.now() < deadline;) {
+    const PeerInfo holder = first_holder(context_.directory.route(key));
+    const bool may_ask = std::exchange(asked, holder) != holder || pay_for_retry(failures++, key);
+    if (may_ask && holder.incarnation != Incarnation::unknown) {
+      Detours::Errand errand{holder, key,  method::kVersion, std::min(kCallTimeout, deadline - context_.now()),
+                             0s,     {key}};
+      const auto answer = co_await detours_.call(std::move(errand), request.SerializeAsString());
+      if (wire::VersionReply reply; answer && reply.ParseFromString(answer->body)) {
         if (reply.version() != 0) {
+          hurry_until_ = context_.now() - began > kStall ? context_.now() + kHurryAfterStall : hurry_until_;
           co_return Version{reply.version()};
         }
         context_.directory.absorb(reply.route());
       }
     }
-    co_await back_off(key, attempt, deadline);
+    co_await Sleep(context_.clock(),
+                   std::clamp(deadline - context_.now(), Duration(0), retry_pause(context_.runtime.random, failures)));
   }
   co_return std::nullopt;
-}
-
-Task<std::optional<std::string>> Writer::call(PeerInfo holder, Key key, transport::Method method, std::string body,
-                                              Duration expected_hold, Time deadline) {
-  // The successor of a holder that is known to be gone is due at any moment.
-  const bool suspect = context_.directory.is_gone(holder.id) || std::ranges::count(superseded_, holder.incarnation) > 0;
-  const Time began = context_.now();
-  const Detours::Errand errand{.holder = holder,
-                               .key = key,
-                               .method = method,
-                               .timeout = std::min(kCallTimeout, deadline - began),
-                               .usual_hold = expected_hold,
-                               .overdue_at_once = suspect && context_.has_teams()};
-  const auto watch = [&](const transport::Rpc::Call& direct, const Detours::Outcome& outcome) {
-    // With teams, a search is needed only if the other holders are gone too.
-    const Time refresh_at = context_.has_teams() ? context_.now() + kLease : began + (suspect ? 0s : kRefreshInterval);
-    return watch_route(holder, key, refresh_at, deadline, &direct, outcome);
-  };
-  std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body), std::cref(watch));
-  if (context_.now() - began > kRefreshInterval && (!reply || has_unsaved_keys(method, reply->body))) {
-    hurry_until_ = context_.now() + kHurryAfterStall;
-  }
-  if (!reply) {
-    co_return std::nullopt;
-  }
-  std::erase(superseded_, reply->from);
-  co_return std::move(reply->body);
-}
-
-Task<> Writer::watch_route(PeerInfo holder, Key key, Time refresh_at, Time deadline, const transport::Rpc::Call* direct,
-                           Detours::Outcome outcome) {
-  std::vector<transport::Rpc::Call> asking;
-  while (first_holder(key) == holder) {
-    if (context_.has_teams() && asking.empty() && !direct->was_heard() && successor_questions_.take(context_.now())) {
-      asking = ask_for_successor(holder, key, outcome);
-    }
-    co_await Sleep(context_.clock(), kWatchInterval);
-    if (context_.now() >= refresh_at) {
-      co_await context_.directory.refresh(key, std::min(deadline, context_.now() + kWatchInterval));
-      refresh_at = context_.now() + (kRefreshInterval / 4);
-    }
-  }
-  outcome.set(std::nullopt);
-}
-
-std::vector<transport::Rpc::Call> Writer::ask_for_successor(const PeerInfo& holder, Key key,
-                                                            const Detours::Outcome& outcome) {
-  wire::SuccessorRequest request;
-  request.set_key(static_cast<uint64_t>(key));
-  request.set_silent(static_cast<uint64_t>(holder.id));
-  const auto on_reply = [this, holder, key, outcome](const std::optional<transport::Reply>& reply) {
-    if (reply) {
-      context_.directory.absorb(reply->body);
-    }
-    if (first_holder(key) != holder) {
-      successor_questions_.earn(kQuestionsForEachAnswer);
-      if (std::ranges::count(superseded_, holder.incarnation) == 0) {
-        superseded_.push_front(holder.incarnation);
-        superseded_.resize(std::min(superseded_.size(), kMaxSuperseded));
-      }
-      outcome.set(std::nullopt);
-    }
-  };
-  std::vector<transport::Rpc::Call> calls;
-  const std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
-  // Of two that die together, one is the silent holder.
-  for (size_t place = 1; place < std::min<size_t>(holders.size(), 3); ++place) {
-    calls.push_back(context_.rpc.start(holders[place].contact(), method::kSuccessor, request.SerializeAsString(),
-                                       {.timeout = Succession::kLongestWait, .resend = false}, on_reply));
-  }
-  return calls;
-}
-
-Task<> Writer::back_off(Key key, int attempt, Time deadline) {
-  const Duration pause = context_.runtime.random.jitter(kFirstBackOff * (1 << std::min(attempt, kBackOffDoublings)));
-  const Time until = std::min(deadline, context_.now() + pause);
-  if (attempt >= kAttemptsBeforeRefresh) {
-    co_await context_.directory.refresh(key, until);
-  }
-  co_await Sleep(context_.clock(), std::max(Duration(0), until - context_.now()));
 }
 
 }  // namespace mosaic::dht

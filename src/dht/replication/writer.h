@@ -1,18 +1,18 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "dht/context.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
-#include "runtime/token_bucket.h"
 
 namespace mosaic::dht {
 
-// The asking side of writes: finds each key's first holder, and keeps trying until the deadline.
+// The asking side of writes, and the only layer that retries them. See docs/writes.md.
 class Writer {
  public:
   Writer(Context& context, Detours& detours) : context_(context), detours_(detours) {}
@@ -22,37 +22,61 @@ class Writer {
   Task<std::optional<Version>> take_version(Key key, Time deadline);
 
  private:
-  // Entries that fit one message to one first holder.
-  struct Parcel {
-    std::optional<PeerInfo> to;
-    Batch batch;
+  // One call of `write`.
+  struct Job {
+    WriteOptions options;
+    Time began;
+    Promise<> ended;
     Haste haste = Haste::prompt;
+    size_t parcels_left = 0;
+    WriteResult result{WriteResult::Status::saved, {}};
   };
 
-  std::optional<PeerInfo> first_holder(Key key) const;
-  std::vector<Parcel> pack(const Batch& batch) const;
-  Task<WriteResult> deliver(Parcel parcel, WriteOptions options, int attempt, Duration wait);
-  Task<WriteResult> deliver_all(Batch batch, WriteOptions options, int attempt);
-  // Gives up early if the key gets another first holder, since this one is then probably dead.
-  Task<std::optional<std::string>> call(PeerInfo holder, Key key, transport::Method method, std::string body,
-                                        Duration expected_hold, Time deadline);
-  Task<> watch_route(PeerInfo holder, Key key, Time refresh_at, Time deadline, const transport::Rpc::Call* direct,
-                     Detours::Outcome outcome);
-  // Ends the wait for `outcome` as soon as one of the key's other holders names a new first holder.
-  std::vector<transport::Rpc::Call> ask_for_successor(const PeerInfo& holder, Key key, const Detours::Outcome& outcome);
-  // False if the deadline comes first.
-  Task<bool> wait_for_background_turn(Time deadline);
-  Task<> back_off(Key key, int attempt, Time deadline);
+  // Unsaved entries of one job for one first holder.
+  struct Parcel {
+    // Gone once the caller has stopped waiting.
+    std::weak_ptr<Job> job;
+    // Nobody, with an unknown incarnation, if there is no route.
+    PeerInfo to;
+    Batch batch;
+    // A key of each range, with the epoch of the route that it went by.
+    std::map<Range, std::pair<Key, Epoch>> routes;
+  };
+
+  // Parcels that have failed wait apart, so that a range in trouble does not hold up its first holder's others.
+  struct QueueId {
+    Incarnation holder;
+    bool background;
+    bool retries;
+
+    auto operator<=>(const QueueId&) const = default;
+  };
+  struct Queue {
+    std::deque<Parcel> waiting;
+    size_t senders = 0;
+  };
+
+  std::vector<Parcel> pack(const std::shared_ptr<Job>& job, const Batch& batch) const;
+  void enqueue(Parcel parcel, bool has_failed);
+  // Queues its entries by the routes known now.
+  void repack(const Parcel& parcel, bool has_failed);
+  // Empties the queue, with one message in flight.
+  Task<> send_from(QueueId id);
+  // True if the parcel is no longer wanted, or has been sent on by a newer route.
+  bool dispose_of(Parcel& parcel);
+  // True if anything was saved or refused. The rest is queued again.
+  Task<bool> send(std::vector<Parcel> parcels, bool background);
+  // Leaves in the parcel what is still unsaved.
+  void settle(Parcel& parcel, Job& job, const wire::WriteReply::Outcome& outcome);
+  // Whether a retry may go now.
+  bool pay_for_retry(int failures, Key key);
 
   Context& context_;
   Detours& detours_;
-  // First holders that were silent until one of their ranges had another. The rest of their ranges soon follow.
-  std::deque<Incarnation> superseded_;
-  // A write has just waited out a dead holder, so the next step of its publish has no time left to be patient.
+  std::map<QueueId, Queue> queues_;
+  // A narrow write has just waited out a new epoch, so the next step of its publish has no time left to be patient.
   Time hurry_until_{};
-  // In an overload every call is overdue, and asking about each would double the messages. Answers earn more.
-  TokenBucket successor_questions_{2, 32};
-  Time last_background_write_ = Time::min();
+  TaskScope senders_;
 };
 
 }  // namespace mosaic::dht

@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "dht/replication/retry_pause.h"
+
 namespace mosaic::index {
 namespace {
 
@@ -13,14 +15,14 @@ constexpr size_t kMaxPlansOffered = 512;
 // An offer to hundreds of holders takes about a second, and a full-size seed needs over a hundred offers.
 constexpr size_t kMaxOffersAtOnce = 8;
 constexpr size_t kTombstonesInABatch = 4096;
-// About the time that saving a plan takes.
-constexpr Duration kUndecidedWait = 20ms;
+// The first pause is then about the time that saving a plan takes.
+constexpr int kFirstPause = 2;
 
 }  // namespace
 
 Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteOptions options) {
   options.only_in_epoch.reset();
-  while (!postings.empty()) {
+  for (int waits = 0; !postings.empty();) {
     dht::Batch batch;
     for (RoutedPosting& routed : postings) {
       routed.word = word_for(routed);
@@ -35,7 +37,7 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
       refused.insert(refusal.key);
     }
     std::erase_if(postings, [&refused](const RoutedPosting& routed) { return !refused.contains(routed.word); });
-    if (!postings.empty() && !co_await heed(std::move(result.refusals), options.deadline)) {
+    if (!postings.empty() && !co_await heed(std::move(result.refusals), options.deadline, waits)) {
       co_return false;
     }
   }
@@ -54,7 +56,7 @@ Task<bool> PostingWriter::spread(std::vector<storage::Posting> tombstones, Plan 
     }
   };
   follow(plan);
-  while (!waiting.empty() && !tombstones.empty()) {
+  for (int waits = 0; !waiting.empty() && !tombstones.empty();) {
     dht::Batch batch;
     for (size_t added = 0; added < kTombstonesInABatch && !waiting.empty();) {
       const Word word = waiting.back();
@@ -71,7 +73,7 @@ Task<bool> PostingWriter::spread(std::vector<storage::Posting> tombstones, Plan 
     dht::WriteResult result = co_await dht_.write(std::move(batch), options);
     std::ranges::transform(result.refusals, std::back_inserter(waiting), &dht::Refusal::key);
     if (result.status != dht::WriteResult::Status::saved ||
-        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options.deadline))) {
+        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options.deadline, waits))) {
       co_return false;
     }
   }
@@ -88,11 +90,12 @@ Task<bool> PostingWriter::propose(std::vector<Plan> plans, Time deadline) {
 
 Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadline) {
   std::vector<Plan> offered;
-  while (true) {
+  for (int waits = 0;;) {
     // From the last plan back, so that a seed's deepest words are ready before postings can reach them.
     std::erase_if(offered, [this](const Plan& plan) { return ending_of(plan.word()) != nullptr; });
     for (; offered.size() < kMaxPlansOffered && !waiting.empty(); waiting.pop_back()) {
       if (ending_of(waiting.back().word()) == nullptr) {
+        waits = 0;
         offered.push_back(std::move(waiting.back()));
       }
     }
@@ -105,7 +108,8 @@ Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadlin
       batch.add(Ending{plan}.as_entry());
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
-    if (result.status != dht::WriteResult::Status::saved || !co_await heed(std::move(result.refusals), deadline)) {
+    if (result.status != dht::WriteResult::Status::saved ||
+        !co_await heed(std::move(result.refusals), deadline, waits)) {
       co_return false;
     }
   }
@@ -129,7 +133,7 @@ const Plan* PostingWriter::ending_of(Word word) const {
   return frozen != frozen_.end() ? &frozen->second : vocabulary_.known().retirement_of(word);
 }
 
-Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline) {
+Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline, int& waits) {
   std::erase_if(frozen_, [this](const auto& frozen) { return vocabulary_.known().retirement_of(frozen.first); });
   if (frozen_.size() >= kMaxFrozenPlans) {
     frozen_.clear();
@@ -146,7 +150,7 @@ Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline
     }
   }
   if (undecided) {
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(kUndecidedWait));
+    co_await Sleep(runtime_.clock, dht::retry_pause(runtime_.random, kFirstPause + waits++));
   }
   co_return runtime_.clock.now() < deadline;
 }

@@ -36,8 +36,8 @@ class PostingWriter {
   Word word_for(const RoutedPosting& routed) const;
   // Null unless the word is known to be frozen or retired.
   const Plan* ending_of(Word word) const;
-  // Learns the plans, and waits a little if some word's plan is not decided yet. False if the deadline has passed.
-  Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline);
+  // Learns the plans, and waits, longer each time, if some word's plan is not decided yet. False past the deadline.
+  Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline, int& waits);
 
   Runtime& runtime_;
   dht::Dht& dht_;

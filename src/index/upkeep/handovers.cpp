@@ -15,13 +15,12 @@ constexpr size_t kChunkPostings = 1024;
 constexpr size_t kTombstonesForAPosting = 3;
 // Over all of a peer's handovers. Each takes about 400 KB until it is saved.
 constexpr size_t kMaxChunksInFlight = 24;
-constexpr Duration kTurnPoll = 2ms;
 // Timers fire late and reading takes time. Without making that up, copying falls a third short of its rate.
 constexpr Duration kPacingSlack = 3ms;
-constexpr Duration kChunkTimeout = 10s;
 // What a change of first holder makes the next one copy again, at most.
 constexpr Duration kCheckpointPeriod = 1s;
 constexpr Duration kReminderPeriod = 30s;
+constexpr Duration kReminderTime = 10s;
 
 }  // namespace
 
@@ -150,8 +149,10 @@ Task<bool> Handovers::copy_list(Ending& ending) {
 
 Task<> Handovers::wait_for_turn() {
   do {
-    const Duration wait = chunks_in_flight_ >= kMaxChunksInFlight ? kTurnPoll : 0s;
-    co_await Sleep(runtime_.clock, std::max(wait, next_turn_ - runtime_.clock.now()));
+    if (chunks_in_flight_ >= kMaxChunksInFlight) {
+      co_await awaiting_room_.emplace_back(runtime_.clock).future();
+    }
+    co_await Sleep(runtime_.clock, std::max(Duration(0), next_turn_ - runtime_.clock.now()));
   } while (chunks_in_flight_ >= kMaxChunksInFlight || next_turn_ > runtime_.clock.now());
 }
 
@@ -184,18 +185,22 @@ Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
 
 Task<> Handovers::save_chunk(Plan plan, Chunk chunk, Promise<bool> saved) {
   ++chunks_in_flight_;
-  bool done = false;
-  while (!done && dht_.leads(plan.word())) {
-    const dht::WriteOptions options{.deadline = runtime_.clock.now() + kChunkTimeout, .background = true};
-    done = co_await writer_.write(chunk.postings, options) && co_await writer_.spread(chunk.tombstones, plan, options);
-  }
+  const size_t postings = chunk.postings.size();
+  const dht::WriteOptions options{.background = true, .urgent = true, .is_wanted = [this, word = plan.word()] {
+                                    return dht_.leads(word).has_value();
+                                  }};
+  const bool done = co_await writer_.write(std::move(chunk.postings), options) &&
+                    co_await writer_.spread(std::move(chunk.tombstones), plan, options);
   --chunks_in_flight_;
-  postings_copied_ += done ? chunk.postings.size() : 0;
+  for (const Promise<>& waiter : std::exchange(awaiting_room_, {})) {
+    waiter.set();
+  }
+  postings_copied_ += done ? postings : 0;
   saved.set(done);
 }
 
 Task<> Handovers::remind(Plan plan) {
-  co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kChunkTimeout);
+  co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kReminderTime);
 }
 
 void Handovers::review() {

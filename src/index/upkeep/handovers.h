@@ -61,6 +61,7 @@ class Handovers {
   // Ahead of the stored endings: a word is frozen here as soon as its proposal is saved.
   std::map<Word, Ending> running_;
   size_t chunks_in_flight_ = 0;
+  std::vector<Promise<>> awaiting_room_;
   Time next_turn_{};
   Time next_reminder_{};
   uint64_t postings_copied_ = 0;
