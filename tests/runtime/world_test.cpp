@@ -42,6 +42,77 @@ TEST(World, BlocksOneDirectionOnly) {
   EXPECT_EQ(senders, std::vector{heard.address()});
 }
 
+// Hosts that send to one receiver, which notes when each datagram comes.
+struct Senders {
+  explicit Senders(World& in) : world(in), receiver(world.add_host()) {
+    receiver.runtime().network.set_receiver([this](Address, std::string_view) { arrivals.push_back(world.now()); });
+  }
+
+  // A packet has 28 bytes of headers.
+  void send(Host& from, int packets, size_t bytes_each = 1000) {
+    for (int i = 0; i < packets; ++i) {
+      from.runtime().network.send(receiver.address(), std::string(bytes_each - 28, 'x'));
+    }
+  }
+
+  World& world;
+  Host& receiver;
+  std::vector<Time> arrivals;
+};
+
+TEST(Machine, HostsShareItsLineAndAFullQueueDrops) {
+  World world(1);
+  Senders senders(world);
+  Machine& machine = world.add_machine();
+  machine.line.set_quality({.bytes_per_second_up = 10'000, .longest_queue = 950ms});
+  senders.send(world.add_host(machine), 6);
+  senders.send(world.add_host(machine), 6);
+  world.run_for(5s);
+  ASSERT_EQ(senders.arrivals.size(), 10);
+  EXPECT_EQ(std::chrono::floor<std::chrono::milliseconds>(senders.arrivals.back().time_since_epoch()), 1s);
+}
+
+TEST(Machine, ItsLineSlowsWhatArrivesButNotWhatStaysInside) {
+  World world(1);
+  Senders senders(world);
+  senders.receiver.machine().line.set_quality({.bytes_per_second_down = 1000});
+  senders.send(world.add_host(), 1);
+  senders.send(world.add_host(senders.receiver.machine()), 3);
+  world.run_for(900ms);
+  EXPECT_EQ(senders.arrivals.size(), 3);
+  world.run_for(200ms);
+  EXPECT_EQ(senders.arrivals.size(), 4);
+}
+
+TEST(Machine, ANarrowLineLosesOnlyLargePackets) {
+  World world(1);
+  Senders senders(world);
+  senders.receiver.line().set_quality({.mtu = 1000});
+  Host& sender = world.add_host();
+  senders.send(sender, 2, 1000);
+  senders.send(sender, 5, 1001);
+  world.run_for(1s);
+  EXPECT_EQ(senders.arrivals.size(), 2);
+}
+
+TEST(Machine, HostsShareItsProcessorAndDrive) {
+  World world(1);
+  Senders senders(world);
+  Machine& machine = world.add_machine();
+  machine.processor.set_rate(10);
+  machine.drive.set_rate(1);
+  Host& first = world.add_host(machine);
+  Host& second = world.add_host(machine);
+  senders.send(first, 5);
+  senders.send(second, 5);
+  world.run_for(950ms);
+  EXPECT_EQ(senders.arrivals.size(), 9);
+  world.run_for(50ms);
+  std::ignore = first.disk().replace("a", "x");
+  EXPECT_TRUE(world.run(second.disk().replace("b", "x")));
+  EXPECT_GE(world.now(), Time(3s));
+}
+
 TEST(World, PausedHostSeesTimePassAndRunsEventsLate) {
   World world(1);
   HostClock& clock = world.add_host().clock();

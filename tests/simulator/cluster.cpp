@@ -25,7 +25,7 @@ bool Peer::answers_for(dht::Key key) {
 
 Cluster::Cluster(simulated::World& world, const ClusterOptions& options) : world_(world), options_(options) {
   for (size_t number = 0; number < options.peers; ++number) {
-    peers_.emplace_back(world.add_host(), number);
+    add_peer();
   }
   for (Peer& peer : peers_) {
     start(peer, peer.number > 0 ? 0 : (options.founders > 0 ? options.founders : options.peers));
@@ -53,8 +53,17 @@ Peer* Cluster::peer_at(Address address) {
   return found == peers_.end() ? nullptr : &*found;
 }
 
+size_t Cluster::machine_of(size_t peer) const { return options_.machines > 0 ? peer % options_.machines : peer; }
+
+Peer& Cluster::add_peer() {
+  const size_t number = peers_.size();
+  const size_t first_there = machine_of(number);
+  return peers_.emplace_back(
+      world_.add_host(first_there == number ? world_.add_machine() : peer(first_there).host.machine()), number);
+}
+
 Peer& Cluster::join() {
-  Peer& peer = peers_.emplace_back(world_.add_host(), peers_.size());
+  Peer& peer = add_peer();
   start(peer);
   return peer;
 }
@@ -66,8 +75,7 @@ void Cluster::start(Peer& peer, size_t founding_peers) {
       .secret = kSecret,
       .address = peer.host.address(),
       .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
-      .dht = {.machine = fmt::format("m{}", options_.machines > 0 ? peer.number % options_.machines : peer.number),
-              .founding_peers = founding_peers},
+      .dht = {.machine = fmt::format("m{}", machine_of(peer.number)), .founding_peers = founding_peers},
       .store = options_.store,
       .index = options_.index};
   // As from a fresh invite. A small network gets every address, since any few may be about to go.

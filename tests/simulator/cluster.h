@@ -57,6 +57,8 @@ class Cluster {
   std::vector<Peer*> members();
   std::vector<Peer*> running();
   Peer* peer_at(Address address);
+  // A machine has the number of its first peer.
+  size_t machine_of(size_t peer) const;
 
   Peer& join();
   void start(Peer& peer) { start(peer, 0); }
@@ -77,6 +79,7 @@ class Cluster {
   void note_ranges();
 
  private:
+  Peer& add_peer();
   void start(Peer& peer, size_t founding_peers);
   void stop(Peer& peer, bool power_lost);
   Task<> leave(Peer* peer);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/network.h"
+#include "runtime/simulated/machine.h"
 #include "runtime/simulated/seeded_random.h"
 
 namespace mosaic::simulated {
@@ -23,7 +24,8 @@ struct Link {
   Duration straggler_delay = 10ms;
 };
 
-// The network between simulated hosts. A datagram's fate is decided when it is sent.
+// The network between simulated hosts. A datagram passes its sender's lines, a link, and its receiver's lines. What the
+// link does to it is decided when it is sent.
 class Fabric {
  public:
   // Sees each datagram as it is sent, and returns whether it may travel.
@@ -44,12 +46,20 @@ class Fabric {
 
   // As Network::send, leaving `after` from now.
   void send(Address from, Address to, std::string_view datagrams, Duration after = {});
-  void attach(Address address, Network::Receiver receiver) { receivers_[address.packed()] = std::move(receiver); }
-  void detach(Address address) { receivers_.erase(address.packed()); }
+  // A host's own line, and its machine's.
+  struct Lines {
+    Line* own = nullptr;
+    Line* shared = nullptr;
+  };
+  void attach(Address address, Network::Receiver receiver, Lines lines) {
+    ends_[address.packed()] = {.receiver = std::move(receiver), .lines = lines};
+  }
+  void attach(Address address, Network::Receiver receiver) { attach(address, std::move(receiver), {}); }
+  void detach(Address address) { ends_.erase(address.packed()); }
 
   uint64_t datagrams_sent() const { return datagrams_sent_; }
   uint64_t bytes_sent() const { return bytes_sent_; }
-  // Datagrams that their links spoiled. Blocked and filtered ones are not among them.
+  // Datagrams that their links and lines spoiled. Blocked and filtered ones are not among them.
   struct Mishaps {
     uint64_t lost = 0;
     uint64_t duplicated = 0;
@@ -62,9 +72,17 @@ class Fabric {
     Address from;
     Address to;
     std::string bytes;
+    bool past_lines = false;
+  };
+  struct End {
+    Network::Receiver receiver;
+    Lines lines;
   };
 
   bool connected(Address from, Address to) const;
+  // Those that lie between `near` and the link to `far`.
+  Lines lines_of(Address near, Address far) const;
+  std::optional<Duration> carry(Lines lines, Line::Way way, size_t bytes, Duration after);
   void launch(Address from, Address to, std::string_view datagram, Time arrival);
   void land(size_t slot);
 
@@ -75,7 +93,7 @@ class Fabric {
   Filter filter_;
   std::unordered_map<uint64_t, std::unordered_set<uint64_t>> blocked_;
   std::unordered_set<uint64_t> isolated_;
-  std::unordered_map<uint64_t, Network::Receiver> receivers_;
+  std::unordered_map<uint64_t, End> ends_;
   // Slots are used again, so that a datagram costs no allocation.
   std::vector<InFlight> in_flight_;
   std::vector<size_t> free_slots_;

@@ -8,13 +8,13 @@
 
 namespace mosaic::simulated {
 
-// One machine that runs one peer at a time. Its `Runtime` stays valid across crashes: to restart, build a new peer on
-// it.
+// A place on a machine that runs one peer at a time. Its `Runtime` stays valid across crashes: to restart, build a new
+// peer on it.
 class Host final : private Network, private Workers, private Log {
  public:
   using LogSink = std::function<void(Address host, bool warning, std::string_view line)>;
 
-  Host(Clock& timeline, Fabric& fabric, Address address, uint64_t seed, LogSink log);
+  Host(Clock& timeline, Fabric& fabric, Machine& machine, Address address, uint64_t seed, LogSink log);
   ~Host() override { fabric_.detach(address_); }
 
   Runtime& runtime() { return runtime_; }
@@ -24,6 +24,10 @@ class Host final : private Network, private Workers, private Log {
   // For old, empty, damaged, slow and full disks.
   MemoryDisk& disk() { return disk_; }
   SeededSpareCores& spare_cores() { return spare_cores_; }
+  // For a thin, lossy or narrow line that the machine's other hosts do not share.
+  Line& line() { return line_; }
+  Machine& machine() { return machine_; }
+  uint64_t datagrams_sent() const { return datagrams_sent_; }
 
   // Ends the process as kill -9 does: no event of this run is ever delivered. `destroy` must destroy whatever was built
   // on the runtime, unless that is gone already; nothing that it sends or writes takes effect.
@@ -37,6 +41,7 @@ class Host final : private Network, private Workers, private Log {
  private:
   void end_process(const std::function<void()>& destroy, bool power_lost);
   void attach();
+  void use_processor(size_t datagrams);
   void deliver(Address from, std::string_view datagram, Duration waited);
 
   void send(Address to, std::string_view datagrams) override;
@@ -47,6 +52,9 @@ class Host final : private Network, private Workers, private Log {
   void warn(std::string_view line) override { log_(address_, true, line); }
 
   Fabric& fabric_;
+  Machine& machine_;
+  Line line_;
+  uint64_t datagrams_sent_ = 0;
   Address address_;
   LogSink log_;
   SeededRandom random_;

@@ -80,7 +80,8 @@ bool MemoryDisk::append(File& file, std::string_view bytes) {
 
 Future<bool> MemoryDisk::enqueue(Time& lane_free_at, std::function<bool()> operation) {
   const Promise<bool> done(clock_);
-  lane_free_at = std::max(lane_free_at, clock_.now() + random_.between(least_latency_, most_latency_));
+  lane_free_at =
+      std::max(lane_free_at, clock_.now() + drive_.serve(1) + random_.between(least_latency_, most_latency_));
   clock_.schedule(lane_free_at, [done, operation = std::move(operation)] { done.set(operation()); });
   ++syncs_;
   return done.future();

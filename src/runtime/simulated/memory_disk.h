@@ -4,6 +4,7 @@
 #include <map>
 
 #include "runtime/disk.h"
+#include "runtime/simulated/machine.h"
 #include "runtime/simulated/seeded_random.h"
 
 namespace mosaic::simulated {
@@ -14,7 +15,7 @@ class MemoryDisk final : public Disk {
   // Files share their bytes with snapshots and mappings until they change, so a snapshot is cheap.
   using Snapshot = std::map<std::string, std::shared_ptr<const std::string>>;
 
-  MemoryDisk(Clock& clock, uint64_t seed) : clock_(clock), random_(seed) {}
+  MemoryDisk(Clock& clock, Server& drive, uint64_t seed) : clock_(clock), drive_(drive), random_(seed) {}
 
   std::vector<std::string> list() override;
   std::unique_ptr<AppendFile> create(const std::string& name) override;
@@ -23,7 +24,7 @@ class MemoryDisk final : public Disk {
   void remove(const std::string& name) override;
   uint64_t free_bytes() override;
 
-  // A sync or a replacement takes a time between these.
+  // A sync or a replacement takes a time between these, after its turn at the machine's drive.
   void set_latency(Duration least, Duration most);
   // Writes that would pass this size fail, appends after storing what fits.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
@@ -46,6 +47,8 @@ class MemoryDisk final : public Disk {
   uint64_t files_torn() const { return files_torn_; }
   uint64_t bytes_written() const { return bytes_written_; }
 
+  static constexpr Duration kUsualLeastLatency = 200us;
+  static constexpr Duration kUsualMostLatency = 2ms;
   static constexpr uint64_t kDefaultCapacity = uint64_t{1} << 40;
 
  private:
@@ -76,6 +79,7 @@ class MemoryDisk final : public Disk {
   Future<bool> enqueue(Time& lane_free_at, std::function<bool()> operation);
 
   Clock& clock_;
+  Server& drive_;
   SeededRandom random_;
   Folder files_;
   // The names that a power cut is sure to keep.
@@ -83,8 +87,8 @@ class MemoryDisk final : public Disk {
   std::deque<Replacement> replacements_;
   Time syncs_free_at_;
   Time replacements_free_at_;
-  Duration least_latency_ = 200us;
-  Duration most_latency_ = 2ms;
+  Duration least_latency_ = kUsualLeastLatency;
+  Duration most_latency_ = kUsualMostLatency;
   uint64_t capacity_ = kDefaultCapacity;
   bool failing_ = false;
   // Set while a crashed peer's objects are destroyed, so that their destructors save nothing.

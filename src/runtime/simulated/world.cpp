@@ -9,8 +9,8 @@ Address World::new_address() {
   return {.host = kPrivateNetwork + ++addresses_used_, .port = 7100};
 }
 
-Host& World::add_host() {
-  return hosts_.emplace_back(timeline_, fabric_, new_address(), random_(),
+Host& World::add_host(Machine& machine) {
+  return hosts_.emplace_back(timeline_, fabric_, machine, new_address(), random_(),
                              [this](Address host, bool warning, std::string_view line) {
                                if (log_observer_) {
                                  log_observer_();

@@ -25,7 +25,10 @@ class World {
 
   explicit World(uint64_t seed) : random_(seed), fabric_(timeline_, random_()) {}
 
-  Host& add_host();
+  Machine& add_machine() { return machines_.emplace_back(timeline_); }
+  Host& add_host(Machine& machine);
+  // On a machine of its own.
+  Host& add_host() { return add_host(add_machine()); }
   Host& host(size_t index) { return hosts_.at(index); }
   size_t host_count() const { return hosts_.size(); }
   // One that no host has had.
@@ -72,6 +75,7 @@ class World {
   Timeline timeline_;
   SeededRandom random_;
   Fabric fabric_;
+  std::deque<Machine> machines_;
   std::deque<Host> hosts_;
   uint32_t addresses_used_ = 0;
   bool verbose_ = false;

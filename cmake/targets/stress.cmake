@@ -1,0 +1,15 @@
+# Simulated networks under slow peers, overload and partitions: a program for any size, and tests of some.
+add_library(mosaic_stress STATIC tests/simulator/stress/rows.cpp tests/simulator/stress/traffic.cpp
+                                 tests/simulator/stress/trial.cpp)
+target_link_libraries(mosaic_stress PUBLIC mosaic_simulator)
+
+add_executable(mosaic-stress tests/simulator/stress/main.cpp)
+target_link_libraries(mosaic-stress PRIVATE mosaic_stress)
+
+find_package(GTest REQUIRED)
+add_executable(stress_tests tests/simulator/stress/rows_test.cpp)
+target_link_libraries(stress_tests PRIVATE mosaic_stress GTest::gtest_main)
+
+enable_testing()
+add_test(NAME stress_small COMMAND stress_tests --gtest_filter=-Teams.*)
+add_test(NAME stress_teams COMMAND stress_tests --gtest_filter=Teams.*)

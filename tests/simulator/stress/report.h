@@ -1,0 +1,33 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+namespace mosaic::simulator {
+
+// A trial's figures, some of which have limits. A figure that is not a number misses its limit.
+class Report {
+ public:
+  void note(std::string_view name, double value) { add(name, value, "", true); }
+  void at_least(std::string_view name, double value, double limit) {
+    add(name, value, fmt::format("at least {:.4g}", limit), value >= limit);
+  }
+  void at_most(std::string_view name, double value, double limit) {
+    add(name, value, fmt::format("at most {:.4g}", limit), value <= limit);
+  }
+
+  bool passed() const { return passed_; }
+  const std::string& text() const { return text_; }
+
+ private:
+  void add(std::string_view name, double value, std::string_view limit, bool met) {
+    text_ += fmt::format("  {:<52}{:>10.2f}  {}{}\n", name, value, limit, met ? "" : "  MISSED");
+    passed_ &= met;
+  }
+
+  std::string text_;
+  bool passed_ = true;
+};
+
+}  // namespace mosaic::simulator

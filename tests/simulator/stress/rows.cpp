@@ -1,0 +1,362 @@
+#include "tests/simulator/stress/rows.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "tests/simulator/slowness.h"
+
+namespace mosaic::simulator {
+namespace {
+
+using Counters = Trial::Counters;
+using Way = simulated::Line::Way;
+constexpr Request::Kind kSearch = Request::Kind::search;
+constexpr Request::Kind kPublish = Request::Kind::publish;
+
+constexpr Duration kFaultTime = 40s;
+constexpr Duration kTimeAfterwards = 35s;
+constexpr double kLeastPercentServed = 99.9;
+constexpr Duration kPublishTime = 5s;
+constexpr Duration kTimeToNotice = 10s;
+constexpr double kMostDatagramsOverCalm = 1.2;
+
+double seconds_of(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+void require_service(const Trial& trial, const Spells& publishing, const Spells& searching, Report& report) {
+  const Trial::Service publishes = trial.service(kPublish, publishing);
+  report.at_least("% of publishes acknowledged within 5 s", publishes.percent_within(kPublishTime),
+                  kLeastPercentServed);
+  report.note("publish p99, ms", publishes.milliseconds_at(0.99));
+  report.at_least("% of searches complete", trial.service(kSearch, searching).percent_within(Duration::max()),
+                  kLeastPercentServed);
+}
+
+double search_p99_over_calm(const Trial& trial, const Spells& spells, Spell calm) {
+  return trial.service(kSearch, spells).milliseconds_at(0.99) / trial.service(kSearch, {calm}).milliseconds_at(0.99);
+}
+
+double over_calm(const Trial& trial, double Counters::* counter, const Spells& spells, Spell calm) {
+  return trial.per_second(counter, spells) / trial.per_second(counter, {calm});
+}
+
+void note_calm(const Trial& trial, Spell calm, Report& report) {
+  report.note("calm: search p99, ms", trial.service(kSearch, {calm}).milliseconds_at(0.99));
+  report.note("calm: publish p99, ms", trial.service(kPublish, {calm}).milliseconds_at(0.99));
+  report.note("calm: datagrams a second", trial.per_second(&Counters::datagrams_sent, {calm}));
+}
+
+void note_repairs(const Trial& trial, Spell spell, Report& report) {
+  report.note("repair, kB", trial.per_second(&Counters::repair_bytes, {spell}) * spell.seconds() / 1000);
+  report.note("epochs", trial.per_second(&Counters::epochs, {spell}) * spell.seconds());
+}
+
+// Until the last request began that failed or took too long, at any peer.
+double seconds_until_service(const Trial& trial, Spell afterwards) {
+  Time last = afterwards.from;
+  for (const Request& request : trial.traffic.requests()) {
+    if (request.took.value_or(Duration::max()) > kPublishTime) {
+      last = std::max(last, request.began);
+    }
+  }
+  return seconds_of(last - afterwards.from);
+}
+
+// Until every 5 s that follow have about the calm's datagrams.
+double seconds_until_calm_traffic(const Trial& trial, Spell afterwards, Spell calm) {
+  constexpr Duration kWindow = 5s;
+  Time from = afterwards.to - kWindow;
+  while (from >= afterwards.from &&
+         over_calm(trial, &Counters::datagrams_sent, {{from, from + kWindow}}, calm) <= kMostDatagramsOverCalm) {
+    from -= 1s;
+  }
+  return seconds_of(from + 1s - afterwards.from);
+}
+
+void require_recovery(const Trial& trial, Spell afterwards, Spell calm, Report& report) {
+  report.at_most("seconds until service is back", seconds_until_service(trial, afterwards), 5);
+  report.at_most("seconds until traffic is calm", seconds_until_calm_traffic(trial, afterwards, calm), 30);
+}
+
+// A slow fault, given what one of its victims needs when calm.
+struct Need {
+  double bytes_per_second_up = 0;
+  double bytes_per_second_down = 0;
+  double syncs_per_second = 0;
+};
+using Ailment = std::function<Slowness(const Need&)>;
+
+// The victims of a slow fault, and the calm that comes before it.
+struct Patients {
+  Patients(Trial& trial, const Ailment& ailment) {
+    const TrialOptions& options = trial.options();
+    const size_t count = std::max<size_t>(
+        1, std::lround(options.share * static_cast<double>(options.whole_machines ? options.machines : options.peers)));
+    peers = options.whole_machines ? trial.pick_machines(count) : trial.pick_peers(count);
+    const Need before = totals(options);
+    const Time began = trial.world.now();
+    calm = trial.run_calm();
+    const Need after = totals(options);
+    const double seconds = seconds_of(trial.world.now() - began) * static_cast<double>(count);
+    slowness = ailment({.bytes_per_second_up = (after.bytes_per_second_up - before.bytes_per_second_up) / seconds,
+                        .bytes_per_second_down = (after.bytes_per_second_down - before.bytes_per_second_down) / seconds,
+                        .syncs_per_second = (after.syncs_per_second - before.syncs_per_second) / seconds});
+    slowness.whole_machines = options.whole_machines;
+  }
+
+  Need totals(const TrialOptions& options) const {
+    Need sums;
+    for (Peer* peer : peers) {
+      if (!options.whole_machines || peer->number < options.machines) {
+        const simulated::Line& line = options.whole_machines ? peer->host.machine().line : peer->host.line();
+        sums.bytes_per_second_up += static_cast<double>(line.bytes_carried(Way::up));
+        sums.bytes_per_second_down += static_cast<double>(line.bytes_carried(Way::down));
+      }
+      sums.syncs_per_second += static_cast<double>(peer->host.disk().syncs());
+    }
+    return sums;
+  }
+
+  Spell suffer(Trial& trial, Duration length) const {
+    const SlowSpell slow(trial.world, peers, slowness);
+    return trial.run(length);
+  }
+
+  // A peer that stops gets no time to be noticed.
+  Spell once_noticed(Spell spell) const { return spell.without_first(slowness.stopped > 0s ? 0s : kTimeToNotice); }
+
+  std::vector<Peer*> peers;
+  Spell calm;
+  Slowness slowness;
+};
+
+void require_slow_limits(const Trial& trial, const Spells& publishing, Spell whole, Spell calm, Report& report) {
+  note_calm(trial, calm, report);
+  require_service(trial, publishing, {whole}, report);
+  report.at_most("search p99 over calm", search_p99_over_calm(trial, {whole}, calm), 1.5);
+  report.at_most("datagrams over calm", over_calm(trial, &Counters::datagrams_sent, {whole}, calm),
+                 kMostDatagramsOverCalm);
+}
+
+void slow(const Ailment& ailment, Trial& trial, Report& report) {
+  const Patients patients(trial, ailment);
+  const Spell fault = patients.suffer(trial, trial.options().length.value_or(kFaultTime));
+  const Spell afterwards = trial.run(kTimeAfterwards);
+  trial.finish();
+  require_slow_limits(trial, {patients.once_noticed(fault)}, fault, patients.calm, report);
+  report.at_least("afterwards: % of publishes within 5 s",
+                  trial.service(kPublish, {afterwards}).percent_within(kPublishTime), kLeastPercentServed);
+  note_repairs(trial, {fault.from, afterwards.to}, report);
+  report.note("seconds until service is back, victims included", seconds_until_service(trial, afterwards));
+  report.note("seconds until traffic is calm", seconds_until_calm_traffic(trial, afterwards, patients.calm));
+}
+
+void coming_and_going(const Ailment& ailment, Trial& trial, Report& report) {
+  // Each round has short and long spells of both kinds, so that rounds can be compared.
+  constexpr std::array<std::pair<Duration, Duration>, 4> kRound = {{{3s, 4s}, {25s, 8s}, {15s, 30s}, {13s, 2s}}};
+  const Patients patients(trial, ailment);
+  const Time end = trial.world.now() + trial.options().length.value_or(10min);
+  Spells publishing;
+  Spells rounds;
+  while (trial.world.now() < end || rounds.size() < 2) {
+    const Time began = trial.world.now();
+    for (const auto& [bad, good] : kRound) {
+      publishing.push_back(patients.once_noticed(patients.suffer(trial, bad)));
+      publishing.push_back(trial.run(good));
+    }
+    rounds.push_back({began, trial.world.now()});
+  }
+  trial.finish();
+  const Spell whole{rounds.front().from, rounds.back().to};
+  require_slow_limits(trial, publishing, whole, patients.calm, report);
+  note_repairs(trial, whole, report);
+  const auto half = static_cast<ptrdiff_t>(rounds.size() / 2);
+  const Spells early(rounds.begin(), rounds.begin() + half);
+  const Spells late(rounds.end() - half, rounds.end());
+  // The collection grows threefold from the first half to the second, and so would copies of whole ranges.
+  report.at_most("repair in the second half, kB a second", trial.per_second(&Counters::repair_bytes, late) / 1000,
+                 (1.5 * trial.per_second(&Counters::repair_bytes, early) / 1000) + 1);
+  const auto debt = [&](const Spells& spells) { return trial.counters_at(spells.back().to).records_to_tidy; };
+  report.at_most("records to tidy at the end", debt(late),
+                 (1.5 * debt(early)) + (trial.usual_rates().publishes * seconds_of(kTimeToNotice)));
+}
+
+void overload(double factor, Trial& trial, Report& report) {
+  constexpr double kPeersForEachProcessor = 120;
+  constexpr Duration kStepTime = 4s;
+  // The machines are so weak that the usual load takes about a quarter of them, which makes overload cheap to simulate.
+  const double processors = std::max(1.0 / 3, static_cast<double>(trial.options().peers) / kPeersForEachProcessor);
+  for (simulated::Machine* machine : trial.machines()) {
+    machine->processor.set_rate(Trial::kProcessorRate * processors / static_cast<double>(trial.options().machines));
+  }
+  const Spell calm = trial.run_calm();
+  const auto goodput = [&](Spell spell) {
+    const auto served = std::ranges::count_if(trial.traffic.requests(), [&](const Request& request) {
+      return request.took && spell.contains(request.began + *request.took);
+    });
+    return static_cast<double>(served) / spell.seconds();
+  };
+  // The load rises by steps until a fifth of it is refused.
+  const Traffic::Rates usual = trial.usual_rates();
+  const double usual_sum = usual.searches + usual.publishes;
+  double peak = 0;
+  for (double times = 2; peak == 0 || peak > 0.8 * usual_sum * times / 1.3; times *= 1.3) {
+    trial.traffic.set_rates(usual * times);
+    peak = std::max({peak, goodput(trial.run(kStepTime)), 1.0});
+  }
+  trial.traffic.set_rates(usual);
+  trial.run(kTimeToNotice);
+  trial.traffic.set_rates(usual * (factor * peak / usual_sum));
+  const Spell flood = trial.run(trial.options().length.value_or(15s));
+  trial.traffic.set_rates(usual);
+  const Spell afterwards = trial.run(kTimeAfterwards);
+  trial.finish();
+  note_calm(trial, calm, report);
+  report.note("peak goodput, requests a second", peak);
+  report.at_least("goodput, % of peak", 100 * goodput(flood) / peak, 80);
+  report.note("publishes acknowledged a second",
+              static_cast<double>(trial.service(kPublish, {flood}).times.size()) / flood.seconds());
+  report.note("search p99, ms", trial.service(kSearch, {flood}).milliseconds_at(0.99));
+  note_repairs(trial, {flood.from, afterwards.to}, report);
+  require_recovery(trial, afterwards, calm, report);
+}
+
+void partition(double share, Trial& trial, Report& report) {
+  const auto machines = std::max<size_t>(1, std::lround(share * static_cast<double>(trial.options().machines)));
+  std::array<std::vector<Address>, 2> sides;
+  for (const Peer& peer : trial.cluster.peers()) {
+    sides.at(trial.cluster.machine_of(peer.number) < machines ? 0 : 1).push_back(peer.host.address());
+  }
+  const Spell calm = trial.run_calm();
+  trial.world.fabric().partition(sides[0], sides[1]);
+  const Spell apart = trial.run(trial.options().length.value_or(kFaultTime));
+  trial.world.fabric().heal();
+  const Spell afterwards = trial.run(kTimeAfterwards);
+  trial.finish();
+  note_calm(trial, calm, report);
+  report.at_most("processor work over calm", over_calm(trial, &Counters::processor_work, {apart}, calm), 4.0 / 3);
+  report.note("% of searches complete", trial.service(kSearch, {apart}).percent_within(Duration::max()));
+  report.note("% of publishes acknowledged within 5 s", trial.service(kPublish, {apart}).percent_within(kPublishTime));
+  note_repairs(trial, {apart.from, afterwards.to}, report);
+  require_recovery(trial, afterwards, calm, report);
+}
+
+double busiest_over_mean(Trial& trial, double dht::Load::* part) {
+  std::vector<double> loads;
+  for (Peer* peer : trial.cluster.running()) {
+    double& load = loads.emplace_back();
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      load += range.answers_reads ? range.load.*part : 0;
+    }
+  }
+  return std::ranges::max(loads) * static_cast<double>(loads.size()) / std::reduce(loads.begin(), loads.end());
+}
+
+void two_machines_lost(Trial& trial, Report& report) {
+  const std::vector<Peer*> lost = trial.pick_machines(2);
+  const Spell calm = trial.run_calm();
+  note_calm(trial, calm, report);
+  report.note("calm: busiest peer over the mean, reads", busiest_over_mean(trial, &dht::Load::reads_per_second));
+  report.note("calm: busiest peer over the mean, bytes", busiest_over_mean(trial, &dht::Load::bytes));
+  for (Peer* peer : lost) {
+    trial.cluster.kill_for_good(*peer);
+  }
+  const Spell minute = trial.run(trial.options().length.value_or(1min));
+  report.at_most("busiest peer over the mean, reads", busiest_over_mean(trial, &dht::Load::reads_per_second), 2);
+  report.at_most("busiest peer over the mean, bytes", busiest_over_mean(trial, &dht::Load::bytes), 2);
+  trial.finish();
+  require_service(trial, {minute}, {minute}, report);
+  report.at_most("search p99 over calm", search_p99_over_calm(trial, {minute}, calm), 2);
+  report.note("datagrams over calm", over_calm(trial, &Counters::datagrams_sent, {minute}, calm));
+  note_repairs(trial, minute, report);
+}
+
+void sleepers(Trial& trial, Report& report) {
+  const std::vector<Peer*> sleepy = trial.pick_peers(4);
+  const Spell calm = trial.run_calm();
+  for (Peer* peer : sleepy) {
+    peer->host.clock().pause();
+    trial.run(5s);
+  }
+  const Spell asleep = trial.run(trial.options().length.value_or(kFaultTime));
+  trial.finish();
+  note_calm(trial, calm, report);
+  require_service(trial, {asleep}, {asleep}, report);
+  const Spell dozing{calm.to, asleep.from};
+  report.note("while they fall asleep: % of publishes", trial.service(kPublish, {dozing}).percent_within(kPublishTime));
+  report.note("while they fall asleep: % of searches",
+              trial.service(kSearch, {dozing}).percent_within(Duration::max()));
+  note_repairs(trial, {calm.to, asleep.to}, report);
+}
+
+Ailment fixed(const Slowness& slowness) {
+  return [slowness](const Need&) { return slowness; };
+}
+
+Ailment line_of(double share_up, double share_down) {
+  return [=](const Need& need) {
+    return Slowness{.line = {.bytes_per_second_up = share_up * need.bytes_per_second_up,
+                             .bytes_per_second_down = share_down * need.bytes_per_second_down}};
+  };
+}
+
+struct Row {
+  std::string name;
+  std::function<void(Trial&, Report&)> run;
+  std::function<void(TrialOptions&)> insist = [](TrialOptions&) {};
+};
+
+std::vector<Row> make_rows() {
+  const Ailment capped = line_of(0.75, 0.75);
+  const std::vector<std::pair<std::string, Ailment>> ailments = {
+      {"capped", capped},
+      {"thin_uplink", line_of(0.25, 0)},
+      {"loss_20", fixed({.line = {.loss = 0.2}})},
+      {"loss_50", fixed({.line = {.loss = 0.5}})},
+      {"slow_disk",
+       [](const Need& need) { return Slowness{.sync_time = 1500ms, .syncs_per_second = need.syncs_per_second / 4}; }},
+      {"stutter_10", fixed({.stopped = 300ms, .period = 3s})},
+      {"stutter_75", fixed({.stopped = 1500ms, .period = 2s})},
+      {"stutter_90", fixed({.stopped = 4500ms, .period = 5s})},
+      {"mtu_1280", fixed({.line = {.mtu = 1280}})},
+      {"mtu_600", fixed({.line = {.mtu = 600}})}};
+  std::vector<Row> rows = {
+      {"calm", std::bind_front(slow, fixed({}))},
+      {"collapse", std::bind_front(slow, capped), [](TrialOptions& options) { options.whole_machines = true; }}};
+  for (const auto& [name, ailment] : ailments) {
+    rows.push_back({name, std::bind_front(slow, ailment)});
+  }
+  rows.insert(rows.end(), {{"overload_3", std::bind_front(overload, 3)},
+                           {"overload_10", std::bind_front(overload, 10)},
+                           {"partition_tenth", std::bind_front(partition, 0.1)},
+                           {"partition_half", std::bind_front(partition, 0.5)},
+                           {"two_machines_lost", two_machines_lost},
+                           {"sleepers", sleepers, [](TrialOptions& options) { options.peers = 7; }}});
+  for (const auto& [name, ailment] : ailments) {
+    rows.push_back({"recurring_" + name, std::bind_front(coming_and_going, ailment)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+std::vector<std::string> row_names() {
+  std::vector<std::string> names;
+  std::ranges::transform(make_rows(), std::back_inserter(names), &Row::name);
+  return names;
+}
+
+Report run_row(std::string_view name, TrialOptions options) {
+  const std::vector<Row> rows = make_rows();
+  const auto row = std::ranges::find(rows, name, &Row::name);
+  check(row != rows.end(), "the row exists");
+  row->insist(options);
+  Trial trial(options);
+  Report report;
+  row->run(trial, report);
+  const std::vector<std::string>& wrong = trial.traffic.wrong_answers();
+  report.at_most(wrong.empty() ? "wrong answers" : "wrong answers, such as: " + wrong.front(),
+                 static_cast<double>(wrong.size()), 0);
+  return report;
+}
+
+}  // namespace mosaic::simulator
