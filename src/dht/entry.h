@@ -18,6 +18,8 @@ enum class Version : uint64_t { none = 0, final = ~uint64_t{0} };
 
 inline constexpr int kTicketBits = 40;
 inline Epoch epoch_of(Version version) { return static_cast<Epoch>(static_cast<uint64_t>(version) >> kTicketBits); }
+// Outranks `version`, and no other that is ever handed out after it: tickets are even.
+inline Version just_after(Version version) { return Version{static_cast<uint64_t>(version) + 1}; }
 
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxValueBytes = size_t{128} * 1024;

@@ -56,7 +56,7 @@ Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
 
 Version Replicator::next_version(const Replica& replica) {
   check(replica.leads(), "only the first holder hands out versions");
-  return Version{(uint64_t{replica.config.epoch} << kTicketBits) | ++tickets_};
+  return Version{(uint64_t{replica.config.epoch} << kTicketBits) | (tickets_ += 2)};
 }
 
 wire::VersionReply Replicator::hand_out_version(Key key) {
