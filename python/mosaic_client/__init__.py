@@ -111,13 +111,31 @@ class Client:
         title: str | None = None,
         url: str | None = None,
         rights: str | None = None,
+        thumbnail: bool = True,
         replace: bool = False,
     ) -> str:
-        """Returns the id once the image is saved. A file's name defaults to the last part of its path."""
+        """Returns the id once the image is saved. A file's name defaults to the last part of its path.
+
+        A text that is None keeps its value, and "" clears it. `thumbnail=False` withdraws the listing's thumbnail.
+        """
         if name is None and isinstance(image, str | os.PathLike):
             name = Path(image).name
-        parameters = {"name": name, "title": title, "url": url, "rights": rights, "replace": replace}
-        return str(self._call("POST", "/v1/images", parameters, _bytes_of(image))["id"])
+        parameters = {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": thumbnail}
+        return str(self._call("POST", "/v1/images", parameters | {"replace": replace}, _bytes_of(image))["id"])
+
+    def edit(
+        self,
+        image_id: str,
+        *,
+        name: str | None = None,
+        title: str | None = None,
+        url: str | None = None,
+        rights: str | None = None,
+        thumbnail: bool = True,
+    ) -> None:
+        """Changes the listing of that name as `publish` would. Raises MosaicError with "not_found" if there is none."""
+        parameters = {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": thumbnail}
+        self._call("PATCH", f"/v1/images/{quote(image_id, safe='')}", parameters)
 
     def search(
         self,
@@ -159,8 +177,9 @@ class Client:
         return self._call("GET", "/v1/status", {})
 
     def _call(self, method: str, path: str, parameters: _Parameters, body: bytes = b"") -> dict[str, Any]:
-        given = {name: value for name, value in parameters.items() if value is not None and value is not False}
-        query = urlencode({name: "true" if value is True else value for name, value in given.items()}, quote_via=quote)
+        given = {name: value for name, value in parameters.items() if value is not None}
+        texts = {name: str(value).lower() if isinstance(value, bool) else value for name, value in given.items()}
+        query = urlencode(texts, quote_via=quote)
         deadline = time.monotonic() + self._patience_s
         while True:
             answer, retry_after_s = self._send(method, f"{path}?{query}" if query else path, body)

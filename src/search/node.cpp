@@ -46,7 +46,31 @@ dht::Dht& Node::dht() { return parts_->dht; }
 index::Index& Node::index() { return parts_->index; }
 
 Task<Outcome<Record>> Node::get(ImageId id, RecordQuery::Extra extra, Time deadline) {
-  std::optional<Record> record = co_await records().read(RecordQuery::of(id, extra), deadline);
+  return get_live(RecordQuery::of(id, extra), deadline);
+}
+
+Task<Outcome<std::string>> Node::thumbnail(ImageId id, std::optional<PublisherId> publisher,
+                                           std::optional<std::string> name, Time deadline) {
+  RecordQuery query = RecordQuery::of(id, RecordQuery::Extra::thumbnail);
+  query.publisher = publisher.value_or(parts_->publisher.id());
+  query.name = std::move(name);
+  Outcome<Record> record = co_await get_live(query, deadline);
+  if (record && record->thumbnail.empty() && !publisher) {
+    query.publisher.reset();
+    record = co_await get_live(query, deadline);
+  }
+  if (!record) {
+    co_return record.failure();
+  }
+  if (record->thumbnail.empty()) {
+    co_return Failure{Failure::Kind::not_found, "no such listing of this image has a thumbnail"};
+  }
+  co_return std::move(record->thumbnail);
+}
+
+Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {
+  const ImageId id{query.key, *query.tail};
+  std::optional<Record> record = co_await records().read(std::move(query), deadline);
   if (!record) {
     co_return Failure{Failure::Kind::busy, "no holder of the image's record answered; try again"};
   }

@@ -42,6 +42,9 @@ class Node {
   CatalogueReader& catalogues();
   // Fails with `not_found` unless the image has a live listing.
   Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
+  // That of a listing of this publisher and this name. Without a publisher, this peer's own goes before any other.
+  Task<Outcome<std::string>> thumbnail(ImageId id, std::optional<PublisherId> publisher,
+                                       std::optional<std::string> name, Time deadline);
   // Asks each holder of each of the image's postings what it really stores.
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
 
@@ -56,6 +59,8 @@ class Node {
   size_t records_to_tidy() const;
 
  private:
+  Task<Outcome<Record>> get_live(RecordQuery query, Time deadline);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

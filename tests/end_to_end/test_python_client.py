@@ -23,6 +23,16 @@ def test_arrays_of_any_type_and_order_are_one_image(client, new_descriptors):
     assert client.search(descriptors).results == []
 
 
+def test_none_keeps_a_text_and_an_empty_one_clears_it(client, new_descriptors):
+    descriptors = new_descriptors()
+    image_id = client.publish(descriptors, name="oak", title="Oak", url="https://e.org", rights="CC0")
+    client.publish(descriptors, name="oak", url="")
+    client.edit(image_id, name="oak", title="Elm", thumbnail=False)
+    (listing,) = client.get(image_id)
+    assert (listing.title, listing.url, listing.rights) == ("Elm", "", "CC0")
+    client.remove(image_id)
+
+
 def test_finds_a_picture_from_its_copy(client, tmp_path):
     original = wallpapers()[0]
     make_edited_copy(original, tmp_path / "copy.jpg")

@@ -75,7 +75,7 @@ void parse_entries(std::string_view bytes) {
   if (const std::optional<dht::Batch> batch = dht::Batch::parse(std::string(bytes))) {
     for (const dht::Entry& entry : *batch) {
       storage::Posting::parse(entry);
-      search::is_genuine_statement(entry);
+      search::genuine_statement(entry);
       search::layout::catalogue_image(entry.name);
     }
   }

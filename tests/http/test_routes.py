@@ -3,6 +3,7 @@
 import io
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 import numpy as np
@@ -76,6 +77,34 @@ def test_a_picture_gets_a_thumbnail_and_a_crop_of_it_is_placed(api, tmp_path):
     publisher = top["listings"][0]["publisher"]
     assert api.call("POST", "/v1/search", f"id={image_id}&exclude_publisher={publisher}")["results"] == []
 
+    route = "/v1/images/{id}/thumbnail"
+    assert api.call("GET", route, f"publisher={publisher}&name=", image_id=image_id).startswith(b"\xff\xd8")
+    api.call("GET", route, f"publisher={'0' * 64}", image_id=image_id, status=404)
+    api.call("GET", route, "name=other", image_id=image_id, status=404)
+    assert api.call("PATCH", "/v1/images/{id}", "thumbnail=false", image_id=image_id)["title"] == "Tiles"
+    api.call("GET", route, image_id=image_id, status=404)
+
+
+def test_a_field_that_is_left_out_stays_and_an_empty_one_is_cleared(apis, descriptors):
+    image_id = apis[0].publish(descriptors, "name=kept&title=Oak&url=u&rights=CC0")
+    apis[1].publish(descriptors, "name=kept&url=")
+    edited = apis[2].call("PATCH", "/v1/images/{id}", "name=kept&title=Elm", image_id=image_id)
+    assert edited == {"id": image_id, "name": "kept", "title": "Elm", "url": "", "rights": "CC0"}
+    assert apis[3].call("GET", "/v1/listings", "name=kept")["listings"] == [edited]
+    apis[3].call("PATCH", "/v1/images/{id}", "name=other&title=Elm", image_id=image_id, status=404)
+    apis[3].call("PATCH", "/v1/images/{id}", "name=kept&url=" + "u" * 2049, image_id=image_id, status=413)
+
+
+def test_of_replacements_that_race_one_remains(apis, descriptors):
+    for start in range(0, 100, 20):
+        query = f"name=raced{start}"
+        scans = np.split(descriptors[start : start + 20], len(apis))
+        with ThreadPoolExecutor(len(apis)) as pool:
+            ids = list(pool.map(type(apis[0]).publish, apis, scans, [f"{query}&replace=true"] * len(apis)))
+        live = [image_id for image_id in ids if apis[0].peer.request("GET", f"/v1/images/{image_id}").status == 200]
+        assert len(live) == 1
+        assert [item["id"] for item in apis[0].call("GET", "/v1/listings", query)["listings"]] == live
+
 
 def test_a_rescan_replaces_and_a_name_removes(api, descriptors):
     old = api.publish(descriptors[:50], "name=scan")
@@ -84,6 +113,8 @@ def test_a_rescan_replaces_and_a_name_removes(api, descriptors):
     assert new["replaced"] == 1
     api.call("GET", "/v1/images/{id}", image_id=old, status=404)
     assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan")["listings"]] == [new["id"]]
+    assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan&removed=true")["listings"]] == [old]
+    api.call("GET", "/v1/listings", "removed=true", status=400)
     assert api.call("DELETE", "/v1/listings", "name=scan")["removed"] == 1
     api.call("GET", "/v1/images/{id}", image_id=new["id"], status=404)
     assert api.call("DELETE", "/v1/listings", "name=scan", status=404)["error"] == "not_found"

@@ -178,6 +178,23 @@ void Checker::holders_agree_on_images(Moment now) {
   }
 }
 
+void Checker::one_scan_remains(Moment now) {
+  for (const Image& image : images_) {
+    if (image.scans.empty() || image.scans.front() != &image) {
+      continue;
+    }
+    const size_t live = std::ranges::count_if(image.scans, [&](const Image* scan) {
+      const search::ImageId id = scan->picture.id;
+      return std::ranges::any_of(cluster_.holders_of(id.key), [&](Peer* holder) {
+        return search::StoredRecord::read(holder->node->store(), id).has_live_listing();
+      });
+    });
+    if (live > 1 || (live == 0 && image.history.any_acknowledged())) {
+      report("replacement", image, {.began = now, .ended = now}, fmt::format("{} of its name's scans are live", live));
+    }
+  }
+}
+
 void Checker::published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer,
                                      bool identical) {
   const bool excused = identical ? answer.unverified > 0 : answer.partial();

@@ -14,6 +14,8 @@ namespace mosaic::simulator {
 struct Image {
   Picture picture;
   History history;
+  // If it is one of several scans that only ever replace each other under one name: all of them, itself included.
+  std::vector<Image*> scans;
 };
 
 // Holds answers and stores to the four promises of docs/guarantees.md, and keeps the first violation.
@@ -49,6 +51,8 @@ class Checker {
   void holders_keep_no_removed_posting(Moment now);
   // In a settled network, every write that was answered `busy` has been finished or is gone.
   void holders_agree_on_images(Moment now);
+  // In a settled network, at most one of a name's scans is listed, and exactly one once any was acknowledged.
+  void one_scan_remains(Moment now);
   uint64_t removed_postings_checked() const { return removed_postings_checked_; }
 
  private:

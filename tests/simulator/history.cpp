@@ -56,6 +56,8 @@ Expected History::of_image(Span read) const {
   return expected;
 }
 
+bool History::any_acknowledged() const { return std::ranges::any_of(writes_, &Write::acknowledged); }
+
 std::string History::text() const {
   constexpr std::array kKinds = {"publish", "remove", "remove all", "remove by name"};
   std::string text;

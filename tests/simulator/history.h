@@ -47,6 +47,7 @@ class History {
 
   Expected of_listing(const ListingId& listing, Span read) const;
   Expected of_image(Span read) const;
+  bool any_acknowledged() const;
   // Those that were ever published.
   const std::vector<ListingId>& listings() const { return listings_; }
   std::string text() const;

@@ -45,6 +45,7 @@ vision::Features Painter::as_published(const Picture& picture) {
   if (random_.chance(kShareWithKeypoints)) {
     features.width = features.height = 100;
     features.keypoints.assign(features.descriptors.size(), {.x = 1, .y = 1, .log_size = 100});
+    features.thumbnail = std::to_string(random_.below(2));
   }
   return features;
 }

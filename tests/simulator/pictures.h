@@ -24,7 +24,7 @@ class Painter {
   Picture paint(size_t descriptors);
   // It has another id, so only the postings can lead from it to the original.
   vision::Features with_one_descriptor_changed(const Picture& picture);
-  // Now and then with keypoints, which leave its id the same and its stored body another.
+  // Now and then with keypoints and a thumbnail, which leave its id the same and its record another.
   vision::Features as_published(const Picture& picture);
   bool is_watermark(const vision::Code& code) const { return code == watermark_code_; }
 

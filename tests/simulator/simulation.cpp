@@ -117,6 +117,7 @@ void Simulation::require_full_recovery() {
   require_every_posting();
   checker.holders_keep_no_removed_posting(users.next_moment());
   checker.holders_agree_on_images(users.next_moment());
+  checker.one_scan_remains(users.next_moment());
   for (size_t publisher = 0; publisher < Cluster::kPublishers; ++publisher) {
     require_current_catalogue(publisher);
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <deque>
 
 #include "index/postings/lookups.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kReadTime = search::kDefaultSearchTime;
 constexpr Duration kGrace = 500ms;
+constexpr size_t kScansOfAName = 3;
 
 std::string describe(std::string_view verb, const Image& image, std::string_view name = {}) {
   return fmt::format("{} {} {}", verb, image.picture.id.text().substr(0, 16), name);
@@ -101,6 +103,22 @@ Task<> Users::run(std::shared_ptr<Request> request, std::function<Task<Answer>(T
   request->answer = co_await work(request->begin());
 }
 
+Image& Users::new_scans(size_t descriptors) {
+  std::vector<Image*> scans(kScansOfAName);
+  for (Image*& scan : scans) {
+    scan = &new_image(descriptors);
+  }
+  for (Image* scan : scans) {
+    scan->scans = scans;
+  }
+  return *scans.front();
+}
+
+Future<Answer> Users::replace(Peer& peer, Image& scan, Duration time_limit) {
+  check(peer.number % Cluster::kPublishers == publisher_of_scans(scan), "scans have one publisher");
+  return publish(peer, scan, own_name_of(*scan.scans.front()), time_limit);
+}
+
 Future<Answer> Users::publish(Peer& peer, Image& image, std::string name, Duration time_limit) {
   const Write write{.listing = {.publisher = peer.number % Cluster::kPublishers, .name = std::move(name)}};
   return submit(peer, describe("publish", image, write.listing.name), writes_, time_limit,
@@ -144,15 +162,27 @@ Future<Answer> Users::look_up(Peer& peer, const Image& image) {
 Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadline) {
   const Time began = world_.now();
   write.span.began = next_moment();
-  PendingWrite pending{.users = *this, .history = image->history, .number = image->history.begin(write)};
+  std::deque<PendingWrite> pending;
+  pending.emplace_back(*this, image->history, image->history.begin(write));
+  // To the other scans, a replacement is a removal.
+  for (Image* scan : image->scans) {
+    if (scan != image) {
+      pending.emplace_back(*this, scan->history,
+                           scan->history.begin({Write::Kind::remove_one, write.listing, write.span}));
+    }
+  }
   search::Publisher& publisher = peer->node->publisher();
   std::optional<search::Failure> failure;
-  if (write.kind == Write::Kind::publish) {
+  if (!image->scans.empty()) {
+    const auto outcome =
+        co_await publisher.replace(painter_.as_published(image->picture), {.name = write.listing.name}, deadline);
+    failure = outcome ? std::nullopt : std::optional(outcome.failure());
+  } else if (write.kind == Write::Kind::publish) {
     const auto outcome =
         co_await publisher.publish(painter_.as_published(image->picture), {.name = write.listing.name}, deadline);
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
   } else if (write.kind == Write::Kind::remove_by_name) {
-    const auto outcome = co_await publisher.remove_named(write.listing.name, std::nullopt, deadline);
+    const auto outcome = co_await publisher.remove_named(write.listing.name, deadline);
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
   } else {
     const auto name = write.kind == Write::Kind::remove_one ? std::optional(write.listing.name) : std::nullopt;
@@ -160,8 +190,10 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
   }
   write.span.ended = next_moment();
-  image->history.end(pending.number, write.span.ended, !failure);
-  pending.ended = true;
+  for (PendingWrite& part : pending) {
+    part.history.end(part.number, write.span.ended, !failure);
+    part.ended = true;
+  }
   if (failure) {
     checker_.failure_is_busy(*failure);
     co_return Answer::busy;

@@ -12,6 +12,10 @@ inline constexpr size_t kSmallPicture = 16;
 // A listing's name that no other image has.
 inline std::string own_name_of(const Image& image) { return image.picture.id.text().substr(0, 12); }
 
+inline size_t publisher_of_scans(const Image& scan) {
+  return scan.scans.front()->picture.id.tail % Cluster::kPublishers;
+}
+
 struct Tally {
   uint64_t complete = 0;
   uint64_t partial = 0;
@@ -26,8 +30,13 @@ class Users {
       : world_(world), checker_(checker), replicas_(replicas), images_(images), painter_(world.random()()) {}
 
   Image& new_image(size_t descriptors = kSmallPicture) { return images_.emplace_back(painter_.paint(descriptors)); }
+  // Returns the first of a few images that are scans of one another.
+  Image& new_scans(size_t descriptors = kSmallPicture);
 
   Future<Answer> publish(Peer& peer, Image& image, std::string name = "a", Duration time_limit = kWriteTime);
+  // The only write for a scan: publishes it in place of the others.
+  // REQUIRES: the peer is of publisher_of_scans(scan).
+  Future<Answer> replace(Peer& peer, Image& scan, Duration time_limit = kWriteTime);
   // Without a name, all listings of the peer's publisher.
   Future<Answer> remove(Peer& peer, Image& image, std::optional<std::string> name = {},
                         Duration time_limit = kWriteTime);

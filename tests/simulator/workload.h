@@ -12,7 +12,7 @@ struct WorkloadOptions {
 };
 
 // Random requests at random peers, for as long as it lives. Most concern the few images written last, so that
-// publishes, removals, clean-ups and reads of one image race.
+// publishes, replacements, removals, clean-ups and reads of one image race.
 class Workload {
  public:
   Workload(Simulation& simulation, WorkloadOptions options);
@@ -20,6 +20,10 @@ class Workload {
  private:
   void act();
   void write(Peer& peer);
+  // Several at once, at any peers of the scans' publisher.
+  void replace(Image& scan);
+  Duration draw_limit();
+  void remember(Image& image);
   void read(Peer& peer);
   Image& choose_image(double share_of_recent);
 

@@ -102,35 +102,52 @@ std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::s
   return parameters.parsed(name, "a publisher's 64 hexadecimal digits", search::from_hex<search::PublisherId>);
 }
 
+search::ListingEdit read_edit(Parameters& parameters) {
+  return {.name = parameters.text("name").value_or(""),
+          .title = parameters.text("title"),
+          .url = parameters.text("url"),
+          .rights = parameters.text("rights"),
+          .withdraws_thumbnail = parameters.text("thumbnail") && !parameters.flag("thumbnail")};
+}
+
 }  // namespace
 
 Reply publish_image(Call call) {
-  const auto text = [&](std::string_view name) { return call.parameters.text(name).value_or(""); };
-  const search::Label label{text("name"), text("title"), text("url"), text("rights")};
+  search::ListingEdit edit = read_edit(call.parameters);
   const bool replace = call.parameters.flag("replace");
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
-  if (replace && label.name.empty()) {
+  if (replace && edit.name.empty()) {
     co_return bad_request("replace=true needs a name, to tell which earlier images this one replaces");
   }
-  if (!call.site.thumbnails) {
-    call.image->thumbnail.clear();
-  }
+  edit.withdraws_thumbnail |= !call.site.thumbnails;
   search::Publisher& publisher = call.site.node.publisher();
-  const Time deadline = call.deadline();
-  const Outcome<search::ImageId> id = co_await publisher.publish(std::move(*call.image), label, deadline);
+  if (replace) {
+    const auto published = co_await publisher.replace(std::move(*call.image), std::move(edit), call.deadline());
+    if (!published) {
+      co_return published.failure();
+    }
+    co_return json_response({{"id", published->id.text()}, {"replaced", published->replaced}});
+  }
+  const auto id = co_await publisher.publish(std::move(*call.image), std::move(edit), call.deadline());
   if (!id) {
     co_return id.failure();
   }
-  Json answer = {{"id", id->text()}};
-  if (replace) {
-    const Outcome<search::Removal> removal = co_await publisher.remove_named(label.name, *id, deadline);
-    if (!removal) {
-      co_return removal.failure();
-    }
-    answer["replaced"] = removal->removed;
+  co_return json_response({{"id", id->text()}});
+}
+
+Reply edit_listing(Call call) {
+  search::ListingEdit edit = read_edit(call.parameters);
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
   }
+  const auto published = co_await call.site.node.publisher().amend(call.id, std::move(edit), call.deadline());
+  if (!published) {
+    co_return published.failure();
+  }
+  Json answer = {{"id", published->id.text()}};
+  add_label(answer, published->label);
   co_return json_response(answer);
 }
 
@@ -179,14 +196,16 @@ Reply get_image(Call call) {
 }
 
 Reply get_thumbnail(Call call) {
-  Outcome<search::Record> record = co_await call.site.node.get(call.id, Extra::thumbnail, call.deadline());
-  if (!record) {
-    co_return record.failure();
+  const std::optional<search::PublisherId> publisher = read_publisher(call.parameters, "publisher");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
   }
-  if (record->thumbnail.empty()) {
-    co_return Failure{Failure::Kind::not_found, "this image was published without a thumbnail"};
+  Outcome<std::string> thumbnail =
+      co_await call.site.node.thumbnail(call.id, publisher, call.parameters.text("name"), call.deadline());
+  if (!thumbnail) {
+    co_return thumbnail.failure();
   }
-  co_return HttpResponse{.media_type = "image/jpeg", .body = std::move(record->thumbnail)};
+  co_return HttpResponse{.media_type = "image/jpeg", .body = std::move(*thumbnail)};
 }
 
 Reply audit_image(Call call) {
@@ -203,12 +222,14 @@ Reply remove_image(Call call) {
 }
 
 Reply list_listings(Call call) {
+  using Items = search::CatalogueQuery::Items;
   constexpr size_t kMost = search::CatalogueQuery::kMaxItems;
   const search::CatalogueQuery query{
       .publisher = read_publisher(call.parameters, "publisher").value_or(call.site.node.publisher().id()),
       .name = call.parameters.text("name"),
       .after = call.parameters.text("after").value_or(""),
-      .limit = call.parameters.integer("limit", 1, kMost).value_or(kMost)};
+      .limit = call.parameters.integer("limit", 1, kMost).value_or(kMost),
+      .items = call.parameters.flag("removed") ? Items::removals : Items::listings};
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
@@ -232,7 +253,7 @@ Reply remove_listings(Call call) {
   if (!name) {
     co_return bad_request("give the name of the listings to remove");
   }
-  const auto removal = co_await call.site.node.publisher().remove_named(*name, std::nullopt, call.deadline());
+  const auto removal = co_await call.site.node.publisher().remove_named(*name, call.deadline());
   if (removal && !removal->wrote) {
     co_return Failure{Failure::Kind::not_found, "you have no listing of that name; GET /v1/listings shows your names"};
   }

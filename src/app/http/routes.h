@@ -44,6 +44,7 @@ using Reply = Task<Outcome<HttpResponse>>;
 
 // image_routes.cpp
 Reply publish_image(Call call);
+Reply edit_listing(Call call);
 Reply search_images(Call call);
 Reply get_image(Call call);
 Reply get_thumbnail(Call call);

@@ -12,6 +12,8 @@ namespace mosaic::search {
 
 namespace {
 
+using Items = CatalogueQuery::Items;
+
 constexpr dht::ServiceId kCatalogueService{17};
 constexpr char kAnswerMark = 1;
 // One answer's cost at a holder, which serves searches on the same thread.
@@ -33,8 +35,11 @@ struct Cursor {
 };
 static_assert(layout::kCatalogueShards == 256);
 
-// Nothing for a listing that was removed, or an intent that is closed.
-std::optional<std::string_view> label_to_show(storage::DiskStore& store, const dht::Entry& entry) {
+// Nothing for an entry that is not wanted, or an intent that is closed.
+std::optional<std::string_view> label_to_show(storage::DiskStore& store, const dht::Entry& entry, bool removals) {
+  if (removals) {
+    return entry.value.empty() ? std::optional(std::string_view()) : std::nullopt;
+  }
   if (!entry.name.starts_with(layout::kIntentKind)) {
     return layout::catalogue_label(entry.value);
   }
@@ -46,16 +51,21 @@ std::optional<std::string_view> label_to_show(storage::DiskStore& store, const d
 
 wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
   wire::CatalogueAnswer answer;
+  if (question.prefix().size() > 1) {
+    const std::string claim = layout::kClaimKind + question.prefix().substr(1);
+    answer.set_claim(static_cast<uint64_t>(store.version_of(key, claim).value_or(dht::Version::none)));
+  }
   size_t bytes = 0;
   size_t scanned = 0;
   store.scan(key, std::max(question.prefix(), question.after() + '\0'), key, [&](const dht::Entry& entry) {
     if (!entry.name.starts_with(question.prefix())) {
       return false;
     }
-    if (const std::optional<std::string_view> label = label_to_show(store, entry)) {
+    if (const std::optional<std::string_view> label = label_to_show(store, entry, question.removals())) {
       wire::CatalogueAnswer::Item& item = *answer.add_items();
       item.set_entry_name(std::string(entry.name));
       item.set_label(std::string(*label));
+      item.set_version(static_cast<uint64_t>(entry.version));
       bytes += entry.name.size() + label->size();
     }
     const bool full = ++scanned == kMaxEntriesScanned || bytes >= kMaxAnswerBytes ||
@@ -70,11 +80,12 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
 
 // Adds a shard's items to the page, and sets `next` if the page ends within the shard.
 void take_items(const wire::CatalogueAnswer& answer, size_t shard, const CatalogueQuery& query, CataloguePage& page) {
+  page.claim = dht::Version{answer.claim()};
   for (const wire::CatalogueAnswer::Item& item : answer.items()) {
     const std::optional<ImageId> id = layout::catalogue_image(item.entry_name());
     std::optional<Label> label = layout::parse_label(item.label());
-    if (id && label && (!query.name || query.open_intents || *query.name == label->name)) {
-      page.items.push_back({*id, std::move(*label)});
+    if (id && label && (!query.name || query.items != Items::listings || *query.name == label->name)) {
+      page.items.push_back({*id, std::move(*label), dht::Version{item.version()}});
     }
     if (page.items.size() == query.limit) {
       page.next = Cursor::at(shard, item.entry_name()).text();
@@ -109,12 +120,16 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   if (query.name && query.name->empty()) {
     co_return Failure{Failure::Kind::bad_request, "the name is empty; listings without a name are known by their id"};
   }
+  if (!query.name && query.items != Items::listings) {
+    co_return bad_request("give a name too: the catalogue does not keep the names of removed listings");
+  }
   const auto slot = layout::Slot::of(query.publisher, query.name.value_or(""));
   const size_t first_shard = query.name ? layout::catalogue_shard(slot.name) : cursor->shard;
   const size_t end_shard = query.name ? first_shard + 1 : layout::kCatalogueShards;
   wire::CatalogueQuestion question;
-  const char kind = query.open_intents ? layout::kIntentKind : layout::kCatalogueKind;
+  const char kind = query.items == Items::open_intents ? layout::kIntentKind : layout::kCatalogueKind;
   question.set_prefix(query.name ? layout::catalogue_prefix(kind, slot.name) : std::string(1, kind));
+  question.set_removals(query.items == Items::removals);
   question.set_after(cursor->entry_name.data(), cursor->entry_name.size());
 
   std::vector<std::optional<wire::CatalogueAnswer>> answers;

@@ -17,16 +17,27 @@ namespace mosaic::search {
 struct CatalogueItem {
   ImageId id;
   Label label;
+  dht::Version version{};
 };
 
 struct CataloguePage {
   std::vector<CatalogueItem> items;
   // Pass it as `after` for the next page. Empty on the last.
   std::string next;
+  // With a name: the latest claim to it, at the moment at which the items were read.
+  dht::Version claim = dht::Version::none;
 };
 
 struct CatalogueQuery {
   static constexpr size_t kMaxItems = 1000;
+  // All but listings need a name, and have empty labels.
+  enum class Items : uint8_t {
+    listings,
+    // Publishes that have begun and have not been removed.
+    open_intents,
+    // Listings that were removed or replaced.
+    removals,
+  };
 
   PublisherId publisher{};
   // Only the listings with exactly this name, which must not be empty.
@@ -34,9 +45,7 @@ struct CatalogueQuery {
   std::string after;
   // From 1 to kMaxItems. A page may have fewer and still not be the last.
   size_t limit = kMaxItems;
-  // In place of the listings, the publishes that have begun and have not been removed. Their labels are empty.
-  // REQUIRES: a name.
-  bool open_intents = false;
+  Items items = Items::listings;
 };
 
 // Reads catalogues, and answers such reads from this peer's store.

@@ -4,6 +4,7 @@
 
 #include "dht/directory/directory.h"
 #include "search/records/guard.h"
+#include "search/records/names.h"
 #include "search/records/new_record.h"
 #include "search/records/publisher.h"
 #include "search/records/statement.h"
@@ -24,6 +25,8 @@ constexpr Duration kRetryDelayForEachPeer = 125ms;
 constexpr Duration kShortestRetryDelay = 5s;
 constexpr Duration kLongestRetryDelay = 150s;
 constexpr Duration kWriteTime = 30s;
+// With one more listing and its thumbnail, a batch still fits one message.
+constexpr size_t kFullBatchBytes = size_t{64} * 1024;
 constexpr size_t kMaxQueued = 16384;
 constexpr size_t kMaxWorkers = 8;
 // Records looked at before searches get a turn.
@@ -60,10 +63,10 @@ Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, i
 }
 
 std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
-  if (const std::optional<Objection> objection = object_to(store_, entry)) {
+  if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
     return objection->reason();
   }
-  // A large record travels in two messages, and its summary may arrive without its listing.
+  // Another holder may send a summary without its listing.
   const bool is_statement = entry.name.starts_with(layout::kListingKind);
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
@@ -188,26 +191,37 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
   }
   const dht::Version fence = StoredRecord::read(store_, id).fence;
   dht::Batch batch;
+  dht::Batch dead_text;
   if (fence != dht::Version::none) {
     batch.add({id.key, layout::part_name(layout::kFenceKind, id), fence, {}});
   }
-  for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind, layout::kListingKind}) {
+  for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kSharedThumbnailKind, layout::kListingKind,
+                          layout::kThumbnailKind}) {
     store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
       // The guard would refuse the whole record for a listing that is empty or below the fence.
-      if (!entry.value.empty() && (entry.version > fence || (kind == layout::kListingKind && is_tombstone(entry)))) {
+      const bool is_listing = kind == layout::kListingKind;
+      if (!entry.value.empty() && (entry.version > fence || (is_listing && is_tombstone(entry)))) {
         batch.add(entry);
+      } else if (is_listing && !entry.value.empty()) {
+        dead_text.add({id.key, entry.name, fence, {}});
       }
       return true;
     });
   }
   // A refusal counts as saved too, and leaves the record to the next comparison.
-  co_return batch.empty() ||
-      (co_await dht_.write(std::move(batch), in_background())).status == dht::WriteResult::Status::saved;
+  // The guard lets text be deleted only once it has the fence.
+  for (dht::Batch* part : {&batch, &dead_text}) {
+    if (!part->empty() &&
+        (co_await dht_.write(std::move(*part), in_background())).status != dht::WriteResult::Status::saved) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<bool> Finisher::delete_image(StoredRecord record) {
   const ImageId id = record.id;
-  const std::vector<vision::Code> codes = record.read_codes(store_);
+  const std::vector<vision::Code> codes = record.read_any_body(store_).codes;
   // Damage would have hidden a live listing, and ends this peer's lead.
   if (!dht_.leads(id.key)) {
     co_return false;
@@ -224,7 +238,7 @@ Task<bool> Finisher::delete_image(StoredRecord record) {
     co_return false;
   }
   dht::Batch deletions;
-  for (const char kind : {layout::kThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
+  for (const char kind : {layout::kSharedThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
     deletions.add({id.key, layout::part_name(kind, id), version, {}});
   }
   co_return co_await save_everywhere(std::move(deletions));
@@ -244,7 +258,7 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   }
   // This holder may be the only one that has them. If they died with it, nobody would ever delete the postings or
   // correct the catalogue.
-  if (!co_await save_as_they_stand(id, listings)) {
+  if (!co_await save_as_they_stand(record, listings)) {
     co_return false;
   }
   // At the body's own version: finishing another's publish must not outrank a removal that came after it.
@@ -254,6 +268,10 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   dht::Batch catalogue_entries;
   dht::Batch marks;
   for (const StoredListing& listing : listings) {
+    if (std::optional<dht::Batch> replaced = dht::Batch::parse(listing.replaces);
+        replaced && !replaced->empty() && !co_await save_tombstones(&dht_, std::move(*replaced), in_background())) {
+      co_return false;
+    }
     layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
                                 listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
@@ -262,7 +280,8 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   co_return result.status == dht::WriteResult::Status::saved&& co_await save_everywhere(std::move(marks));
 }
 
-Task<bool> Finisher::save_as_they_stand(ImageId id, std::vector<StoredListing> listings) {
+Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {
+  const ImageId id = record.id;
   const auto add_stored = [&](dht::Batch& batch, const std::string& name) {
     if (const std::optional<storage::StoredValue> stored = store_.get(id.key, name)) {
       batch.add({id.key, name, stored->version, stored->value});
@@ -270,22 +289,43 @@ Task<bool> Finisher::save_as_they_stand(ImageId id, std::vector<StoredListing> l
   };
   dht::Batch parts;
   if (std::ranges::any_of(listings, &StoredListing::live)) {
-    for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kThumbnailKind}) {
+    for (const char kind : {layout::kSummaryKind, layout::kBodyKind}) {
       add_stored(parts, layout::part_name(kind, id));
     }
   }
-  dht::Batch statements;
+  const std::string shared = layout::part_name(layout::kSharedThumbnailKind, id);
+  if (std::ranges::any_of(record.listings,
+                          [&](const auto& any) { return record.shows_shared_thumbnail(store_, any); })) {
+    add_stored(parts, shared);
+  } else if (const auto stored = store_.get(id.key, shared); stored && !stored->value.empty() && dht_.leads(id.key)) {
+    parts.add({id.key, shared, dht_.next_version(id.key), {}});
+  }
+  std::vector<dht::Batch> batches = {std::move(parts)};
   for (const StoredListing& listing : listings) {
+    if (batches.back().bytes().size() > kFullBatchBytes) {
+      batches.emplace_back();
+    }
+    dht::Batch& batch = batches.back();
     const std::string name = layout::slot_name(layout::kListingKind, id, listing.slot);
+    const std::string thumbnail = layout::slot_name(layout::kThumbnailKind, id, listing.slot);
     if (!listing.live && listing.has_text) {
-      statements.add({id.key, name, listing.version, {}});
+      batch.add({id.key, name, listing.version, {}});
     } else {
-      add_stored(statements, name);
+      add_stored(batch, name);
+    }
+    if (listing.live) {
+      add_stored(batch, thumbnail);
+    } else {
+      batch.add({id.key, thumbnail, listing.version, {}});
     }
   }
-  // Only damage leaves no statement.
-  co_return !statements.empty() && (parts.empty() || co_await save_everywhere(std::move(parts))) &&
-      co_await save_everywhere(std::move(statements));
+  for (dht::Batch& batch : batches) {
+    // Only damage leaves one empty.
+    if (batch.empty() || !co_await save_everywhere(std::move(batch))) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<bool> Finisher::save_everywhere(dht::Batch batch) {

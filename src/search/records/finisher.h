@@ -37,8 +37,8 @@ class Finisher {
   Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
   Task<bool> settle_listings(StoredRecord record);
-  // Saves the listings at every holder: live ones with their record, and dead ones without their text.
-  Task<bool> save_as_they_stand(ImageId id, std::vector<StoredListing> listings);
+  // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.
+  Task<bool> save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings);
   // For entries that end a job. Once this peer has stored them it sees no job left, so it must not give up at the
   // first failure. REQUIRES: they have one key.
   Task<bool> save_everywhere(dht::Batch batch);

@@ -15,22 +15,32 @@ struct Objection {
   enum class Kind : char {
     // A clean-up has claimed the version, and may be deleting postings at a higher one. Take a new version.
     below_fence = 'f',
-    // The image is already published with keypoints, which a publish of bare descriptors would erase. Send them too.
-    has_keypoints = 'k',
+    // The listing is not the one that the writer amended. Amend this one, and take a new version.
+    listing_differs = 'l',
+    // The image keeps its geometry. Send that, with a new version.
+    geometry_stays = 'k',
+    // The writer's geometry should win, but a racing publish has a higher version. Take a new one.
+    geometry_overtaken = 'o',
     too_many_listings = 'm',
     bad_signature = 's',
   };
 
   Kind kind{};
-  // With `has_keypoints`.
-  layout::Summary summary;
-  std::vector<vision::Keypoint> keypoints;
+  // With `geometry_stays`.
+  layout::Geometry geometry;
+  // With `listing_differs`: the live listing. The version is none if there is none.
+  dht::Version version = dht::Version::none;
+  Label label;
+  std::string thumbnail;
+  // No other listing shows the shared thumbnail, so the writer should delete it.
+  bool frees_shared_thumbnail = false;
 
   static Objection parse(std::string_view reason);
   std::string reason() const;
 };
 
-// Nothing for an entry that may be stored, or that is not part of a record.
-std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry);
+// Nothing for an entry that may be stored, or that is not part of a record. `epoch` is this first holder's: an older
+// listing was admitted by another, and its writer is no longer there to meet an objection.
+std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry, std::optional<dht::Epoch> epoch);
 
 }  // namespace mosaic::search

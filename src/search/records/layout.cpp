@@ -75,6 +75,8 @@ std::optional<Summary> Summary::parse(std::string_view bytes) {
   return sound ? std::optional(summary) : std::nullopt;
 }
 
+Tag Geometry::tag() const { return tag_of(std::string(bytes_of(summary)).append(bytes_of_all(std::span(keypoints)))); }
+
 std::string encode_body(const Body& body) {
   return std::string(bytes_of_all(std::span(body.codes))).append(bytes_of_all(std::span(body.keypoints)));
 }
@@ -121,6 +123,13 @@ void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version 
 
 void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version) {
   add_to_catalogue(batch, kIntentKind, id, slot, version, {});
+}
+
+void add_claim(dht::Batch& batch, Slot slot, dht::Version version) {
+  batch.add({catalogue_key(slot.publisher, catalogue_shard(slot.name)),
+             catalogue_prefix(kClaimKind, slot.name),
+             version,
+             {}});
 }
 
 std::string catalogue_name_of_intent(std::string_view intent_name) {

@@ -18,8 +18,11 @@ inline constexpr char kDoneKind = 'd';
 inline constexpr char kFenceKind = 'f';
 inline constexpr char kIntentKind = 'i';
 inline constexpr char kListingKind = 'l';
+inline constexpr char kClaimKind = 'o';
 inline constexpr char kSummaryKind = 's';
-inline constexpr char kThumbnailKind = 't';
+// One for the whole image, as 0.4.0 and earlier stored it. It is only read and deleted.
+inline constexpr char kSharedThumbnailKind = 't';
+inline constexpr char kThumbnailKind = 'v';
 
 // The first 8 bytes of a BLAKE2b hash. Entry names stay in memory at every holder, so they are kept short.
 enum class Tag : uint64_t {};
@@ -31,6 +34,7 @@ struct Slot {
   Tag name{};
 
   static Slot of(const PublisherId& publisher, std::string_view name);
+  bool operator==(const Slot&) const = default;
 };
 
 // Every name in a record starts with the kind and the id's tail, so images that share a key never share an entry.
@@ -58,6 +62,16 @@ struct Summary {
   static std::optional<Summary> parse(std::string_view bytes);
 };
 
+// What publishes of one image may differ in, and all its listings share: a posting has room for one keypoint.
+struct Geometry {
+  Summary summary;
+  std::vector<vision::Keypoint> keypoints;
+
+  Tag tag() const;
+  // Higher with keypoints than with a size alone, and zero with neither.
+  uint32_t detail() const { return (keypoints.empty() ? 0 : 2) + (summary.width == 0 ? 0 : 1); }
+};
+
 std::string encode_body(const Body& body);
 // Nothing unless the bytes hold as many codes as the summary gives. A torn write can pair the summary of one publish
 // with the body of another. Their codes are the same, but keypoints are given only if both have them.
@@ -70,13 +84,15 @@ inline constexpr size_t kCatalogueShards = 256;
 dht::Key catalogue_key(Tag publisher, size_t shard);
 // All listings of one name share a shard and a prefix. Unnamed ones, which may be most, are spread by id.
 size_t catalogue_shard(Tag name);
-// `kind` is that of catalogue entries, or of intents.
+// `kind` is that of catalogue entries, of intents or of claims.
 std::string catalogue_prefix(char kind, Tag name);
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);
 // Says that a listing of this version may exist. It is open until its catalogue entry is a removal that covers it.
 void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version);
+// The latest claim to a name decides between replacements that race.
+void add_claim(dht::Batch& batch, Slot slot, dht::Version version);
 std::string catalogue_name_of_intent(std::string_view intent_name);
 // Of a catalogue entry or an intent.
 std::optional<ImageId> catalogue_image(std::string_view entry_name);

@@ -30,9 +30,6 @@ void NewRecord::add_to(dht::Batch& batch, dht::Version version) const {
   // A torn write that keeps the body must keep the summary, which is how clean-up finds a record.
   batch.add({id.key, layout::part_name(layout::kSummaryKind, id), version, bytes_of(summary)});
   batch.add({id.key, layout::part_name(layout::kBodyKind, id), version, layout::encode_body(body)});
-  if (!thumbnail.empty()) {
-    batch.add({id.key, layout::part_name(layout::kThumbnailKind, id), version, thumbnail});
-  }
 }
 
 std::vector<storage::PostingValue> postings_of(const Body& body) {

@@ -18,7 +18,8 @@ struct NewRecord {
 
   // REQUIRES: 1 to vision::kMaxDescriptors descriptors, with a keypoint each or none.
   static NewRecord of(vision::Features features);
-  // All of the record but its listings.
+  layout::Geometry geometry() const { return {summary, body.keypoints}; }
+  // The part of the record that its listings share.
   void add_to(dht::Batch& batch, dht::Version version) const;
 };
 

@@ -9,18 +9,17 @@
 #include "index/index.h"
 #include "search/outcome.h"
 #include "search/records/catalogue.h"
+#include "search/records/names.h"
 #include "search/records/new_record.h"
 #include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
-struct Removal {
-  // This publisher's listings that were live just before.
-  size_t removed = 0;
-  // The image's listings that are left.
-  size_t other_listings = 0;
-  // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
-  bool wrote = true;
+struct Published {
+  ImageId id;
+  Label label;
+  // Listings of other images that it ended.
+  size_t replaced = 0;
 };
 
 // A call that fails with `busy` may still take effect, but never overrides a later one that succeeded. Any other
@@ -36,16 +35,28 @@ class Publisher {
   const PublisherId& id() const { return key_.id(); }
 
   // Succeeds once the record, every posting and the catalogue's entry are saved.
-  Task<Outcome<ImageId>> publish(vision::Features features, Label label, Time deadline);
+  Task<Outcome<ImageId>> publish(vision::Features features, ListingEdit edit, Time deadline);
+  // Publishes, and then ends this publisher's listings of that name on other images. Text that is left out is taken
+  // over from them. Of replacements that race, exactly one remains. REQUIRES: a name.
+  Task<Outcome<Published>> replace(vision::Features features, ListingEdit edit, Time deadline);
+  // Publishes an image again from its stored record. Fails with `not_found` unless that listing is live.
+  Task<Outcome<Published>> amend(ImageId id, ListingEdit edit, Time deadline);
   // Removes this publisher's listing of that name, or without a name all of them.
   Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, Time deadline);
-  // Removes this publisher's listings of that name from every image but `keep`, also those that an earlier publish
-  // which failed with `busy` may yet bring. After a publish, this replaces earlier scans.
-  Task<Outcome<Removal>> remove_named(std::string name, std::optional<ImageId> keep, Time deadline);
+  // Removes this publisher's listings of that name from every image, also those that an earlier publish which failed
+  // with `busy` may yet bring.
+  Task<Outcome<Removal>> remove_named(std::string name, Time deadline);
 
  private:
-  Task<Outcome<dht::Version>> save_record(NewRecord* draft, Label label, Time deadline);
-  Task<Outcome<Removal>> remove_listings(ImageId id, std::optional<std::string> name, Time deadline);
+  enum class Purpose : uint8_t { add, replace, amend };
+  struct Job;
+
+  Task<Outcome<Published>> draft_and_save(vision::Features features, ListingEdit edit, Purpose purpose, Time deadline);
+  Task<Outcome<Published>> save_all(Job job);
+  Task<Outcome<dht::Version>> save_record(Job* job);
+  // Returns a version under which the listing may be sent, or nothing if the deadline passed.
+  Task<std::optional<dht::Version>> announce(Job* job);
+  Task<std::optional<dht::Version>> announce_replacement(Job* job);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   void mark_done(ImageId id, layout::Slot slot, dht::Version version);
   Task<> send_done_marks();
@@ -54,8 +65,8 @@ class Publisher {
   dht::Dht& dht_;
   index::Index& index_;
   RecordReader& records_;
-  CatalogueReader& catalogues_;
   PublisherKey key_;
+  Names names_;
   // Tell the records' first holders that these publishes need no finishing. They travel late and together.
   dht::Batch done_marks_;
   TaskScope tasks_;

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,20 @@ struct Label {
   std::string rights;
 
   bool operator==(const Label&) const = default;
+};
+
+// What a publish or an edit says of the listing of that name. A part that is left out keeps its value.
+struct ListingEdit {
+  std::string name;
+  std::optional<std::string> title;
+  std::optional<std::string> url;
+  std::optional<std::string> rights;
+  // Otherwise the listing keeps its thumbnail until a publish brings another.
+  bool withdraws_thumbnail = false;
+
+  Label applied_to(const Label& before) const {
+    return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights)};
+  }
 };
 
 // A publisher has at most one listing of an image under each name.

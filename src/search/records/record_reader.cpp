@@ -1,5 +1,7 @@
 #include "search/records/record_reader.h"
 
+#include <algorithm>
+
 #include "search/records/records.pb.h"
 #include "search/records/stored_record.h"
 
@@ -21,6 +23,12 @@ std::string encode_question(const RecordQuery& query) {
   question.set_body(query.extra == RecordQuery::Extra::body);
   question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
   question.set_ended_slots(query.extra == RecordQuery::Extra::ended_slots);
+  if (query.publisher) {
+    question.set_publisher(static_cast<uint64_t>(layout::tag_of(bytes_of(*query.publisher))));
+  }
+  if (query.name) {
+    question.set_name(static_cast<uint64_t>(layout::tag_of(*query.name)));
+  }
   return question.SerializeAsString();
 }
 
@@ -30,6 +38,21 @@ void describe_ended(storage::DiskStore& store, const StoredRecord& record, wire:
       answer.add_ended_slots(std::string(bytes_of(listing.slot)));
     }
   }
+}
+
+std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record,
+                           const wire::RecordQuestion& question) {
+  std::vector<StoredListing> listings = record.listings;
+  std::ranges::sort(listings, {}, &StoredListing::version);
+  for (const StoredListing& listing : listings) {
+    if (listing.live && (!question.has_publisher() || listing.slot.publisher == layout::Tag{question.publisher()}) &&
+        (!question.has_name() || listing.slot.name == layout::Tag{question.name()})) {
+      if (std::string thumbnail = record.read_thumbnail(store, listing); !thumbnail.empty()) {
+        return thumbnail;
+      }
+    }
+  }
+  return {};
 }
 
 void describe_live(storage::DiskStore& store, StoredRecord record, const wire::RecordQuestion& question,
@@ -49,9 +72,7 @@ void describe_live(storage::DiskStore& store, StoredRecord record, const wire::R
         store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
     answer.set_body(body ? std::move(body->value) : "");
   } else if (question.thumbnail()) {
-    if (auto thumbnail = store.get(record.id.key, layout::part_name(layout::kThumbnailKind, record.id))) {
-      answer.set_thumbnail(std::move(thumbnail->value));
-    }
+    answer.set_thumbnail(find_thumbnail(store, record, question));
   }
 }
 

@@ -18,8 +18,13 @@ struct RecordQuery {
   // The rest of the id. A posting does not know it, and then the live record under the key answers.
   std::optional<uint64_t> tail;
   Extra extra = Extra::none;
+  // The thumbnail is that of the oldest listing which has one, among those of this publisher and this name.
+  std::optional<PublisherId> publisher;
+  std::optional<std::string> name;
 
-  static RecordQuery of(ImageId id, Extra extra = Extra::none) { return {id.key, id.tail, extra}; }
+  static RecordQuery of(ImageId id, Extra extra = Extra::none) {
+    return {.key = id.key, .tail = id.tail, .extra = extra};
+  }
 };
 
 // Reads records from any holder with a lease, and answers such reads from this peer's store. An answer reflects every

@@ -1,14 +1,16 @@
 #include "search/records/statement.h"
 
 #include "search/records/layout.h"
-#include "search/records/records.pb.h"
 
 namespace mosaic::search {
 
 namespace {
 
 std::string signed_bytes(const dht::Entry& entry, const wire::Statement& statement) {
-  std::string bytes = "mosaic statement 1";
+  std::string bytes = statement.has_thumbnail() ? "mosaic statement 2" : "mosaic statement 1";
+  if (statement.has_thumbnail()) {
+    append(bytes, statement.thumbnail());
+  }
   append(bytes, entry.key);
   append(bytes, entry.version);
   append(bytes, static_cast<uint8_t>(statement.removed()));
@@ -26,11 +28,22 @@ void add_signed(dht::Batch& batch, const PublisherKey& key, dht::Entry entry, wi
 
 }  // namespace
 
-void add_listing(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version, const Label& label) {
+void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& record, dht::Version version,
+                 const NewListing& listing) {
+  const layout::Geometry geometry = record.geometry();
   wire::Statement statement;
-  statement.set_label(layout::encode_label(label));
-  const std::string name = layout::slot_name(layout::kListingKind, id, layout::Slot::of(key.id(), label.name));
-  add_signed(batch, key, {.key = id.key, .name = name, .version = version}, std::move(statement));
+  statement.set_label(layout::encode_label(listing.label));
+  statement.set_thumbnail(static_cast<uint64_t>(layout::tag_of(listing.thumbnail)));
+  statement.set_amends(static_cast<uint64_t>(listing.amends));
+  statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
+  statement.set_detail(geometry.detail());
+  statement.set_replaces(listing.replaces.bytes());
+  const ImageId id = record.id;
+  const auto slot = layout::Slot::of(key.id(), listing.label.name);
+  add_signed(batch, key, {id.key, layout::slot_name(layout::kListingKind, id, slot), version, {}},
+             std::move(statement));
+  // A torn write that keeps the thumbnail must keep the listing, which is how clean-up finds it.
+  batch.add({id.key, layout::slot_name(layout::kThumbnailKind, id, slot), version, listing.thumbnail});
 }
 
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
@@ -43,20 +56,20 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
   add_signed(batch, key, {.key = id.key, .name = entry_name, .version = version}, std::move(statement));
 }
 
-bool is_genuine_statement(const dht::Entry& entry) {
+std::optional<wire::Statement> genuine_statement(const dht::Entry& entry) {
   const std::optional<layout::ParsedName> name = layout::parse_name(entry);
   wire::Statement statement;
   if (!name || !statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) ||
       statement.publisher().size() != sizeof(PublisherId) || name->publisher != layout::tag_of(statement.publisher()) ||
       !is_signed_by(ByteReader(statement.publisher()).read<PublisherId>(), signed_bytes(entry, statement),
                     statement.signature())) {
-    return false;
+    return std::nullopt;
   }
   if (statement.removed()) {
-    return true;
+    return statement;
   }
   const std::optional<Label> label = layout::parse_label(statement.label());
-  return label && name->name == layout::tag_of(label->name);
+  return label && name->name == layout::tag_of(label->name) ? std::optional(std::move(statement)) : std::nullopt;
 }
 
 bool is_tombstone(const dht::Entry& entry) {

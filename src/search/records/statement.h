@@ -7,17 +7,29 @@
 #include <string_view>
 
 #include "dht/entry.h"
-#include "search/records/record.h"
+#include "search/records/new_record.h"
+#include "search/records/records.pb.h"
 
 namespace mosaic::search {
 
-void add_listing(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version, const Label& label);
+struct NewListing {
+  Label label;
+  std::string thumbnail;
+  // Of the live listing from which it keeps what was left out.
+  dht::Version amends = dht::Version::none;
+  // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
+  dht::Batch replaces;
+};
+
+// Adds its thumbnail too. `record` must be sent in the same write.
+void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& record, dht::Version version,
+                 const NewListing& listing);
 // Covers the publisher's lower versions of the listing of that name, or without a name of all its listings.
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
                    const std::optional<std::string>& name);
 
-// Whether the entry was made by one of the above, with the key of the publisher that its name gives.
-bool is_genuine_statement(const dht::Entry& entry);
+// Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
+std::optional<wire::Statement> genuine_statement(const dht::Entry& entry);
 bool is_tombstone(const dht::Entry& entry);
 
 }  // namespace mosaic::search

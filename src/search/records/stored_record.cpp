@@ -25,6 +25,10 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.live = true;
     listing.publisher = std::move(*statement.mutable_publisher());
     listing.encoded_label = std::move(*statement.mutable_label());
+    listing.replaces = std::move(*statement.mutable_replaces());
+    if (statement.has_thumbnail()) {
+      listing.thumbnail = layout::Tag{statement.thumbnail()};
+    }
   }
   return listing;
 }
@@ -71,10 +75,35 @@ std::optional<Body> StoredRecord::read_body(storage::DiskStore& store) const {
   return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
 }
 
-std::vector<vision::Code> StoredRecord::read_codes(storage::DiskStore& store) const {
+Body StoredRecord::read_any_body(storage::DiskStore& store) const {
   const std::optional<storage::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
-  return summary && body ? layout::parse_body(body->value, *summary).value_or(Body()).codes
-                         : std::vector<vision::Code>();
+  return summary && body ? layout::parse_body(body->value, *summary).value_or(Body()) : Body();
+}
+
+std::string StoredRecord::read_thumbnail(storage::DiskStore& store, const StoredListing& listing) const {
+  const bool shared = shows_shared_thumbnail(store, listing);
+  std::optional<storage::StoredValue> stored =
+      store.get(id.key, shared ? layout::part_name(layout::kSharedThumbnailKind, id)
+                               : layout::slot_name(layout::kThumbnailKind, id, listing.slot));
+  // A torn write can leave a listing beside the thumbnail that it withdrew.
+  return stored && (shared || layout::tag_of(stored->value) == listing.thumbnail) ? std::move(stored->value) : "";
+}
+
+bool StoredRecord::shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const {
+  if (!listing.live || listing.thumbnail) {
+    return false;
+  }
+  const std::optional<dht::Version> sent =
+      store.version_of(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
+  if (!sent || *sent <= fence) {
+    return false;
+  }
+  // It has the version of the listing that brought it, unless that has ended or was published again without one.
+  const auto is_ours = [&](const StoredListing& other) { return other.slot.publisher == listing.slot.publisher; };
+  const auto sender = std::ranges::find(listings, *sent, &StoredListing::version);
+  return sender != listings.end()
+             ? is_ours(*sender)
+             : std::ranges::all_of(listings, [&](const auto& other) { return is_ours(other) || other.thumbnail; });
 }
 
 std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key) {

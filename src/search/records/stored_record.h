@@ -19,6 +19,10 @@ struct StoredListing {
   bool has_text = false;
   std::string publisher;
   std::string encoded_label;
+  // Nothing if it was stored by 0.4.0 or earlier.
+  std::optional<layout::Tag> thumbnail;
+  // The packed tombstones of the listings that it replaces.
+  std::string replaces;
 };
 
 // Damaged entries look missing, so make sure afterwards that this peer still serves the key.
@@ -40,8 +44,12 @@ struct StoredRecord {
   std::vector<StoredListing> unsettled_listings(storage::DiskStore& store) const;
   // Nothing unless the body is there, and was written together with the summary.
   std::optional<Body> read_body(storage::DiskStore& store) const;
-  // From the body of any publish, since all have the same. Empty if there is no body or no summary.
-  std::vector<vision::Code> read_codes(storage::DiskStore& store) const;
+  // From the body of any publish, since all have the same codes. Empty if there is no body or no summary.
+  Body read_any_body(storage::DiskStore& store) const;
+  // The one that this live listing's publisher sent. Empty if there is none.
+  std::string read_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
+  // Only if the shared thumbnail is known to come from this listing's publisher.
+  bool shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
 };
 
 // The version below which all postings with this key are dead. None unless the key has one image, and that has been

@@ -209,12 +209,12 @@ TEST_F(Tidying, ASweepQueuesNoRecordThatNeedsNothing) {
 TEST_F(Tidying, DeletesPostingsBodyThumbnailAndText) {
   ASSERT_TRUE(network.publish(kOurs, image, {.title = std::string(1000, 't')}));
   ASSERT_GT(bytes_stored("l"), 4 * 1000);
-  ASSERT_GT(bytes_stored("bst"), 4 * image.descriptors.size() * sizeof(vision::Code));
+  ASSERT_GT(bytes_stored("bsv"), 4 * image.descriptors.size() * sizeof(vision::Code));
   ASSERT_TRUE(network.remove(kOurs, id));
   world.run_for(RecordNetwork::kTidyTime);
 
   EXPECT_EQ(network.postings_stored(), 0);
-  EXPECT_EQ(bytes_stored("bst"), 0);
+  EXPECT_EQ(bytes_stored("bsv"), 0);
   EXPECT_LT(bytes_stored("l"), 4 * 128) << "only the signed tombstone is left";
   ASSERT_TRUE(network.publish(kOurs, image));
   EXPECT_EQ(network.fewest_copies(id), 4);

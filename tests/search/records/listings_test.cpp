@@ -44,7 +44,7 @@ TEST_F(Listings, OneImageInAnyOrderUnderTwoNamesAndPublishersIsOneRecord) {
 TEST_F(Listings, PublishingAgainReplacesTheLabel) {
   ASSERT_TRUE(network.publish(kOurs, image, {.name = "a", .title = "old"}));
   const Label label{"a", "Nøkken «1904»", "https://example.org/", "CC0"};
-  ASSERT_TRUE(network.publish(kOurs, image, label));
+  ASSERT_TRUE(network.publish(kOurs, image, {label.name, label.title, label.url, label.rights}));
   ASSERT_EQ(network.read(id).listings.size(), 1);
   EXPECT_EQ(network.read(id).listings[0].label, label);
   EXPECT_EQ(network.list(kOurs).at(0).label, label);
@@ -102,7 +102,7 @@ TEST_F(Listings, KeypointsThatComeLaterAreKept) {
 TEST_F(Listings, TheLargestImageFitsWithTheMostListings) {
   vision::Features largest = with_keypoints(made_up_image(2, vision::kMaxDescriptors));
   largest.thumbnail.resize(vision::kMaxThumbnailBytes);
-  Label label{.title = std::string(kMaxTitleBytes, 't'), .url = std::string(kMaxUrlBytes, 'u')};
+  ListingEdit label{.title = std::string(kMaxTitleBytes, 't'), .url = std::string(kMaxUrlBytes, 'u')};
   size_t accepted = 0;
   for (;; ++accepted) {
     label.name = std::to_string(accepted);
@@ -181,10 +181,8 @@ TEST_F(Listings, ARescanReplacesEarlierImagesOfItsNameOnly) {
   const ImageId old_scan = *network.publish(kOurs, made_up_image(2), {.name = "a"});
   const ImageId also_listed = *network.publish(kOurs, made_up_image(3), {.name = "a"});
   ASSERT_TRUE(network.publish(kOurs, made_up_image(3), {.name = "b"}));
-  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
 
-  EXPECT_EQ(network.world.run(network.node(kOurs).publisher().remove_named("a", id, network.in(10s, kOurs)))->removed,
-            2);
+  EXPECT_EQ(network.replace(kOurs, image, {.name = "a"})->replaced, 2);
   EXPECT_FALSE(network.read(old_scan).live());
   EXPECT_EQ(network.read(also_listed).listings.at(0).label.name, "b");
   EXPECT_TRUE(network.read(id).live());

@@ -48,8 +48,12 @@ void RecordNetwork::crash(size_t peer) {
   world.host(peer).crash([&] { nodes_.at(peer).reset(); });
 }
 
-Outcome<ImageId> RecordNetwork::publish(size_t peer, vision::Features image, Label label, Duration limit) {
-  return world.run(node(peer).publisher().publish(std::move(image), std::move(label), in(limit, peer)));
+Outcome<ImageId> RecordNetwork::publish(size_t peer, vision::Features image, ListingEdit edit, Duration limit) {
+  return world.run(node(peer).publisher().publish(std::move(image), std::move(edit), in(limit, peer)));
+}
+
+Outcome<Published> RecordNetwork::replace(size_t peer, vision::Features image, ListingEdit edit) {
+  return world.run(node(peer).publisher().replace(std::move(image), std::move(edit), in(10s, peer)));
 }
 
 Outcome<Removal> RecordNetwork::remove(size_t peer, ImageId id, std::optional<std::string> name, Duration limit) {

@@ -36,7 +36,8 @@ class RecordNetwork {
   void crash(size_t peer);
   void start(size_t peer, size_t founding_peers = 0);
 
-  Outcome<ImageId> publish(size_t peer, vision::Features image, Label label = {}, Duration limit = 10s);
+  Outcome<ImageId> publish(size_t peer, vision::Features image, ListingEdit edit = {}, Duration limit = 10s);
+  Outcome<Published> replace(size_t peer, vision::Features image, ListingEdit edit);
   Outcome<Removal> remove(size_t peer, ImageId id, std::optional<std::string> name = {}, Duration limit = 10s);
   Record read(ImageId id, RecordQuery::Extra extra = RecordQuery::Extra::none);
   std::vector<ImageId> search(vision::Features image);

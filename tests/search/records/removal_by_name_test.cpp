@@ -12,9 +12,9 @@ constexpr Duration kDelay = 10ms;
 
 class RemovalByName : public testing::Test {
  protected:
-  Removal remove_named(const std::string& name, std::optional<ImageId> keep = {}) {
+  Removal remove_named(const std::string& name) {
     const Outcome<Removal> removal =
-        world.run(network.node(kRemover).publisher().remove_named(name, keep, network.in(10s, kRemover)));
+        world.run(network.node(kRemover).publisher().remove_named(name, network.in(10s, kRemover)));
     EXPECT_TRUE(removal);
     return removal ? *removal : Removal{};
   }
@@ -60,9 +60,7 @@ TEST_F(RemovalByName, CoversAPublishThatWasBusyAtAnyStep) {
 TEST_F(RemovalByName, AReplacementCoversItToo) {
   std::set<ImageId> rescans;
   at_every_step([&](const std::string& name, ImageId /*id*/) {
-    const ImageId rescan = *network.publish(kRemover, made_up_image(1000 + rescans.size()), {.name = name});
-    rescans.insert(rescan);
-    remove_named(name, rescan);
+    rescans.insert(network.replace(kRemover, made_up_image(1000 + rescans.size()), {.name = name})->id);
   });
   std::set<ImageId> listed;
   for (const CatalogueItem& item : network.list(kOurs)) {
@@ -117,7 +115,7 @@ TEST_F(RemovalByName, CountsAListingOnceThoughItIsPublishedAgainMeanwhile) {
   size_t most_removed = 0;
   for (int attempt = 0; attempt < 10; ++attempt) {
     const Outcome<Removal> removal =
-        world.run(network.node(kOurs).publisher().remove_named("a", std::nullopt, network.in(10s, kOurs)));
+        world.run(network.node(kOurs).publisher().remove_named("a", network.in(10s, kOurs)));
     ASSERT_TRUE(removal);
     most_removed = std::max<size_t>(most_removed, removal->removed);
   }

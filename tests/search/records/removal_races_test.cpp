@@ -46,7 +46,7 @@ class RemovalRaces : public testing::Test {
   dht::Batch record(const PublisherSeed& seed, dht::Version version) const {
     dht::Batch batch;
     NewRecord::of(image).add_to(batch, version);
-    add_listing(batch, PublisherKey(seed), id, version, {.name = "late"});
+    add_listing(batch, PublisherKey(seed), NewRecord::of(image), version, {.label = {.name = "late"}});
     return batch;
   }
 
@@ -116,6 +116,16 @@ TEST_F(RemovalRaces, TheNextFirstHolderDeletesAPublishThatItNeverSaw) {
   network.crash(holders[0]);
   world.run_for(kBeforeHoldersCompare);
   EXPECT_EQ(network.images_stored(), 0);
+}
+
+TEST_F(RemovalRaces, TheTextOfSuchAPublishGoesThoughItsImageWasCleanedUpFirst) {
+  store_only_at(holders[3]);
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(10s);
+  ASSERT_TRUE(network.stored_at(holders[3], id).listings.at(0).has_text);
+  network.crash(holders[0]);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_FALSE(network.stored_at(holders[3], id).listings.at(0).has_text);
 }
 
 TEST_F(RemovalRaces, TheNextFirstHolderRepeatsADeletionThatMissedAHolder) {

@@ -148,8 +148,9 @@ TEST_F(Leftovers, OnlyARemovalClosesAnIntent) {
   Image& image = users.new_image();
   Peer& peer = cluster.peer(0);
   const auto open_intents = [&] {
-    const search::CatalogueQuery query{
-        .publisher = simulation.checker.publisher_id(0), .name = own_name_of(image), .open_intents = true};
+    const search::CatalogueQuery query{.publisher = simulation.checker.publisher_id(0),
+                                       .name = own_name_of(image),
+                                       .items = search::CatalogueQuery::Items::open_intents};
     return simulation.world.run(peer.node->catalogues().list(query, peer.host.clock().now() + 1s))->items.size();
   };
   ASSERT_EQ(simulation.world.run(users.publish(peer, image, own_name_of(image))), Answer::complete);

@@ -1,0 +1,131 @@
+// Of a name's replacements exactly one remains, however they race and whichever fails.
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr Duration kDelay = 10ms;
+
+class Replacements : public testing::Test {
+ protected:
+  Replacements() { world.fabric().set_all_links({.delay = kDelay, .jitter = kDelay}); }
+
+  Task<bool> replace(size_t peer, uint32_t image, std::string name, Duration wait = {}, Duration limit = 10s) {
+    co_await Sleep(world.clock(), wait);
+    const Outcome<Published> published =
+        co_await network.node(peer).publisher().replace(made_up_image(image), {.name = name}, network.in(limit, peer));
+    co_return static_cast<bool>(published);
+  }
+
+  std::vector<bool> race(std::vector<Task<bool>> racers) {
+    return world.run(when_all(world.clock(), std::move(racers)));
+  }
+
+  // Of the images numbered from `first`.
+  std::vector<ImageId> live_among(uint32_t first, uint32_t count) {
+    std::vector<ImageId> live;
+    for (uint32_t image = first; image < first + count; ++image) {
+      if (const ImageId id = id_of(made_up_image(image)); network.read(id).live()) {
+        live.push_back(id);
+      }
+    }
+    return live;
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+};
+
+TEST_F(Replacements, OfTwoThatOverlapByAnyAmountOneRemains) {
+  for (uint32_t step = 0; step < 40; ++step) {
+    std::vector<Task<bool>> racers;
+    racers.push_back(replace(0, 2 * step, std::to_string(step)));
+    racers.push_back(replace(1, (2 * step) + 1, std::to_string(step), step * kDelay));
+    EXPECT_EQ(race(std::move(racers)), std::vector(2, true)) << step;
+    EXPECT_EQ(live_among(2 * step, 2).size(), 1) << step;
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(live_among(0, 80).size(), 40);
+  EXPECT_EQ(network.list(kOurs).size(), 40);
+}
+
+TEST_F(Replacements, OfManyThatAlsoShareImagesOneRemains) {
+  for (int round = 0; round < 15; ++round) {
+    std::vector<Task<bool>> racers;
+    for (uint32_t peer = 0; peer < 6; ++peer) {
+      racers.push_back(replace(peer, peer % 3, "a", world.random().between({}, 30 * kDelay)));
+    }
+    EXPECT_EQ(race(std::move(racers)), std::vector(6, true)) << round;
+    const std::vector<ImageId> live = live_among(0, 3);
+    ASSERT_EQ(live.size(), 1) << round;
+    ASSERT_EQ(network.list(kOurs).size(), 1);
+    EXPECT_EQ(network.list(kOurs)[0].id, live[0]);
+  }
+}
+
+TEST_F(Replacements, OneThatStopsAtAnyStepLeavesTheOldImageOrTheNew) {
+  uint32_t steps = 0;
+  size_t both_for_a_while = 0;
+  for (bool acknowledged = false; !acknowledged; ++steps) {
+    const std::string name = std::to_string(steps);
+    ASSERT_TRUE(network.publish(0, made_up_image(2 * steps), {.name = name}));
+    acknowledged = world.run(replace(kOurs, (2 * steps) + 1, name, {}, steps * kDelay));
+    both_for_a_while += live_among(2 * steps, 2).size() == 2 ? 1 : 0;
+  }
+  network.crash(kOurs);
+  world.run_for(RecordNetwork::kTidyTime);
+  for (uint32_t step = 0; step < steps; ++step) {
+    EXPECT_EQ(live_among(2 * step, 2).size(), 1) << step;
+  }
+  EXPECT_EQ(network.list(0).size(), steps);
+  EXPECT_GT(both_for_a_while, 0);
+}
+
+TEST_F(Replacements, OneThatIsFinishedLateSparesWhatWasPublishedSince) {
+  const ImageId old_scan = *network.publish(0, made_up_image(0), {.name = "a"});
+  {
+    TaskScope scope;
+    scope.spawn([](Task<bool> replacing) -> Task<> { co_await replacing; }(replace(kOurs, 1, "a")));
+    const ImageId rescan = id_of(made_up_image(1));
+    ASSERT_TRUE(
+        world.run_until([&] { return network.stored_at(network.holders_of(rescan)[0], rescan).summary.has_value(); }));
+  }
+  network.crash(kOurs);
+  ASSERT_TRUE(network.publish(0, made_up_image(0), {.name = "a"}));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.read(old_scan).live());
+}
+
+TEST_F(Replacements, TakeOverTheTextThatTheyLeaveOut) {
+  ASSERT_TRUE(network.publish(kOurs, made_up_image(0), {"a", "title", "url", "rights"}));
+  const Outcome<Published> published = network.replace(kOurs, made_up_image(1), {.name = "a", .url = ""});
+  EXPECT_EQ(network.read(published->id).listings.at(0).label, (Label{"a", "title", "", "rights"}));
+}
+
+TEST_F(Replacements, HundredsOfImagesOfOneNameAreReplacedOrRemovedInOneRequestAndCounted) {
+  const auto publish_all = [&] {
+    for (uint32_t first = 0; first < 300; first += 50) {
+      std::vector<Task<Outcome<ImageId>>> publishes;
+      for (uint32_t image = first; image < first + 50; ++image) {
+        publishes.push_back(
+            network.node(0).publisher().publish(made_up_image(image, 2), {.name = "a"}, network.in(10s, 0)));
+      }
+      for (const Outcome<ImageId>& id : world.run(when_all(world.clock(), std::move(publishes)))) {
+        ASSERT_TRUE(id);
+      }
+    }
+  };
+  publish_all();
+  EXPECT_EQ(world.run(network.node(kOurs).publisher().remove_named("a", network.in(10s, kOurs)))->removed, 300);
+  EXPECT_TRUE(network.list(kOurs).empty());
+
+  publish_all();
+  vision::Features largest = with_keypoints(made_up_image(1000, vision::kMaxDescriptors));
+  largest.thumbnail.resize(vision::kMaxThumbnailBytes);
+  EXPECT_EQ(network.replace(kOurs, largest, {.name = "a"})->replaced, 300);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+}  // namespace
+}  // namespace mosaic::search
