@@ -20,7 +20,7 @@ constexpr Duration kWaveGap = 20ms;
 constexpr size_t kFlight = 64;
 constexpr size_t kBackgroundFlight = 8;
 constexpr Duration kCallTimeout = 8s;
-constexpr Duration kLongestBackgroundPause = 2s;
+constexpr Duration kLongestBackgroundPause = 8s;
 // Longer than a healthy holder gathers.
 constexpr Duration kStall = 2s;
 constexpr Duration kHurryAfterStall = 1s;
