@@ -11,7 +11,7 @@ using enum WriteResult::Status;
 class Retries : public ::testing::Test {
  protected:
   Retries() {
-    network.settle();
+    network.world.run_for(5s);
     full_disk().full = true;
   }
 
