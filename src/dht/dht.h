@@ -48,7 +48,7 @@ struct WriteOptions {
   bool crowded = false;
   // However wide the write is, it waits only briefly to share a sync.
   bool urgent = false;
-  // For entries that the first holder has already accepted or made.
+  // For entries that the first holder has already accepted or made. They too travel as one message.
   bool past_guards = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
   std::function<bool()> is_wanted = nullptr;

@@ -6,12 +6,9 @@
 
 namespace mosaic::dht {
 
-// For a write that somebody waits for.
-inline constexpr Duration kLongestRetryPause = 250ms;
-
-// The one back-off of writes.
-inline Duration retry_pause(Random& random, int failures, Duration longest = kLongestRetryPause) {
-  return random.jitter(std::min<Duration>(4ms * (1 << std::min(failures, 16)), longest));
+// The one back-off of writes. Thousands of peers may have background writes for one holder, and nobody waits for them.
+inline Duration retry_pause(Random& random, int failures, bool background) {
+  return random.jitter(std::min<Duration>(4ms * (1 << std::min(failures, 16)), background ? 8s : 250ms));
 }
 
 }  // namespace mosaic::dht

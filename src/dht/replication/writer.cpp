@@ -20,7 +20,6 @@ constexpr Duration kWaveGap = 20ms;
 constexpr size_t kFlight = 64;
 constexpr size_t kBackgroundFlight = 8;
 constexpr Duration kCallTimeout = 8s;
-constexpr Duration kLongestBackgroundPause = 8s;
 // Longer than a healthy holder gathers.
 constexpr Duration kStall = 2s;
 constexpr Duration kHurryAfterStall = 1s;
@@ -61,6 +60,7 @@ Task<WriteResult> Writer::write(Batch batch, WriteOptions options) {
 
 std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const Batch& batch) const {
   std::vector<Parcel> parcels;
+  const bool may_cut = !job->options.only_in_epoch && !job->options.past_guards;
   std::map<Incarnation, size_t> open_parcels;
   std::map<Key, std::optional<Route>> routes;
   for (const Entry& entry : batch) {
@@ -71,7 +71,7 @@ std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const 
     const std::optional<Route>& route = known->second;
     const PeerInfo holder = first_holder(route);
     const auto [open, is_new] = open_parcels.try_emplace(holder.incarnation);
-    if (is_new || (parcels[open->second].batch.bytes().size() >= kParcelBytes && !job->options.only_in_epoch)) {
+    if (is_new || (parcels[open->second].batch.bytes().size() >= kParcelBytes && may_cut)) {
       open->second = parcels.size();
       parcels.push_back({.job = job, .to = holder});
     }
@@ -99,8 +99,7 @@ Task<> Writer::send_from(QueueId id) {
   transport::RetryAccount& account = context_.rpc.retries();
   for (int failures = 0; !queue.waiting.empty();) {
     if (id.retries || failures > 0) {
-      co_await Sleep(context_.clock(), retry_pause(context_.runtime.random, failures,
-                                                   id.background ? kLongestBackgroundPause : kLongestRetryPause));
+      co_await Sleep(context_.clock(), retry_pause(context_.runtime.random, failures, id.background));
     }
     std::deque<Parcel> waiting = std::exchange(queue.waiting, {});
     for (Parcel& parcel : waiting) {
@@ -271,8 +270,8 @@ Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
         context_.directory.absorb(reply.route());
       }
     }
-    co_await Sleep(context_.clock(),
-                   std::clamp(deadline - context_.now(), Duration(0), retry_pause(context_.runtime.random, failures)));
+    co_await Sleep(context_.clock(), std::clamp(deadline - context_.now(), Duration(0),
+                                                retry_pause(context_.runtime.random, failures, false)));
   }
   co_return std::nullopt;
 }

@@ -37,7 +37,7 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
       refused.insert(refusal.key);
     }
     std::erase_if(postings, [&refused](const RoutedPosting& routed) { return !refused.contains(routed.word); });
-    if (!postings.empty() && !co_await heed(std::move(result.refusals), options.deadline, waits)) {
+    if (!postings.empty() && !co_await heed(std::move(result.refusals), options, waits)) {
       co_return false;
     }
   }
@@ -73,7 +73,7 @@ Task<bool> PostingWriter::spread(std::vector<storage::Posting> tombstones, Plan 
     dht::WriteResult result = co_await dht_.write(std::move(batch), options);
     std::ranges::transform(result.refusals, std::back_inserter(waiting), &dht::Refusal::key);
     if (result.status != dht::WriteResult::Status::saved ||
-        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options.deadline, waits))) {
+        (!result.refusals.empty() && !co_await heed(std::move(result.refusals), options, waits))) {
       co_return false;
     }
   }
@@ -109,7 +109,7 @@ Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadlin
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
     if (result.status != dht::WriteResult::Status::saved ||
-        !co_await heed(std::move(result.refusals), deadline, waits)) {
+        !co_await heed(std::move(result.refusals), {.deadline = deadline}, waits)) {
       co_return false;
     }
   }
@@ -133,7 +133,7 @@ const Plan* PostingWriter::ending_of(Word word) const {
   return frozen != frozen_.end() ? &frozen->second : vocabulary_.known().retirement_of(word);
 }
 
-Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline, int& waits) {
+Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, dht::WriteOptions options, int& waits) {
   std::erase_if(frozen_, [this](const auto& frozen) { return vocabulary_.known().retirement_of(frozen.first); });
   if (frozen_.size() >= kMaxFrozenPlans) {
     frozen_.clear();
@@ -150,9 +150,9 @@ Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, Time deadline
     }
   }
   if (undecided) {
-    co_await Sleep(runtime_.clock, dht::retry_pause(runtime_.random, kFirstPause + waits++));
+    co_await Sleep(runtime_.clock, dht::retry_pause(runtime_.random, kFirstPause + waits++, options.background));
   }
-  co_return runtime_.clock.now() < deadline;
+  co_return runtime_.clock.now() < options.deadline;
 }
 
 }  // namespace mosaic::index

@@ -37,7 +37,7 @@ class PostingWriter {
   // Null unless the word is known to be frozen or retired.
   const Plan* ending_of(Word word) const;
   // Learns the plans, and waits, longer each time, if some word's plan is not decided yet. False past the deadline.
-  Task<bool> heed(std::vector<dht::Refusal> refusals, Time deadline, int& waits);
+  Task<bool> heed(std::vector<dht::Refusal> refusals, dht::WriteOptions options, int& waits);
 
   Runtime& runtime_;
   dht::Dht& dht_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dht/directory/directory.h"
+#include "runtime/hash.h"
 #include "search/records/guard.h"
 #include "search/records/names.h"
 #include "search/records/new_record.h"
@@ -19,24 +20,26 @@ constexpr Duration kPublishGrace = 2 * Publisher::kTimeLimit;
 constexpr Duration kRemovalGrace = 1s;
 // The first holder usually knows the record too, and gets this long to finish it before another holder sends it.
 constexpr Duration kHeadStart = 10s;
-// Each try sends all of an image's postings again, to more holders the larger the network. One swamped machine fails
-// nearly every publish there, and quick retries of them all would keep it swamped.
-constexpr Duration kRetryDelayForEachPeer = 125ms;
-constexpr Duration kShortestRetryDelay = 5s;
-constexpr Duration kLongestRetryDelay = 150s;
-constexpr Duration kWriteTime = 30s;
+// A visit fails only if this peer's part in the range has changed, or is about to.
+constexpr Duration kRevisitPause = 5s;
+// A visit that has lasted this long waits for a range in trouble, and makes room for another.
+constexpr Duration kStuckAfter = Publisher::kTimeLimit;
+// With so many stuck, new publishes would most likely only add to them.
+constexpr size_t kMaxDebt = 4;
 // With one more listing and its thumbnail, a batch still fits one message.
 constexpr size_t kFullBatchBytes = size_t{64} * 1024;
 constexpr size_t kMaxQueued = 16384;
 constexpr size_t kMaxWorkers = 8;
+// Each holds an image's postings, about 100 KB.
+constexpr size_t kMaxStuck = 128;
 // Records looked at before searches get a turn.
 constexpr size_t kRecordsPerTurn = 64;
 
 // This peer's lack of a summary says nothing of the other holders, which may have a publish that it never saw, or may
 // have missed a deletion. So every removal is followed by a deletion, which is repeated until the listings are settled.
-bool needs_deleting(const StoredRecord& record, std::span<const StoredListing> unsettled) {
+bool needs_deleting(storage::DiskStore& store, const StoredRecord& record) {
   return !record.has_live_listing() &&
-         (record.summary || record.removed_at > record.body_version || !unsettled.empty());
+         (record.summary || record.removed_at > record.body_version || !record.unsettled_listings(store).empty());
 }
 
 // Some finished records never look settled. Queued at every sweep, enough of them would overflow the queue for ever.
@@ -46,7 +49,7 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
   }
   const StoredRecord record = StoredRecord::read(store, id);
   const std::vector<StoredListing> unsettled = record.unsettled_listings(store);
-  if (unsettled.empty() && !needs_deleting(record, unsettled)) {
+  if (unsettled.empty() && !needs_deleting(store, record)) {
     return std::nullopt;
   }
   // A removed listing leaves the catalogue at once, even if the image has others.
@@ -66,6 +69,11 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
     return objection->reason();
   }
+  // A record of an earlier epoch comes from another holder, and is owed already.
+  if (entry.name.starts_with(layout::kSummaryKind) && dht::epoch_of(entry.version) == dht_.leads(entry.key) &&
+      debt() >= kMaxDebt) {
+    return Objection{.kind = Objection::Kind::in_debt}.reason();
+  }
   // Another holder may send a summary without its listing.
   const bool is_statement = entry.name.starts_with(layout::kListingKind);
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
@@ -74,6 +82,18 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
     }
   }
   return std::nullopt;
+}
+
+size_t Finisher::debt() const {
+  return std::ranges::count_if(visits_, [&](const auto& visit) {
+    return runtime_.clock.now() - visit.second >= kStuckAfter && dht_.leads(visit.first.key);
+  });
+}
+
+size_t Finisher::workers_allowed() const {
+  const size_t stuck = std::ranges::count_if(
+      visits_, [&](const auto& visit) { return runtime_.clock.now() - visit.second >= kStuckAfter; });
+  return kMaxWorkers + std::min(stuck, kMaxStuck);
 }
 
 void Finisher::check_later(ImageId id, Duration wait) {
@@ -117,7 +137,10 @@ Task<> Finisher::watch_ranges() {
       }
       const std::optional<dht::Epoch> led = dht_.leads(held.range.first);
       const auto& current = served[held.range] = {held.serving.front().incarnation, led};
-      if (const auto before = swept.find(held.range); before == swept.end() || before->second != current) {
+      const auto before = swept.find(held.range);
+      // If an epoch has passed unseen, another peer may have led in it.
+      if (before == swept.end() || before->second.first != current.first ||
+          led.value_or(0) > before->second.second.value_or(0) + 1) {
         co_await sweep(held.range, led ? 0s : kHeadStart);
         start_workers();
       }
@@ -128,7 +151,7 @@ Task<> Finisher::watch_ranges() {
 }
 
 void Finisher::start_workers() {
-  while (workers_.size() < kMaxWorkers && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
+  while (workers_.size() < workers_allowed() && !queue_.empty() && queue_.begin()->first <= runtime_.clock.now()) {
     workers_.spawn(work());
   }
 }
@@ -160,9 +183,17 @@ Task<> Finisher::work() {
     const ImageId id = queue_.begin()->second;
     queue_.erase(queue_.begin());
     due_.erase(id);
+    if (!visits_.try_emplace(id, runtime_.clock.now()).second) {
+      // What has come since that visit began waits for its end.
+      check_later(id, kTick);
+      continue;
+    }
     if (!co_await tidy(id)) {
-      const Duration delay = kRetryDelayForEachPeer * static_cast<int64_t>(dht_.directory().peer_count());
-      check_later(id, runtime_.random.jitter(std::clamp(delay, kShortestRetryDelay, kLongestRetryDelay)));
+      check_later(id, runtime_.random.jitter(kRevisitPause));
+    }
+    visits_.erase(id);
+    if (workers_.size() > workers_allowed()) {
+      break;
     }
     if (visited % kRecordsPerTurn == 0) {
       co_await Sleep(runtime_.clock, 1ms);
@@ -178,7 +209,7 @@ Task<bool> Finisher::tidy(ImageId id) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read(store_, id);
-  if (needs_deleting(record, record.unsettled_listings(store_)) && !co_await delete_image(record)) {
+  if (needs_deleting(store_, record) && !co_await delete_image(record)) {
     co_return false;
   }
   co_return co_await settle_listings(std::move(record));
@@ -208,14 +239,24 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
       return true;
     });
   }
+  // Every repair brings another sweep, but a first holder needs to be told only once.
+  const std::vector<dht::PeerInfo> holders = dht_.directory().route(id.key).value_or(dht::Route{}).holders;
+  const std::pair sending(holders.empty() ? dht::Incarnation::unknown : holders.front().incarnation,
+                          hash64(batch.bytes() + dead_text.bytes()));
+  if (sent_.contains(sending)) {
+    co_return true;
+  }
+  const dht::WriteOptions options{.background = true,
+                                  .is_wanted = [this, id] { return !dht_.leads(id.key) && !is_settled(store_, id); }};
   // A refusal counts as saved too, and leaves the record to the next comparison.
   // The guard lets text be deleted only once it has the fence.
-  for (dht::Batch* part : {&batch, &dead_text}) {
-    if (!part->empty() &&
-        (co_await dht_.write(std::move(*part), in_background())).status != dht::WriteResult::Status::saved) {
-      co_return false;
-    }
+  if (!co_await save(std::move(batch), options) || !co_await save(std::move(dead_text), options)) {
+    co_return false;
   }
+  if (sent_.size() >= kMaxQueued) {
+    sent_.clear();
+  }
+  sent_.insert(sending);
   co_return true;
 }
 
@@ -234,7 +275,7 @@ Task<bool> Finisher::delete_image(StoredRecord record) {
   if (!co_await dht_.write_as_first_holder(fence)) {
     co_return false;
   }
-  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, in_background())) {
+  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, while_leading(id.key))) {
     co_return false;
   }
   dht::Batch deletions;
@@ -262,22 +303,23 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
     co_return false;
   }
   // At the body's own version: finishing another's publish must not outrank a removal that came after it.
-  if (body && !co_await index_.save(id.key, record.body_version, postings_of(*body), in_background())) {
+  if (body && !co_await index_.save(id.key, record.body_version, postings_of(*body), while_leading(id.key))) {
     co_return false;
   }
   dht::Batch catalogue_entries;
   dht::Batch marks;
   for (const StoredListing& listing : listings) {
     if (std::optional<dht::Batch> replaced = dht::Batch::parse(listing.replaces);
-        replaced && !replaced->empty() && !co_await save_tombstones(&dht_, std::move(*replaced), in_background())) {
+        replaced && !replaced->empty() &&
+        !co_await save_tombstones(&dht_, std::move(*replaced), while_leading(id.key))) {
       co_return false;
     }
     layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
                                 listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
     marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
-  const dht::WriteResult result = co_await dht_.write(std::move(catalogue_entries), in_background());
-  co_return result.status == dht::WriteResult::Status::saved&& co_await save_everywhere(std::move(marks));
+  co_return co_await save(std::move(catalogue_entries), while_leading(id.key)) &&
+      co_await save_everywhere(std::move(marks));
 }
 
 Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {
@@ -329,18 +371,17 @@ Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredL
 }
 
 Task<bool> Finisher::save_everywhere(dht::Batch batch) {
-  const dht::Key key = (*batch.begin()).key;
-  for (const Time deadline = in_background().deadline; dht_.leads(key) && runtime_.clock.now() < deadline;) {
-    if (co_await dht_.write_as_first_holder(batch)) {
-      co_return true;
-    }
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(kTick));
-  }
-  co_return false;
+  dht::WriteOptions options = while_leading((*batch.begin()).key);
+  options.past_guards = true;
+  return save(std::move(batch), std::move(options));
 }
 
-dht::WriteOptions Finisher::in_background() const {
-  return {.deadline = runtime_.clock.now() + kWriteTime, .background = true};
+Task<bool> Finisher::save(dht::Batch batch, dht::WriteOptions options) {
+  co_return (co_await dht_.write(std::move(batch), std::move(options))).status == dht::WriteResult::Status::saved;
+}
+
+dht::WriteOptions Finisher::while_leading(dht::Key key) const {
+  return {.background = true, .is_wanted = [this, key] { return dht_.leads(key).has_value(); }};
 }
 
 }  // namespace mosaic::search

@@ -14,7 +14,8 @@
 namespace mosaic::search {
 
 // It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
-// lead that range in an epoch, or after a repair. Every step may be repeated, by this peer or the next first holder.
+// lead that range, or after a repair. Every step may be repeated, by this peer or the next first holder. Each is
+// written once, and the DHT retries what is unsaved. While several records wait for that, it refuses new publishes.
 //
 // A first holder that is replaced may have passed an unacknowledged write to some holders, and not to its successor. So
 // the others look through their records too whenever the first holder changes, and send it those that stay unfinished.
@@ -27,6 +28,9 @@ class Finisher {
 
  private:
   std::optional<std::string> guard(const dht::Entry& entry);
+  // Records that this peer leads, and cannot finish for now.
+  size_t debt() const;
+  size_t workers_allowed() const;
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
   Task<> sweep(dht::Range range, Duration extra_wait);
@@ -39,10 +43,10 @@ class Finisher {
   Task<bool> settle_listings(StoredRecord record);
   // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.
   Task<bool> save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings);
-  // For entries that end a job. Once this peer has stored them it sees no job left, so it must not give up at the
-  // first failure. REQUIRES: they have one key.
+  // For this first holder's own entries, which no guard need judge. REQUIRES: they have one key.
   Task<bool> save_everywhere(dht::Batch batch);
-  dht::WriteOptions in_background() const;
+  Task<bool> save(dht::Batch batch, dht::WriteOptions options);
+  dht::WriteOptions while_leading(dht::Key key) const;
 
   Runtime& runtime_;
   dht::Dht& dht_;
@@ -51,6 +55,10 @@ class Finisher {
   // The same records, by id and by time.
   std::map<ImageId, Time> due_;
   std::set<std::pair<Time, ImageId>> queue_;
+  // The records being worked on, and since when.
+  std::map<ImageId, Time> visits_;
+  // Hashes of the records that were saved through a first holder, with that holder.
+  std::set<std::pair<dht::Incarnation, uint64_t>> sent_;
   // Set when a record did not fit the queue, so that only a sweep can find it.
   bool overflowed_ = false;
   TaskScope workers_;

@@ -21,6 +21,8 @@ struct Objection {
     geometry_stays = 'k',
     // The writer's geometry should win, but a racing publish has a higher version. Take a new one.
     geometry_overtaken = 'o',
+    // The first holder has several publishes that it cannot finish. Try later.
+    in_debt = 'd',
     too_many_listings = 'm',
     bad_signature = 's',
   };

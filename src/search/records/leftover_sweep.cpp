@@ -14,7 +14,6 @@ namespace {
 // Together they leave nearly all of the peer's thread to searches.
 constexpr size_t kPostingsPerTurn = 256;
 constexpr Duration kPauseBetweenTurns = 4ms;
-constexpr Duration kWriteTime = 30s;
 
 struct Turn {
   std::map<dht::Key, std::vector<index::FoundPosting>> leftovers_by_image;
@@ -51,8 +50,8 @@ Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* ind
     std::vector<Task<bool>> erasures;
     for (auto& [image, postings] : turn.leftovers_by_image) {
       found = true;
-      erasures.push_back(index->erase_found(image, cleaned_at(*store, image), std::move(postings),
-                                            {.deadline = clock->now() + kWriteTime, .background = true}));
+      erasures.push_back(
+          index->erase_found(image, cleaned_at(*store, image), std::move(postings), {.background = true}));
     }
     co_await when_all(*clock, std::move(erasures));
     co_await Sleep(*clock, kPauseBetweenTurns);
@@ -63,7 +62,7 @@ Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* ind
 }  // namespace
 
 Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index) {
-  // Erasures can fail and handovers move postings, so only a pass that finds nothing is the last.
+  // Handovers move postings, so only a pass that finds nothing is the last.
   for (bool again = true; again;) {
     co_await Sleep(*clock, kLeftoverSweepDelay);
     if (dht->directory().peer_count() > dht::kHolders) {

@@ -104,6 +104,10 @@ struct Publisher::Job {
         record.summary = objection.geometry.summary;
         record.body.keypoints = std::move(objection.geometry.keypoints);
         return std::nullopt;
+      case Objection::Kind::in_debt:
+        return Failure{Failure::Kind::busy,
+                       "the network has yet to finish earlier publishes; try again later, and if that keeps failing, "
+                       "see whether peers are down or their disks are full"};
       case Objection::Kind::too_many_listings:
         return Failure{Failure::Kind::too_large,
                        fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",

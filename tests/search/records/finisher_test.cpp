@@ -74,34 +74,84 @@ TEST_F(Tidying, TheNextFirstHolderFinishesIt) {
   EXPECT_EQ(network.list(kOurs).size(), 1);
 }
 
-TEST(TidyingAmongManyPeers, LeavesSilentHoldersInPeaceBetweenTriesAndStillFinishes) {
-  RecordNetwork network(1, 240);
-  simulated::World& world = network.world;
-  const vision::Features image = made_up_image(1);
-  const std::vector<size_t> of_word = network.holders_of({.key = index::kFirstWord});
-  const size_t finisher = network.holders_of(id_of(image)).front();
-  for (const size_t holder : of_word) {
-    network.crash(holder);
+// No posting can be saved, since all holders of the only word are down.
+class TidyingWithoutAWord : public testing::Test {
+ protected:
+  TidyingWithoutAWord() {
+    for (const size_t holder : of_word) {
+      network.crash(holder);
+    }
   }
-  ASSERT_FALSE(network.publish(kOurs, image));
-  ASSERT_TRUE(network.stored_at(finisher, id_of(image)).has_live_listing());
 
+  // The next image whose record has the same first holder as the others.
+  vision::Features next_image() {
+    while (network.holders_of(id_of(made_up_image(++images, 100))).front() != finisher) {
+    }
+    return made_up_image(images, 100);
+  }
+
+  bool is_recorded(const vision::Features& image) {
+    return network.stored_at(finisher, id_of(image)).has_live_listing();
+  }
+
+  void restore_word() {
+    for (const size_t holder : of_word) {
+      network.start(holder);
+    }
+    EXPECT_TRUE(world.run_until([&] { return network.node(finisher).records_to_tidy() == 0; }, 60s));
+  }
+
+  RecordNetwork network{1, 120};
+  simulated::World& world = network.world;
+  const std::vector<size_t> of_word = network.holders_of({.key = index::kFirstWord});
+  const size_t finisher = network.holders_of(id_of(made_up_image(1, 100))).front();
+  uint32_t images = 0;
+};
+
+TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndLeavesSilentHoldersInPeace) {
+  const vision::Features image = next_image();
+  ASSERT_FALSE(network.publish(kOurs, image));
+  ASSERT_TRUE(is_recorded(image));
+  world.run_for(120s);
+
+  const auto forwards = [&] {
+    return network.node(finisher).rpc().counters().sent[static_cast<size_t>(transport::Priority::write)].bytes;
+  };
+  const uint64_t before = forwards();
   std::vector<Time> sent;
-  world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
-    if (from == world.host(finisher).address() && to == world.host(of_word.front()).address()) {
+  world.fabric().set_filter([&](Address from, Address to, std::string_view datagram) {
+    if (from == world.host(finisher).address() && to == world.host(of_word.front()).address() &&
+        datagram.size() > 500) {
       sent.push_back(world.now());
     }
     return true;
   });
-  world.run_for(100s);
+  world.run_for(200s);
   world.fabric().set_filter(nullptr);
-  EXPECT_NE(std::ranges::adjacent_find(sent, [](Time one, Time next) { return next - one > 12s; }), sent.end());
+  EXPECT_LT(forwards() - before, 100 * sizeof(vision::Code) * 3);
+  EXPECT_NE(std::ranges::adjacent_find(sent, [](Time one, Time next) { return next - one > 8s; }), sent.end());
 
-  for (const size_t holder : of_word) {
-    network.start(holder);
-  }
-  EXPECT_TRUE(world.run_until([&] { return network.node(finisher).records_to_tidy() == 0; }, 60s));
+  restore_word();
   EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
+}
+
+TEST_F(TidyingWithoutAWord, RefusesNewPublishesWhileSeveralAreStuck) {
+  for (int publish = 0; publish < 4; ++publish) {
+    const vision::Features image = next_image();
+    ASSERT_FALSE(network.publish(kOurs, image));
+    ASSERT_TRUE(is_recorded(image));
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  const vision::Features image = next_image();
+  const Time began = world.now();
+  const Outcome<ImageId> refused = network.publish(kOurs, image);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.failure().kind, Failure::Kind::busy);
+  EXPECT_LT(world.now() - began, 1s);
+  EXPECT_FALSE(is_recorded(image));
+
+  restore_word();
+  EXPECT_TRUE(network.publish(kOurs, image));
 }
 
 // A first holder that retires starts no comparison between the holders.
