@@ -2,10 +2,14 @@
 
 #include <future>
 #include <opencv2/core.hpp>
+#include <optional>
 #include <span>
 
+#include "extractor/colour_profile.h"
 #include "extractor/decode.h"
 #include "extractor/describe.h"
+#include "extractor/formats/libvips.h"
+#include "extractor/refused.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -19,8 +23,7 @@ constexpr double kMinGreyRange = 4;
 cv::Mat grey_on(int background, const cv::Mat& rgba) {
   cv::Mat grey(rgba.size(), CV_8U);
   std::ranges::transform(std::span(rgba.ptr<cv::Vec4b>(), rgba.total()), grey.data, [&](const cv::Vec4b& pixel) {
-    const int luma = ((77 * pixel[0]) + (150 * pixel[1]) + (29 * pixel[2]) + 128) >> 8;
-    return static_cast<uint8_t>(((luma * pixel[3]) + (background * (255 - pixel[3])) + 127) / 255);
+    return static_cast<uint8_t>(((brightness_of(pixel) * pixel[3]) + (background * (255 - pixel[3])) + 127) / 255);
   });
   return grey;
 }
@@ -41,34 +44,99 @@ vision::Features describe_even_if_faint(cv::Mat grey) {
   return features;
 }
 
-}  // namespace
-
-void start() {
-  start_decoders();
-  start_sift();
-}
-
-vision::Extraction extract(int file) {
-  auto decoded = decode(file);
-  if (auto* refusal = std::get_if<vision::Refusal>(&decoded)) {
-    return std::move(*refusal);
-  }
-  const Picture& picture = std::get<Picture>(decoded);
+std::optional<vision::Features> features_of(const Picture& picture) {
   std::future<std::string> thumbnail = std::async(std::launch::async, make_thumbnail, std::cref(picture));
-
   vision::Features features = describe_even_if_faint(grey_on(kWhite, picture.rgba));
   if (features.descriptors.size() < kMinFeatures) {
     // A white drawing on a transparent ground.
     features = describe_even_if_faint(grey_on(kBlack, picture.rgba));
   }
   if (features.descriptors.size() < kMinFeatures) {
-    return vision::Refusal{vision::Refusal::Kind::no_features,
-                           "the picture is blank, or has too little detail to be recognised"};
+    return std::nullopt;
   }
   features.width = picture.width;
   features.height = picture.height;
   features.thumbnail = thumbnail.get();
   return features;
+}
+
+double contrast_of(const Picture& picture) {
+  cv::Scalar mean;
+  cv::Scalar deviation;
+  cv::meanStdDev(grey_on(kWhite, picture.rgba), mean, deviation);
+  return deviation[0];
+}
+
+// An animation that begins faint may be fading in. Then the frame with most contrast, of a few, stands for it.
+uint32_t telling_frame(std::string_view file, const Picture& first) {
+  constexpr double kFaint = 16;
+  constexpr uint32_t kSamples = 8;
+  const double first_contrast = contrast_of(first);
+  if (first_contrast >= kFaint) {
+    return 0;
+  }
+  uint32_t best = 0;
+  double best_contrast = 2 * first_contrast;
+  const uint32_t samples = std::min(kSamples, first.pages - 1);
+  for (uint32_t sample = 1; sample <= samples; ++sample) {
+    const uint32_t frame = sample * (first.pages - 1) / samples;
+    if (const double contrast = contrast_of(decode(file, frame)); contrast > best_contrast) {
+      best = frame;
+      best_contrast = contrast;
+    }
+  }
+  return best;
+}
+
+std::optional<vision::Features> features_of(std::string_view file, vision::Reading reading) {
+  if (reading.version == 1) {
+    return features_of(decode_as_version_1(file));
+  }
+  const bool may_choose = reading.page == 0;
+  uint32_t page = may_choose ? 0 : reading.page - 1;
+  Picture picture = decode(file, page);
+  if (may_choose && picture.animated && (page = telling_frame(file, picture)) > 0) {
+    picture = decode(file, page);
+  }
+  std::optional<vision::Features> features = features_of(picture);
+  while (!features && may_choose && ++page < picture.pages) {
+    picture = decode(file, page);
+    features = features_of(picture);
+  }
+  if (features) {
+    features->paging = {.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
+  }
+  return features;
+}
+
+}  // namespace
+
+void start() {
+  start_libvips();
+  start_sift();
+}
+
+vision::Extraction extract(int file, vision::Reading reading) {
+  // Maps a file, and reads a pipe to its end.
+  const vips::VSource source = vips::VSource::new_from_descriptor(file);
+  size_t size = 0;
+  const bool is_empty = vips_source_sniff(source.get_source(), 1) == nullptr;
+  const void* bytes = is_empty ? nullptr : vips_source_map(source.get_source(), &size);
+  if (bytes == nullptr) {
+    return vision::Refusal{
+        vision::Refusal::Kind::unsupported,
+        "the file is empty or cannot be read, so it is not a JPEG, PNG or other picture; copy it again"};
+  }
+  try {
+    if (auto features = features_of({static_cast<const char*>(bytes), size}, reading)) {
+      return *std::move(features);
+    }
+  } catch (const Refused& refused) {
+    return refused.refusal();
+  }
+  return vision::Refusal{
+      vision::Refusal::Kind::no_features,
+      "the picture is blank, or has too little detail to be recognised; use a larger or sharper one"};
 }
 
 }  // namespace mosaic::extractor

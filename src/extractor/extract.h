@@ -4,13 +4,10 @@
 
 namespace mosaic::extractor {
 
-// Raise this whenever the features of some file change, since its image id changes with them.
-inline constexpr int kExtractorVersion = 1;
-
 // Call once, before `extract`.
 void start();
 
 // The features of the picture in the open file. They are the same on every x86-64 processor.
-vision::Extraction extract(int file);
+vision::Extraction extract(int file, vision::Reading reading = {});
 
 }  // namespace mosaic::extractor

@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <cstdio>
 #include <cstring>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <system_error>
 
@@ -17,17 +19,17 @@
 namespace mosaic::extractor {
 namespace {
 
-constexpr std::string_view kUsage = R"(Usage: mosaic-extract PICTURE > FEATURES
+constexpr std::string_view kUsage = R"(Usage: mosaic-extract [--page N] PICTURE > FEATURES
 
-Writes the features of a JPEG, PNG, TIFF, WebP, GIF, JPEG 2000, HEIC or AVIF picture, which a peer accepts as
-application/x-mosaic-features. PICTURE may be - for standard input.
+Writes the features of a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000 or JPEG XL picture, which a peer
+accepts as application/x-mosaic-features. PICTURE may be - for standard input.
 
+  --page N   read that page or frame, counted from 1, instead of the first that shows something
   --version  print the versions of the program and of its features
   --serve    answer the mosaic program, over a socket on standard input
 )";
 
-std::optional<int> receive_file(int socket) {
-  char request = 0;
+std::optional<int> receive_file(int socket, vision::Reading& request) {
   int file = -1;
   iovec data{&request, sizeof request};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
@@ -41,8 +43,9 @@ std::optional<int> receive_file(int socket) {
 
 int serve() {
   start();
-  while (const std::optional<int> file = receive_file(STDIN_FILENO)) {
-    const std::string answer = vision::serialize_extraction(extract(*file));
+  vision::Reading reading;
+  while (const std::optional<int> file = receive_file(STDIN_FILENO, reading)) {
+    const std::string answer = vision::serialize_extraction(extract(*file, reading));
     close(*file);
     if (send(STDIN_FILENO, answer.data(), answer.size(), MSG_NOSIGNAL) < 0) {
       return 1;
@@ -56,7 +59,7 @@ int fail(std::string_view subject, std::string_view message) {
   return 1;
 }
 
-int extract_to_standard_output(const std::string& path) {
+int extract_to_standard_output(const std::string& path, vision::Reading reading) {
   if (isatty(STDOUT_FILENO) != 0) {
     return fail("standard output", "features are binary; redirect them to a file");
   }
@@ -65,23 +68,36 @@ int extract_to_standard_output(const std::string& path) {
     return fail(path, std::generic_category().message(errno));
   }
   start();
-  const vision::Extraction extraction = extract(file);
+  const vision::Extraction extraction = extract(file, reading);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     return fail(path, refusal->message);
   }
-  const std::string bytes = vision::serialize_features(std::get<vision::Features>(extraction));
+  const auto& features = std::get<vision::Features>(extraction);
+  if (reading.page == 0 && features.paging.pages > 1) {
+    fmt::print(stderr, "mosaic-extract: {}: this is page {} of {}; --page chooses another\n", path,
+               features.paging.page, features.paging.pages);
+  }
+  const std::string bytes = vision::serialize_features(features);
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() || std::fflush(stdout) != 0) {
     return fail("standard output", std::generic_category().message(errno));
   }
   return 0;
 }
 
-int run(const std::string& argument) {
+int run(std::span<char* const> arguments) {
+  vision::Reading reading;
+  if (arguments.size() == 3 && std::string_view(arguments[0]) == "--page") {
+    const std::string_view number = arguments[1];
+    if (std::from_chars(number.begin(), number.end(), reading.page).ptr == number.end() && reading.page > 0) {
+      arguments = arguments.subspan(2);
+    }
+  }
+  const std::string argument = arguments.size() == 1 ? arguments[0] : "";
   if (argument == "--serve") {
     return serve();
   }
   if (argument == "--version") {
-    fmt::print("mosaic-extract {}, features version {}\n", MOSAIC_VERSION, kExtractorVersion);
+    fmt::print("mosaic-extract {}, features version {}\n", MOSAIC_VERSION, vision::kFeaturesVersion);
     return 0;
   }
   if (argument == "--help" || argument == "-h") {
@@ -92,7 +108,7 @@ int run(const std::string& argument) {
     fmt::print(stderr, "{}", kUsage);
     return 2;
   }
-  return extract_to_standard_output(argument);
+  return extract_to_standard_output(argument, reading);
 }
 
 }  // namespace
@@ -100,7 +116,7 @@ int run(const std::string& argument) {
 
 int main(int argc, char** argv) {
   try {
-    return mosaic::extractor::run(argc == 2 ? argv[1] : "");
+    return mosaic::extractor::run(std::span(argv, argc).subspan(1));
   } catch (const std::exception& error) {
     std::fprintf(stderr, "mosaic-extract: %s\n", error.what());
     return 1;

@@ -1,5 +1,6 @@
 #include "vision/extraction.h"
 
+#include "runtime/bytes.h"
 #include "vision/features_format.h"
 
 namespace mosaic::vision {
@@ -8,7 +9,12 @@ std::string serialize_extraction(const Extraction& extraction) {
   if (const auto* refusal = std::get_if<Refusal>(&extraction)) {
     return static_cast<char>(refusal->kind) + refusal->message;
   }
-  return '\0' + serialize_features(std::get<Features>(extraction));
+  const auto& features = std::get<Features>(extraction);
+  std::string answer(1, '\0');
+  append(answer, features.paging.page);
+  append(answer, features.paging.pages);
+  append(answer, static_cast<uint8_t>(features.paging.is_animation));
+  return answer + serialize_features(features);
 }
 
 Extraction parse_extraction(std::string_view bytes) {
@@ -18,10 +24,14 @@ Extraction parse_extraction(std::string_view bytes) {
   if (bytes[0] != 0) {
     return Refusal{static_cast<Refusal::Kind>(bytes[0]), std::string(bytes.substr(1))};
   }
-  auto parsed = parse_features(bytes.substr(1));
+  ByteReader reader(bytes.substr(1));
+  const Paging paging{
+      .page = reader.read<uint32_t>(), .pages = reader.read<uint32_t>(), .is_animation = reader.read<uint8_t>() != 0};
+  auto parsed = parse_features(reader.rest());
   if (const auto* malformed = std::get_if<MalformedFeatures>(&parsed)) {
     return Refusal{Refusal::Kind::unreadable, "the extractor's answer is malformed: " + malformed->reason};
   }
+  std::get<Features>(parsed).paging = paging;
   return std::get<Features>(std::move(parsed));
 }
 

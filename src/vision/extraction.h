@@ -14,6 +14,18 @@ namespace mosaic::vision {
 // The largest picture that is held in memory, as an upload is. Files on disk may be larger.
 inline constexpr size_t kMaxPictureBytes = size_t{256} << 20;
 
+// Raise this whenever the features of some file change, since its image id changes with them. The extractor must still
+// read files as every earlier version did, so that the commands can find the listings made then.
+inline constexpr uint32_t kFeaturesVersion = 2;
+
+// How a file is to be read.
+struct Reading {
+  // Counted from 1. Zero means the first page or frame that shows something.
+  uint32_t page = 0;
+  // Version 1 knows only the first page.
+  uint32_t version = kFeaturesVersion;
+};
+
 struct Refusal {
   enum class Kind : uint8_t {
     unreadable = 1,  // A known format, but damaged or cut off: `bad_request`.
@@ -30,7 +42,9 @@ struct Refusal {
 
 using Extraction = std::variant<Features, Refusal>;
 
-// The extractor's answer to the program that started it: a Refusal::Kind and its message, or zero and features.
+// The extractor's answer to the program that started it: a Refusal::Kind and its message, or zero, the paging and
+// the features.
+inline constexpr size_t kExtractionHeaderBytes = 10;
 std::string serialize_extraction(const Extraction& extraction);
 // Accepts any bytes, since a hostile picture may have taken over the extractor.
 Extraction parse_extraction(std::string_view bytes);

@@ -30,6 +30,13 @@ struct Keypoint {
   bool operator==(const Keypoint&) const = default;
 };
 
+// Which page of its file a picture is, counted from 1. An animation's frames count as pages.
+struct Paging {
+  uint32_t page = 1;
+  uint32_t pages = 1;
+  bool is_animation = false;
+};
+
 struct Features {
   std::vector<Descriptor> descriptors;
   // One for each descriptor, or none.
@@ -39,6 +46,8 @@ struct Features {
   uint32_t height = 0;
   // A JPEG without metadata, or empty.
   std::string thumbnail;
+  // Known only straight from the extractor.
+  Paging paging;
 };
 
 }  // namespace mosaic::vision

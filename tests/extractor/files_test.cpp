@@ -36,7 +36,7 @@ class Files : public testing::Test {
   const vision::Features original_ = features(painting_);
 };
 
-// If this fails, image ids have changed: find out why, and if they must, raise kExtractorVersion.
+// If this fails, image ids have changed: find out why, and if they must, raise kFeaturesVersion.
 TEST_F(Files, DescriptorsArePinned) {
   const auto digest = [](const vision::Features& found) { return hash64(bytes_of_all(std::span(found.descriptors))); };
   EXPECT_EQ(original_.descriptors.size(), 300);

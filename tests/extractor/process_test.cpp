@@ -74,8 +74,8 @@ TEST(Extractor, StopsAProcessAtTheTimeLimit) {
 TEST(Extractor, SurvivesACrash) {
   const TemporaryFile crashing("#!/bin/sh\n/usr/bin/head -c 1\nkill -SEGV $$\n");
   app::Extractor extractor({.program = crashing.path()});
-  expect_refusal(extractor.extract("picture"), Kind::unreadable, "the extractor stopped");
-  expect_refusal(extractor.extract("picture"), Kind::unreadable, "the extractor stopped");
+  expect_refusal(extractor.extract("picture"), Kind::unreadable, "reading stopped");
+  expect_refusal(extractor.extract("picture"), Kind::unreadable, "reading stopped");
   EXPECT_FALSE(has_child_process());
 }
 

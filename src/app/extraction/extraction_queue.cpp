@@ -17,11 +17,11 @@ bool ExtractionQueue::available() const {
   return std::filesystem::exists(options_.extractor.program, unreadable);
 }
 
-void ExtractionQueue::submit(std::string picture, Done done) {
-  Job job{std::move(picture), std::move(done)};
+void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading) {
+  Job job{std::move(picture), std::move(done), reading};
   if (!enqueue(job)) {
     job.done(vision::Refusal{vision::Refusal::Kind::busy,
-                             "too many pictures are waiting for the extractor; try again, or extract them locally"});
+                             "too many pictures are waiting to be read; try again in a moment"});
   }
 }
 
@@ -65,7 +65,7 @@ void ExtractionQueue::work(const std::stop_token& stop) {
     if (!extractor) {
       extractor.emplace(options_.extractor);
     }
-    vision::Extraction extraction = extractor->extract(job->picture);
+    vision::Extraction extraction = extractor->extract(job->picture, job->reading);
     --running_;
     job->done(std::move(extraction));
   }

@@ -41,12 +41,13 @@ class ExtractionQueue {
   bool available() const;
 
   // Calls `done` once: on one of the queue's threads, or at once with Refusal::Kind::busy if the queue is full.
-  void submit(std::string picture, Done done);
+  void submit(std::string picture, Done done, vision::Reading reading = {});
 
  private:
   struct Job {
     std::string picture;
     Done done;
+    vision::Reading reading;
   };
 
   // Takes the job unless the queue is full.

@@ -51,7 +51,8 @@ vision::Refusal short_of_resources(const std::system_error& error) {
 
 }  // namespace
 
-// `mosaic-extract --serve`, with a packet socket as its standard input. Each request is an open file.
+// `mosaic-extract --serve`, with a packet socket as its standard input. Each request is a vision::Reading and an open
+// file.
 class Extractor::Process {
  public:
   explicit Process(const ExtractorOptions& options) {
@@ -75,8 +76,7 @@ class Extractor::Process {
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-  void send(int file) {
-    char request = 0;
+  void send(int file, vision::Reading request) {
     iovec data{&request, sizeof request};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
     const msghdr message{
@@ -93,7 +93,7 @@ class Extractor::Process {
     if (TEMP_FAILURE_RETRY(poll(&readable, 1, static_cast<int>(time_limit.count()))) == 0) {
       return std::nullopt;
     }
-    std::string answer(1 + vision::kMaxFeaturesBytes, '\0');
+    std::string answer(vision::kExtractionHeaderBytes + vision::kMaxFeaturesBytes, '\0');
     answer.resize(std::max<ssize_t>(0, recv(socket_->number(), answer.data(), answer.size(), 0)));
     return answer;
   }
@@ -131,7 +131,7 @@ Extractor::Extractor(ExtractorOptions options) : options_(std::move(options)) {}
 
 Extractor::~Extractor() = default;
 
-vision::Extraction Extractor::extract(std::string_view picture) {
+vision::Extraction Extractor::extract(std::string_view picture, vision::Reading reading) {
   if (picture.size() > vision::kMaxPictureBytes) {
     return vision::Refusal{Kind::too_large,
                            fmt::format("the picture is over the limit of {} MiB", vision::kMaxPictureBytes >> 20)};
@@ -142,21 +142,21 @@ vision::Extraction Extractor::extract(std::string_view picture) {
       picture.remove_prefix(or_throw(static_cast<int>(write(file.number(), picture.data(), picture.size())), "write"));
     }
     lseek(file.number(), 0, SEEK_SET);
-    return extract_open_file(file.number());
+    return extract_open_file(file.number(), reading);
   } catch (const std::system_error& error) {
     return short_of_resources(error);
   }
 }
 
-vision::Extraction Extractor::extract_file(const std::filesystem::path& path) {
+vision::Extraction Extractor::extract_file(const std::filesystem::path& path, vision::Reading reading) {
   const int number = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (number < 0) {
     return vision::Refusal{Kind::unreadable, "the file cannot be opened: " + std::generic_category().message(errno)};
   }
-  return extract_open_file(OwnedDescriptor(number).number());
+  return extract_open_file(OwnedDescriptor(number).number(), reading);
 }
 
-vision::Extraction Extractor::extract_open_file(int file) {
+vision::Extraction Extractor::extract_open_file(int file, vision::Reading reading) {
   if (access(options_.program.c_str(), X_OK) != 0) {
     return vision::Refusal{Kind::unsupported,
                            "picture files need mosaic-extract, which is not installed beside mosaic here; install "
@@ -166,7 +166,7 @@ vision::Extraction Extractor::extract_open_file(int file) {
     if (!process_) {
       process_ = std::make_unique<Process>(options_);
     }
-    process_->send(file);
+    process_->send(file, reading);
   } catch (const std::system_error& error) {
     process_.reset();
     return short_of_resources(error);
@@ -182,9 +182,10 @@ vision::Extraction Extractor::extract_open_file(int file) {
                            fmt::format("the picture took longer than the limit of {:g} s; send a smaller copy",
                                        std::chrono::duration<double>(options_.time_limit).count())};
   }
-  return vision::Refusal{Kind::unreadable, fmt::format("the extractor stopped on this picture: it is damaged, or "
-                                                       "needs more than the limit of {} MiB of memory",
-                                                       options_.memory_limit_mib)};
+  return vision::Refusal{Kind::unreadable,
+                         fmt::format("reading stopped on this picture: it is damaged, or needs more than the limit of "
+                                     "{} MiB of memory; use another or a smaller copy",
+                                     options_.memory_limit_mib)};
 }
 
 }  // namespace mosaic::app

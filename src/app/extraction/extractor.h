@@ -30,14 +30,14 @@ class Extractor {
   Extractor& operator=(const Extractor&) = delete;
 
   // Blocks for at most the time limit.
-  vision::Extraction extract(std::string_view picture);
+  vision::Extraction extract(std::string_view picture, vision::Reading reading = {});
   // The same without reading the file into memory, so vision::kMaxPictureBytes does not apply.
-  vision::Extraction extract_file(const std::filesystem::path& path);
+  vision::Extraction extract_file(const std::filesystem::path& path, vision::Reading reading = {});
 
  private:
   class Process;
 
-  vision::Extraction extract_open_file(int file);
+  vision::Extraction extract_open_file(int file, vision::Reading reading);
 
   ExtractorOptions options_;
   std::unique_ptr<Process> process_;

@@ -8,7 +8,7 @@ ExtractorPool::ExtractorPool(unsigned max_processes) {
   }
 }
 
-vision::Extraction ExtractorPool::extract_file(const std::filesystem::path& path) {
+vision::Extraction ExtractorPool::extract_file(const std::filesystem::path& path, vision::Reading reading) {
   std::unique_lock lock(mutex_);
   returned_.wait(lock, [this] { return !idle_.empty(); });
   const auto give_back = [this](Extractor* extractor) {
@@ -19,7 +19,7 @@ vision::Extraction ExtractorPool::extract_file(const std::filesystem::path& path
   const std::unique_ptr<Extractor, decltype(give_back)> borrowed(idle_.back(), give_back);
   idle_.pop_back();
   lock.unlock();
-  return borrowed->extract_file(path);
+  return borrowed->extract_file(path, reading);
 }
 
 }  // namespace mosaic::app

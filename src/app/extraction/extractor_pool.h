@@ -17,7 +17,7 @@ class ExtractorPool {
   explicit ExtractorPool(unsigned max_processes = 1);
 
   // Waits for a free extractor. Thread-safe.
-  vision::Extraction extract_file(const std::filesystem::path& path);
+  vision::Extraction extract_file(const std::filesystem::path& path, vision::Reading reading = {});
 
  private:
   std::deque<Extractor> extractors_;

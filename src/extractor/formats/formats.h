@@ -1,0 +1,26 @@
+// One reader for each format. Each takes the whole file and a page counted from 0, and returns that page as a viewer
+// shows it. They throw Refused or vips::VError.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "extractor/picture.h"
+#include "extractor/refused.h"
+
+namespace mosaic::extractor {
+
+using Reader = Picture (*)(std::string_view file, uint32_t page);
+
+Picture read_bmp(std::string_view file, uint32_t page);
+Picture read_gif(std::string_view file, uint32_t page);
+// HEIC and AVIF.
+Picture read_heif(std::string_view file, uint32_t page);
+Picture read_jpeg(std::string_view file, uint32_t page);
+Picture read_jpeg_2000(std::string_view file, uint32_t page);
+Picture read_jpeg_xl(std::string_view file, uint32_t page);
+Picture read_png(std::string_view file, uint32_t page);
+Picture read_tiff(std::string_view file, uint32_t page);
+Picture read_webp(std::string_view file, uint32_t page);
+
+}  // namespace mosaic::extractor

@@ -1,0 +1,166 @@
+// JPEG with libjpeg, since libvips cannot tell damage from the harmless flaws of cameras.
+#include <cstdio>
+// These need the one above.
+#include <jpeglib.h>
+// And this needs that.
+#include <jerror.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "extractor/formats/formats.h"
+#include "extractor/formats/libvips.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using vips::VImage;
+
+// Throws Refused through libjpeg's frames, which own nothing that the destructor does not free.
+class Decompressor : public jpeg_decompress_struct {
+ public:
+  explicit Decompressor(std::string_view file) : jpeg_decompress_struct{}, file_(file) {
+    err = jpeg_std_error(&errors_);
+    errors_.error_exit = [](j_common_ptr self) { static_cast<Decompressor*>(self->client_data)->fail(); };
+    errors_.emit_message = [](j_common_ptr self, int /*level*/) {
+      static_cast<Decompressor*>(self->client_data)->heed();
+    };
+    client_data = this;
+    jpeg_create_decompress(this);
+    jpeg_mem_src(this, reinterpret_cast<const unsigned char*>(file.data()), file.size());
+  }
+  ~Decompressor() { jpeg_destroy_decompress(this); }
+  Decompressor(const Decompressor&) = delete;
+  Decompressor& operator=(const Decompressor&) = delete;
+
+  // Call after the last row.
+  void require_whole() {
+    if (has_end_marker_ && input_scan_number == 1 && unread_marker == 0) {
+      const size_t end = position();
+      judge_leftover(file_.substr(end, next_marker(end) - end));
+    }
+    // A file of several scans may have been cut between two of them.
+    for (int component = 0; component < num_components && !has_end_marker_; ++component) {
+      if (comp_info[component].quant_table == nullptr ||
+          (coef_bits != nullptr && std::ranges::any_of(coef_bits[component], [](int bit) { return bit != 0; }))) {
+        throw Refused::cut_off();
+      }
+    }
+  }
+
+ private:
+  size_t position() const { return reinterpret_cast<const char*>(src->next_input_byte) - file_.data(); }
+
+  size_t next_marker(size_t from) const {
+    size_t at = file_.find('\xFF', from);
+    while (at < file_.size() - 1 && file_[at + 1] == '\0') {
+      at = file_.find('\xFF', at + 1);
+    }
+    return std::min(at, file_.size());
+  }
+
+  // Bytes that remain when a scan has all its blocks. Cameras leave padding or a little junk. But damaged data decodes
+  // as the wrong number of blocks, and this may be its only sign.
+  void judge_leftover(std::string_view leftover) const {
+    constexpr size_t kMostRoundingBytes = 8;
+    constexpr ptrdiff_t kMostJunkBytes = 256;
+    constexpr std::array<char, 64> kZeroedBlock{};
+    if (leftover.size() <= kMostRoundingBytes) {
+      return;
+    }
+    const std::string_view scan(file_.data() + scan_start_, leftover.data());
+    if (scan.find(std::string_view(kZeroedBlock.data(), kZeroedBlock.size())) != std::string_view::npos ||
+        std::ranges::count_if(leftover, [](char byte) { return byte != '\0' && byte != '\xFF'; }) > kMostJunkBytes) {
+      throw Refused::damaged();
+    }
+  }
+
+  void heed() {
+    switch (errors_.msg_code) {
+      case JTRC_SOS_PARAMS:
+        scan_start_ = has_end_marker_ ? position() : file_.size();
+        break;
+      case JWRN_JPEG_EOF:
+        has_end_marker_ = false;
+        break;
+      case JWRN_EXTRANEOUS_DATA:
+        if (input_scan_number > 0 && has_end_marker_) {
+          const size_t count = std::min<size_t>(errors_.msg_parm.i[0], position() - scan_start_);
+          judge_leftover(file_.substr(position() - count, count));
+        }
+        break;
+      case JWRN_HIT_MARKER:
+      case JWRN_HUFF_BAD_CODE:
+      case JWRN_MUST_RESYNC:
+      case JWRN_BOGUS_PROGRESSION:
+      case JWRN_ARITH_BAD_CODE:
+        fail();
+      default:
+        break;
+    }
+  }
+
+  [[noreturn]] void fail() const {
+    switch (errors_.msg_code) {
+      case JERR_OUT_OF_MEMORY:
+        throw Refused::out_of_memory();
+      case JERR_BAD_PRECISION:
+        throw Refused::rare("a JPEG with more than 8 bits for each colour");
+      case JERR_SOF_UNSUPPORTED:
+        throw Refused::rare("a lossless or hierarchical JPEG");
+      default:
+        throw has_end_marker_ ? Refused::damaged() : Refused::cut_off();
+    }
+  }
+
+  std::string_view file_;
+  jpeg_error_mgr errors_{};
+  size_t scan_start_ = 0;
+  // Until libjpeg runs out of bytes.
+  bool has_end_marker_ = true;
+};
+
+// libjpeg's reduction is coarse, so the last halving is left to a better filter.
+int reduction_for(const Shape& shape) {
+  int reduction = 1;
+  while (reduction < 8 && shape.surplus() >= 4 * reduction) {
+    reduction *= 2;
+  }
+  return reduction;
+}
+
+}  // namespace
+
+Picture read_jpeg(std::string_view file, uint32_t page) {
+  require_page(page, 1);
+  Decompressor jpeg(file);
+  jpeg_read_header(&jpeg, TRUE);
+  const Shape shape{.width = jpeg.image_width, .height = jpeg.image_height};
+  shape.require_within_limits();
+  const int reduction =
+      std::min<int>(reduction_for(shape), std::bit_floor(std::min(jpeg.image_width, jpeg.image_height)));
+  jpeg.scale_denom = reduction;
+  jpeg_start_decompress(&jpeg);
+  cv::Mat pixels(static_cast<int>(jpeg.output_height), static_cast<int>(jpeg.output_width),
+                 CV_8UC(jpeg.output_components));
+  while (jpeg.output_scanline < jpeg.output_height) {
+    JSAMPROW row = pixels.ptr(static_cast<int>(jpeg.output_scanline));
+    jpeg_read_scanlines(&jpeg, &row, 1);
+  }
+  jpeg.require_whole();
+
+  // The last row and column may be mostly padding.
+  VImage stored =
+      view_of(pixels.data, pixels.cols, pixels.rows, pixels.channels())
+          .crop(0, 0, static_cast<int>(shape.width / reduction), static_cast<int>(shape.height / reduction));
+  const bool is_cmyk = jpeg.out_color_space == JCS_CMYK;
+  stored =
+      is_cmyk ? stored.invert().copy(VImage::option()->set("interpretation", VIPS_INTERPRETATION_CMYK)) : stored.copy();
+  const VImage header = VImage::jpegload_source(source_of(file));
+  stored.set(VIPS_META_ORIENTATION, vips_image_get_orientation(header.get_image()));
+  set_profile(stored, profile_of(header));
+  return to_picture(stored, shape);
+}
+
+}  // namespace mosaic::extractor

@@ -1,0 +1,58 @@
+// The formats that libvips reads with little help.
+#include <algorithm>
+
+#include "extractor/formats/formats.h"
+#include "extractor/formats/libvips.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using vips::VImage;
+
+uint32_t pages_of(const VImage& image) { return vips_image_get_n_pages(image.get_image()); }
+
+Picture with_pages(Picture picture, uint32_t pages, bool animated) {
+  picture.pages = pages;
+  picture.animated = animated && pages > 1;
+  return picture;
+}
+
+Picture whole(const VImage& stored) {
+  Shape::of(stored).require_within_limits();
+  return to_picture(stored, Shape::of(stored));
+}
+
+}  // namespace
+
+Picture read_gif(std::string_view file, uint32_t page) {
+  const auto frame = [&](uint32_t number) {
+    return VImage::gifload_source(source_of(file), strictly()->set("page", static_cast<int>(number)));
+  };
+  const VImage first = frame(0);
+  require_page(page, pages_of(first));
+  return with_pages(whole(page == 0 ? first : frame(page)), pages_of(first), /*animated=*/true);
+}
+
+Picture read_webp(std::string_view file, uint32_t page) {
+  const VImage header = VImage::webpload_source(source_of(file));
+  const Shape shape = Shape::of(header);
+  shape.require_within_limits();
+  require_page(page, pages_of(header));
+  const VImage stored = VImage::webpload_source(
+      source_of(file),
+      strictly()->set("page", static_cast<int>(page))->set("scale", 1 / std::max(1.0, shape.surplus())));
+  return with_pages(to_picture(stored, shape), pages_of(header), /*animated=*/true);
+}
+
+// The file's thumbnail is not used, since nothing makes it show the same picture.
+Picture read_heif(std::string_view file, uint32_t page) {
+  add_heif_loader();
+  const VImage primary = VImage::heifload_source(source_of(file), strictly());
+  require_page(page, pages_of(primary));
+  // The primary picture comes first, wherever it lies.
+  const int number = static_cast<int>(page) - (static_cast<int>(page) <= primary.get_int("heif-primary") ? 1 : 0);
+  const VImage stored = page == 0 ? primary : VImage::heifload_source(source_of(file), strictly()->set("page", number));
+  return with_pages(whole(stored), pages_of(primary), /*animated=*/false);
+}
+
+}  // namespace mosaic::extractor

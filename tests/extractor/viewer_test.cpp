@@ -1,0 +1,379 @@
+// A file is indexed as a viewer shows it, or refused with the cause.
+#include <gtest/gtest.h>
+#include <lcms2.h>
+#include <openjpeg.h>
+#include <tiffio.h>
+#include <zlib.h>
+
+#include <fstream>
+#include <functional>
+#include <sstream>
+
+#include "extractor/colour_profile.h"
+#include "runtime/bytes.h"
+#include "tests/extractor/pictures.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using Kind = vision::Refusal::Kind;
+using vips::VImage;
+
+std::string pixels_of(const VImage& picture) {
+  size_t size = 0;
+  const std::unique_ptr<void, decltype(&g_free)> bytes(picture.write_to_memory(&size), &g_free);
+  return {static_cast<const char*>(bytes.get()), size};
+}
+
+std::string big_endian(uint32_t number) { return std::string(bytes_of(__builtin_bswap32(number))); }
+
+// What `write` leaves at the path that it is given.
+std::string written_by(const std::function<void(const char*)>& write) {
+  const std::string path = testing::TempDir() + "mosaic-viewer-test-" + std::to_string(getpid());
+  write(path.c_str());
+  std::ostringstream content;
+  content << std::ifstream(path).rdbuf();
+  std::remove(path.c_str());
+  return content.str();
+}
+
+struct TiffPage {
+  VImage pixels;
+  // Tags that differ from those of plain RGB.
+  std::function<void(TIFF*)> tag = [](TIFF*) {};
+};
+
+std::string tiff_of(const std::vector<TiffPage>& pages) {
+  return written_by([&](const char* path) {
+    TIFF* tiff = TIFFOpen(path, "w");
+    for (const auto& [pixels, tag] : pages) {
+      TIFFSetField(tiff, TIFFTAG_IMAGEWIDTH, pixels.width());
+      TIFFSetField(tiff, TIFFTAG_IMAGELENGTH, pixels.height());
+      TIFFSetField(tiff, TIFFTAG_SAMPLESPERPIXEL, pixels.bands());
+      TIFFSetField(tiff, TIFFTAG_BITSPERSAMPLE, static_cast<int>(8 * vips_format_sizeof(pixels.format())));
+      TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_RGB);
+      TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_CONTIG);
+      tag(tiff);
+      std::string bytes = pixels_of(pixels);
+      TIFFWriteEncodedStrip(tiff, 0, bytes.data(), std::ssize(bytes));
+      TIFFWriteDirectory(tiff);
+    }
+    TIFFClose(tiff);
+  });
+}
+
+auto tagged(uint32_t tag, int value) {
+  return [=](TIFF* tiff) { TIFFSetField(tiff, tag, value); };
+}
+
+auto with_extras(std::vector<uint16_t> kinds) {
+  return [=](TIFF* tiff) { TIFFSetField(tiff, TIFFTAG_EXTRASAMPLES, static_cast<int>(kinds.size()), kinds.data()); };
+}
+
+std::string png_chunk(const std::string& type, const std::string& body) {
+  const std::string checked = type + body;
+  return big_endian(body.size()) + checked +
+         big_endian(crc32_z(0, reinterpret_cast<const Bytef*>(checked.data()), checked.size()));
+}
+
+constexpr size_t kPngHeaderBytes = 33;
+
+std::string png_data(const VImage& picture) {
+  const std::string pixels = pixels_of(picture);
+  const size_t row_bytes = pixels.size() / picture.height();
+  std::string rows;
+  for (size_t start = 0; start < pixels.size(); start += row_bytes) {
+    rows += '\0' + pixels.substr(start, row_bytes);
+  }
+  size_t size = compressBound(rows.size());
+  std::string data(size, '\0');
+  compress(reinterpret_cast<Bytef*>(data.data()), &size, reinterpret_cast<const Bytef*>(rows.data()), rows.size());
+  return data.substr(0, size);
+}
+
+// `still` is only for viewers without animation. Each frame is drawn over the last, at the top left corner.
+std::string apng_of(const VImage& still, const std::vector<VImage>& frames) {
+  std::string file = saved_as(still, ".png").substr(0, kPngHeaderBytes) +
+                     png_chunk("acTL", big_endian(frames.size()) + big_endian(0)) + png_chunk("IDAT", png_data(still));
+  for (uint32_t sequence = 0; const VImage& frame : frames) {
+    file += png_chunk("fcTL", big_endian(sequence) + big_endian(frame.width()) + big_endian(frame.height()) +
+                                  std::string(13, '\0') + '\1');
+    file += png_chunk("fdAT", big_endian(sequence + 1) + png_data(frame));
+    sequence += 2;
+  }
+  return file + png_chunk("IEND", "");
+}
+
+// Each band is a component of that many bits, and the picture lies that far from the grid's origin.
+std::string jpeg_2000_of(const VImage& picture, uint32_t bits, uint32_t offset, bool is_signed = false) {
+  return written_by([&](const char* path) {
+    const auto width = static_cast<uint32_t>(picture.width());
+    const auto height = static_cast<uint32_t>(picture.height());
+    std::vector<opj_image_cmptparm_t> components(
+        picture.bands(),
+        {.dx = 1, .dy = 1, .w = width, .h = height, .x0 = offset, .y0 = offset, .prec = bits, .sgnd = is_signed});
+    opj_image_t* image = opj_image_create(components.size(), components.data(), OPJ_CLRSPC_SRGB);
+    image->x0 = image->y0 = offset;
+    image->x1 = offset + width;
+    image->y1 = offset + height;
+    for (int band = 0; band < picture.bands(); ++band) {
+      const VImage values = (picture[band] * (1 << (bits - 8))) - (is_signed ? 1 << (bits - 1) : 0);
+      const std::string bytes = pixels_of(values.cast(VIPS_FORMAT_INT));
+      std::memcpy(image->comps[band].data, bytes.data(), bytes.size());
+    }
+    opj_cparameters_t parameters{};
+    opj_set_default_encoder_parameters(&parameters);
+    parameters.tcp_numlayers = parameters.cp_disto_alloc = 1;
+    opj_codec_t* codec = opj_create_compress(OPJ_CODEC_JP2);
+    opj_stream_t* stream = opj_stream_create_default_file_stream(path, OPJ_FALSE);
+    EXPECT_TRUE(opj_setup_encoder(codec, &parameters, image) && opj_start_compress(codec, image, stream) &&
+                opj_encode(codec, stream) && opj_end_compress(codec, stream));
+    opj_stream_destroy(stream);
+    opj_destroy_codec(codec);
+    opj_image_destroy(image);
+  });
+}
+
+std::string bmp_of(const VImage& picture) {
+  const std::string pixels = pixels_of(VImage::bandjoin({picture[2], picture[1], picture[0]}).flipver());
+  std::string file = "BM";
+  const int size = static_cast<int>(pixels.size());
+  for (const int field :
+       {54 + size, 0, 54, 40, picture.width(), picture.height(), 1 + (24 << 16), 0, size, 0, 0, 0, 0}) {
+    append(file, field);
+  }
+  return file + pixels;
+}
+
+VImage with_profile(const VImage& picture, const std::string& profile) {
+  VImage marked = picture.copy();
+  vips_image_set_blob_copy(marked.get_image(), VIPS_META_ICC_NAME, profile.data(), profile.size());
+  return marked;
+}
+
+VImage pages_of(const std::vector<VImage>& pages) {
+  VImage strip = VImage::arrayjoin(pages, VImage::option()->set("across", 1)).copy();
+  strip.set(VIPS_META_PAGE_HEIGHT, pages.front().height());
+  return strip;
+}
+
+class Viewer : public testing::Test {
+ protected:
+  vision::Features features(const std::string& file, vision::Reading reading = {}) {
+    return features_in(extractor_.extract(file, reading));
+  }
+
+  // The file has the shape, the colours and the features of `shown`.
+  void expect_shows(const std::string& file, const VImage& shown, vision::Reading reading = {}) {
+    const vision::Features found = features(file, reading);
+    const vision::Features wanted = features(saved_as(shown, ".png"));
+    ASSERT_EQ(found.width, wanted.width);
+    ASSERT_EQ(found.height, wanted.height);
+    const auto colours = [](const vision::Features& of) {
+      return VImage::new_from_buffer(of.thumbnail, "").shrink(4, 4);
+    };
+    EXPECT_LT((colours(found) - colours(wanted)).abs().avg(), 4);
+    EXPECT_GT(compare_features(found, wanted).inliers, 150);
+  }
+
+  VImage raised_to(double exponent, const VImage& picture) const {
+    return ((picture / 255).pow(exponent) * 255).rint().cast(VIPS_FORMAT_UCHAR);
+  }
+
+  app::Extractor extractor_;
+  const VImage painting_ = discs(1);
+  const VImage other_ = discs(2);
+  const VImage grey_ = painting_.colourspace(VIPS_INTERPRETATION_B_W);
+  const VImage left_half_ = VImage::xyz(600, 450)[0] < 300;
+  const VImage white_ = painting_.new_from_image({255, 255, 255});
+};
+
+TEST_F(Viewer, OrdinaryFilesKeepTheIdsOfVersion1) {
+  const VImage photograph = (discs(1, 667, 501) / 3 + 80).cast(VIPS_FORMAT_UCHAR).zoom(3, 3);
+  for (const char* format : {".jpg", ".jpg[interlace]", ".jpg[profile=srgb]", ".jpg[profile=p3]", ".png", ".tif",
+                             ".tif[tile,pyramid]", ".tif[tile,pyramid,subifd]", ".webp[effort=0]", ".jp2"}) {
+    const std::string file = saved_as(photograph, format);
+    EXPECT_TRUE(features(file).descriptors == features(file, {.version = 1}).descriptors) << format;
+  }
+}
+
+TEST_F(Viewer, OnlyATiffsAlphaChannelIsTransparency) {
+  const std::string selection = tiff_of({{painting_.bandjoin(left_half_), with_extras({EXTRASAMPLE_UNSPECIFIED})}});
+  expect_shows(selection, painting_);
+  expect_shows(tiff_of({{painting_.bandjoin(left_half_.invert()).bandjoin(left_half_),
+                         with_extras({EXTRASAMPLE_UNSPECIFIED, EXTRASAMPLE_UNASSALPHA})}}),
+               painting_.bandjoin(left_half_));
+  EXPECT_EQ(features(selection, {.version = 1}).descriptors,
+            features(saved_as(painting_.bandjoin(left_half_), ".png")).descriptors);
+}
+
+TEST_F(Viewer, ATiffsSmallerPageOrPreviewIsNotThePicture) {
+  const VImage large = painting_.zoom(2, 2);
+  const auto preview = tagged(TIFFTAG_SUBFILETYPE, FILETYPE_REDUCEDIMAGE);
+  const std::string two_pages = tiff_of({{large}, {other_}});
+  expect_shows(two_pages, large);
+  expect_shows(two_pages, other_, {.page = 2});
+  for (const std::string& file : {tiff_of({{large}, {other_, preview}}), tiff_of({{other_, preview}, {large}})}) {
+    expect_shows(file, large);
+    EXPECT_EQ(features(file).paging.pages, 1);
+  }
+}
+
+TEST_F(Viewer, ATiffsPixelsNeedNotBeSquare) {
+  expect_shows(tiff_of({{painting_.zoom(2, 1),
+                         [](TIFF* tiff) {
+                           TIFFSetField(tiff, TIFFTAG_XRESOLUTION, 200.0);
+                           TIFFSetField(tiff, TIFFTAG_YRESOLUTION, 100.0);
+                         }}}),
+               painting_.zoom(2, 2));
+}
+
+TEST_F(Viewer, ATiffInYCbCrHasItsColours) {
+  const VImage ycc =
+      painting_.recomb(VImage::new_matrixv(3, 3, 0.299, 0.587, 0.114, -0.1687, -0.3313, 0.5, 0.5, -0.4187, -0.0813));
+  expect_shows(tiff_of({{(ycc + std::vector<double>{0, 128, 128}).cast(VIPS_FORMAT_UCHAR),
+                         [](TIFF* tiff) {
+                           TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_YCBCR);
+                           TIFFSetField(tiff, TIFFTAG_YCBCRSUBSAMPLING, 1, 1);
+                         }}}),
+               painting_);
+}
+
+TEST_F(Viewer, ValuesOfAnyRangeAreSeen) {
+  const VImage full = grey_.scale();
+  expect_shows(saved_as((full * 200 - 20000).cast(VIPS_FORMAT_SHORT), ".tif"), full);
+  expect_shows(saved_as((full * 16e6).cast(VIPS_FORMAT_UINT), ".tif"), full);
+  expect_shows(saved_as(full * 30 + 1000, ".tif"), full);
+  expect_shows(saved_as(full.bandjoin(255) / 255, ".tif"), full);
+  expect_shows(tiff_of({{painting_.cast(VIPS_FORMAT_FLOAT), tagged(TIFFTAG_SAMPLEFORMAT, SAMPLEFORMAT_IEEEFP)}}),
+               painting_);
+}
+
+TEST_F(Viewer, ColourProfilesAreApplied) {
+  const std::string linear = make_profile(1, kSrgbChromaticities);
+  const VImage light = (painting_.sRGB2scRGB() * 255)
+                           .rint()
+                           .cast(VIPS_FORMAT_UCHAR)
+                           .copy(VImage::option()->set("interpretation", VIPS_INTERPRETATION_sRGB));
+  for (const char* format : {".png", ".tif", ".jpg[Q=98]", ".webp[lossless,effort=0]"}) {
+    SCOPED_TRACE(format);
+    const VImage large = light.zoom(4, 4);
+    expect_shows(saved_as(with_profile(large, linear), format), painting_.zoom(4, 4));
+  }
+  const std::string png = saved_as(light.zoom(4, 4), ".png");
+  expect_shows(png.substr(0, kPngHeaderBytes) + png_chunk("gAMA", big_endian(100'000)) + png.substr(kPngHeaderBytes),
+               painting_.zoom(4, 4));
+  expect_shows(saved_as(painting_.icc_transform("p3", VImage::option()->set("input_profile", "srgb")), ".png"),
+               painting_);
+  expect_shows(saved_as(with_profile(painting_, "not a profile"), ".tif"), painting_);
+}
+
+TEST_F(Viewer, AGreyProfileIsApplied) {
+  cmsToneCurve* curve = cmsBuildGamma(nullptr, 1.5);
+  cmsHPROFILE profile = cmsCreateGrayProfile(cmsD50_xyY(), curve);
+  const std::string icc = written_by([&](const char* path) { cmsSaveProfileToFile(profile, path); });
+  cmsCloseProfile(profile);
+  cmsFreeToneCurve(curve);
+  expect_shows(saved_as(with_profile(raised_to(2.2 / 1.5, grey_), icc), ".tif"), grey_);
+}
+
+TEST_F(Viewer, EveryPageAndFrameCanBeRead) {
+  for (const char* format : {".tif", ".heic[Q=90]", ".gif[effort=1]", ".webp[effort=0]"}) {
+    SCOPED_TRACE(format);
+    const std::string file = saved_as(pages_of({white_, painting_, other_}), format);
+    const vision::Paging paging = features(file).paging;
+    EXPECT_GT(paging.page, 1);
+    EXPECT_EQ(paging.pages, 3);
+    EXPECT_EQ(paging.is_animation, format[1] == 'g' || format[1] == 'w');
+    EXPECT_TRUE(compare_features(features(file, {.page = 3}), features(saved_as(other_, ".png"))).is_copy());
+    expect_refusal(extractor_.extract(file, {.page = 1}), Kind::no_features, "blank");
+    expect_refusal(extractor_.extract(file, {.page = 4}), Kind::unreadable, "its last is page 3");
+  }
+}
+
+TEST_F(Viewer, AnAnimationThatFadesInIsReadWhereItIsClear) {
+  const auto faded = [&](double share) { return (painting_ * share).cast(VIPS_FORMAT_UCHAR); };
+  EXPECT_EQ(features(saved_as(pages_of({faded(0.05), faded(0.5), painting_}), ".gif[effort=1]")).paging.page, 3);
+}
+
+TEST_F(Viewer, AnAnimatedPngShowsItsFrames) {
+  const std::string file = apng_of(discs(3).bandjoin(255), {painting_.bandjoin(255), other_.bandjoin(left_half_)});
+  expect_shows(file, painting_);
+  expect_shows(file, left_half_.ifthenelse(other_, painting_), {.page = 2});
+}
+
+TEST_F(Viewer, AJpegWithDamageInsideIsRefused) {
+  for (const char* format : {".jpg", ".jpg[optimize_coding]", ".jpg[interlace]", ".jpg[restart_interval=20]"}) {
+    const std::string whole = saved_as(painting_, format);
+    for (size_t tenths = 2; tenths < 9; ++tenths) {
+      SCOPED_TRACE(testing::Message() << format << " at " << tenths);
+      const size_t start = whole.size() * tenths / 10;
+      expect_refusal(extractor_.extract(std::string(whole).replace(start, 4096, 4096, '\0')), Kind::unreadable,
+                     "damaged");
+      // A download that stopped, in a file of the full length.
+      expect_refusal(extractor_.extract(whole.substr(0, start) + std::string(whole.size() - start, '\0')),
+                     Kind::unreadable, "damaged");
+    }
+  }
+}
+
+TEST_F(Viewer, AJpegsHarmlessFlawsDoNotCount) {
+  for (const char* format : {".jpg", ".jpg[interlace]"}) {
+    const std::string whole = saved_as(painting_, format);
+    const std::string unended = whole.substr(0, whole.size() - 2);
+    for (const std::string& file : {unended, unended + std::string(3000, '\0') + "\xFF\xD9",
+                                    unended + "a camera's junk\xFF\xD9", whole + std::string(3000, 'v')}) {
+      EXPECT_EQ(features(file).descriptors, features(whole).descriptors) << format;
+    }
+  }
+  const std::string progressive = saved_as(painting_, ".jpg[interlace]");
+  expect_refusal(extractor_.extract(progressive.substr(0, progressive.rfind("\xFF\xC4"))), Kind::unreadable,
+                 "ends too early");
+}
+
+TEST_F(Viewer, Jpeg2000OfAnyDepthAndOffsetIsRead) {
+  expect_shows(jpeg_2000_of(painting_, 8, 777), painting_);
+  expect_shows(jpeg_2000_of(painting_, 12, 0), painting_);
+  expect_shows(jpeg_2000_of(painting_, 16, 0, /*is_signed=*/true), painting_);
+  expect_shows(jpeg_2000_of(painting_.bandjoin(left_half_), 8, 0), painting_.bandjoin(left_half_));
+  const VImage odd = painting_.crop(0, 0, 599, 449);
+  expect_shows(saved_as(odd, ".jp2[subsample-mode=on,Q=60]"), odd);
+}
+
+TEST_F(Viewer, Jpeg2000WithAPaletteIsRead) {
+  const auto box = [](const std::string& type, const std::string& body) {
+    return big_endian(body.size() + 8) + type + body;
+  };
+  // Each grey lies far from its neighbours in the table.
+  const VImage large = grey_.zoom(2, 2);
+  std::string table("\1\0\3\7\7\7", 6);
+  for (int value = 0; value < 256; ++value) {
+    table += std::string(3, static_cast<char>(value * 171));
+  }
+  std::string file = jpeg_2000_of((large * 3).cast(VIPS_FORMAT_INT) & 255, 8, 0);
+  const size_t start = file.find("jp2h") - 4;
+  const size_t end = file.find("jp2c") - 4;
+  file.replace(start, end - start,
+               box("jp2h", file.substr(start + 8, end - start - 8) + box("pclr", table) +
+                               box("cmap", big_endian(0x100) + big_endian(0x101) + big_endian(0x102))));
+  expect_shows(file, large);
+}
+
+TEST_F(Viewer, BmpAndJpegXlAreRead) {
+  for (const std::string& file : {bmp_of(painting_), saved_as(painting_, ".jxl[effort=3]")}) {
+    expect_shows(file, painting_);
+    expect_refusal(extractor_.extract(file.substr(0, file.size() / 2)), Kind::unreadable, "ends too early");
+  }
+}
+
+TEST_F(Viewer, ARefusalNamesTheKindOfFile) {
+  expect_refusal(extractor_.extract("%PDF-1.4\n"), Kind::unsupported, "a PDF document");
+  expect_refusal(extractor_.extract("BMW and other makes of car"), Kind::unsupported, "not a JPEG");
+  expect_refusal(extractor_.extract(tiff_of({{other_}, {grey_, tagged(TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_CFA)}})),
+                 Kind::unreadable, "a camera's raw file");
+  expect_refusal(extractor_.extract(tiff_of({{painting_, tagged(TIFFTAG_BITSPERSAMPLE, 12)}})), Kind::unreadable,
+                 "a TIFF with 12 bits");
+}
+
+}  // namespace
+}  // namespace mosaic::extractor
