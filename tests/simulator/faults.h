@@ -30,6 +30,11 @@ enum class Fault : uint8_t {
   full_disk,
   slow_disk,
   failing_syncs,
+  thin_line,
+  lossy_line,
+  narrow_line,
+  stutter,
+  slow_machine,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datagrams",
@@ -53,8 +58,13 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "damaged disks",
                                                                      "full disks",
                                                                      "slow disks",
-                                                                     "failing syncs"});
-static_assert(kFaultNames.size() == static_cast<size_t>(Fault::failing_syncs) + 1);
+                                                                     "failing syncs",
+                                                                     "thin lines",
+                                                                     "lossy lines",
+                                                                     "narrow lines",
+                                                                     "stutters",
+                                                                     "slow machines"});
+static_assert(kFaultNames.size() == static_cast<size_t>(Fault::slow_machine) + 1);
 
 struct FaultCounts {
   void add(Fault fault, uint64_t count = 1) { by_kind.at(static_cast<size_t>(fault)) += count; }

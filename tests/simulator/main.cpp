@@ -134,7 +134,7 @@ int run(int argc, char** argv) {
   app.add_option("--minutes", campaign.minutes, "Start no more seeds after this long")->check(CLI::PositiveNumber);
   app.add_option("--cpu-limit", campaign.cpu_seconds_for_seed, "Seconds after which a seed counts as stuck")
       ->capture_default_str();
-  app.add_option("--peers", campaign.run.peers, "Peers at the start; by default each seed draws 3 to 16")
+  app.add_option("--peers", campaign.run.peers, "Peers at the start; by default 3 to 16, and 100 for every 40th seed")
       ->check(CLI::Range(3, 100'000));
   app.add_option("--storms", campaign.run.storms, "Spells of faults in each run")->capture_default_str();
   app.add_flag("-v,--verbose", campaign.run.verbose, "Print faults, requests and peers' logs with simulated times");

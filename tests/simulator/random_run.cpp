@@ -11,6 +11,9 @@ namespace {
 // Large pictures cost time, but only they make fills and handovers that take several steps.
 constexpr double kShareOfLargeRuns = 0.08;
 constexpr size_t kLargeScale = 12;
+// A network large enough for teams costs as much as twenty others.
+constexpr uint64_t kSeedsForEachWithTeams = 40;
+constexpr size_t kPeersWithTeams = 100;
 
 ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers, size_t scale) {
   const size_t drawn_peers = random.chance(0.8) ? 3 + random.below(6) : 9 + random.below(8);
@@ -97,7 +100,8 @@ void RunTotals::add(const RunTotals& other) {
 RunResult random_run(uint64_t seed, const RunOptions& options) {
   simulated::SeededRandom random(seed);
   const size_t scale = random.chance(kShareOfLargeRuns) ? kLargeScale : 1;
-  ClusterOptions cluster = draw_cluster(random, options.peers, scale);
+  ClusterOptions cluster = draw_cluster(
+      random, options.peers == 0 && seed % kSeedsForEachWithTeams == 0 ? kPeersWithTeams : options.peers, scale);
   if (seed % 3 == 0) {
     // Some are slow enough for a fill or a handover to pass meanwhile.
     cluster.spare_cores = {.share_taken = 0.5, .most_wait = seed % 2 == 0 ? 1ms : 200ms};

@@ -9,7 +9,7 @@
 namespace mosaic::simulator {
 
 struct RunOptions {
-  // Or 0 to draw a size from 3 to 16.
+  // Or 0 to draw a size from 3 to 16, and now and then 100.
   size_t peers = 0;
   size_t storms = 3;
   bool verbose = false;

@@ -33,7 +33,7 @@ Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
       peers_at_start_(cluster_.members().size()) {
   std::vector<Strike> allowed = {&Storm::spoil_links, &Storm::partition, &Storm::cut_off_one, &Storm::pause,
                                  &Storm::skew_clock,  &Storm::slow_disk, &Storm::join,        &Storm::leave,
-                                 &Storm::censor,      &Storm::censor};
+                                 &Storm::censor,      &Storm::censor,    &Storm::slow_down,   &Storm::slow_down};
   if (kind != Kind::deaths) {
     allowed.insert(allowed.end(), {&Storm::restart, &Storm::restart_several, &Storm::cut_power_everywhere,
                                    &Storm::restart_on_old_disk, &Storm::restart_on_empty_disk, &Storm::damage_disk,
@@ -242,6 +242,61 @@ void Storm::slow_disk() {
   peer.host.disk().set_latency(1ms, random_.between(10ms, 2s));
 }
 
+Slowness Storm::draw_slowness(const Peer& peer) {
+  Slowness slowness;
+  switch (random_.below(5)) {
+    case 0:
+      count(Fault::thin_line);
+      slowness.line.bytes_per_second_up = static_cast<double>(1000 << random_.below(7));
+      slowness.line.bytes_per_second_down = random_.chance(0.5) ? slowness.line.bytes_per_second_up : 0;
+      slowness.line.longest_queue = random_.between(50ms, 3s);
+      note(peer, fmt::format("can send {} bytes a second, and receive {}", slowness.line.bytes_per_second_up,
+                             slowness.line.bytes_per_second_down));
+      break;
+    case 1:
+      count(Fault::lossy_line);
+      slowness.line.loss = static_cast<double>(20 + random_.below(31)) / 100;
+      slowness.line.delay = random_.between({}, 150ms);
+      note(peer, fmt::format("loses {} of its datagrams", slowness.line.loss));
+      break;
+    case 2:
+      count(Fault::narrow_line);
+      slowness.line.mtu = 300 + random_.below(1100);
+      note(peer, fmt::format("loses packets of over {} bytes", slowness.line.mtu));
+      break;
+    case 3:
+      count(Fault::stutter);
+      slowness.period = random_.between(200ms, 6s);
+      slowness.stopped = random_.between(slowness.period / 20, slowness.period * 19 / 20);
+      note(peer, fmt::format("stops for {} ms of every {}", slowness.stopped / 1ms, slowness.period / 1ms));
+      break;
+    default:
+      count(Fault::slow_disk);
+      slowness.sync_time = random_.between(200ms, 4s);
+      slowness.syncs_per_second = 1s / std::chrono::duration<double>(slowness.sync_time / 4);
+      note(peer, fmt::format("takes up to {} ms to sync", slowness.sync_time / 1ms));
+  }
+  return slowness;
+}
+
+void Storm::slow_down() {
+  Peer& peer = victim();
+  Slowness slowness = draw_slowness(peer);
+  std::vector<Peer*> victims = {&peer};
+  if (random_.chance(0.3)) {
+    count(Fault::slow_machine);
+    note(peer, "shares that with its machine");
+    slowness.whole_machines = true;
+    victims = cluster_.members();
+    std::erase_if(victims, [&](Peer* other) { return &other->host.machine() != &peer.host.machine(); });
+  }
+  std::optional<SlowSpell>& spell = slow_spells_.emplace_back(std::in_place, simulation_.world, victims, slowness);
+  later(30s, [this, &peer, &spell] {
+    note(peer, "is quick again");
+    spell.reset();
+  });
+}
+
 void Storm::back_up() {
   for (Peer* peer : cluster_.members()) {
     backups_[peer->number].push_back(peer->host.disk().snapshot());
@@ -364,13 +419,14 @@ void Storm::fail_syncs() {
 void Storm::clear() {
   cluster_.note("the storm ends");
   timers_.clear();
+  slow_spells_.clear();
   heal();
   fabric_.set_all_links({});
   for (Peer* peer : cluster_.members()) {
     simulated::MemoryDisk& disk = peer->host.disk();
     disk.set_failing(false);
     disk.set_capacity(simulated::MemoryDisk::kDefaultCapacity);
-    disk.set_latency(200us, 2ms);
+    disk.set_latency(simulated::MemoryDisk::kUsualLeastLatency, simulated::MemoryDisk::kUsualMostLatency);
     peer->host.clock().resume();
     // A store takes no more writes after a failed sync, and finds damage in its log only when it opens.
     if (failed_disks_.contains(peer->number)) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "tests/simulator/simulation.h"
+#include "tests/simulator/slowness.h"
 
 namespace mosaic::simulator {
 
@@ -34,6 +35,7 @@ class Storm {
   Peer& victim();
   std::vector<Peer*> some_members();
   bool may_forget(const Peer& peer);
+  Slowness draw_slowness(const Peer& peer);
   void stop(Peer& peer);
   void start_soon(Peer& peer);
   void later(Duration longest, std::function<void()> action);
@@ -48,6 +50,7 @@ class Storm {
   void pause();
   void skew_clock();
   void slow_disk();
+  void slow_down();
   void back_up();
   void join();
   void leave();
@@ -78,6 +81,7 @@ class Storm {
   std::set<size_t> moved_;
   std::set<size_t> failed_disks_;
   std::set<size_t> departing_;
+  std::deque<std::optional<SlowSpell>> slow_spells_;
   std::deque<Timer> timers_;
 };
 
