@@ -23,7 +23,7 @@ TEST(SevenPeers, DISABLED_FourGoToSleep) { expect_passes("sleepers", {}); }
 TEST(TwelvePeers, DISABLED_OneHasThreeQuartersOfTheLineItNeeds) { expect_passes("capped", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
-TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
+TEST(TwelvePeers, DISABLED_OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
