@@ -2,19 +2,21 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from .listings import Listings
+from .listings import Key, Listings
 from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, Call, Event, Record
 
 SAVED_COPIES = 3
 SMALLEST_BUDGET = 80  # The default `max_words` of docs/searching.md.
 # Pruning may also take repeats and striped words, which in the images of images.py costs under a tenth of the budget.
 LEAST_SHARE_ASKED = 0.7
+SHORTEST_CALM_S = 20  # Between faults from outside. Its first half is for the recovery.
 
 
 @dataclass(frozen=True)
@@ -133,6 +135,65 @@ def listings_are_current(record: Record, listings: Listings) -> Verdicts:
             yield _compare_listings(call, shown["id"], shown["listings"], listings)
         else:
             yield Verdict(call, "shows an image with no listing", shown["id"])
+
+
+def _publishes_by_name(record: Record) -> dict[Key, list[Call]]:
+    publishes = defaultdict(list)
+    for call in sorted(record.calls_of("publish"), key=lambda call: call.start):
+        publishes[call.publisher, call.name].append(call)
+    return publishes
+
+
+def _first_removals(record: Record) -> dict[tuple[str, str], float]:
+    """For a publisher and an image, or a publisher and a name: when the first removal began that covers it."""
+    first: dict[tuple[str, str], float] = defaultdict(lambda: math.inf)
+    for call in record.calls_of("remove"):
+        key = call.publisher, call.name if call.removes_by_name else call.image
+        first[key] = min(first[key], call.start)
+    return first
+
+
+def _listing_in(get: Call, key: Key) -> Any:
+    shown = get.answer["listings"] if get.status == 200 else []
+    return next((listing for listing in shown if (listing["publisher"], listing["name"]) == key), None)
+
+
+def _gets_by_image(record: Record) -> dict[str, list[Call]]:
+    gets = defaultdict(list)
+    for call in record.calls_of("get"):
+        if call.is_complete:
+            gets[call.image].append(call)
+    return gets
+
+
+def one_replacement_remains(record: Record, _: Listings) -> Verdicts:
+    """If all publishes of a name replaced and were acknowledged, one image has it afterwards, however they raced."""
+    removals, gets = _first_removals(record), _gets_by_image(record)
+    for key, publishes in _publishes_by_name(record).items():
+        images = {call.image for call in publishes}
+        if len(images) < 2 or not all(call.replaces and call.status == 200 for call in publishes):
+            continue
+        over = max(call.end for call in publishes)
+        removed = min(removals[key[0], subject] for subject in (*images, key[1]))
+        reads = [[get for get in gets[image] if over < get.start and get.end < removed] for image in images]
+        if all(reads):
+            remaining = sum(_listing_in(of_one[0], key) is not None for of_one in reads)
+            yield _verdict(reads[-1][0], remaining == 1, f"{remaining} images have the name {key[1]}")
+
+
+def omitted_fields_are_kept(record: Record, _: Listings) -> Verdicts:
+    """A listing that was published twice in turn has the rights of the second, or if that gave none, of the first."""
+    removals, gets = _first_removals(record), _gets_by_image(record)
+    for key, publishes in _publishes_by_name(record).items():
+        first, second = publishes[0], publishes[-1]
+        in_turn = len(publishes) == 2 and first.image == second.image and first.end < second.start
+        if not (in_turn and first.status == second.status == 200 and first.parameter("rights")):
+            continue
+        expected = first.parameter("rights") if second.parameter("rights") is None else second.parameter("rights")
+        for get in gets[first.image]:
+            if second.end < get.start and get.end < min(removals[key[0], first.image], removals[key]):
+                rights = (_listing_in(get, key) or {}).get("rights", "")
+                yield _verdict(get, rights == expected, f"the rights of {key[1]} are {rights!r}, not {expected!r}")
 
 
 def catalogue_is_current(record: Record, listings: Listings) -> Verdicts:
@@ -256,6 +317,18 @@ def stores_hold_every_copy(record: Record, listings: Listings) -> Verdicts:
 def expectations_are_met(record: Record, _: Listings) -> Verdicts:
     for event in record.events_of("expectation"):
         yield _verdict(event, event.met, f"not met: {event.what}")
+    yield from _publishes_return_between_faults(record)
+
+
+def _publishes_return_between_faults(record: Record) -> Verdicts:
+    """For faults from outside. After one of its own, the driver waits for the same."""
+    spells = sorted((event for event in record.events if event.what == OUTSIDE_FAULTS), key=lambda event: event.start)
+    publishes = [call for call in record.calls_of("publish") if call.authorized and not call.parameter("deadline_ms")]
+    for before, after in itertools.pairwise(spells):
+        if after.start - before.end >= SHORTEST_CALM_S:
+            late = [call for call in publishes if (before.end + after.start) / 2 < call.start < after.start]
+            saved = sum(call.status == 200 for call in late)
+            yield _verdict(after, saved > len(late) / 2, f"only {saved} of {len(late)} publishes were saved before it")
 
 
 CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
@@ -267,6 +340,8 @@ CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
     copies_are_returned,
     removed_is_gone,
     listings_are_current,
+    one_replacement_remains,
+    omitted_fields_are_kept,
     catalogue_is_current,
     removals_count_right,
     id_depends_on_descriptors,

@@ -7,7 +7,8 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import wait
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 
 from local_network import PROGRAM
 
@@ -16,6 +17,7 @@ from .hosts import Namespaces
 from .observer import Observer
 from .processes import Process, Processes
 from .record import REPAIRED_COPIES, Event
+from .stalls import recurring, stopped
 from .workload import Workload
 
 LEASE_S = 3.0
@@ -53,6 +55,7 @@ class Faults:
             self.kill_gateways,
             self.pause_gateways,
             self.stutter,
+            self.stuttering_machine,
             self.change_addresses,
             self.client_only,
             self.lose_machine_for_good,
@@ -61,8 +64,9 @@ class Faults:
         if isinstance(self._network.hosts, Namespaces):
             menu += [self.partition, self.one_way_partition, self.partition_with_go_between]
             menu += [self.broken_paths, self.packet_loss, self.congestion]
+            menu += [self.lossy_line, self.narrow_line, self.thin_line]
         if self._network.disks:
-            menu += [self.power_cut, self.power_cuts_everywhere, self.full_disk, self.stalled_disks]
+            menu += [self.power_cut, self.power_cuts_everywhere, self.full_disk, self.stalled_disks, self.slow_disk]
         return menu
 
     def note_deaths(self) -> bool:
@@ -336,10 +340,45 @@ class Faults:
     def congestion(self) -> None:
         """Peers may refuse while the lines are full, but every one must accept requests again afterwards."""
         kbit_per_s = self._chance.choice([4000, 12000]) // self._network.machines
-        throttle = self._namespaces().throttled(kbit_per_s)
+        throttle = self._namespaces().throttled(range(self._network.machines), kbit_per_s)
         with self._strike(f"congestion: {kbit_per_s} kbit/s", len(self._network.peers)), throttle:
             time.sleep(BAD_NETWORK_S)
         self._observer.expect_service_at_each()
+
+    def lossy_line(self) -> None:
+        percent = self._chance.choice([20, 35, 50])
+        condition = f"numgen random mod 100 < {percent}"
+        self._endure_slow(f"loses {percent}%", partial(self._namespaces().spoiled_line, condition=condition))
+
+    def narrow_line(self) -> None:
+        mtu = self._chance.choice([600, 1000])
+        spoil = partial(self._namespaces().spoiled_line, condition=f"ip length > {mtu}")
+        self._endure_slow(f"loses packets of over {mtu} bytes", spoil)
+
+    def thin_line(self) -> None:
+        kbit_per_s = self._chance.choice([64, 256])
+        self._endure_slow(f"sends {kbit_per_s} kbit/s", lambda m: self._namespaces().throttled([m], kbit_per_s))
+
+    def stuttering_machine(self) -> None:
+        stopped_s = self._chance.choice([0.5, 1.5, 4.5])
+
+        def stutter(machine: int) -> AbstractContextManager[None]:
+            return recurring(partial(stopped, [peer.pid for peer in self._peers_of([machine])]), stopped_s, 0.5)
+
+        self._endure_slow(f"stops for {stopped_s} s at a time", stutter)
+
+    def slow_disk(self) -> None:
+        self._endure_slow("writes once in 1.5 s", lambda m: recurring(self._network.disks[m].stalled, 1.5, 0.01))
+
+    def _endure_slow(self, what: str, fault: Callable[[int], AbstractContextManager[None]]) -> None:
+        """The other machines must serve while one is slow, if they are enough for three copies."""
+        machine = self._partners(1)[0].machine
+        healthy = self._endpoints([peer for peer in self._network.peers if peer.machine != machine])
+        with self._strike(f"m{machine} {what}", len(self._peers_of([machine]))), fault(machine):
+            time.sleep(BAD_NETWORK_S)
+            self._observer.expect_searches(healthy)
+            if self._network.machines > SMALLEST_NETWORK:
+                self._observer.expect_steady_writes("publishes are saved beside a slow machine", healthy)
 
     def power_cut(self) -> None:
         machine = self._partners(1)[0].machine

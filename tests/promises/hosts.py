@@ -59,7 +59,7 @@ class Namespaces(Loopback):
             _run(f"ip netns add m{machine}")
             _run(f"ip link add v{machine} up master switch type veth peer name eth0 netns m{machine}")
             _run(f"ip -n m{machine} address add {self.host(machine)}/24 dev eth0")
-            _run(f"ip -n m{machine} link set eth0 up")
+            _run(f"ip -n m{machine} link set eth0 up gso_max_segs 1")  # Rules then meet each datagram of a burst.
             _run(f"ip -n m{machine} link set lo up")
 
     def host(self, machine: int) -> str:
@@ -75,13 +75,22 @@ class Namespaces(Loopback):
     def lose_datagrams(self, percent: int) -> None:
         self._drop(range(self._machines), f"meta l4proto udp numgen random mod 100 < {percent}")
 
+    @contextmanager
+    def spoiled_line(self, machine: int, condition: str) -> Iterator[None]:
+        """The datagrams to and from the machine are lost if they meet this condition of nftables."""
+        self._drop([machine], f"iifname eth0 meta l4proto udp {condition}")
+        others = set(range(self._machines)) - {machine}
+        self._drop(others, f"ip saddr {self.host(machine)} meta l4proto udp {condition}")
+        yield
+        self.heal()
+
     def heal(self) -> None:
         for machine in range(self._machines):
             _run(f"ip netns exec m{machine} nft flush ruleset")
 
     @contextmanager
-    def throttled(self, kbit_per_s: int) -> Iterator[None]:
-        """The datagrams that each machine sends queue for up to 400 ms, and are dropped beyond that.
+    def throttled(self, machines: Collection[int], kbit_per_s: int) -> Iterator[None]:
+        """The datagrams that each of these sends queue for up to 400 ms, and are dropped beyond that.
 
         Answers to clients pass by. Linux silently ends a connection that finds its own queue full for some seconds.
         """
@@ -91,10 +100,10 @@ class Namespaces(Loopback):
             qdisc add dev eth0 parent 1:1 tbf rate {kbit_per_s}kbit burst 16k latency 400ms
             filter add dev eth0 parent 1: protocol ip u32 match ip protocol {socket.IPPROTO_UDP} 0xff flowid 1:1
         """
-        for machine in range(self._machines):
+        for machine in machines:
             _run(f"tc -n m{machine} -batch -", commands)
         yield
-        for machine in range(self._machines):
+        for machine in machines:
             _run(f"tc -n m{machine} qdisc delete dev eth0 root")
 
     def _drop(self, machines: Collection[int], packets: str) -> None:

@@ -17,6 +17,8 @@ from .sweep import EVENTUALLY_S, PAUSE_S, UNEXCUSED, Item, Wait, insist, sweep, 
 from .workload import Workload, listing_names
 
 MOST_ITEMS_NAMED = 20
+# A network that saves only half of its publishes does not reach this by luck.
+SAVED_IN_A_ROW = 20
 
 
 def _stores_nothing(status: Any) -> bool:
@@ -55,6 +57,16 @@ class Observer:
         self.expect(
             "publishes are saved meanwhile", lambda: all(self._saves(random.choice(endpoints)) for _ in range(5))
         )
+
+    def expect_steady_writes(self, what: str, endpoints: Sequence[Endpoint] = ()) -> bool:
+        def steady() -> bool:
+            return all(self._saves(random.choice(endpoints or self._workload.endpoints)) for _ in range(SAVED_IN_A_ROW))
+
+        return self.expect(what, steady)
+
+    def expect_publishes_to_return(self) -> bool:
+        """Call it while the load lasts: an idle network may recover where a busy one does not."""
+        return self.expect_steady_writes("publishes have returned")
 
     def expect_searches(self, endpoints: Sequence[Endpoint]) -> None:
         self.expect("searches are complete meanwhile", lambda: all(map(self._searches, endpoints)))

@@ -41,6 +41,11 @@ class Process:
     def address(self) -> str:
         return f"{self._hosts.host(self.machine)}:{self.port}"
 
+    @property
+    def pid(self) -> int:
+        assert self._child
+        return self._child.pid
+
     def take_new_port(self) -> None:
         """For the next start. It is higher than every other peer's."""
         self.port = self._hosts.take_port()

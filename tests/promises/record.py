@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
+from urllib.parse import parse_qs, urlsplit
 
 VERSION = 1
 
@@ -71,6 +72,11 @@ class Call:
     @property
     def replaces(self) -> bool:
         return "replace=true" in self.request
+
+    def parameter(self, name: str) -> str | None:
+        """None if the request left it out."""
+        values = parse_qs(urlsplit(self.request).query, keep_blank_values=True).get(name)
+        return values[0] if values else None
 
 
 @dataclass(frozen=True)

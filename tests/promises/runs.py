@@ -46,7 +46,9 @@ def run_with_faults(network: Processes, peers: int, seed: int, rate: float, roun
                     time.sleep(CALM_S)
                     fault()
                     time.sleep(CALM_S / 2)
-                    if faults.note_deaths() or not observer.expect_recovery():
+                    if faults.note_deaths() or not (
+                        observer.expect_recovery() and observer.expect_publishes_to_return()
+                    ):
                         return
             finally:
                 workload.stop()
@@ -68,6 +70,7 @@ def record_network(path: Path, addresses: Sequence[str], token: str, seed: int, 
         start = recorder.now()
         workload.start()
         time.sleep(seconds)
+        observer.expect_publishes_to_return()
         workload.stop()
         recorder.add(Event("strike", start, recorder.now(), OUTSIDE_FAULTS, len(addresses)))
         observer.finish()

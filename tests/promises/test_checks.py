@@ -40,6 +40,14 @@ def replacing(at, **fields):
     return publish(at, "t2", image="y", request="POST /v1/images?name=a&replace=true", **fields)
 
 
+def with_rights(at, title, parameter):
+    return publish(at, title, request=f"POST /v1/images?name=a{parameter}")
+
+
+def get_other(at, *listings):
+    return replace(get(at, *listings), image="y", answer={"id": "y", "listings": listings} if listings else NOT_FOUND)
+
+
 def listing(title="t1", publisher="ann"):
     return {"name": "a", "title": title, "publisher": publisher}
 
@@ -98,6 +106,9 @@ HALF_SAVED = [publish(0, status=503), REST]
 COPY = hit(match="copy", score=0.9)
 TOP_ONLY = {"request": "POST /v1/search?k=1", "twin": "y"}
 TWIN = hit(image="y", match="copy", score=0.8)
+RACE = [publish(0, request="POST /v1/images?name=a&replace=true"), replacing(0.5)]
+RIGHTS = with_rights(0, "t1", "&rights=mine")
+STILL_MINE = listing("t2") | {"rights": "mine"}
 
 # The check, what happened before, a right last step, and a wrong one.
 CASES = [
@@ -152,6 +163,11 @@ CASES = [
         search(5, hit(listing("t2", "bob"))),
         search(5, hit(listing(), listing("t2", "bob"))),
     ),
+    ("one_replacement_remains", [*RACE, get_other(5)], get(5, listing()), get(5)),
+    ("one_replacement_remains", [*RACE, get_other(5, listing("t2"))], get(5), get(5, listing())),
+    ("one_replacement_remains", [*RACE, get_other(5), get(5)], remove(3, removed=0), remove(7, removed=0)),
+    ("omitted_fields_are_kept", [RIGHTS, with_rights(2, "t2", "")], get(5, STILL_MINE), get(5, listing("t2"))),
+    ("omitted_fields_are_kept", [RIGHTS, with_rights(2, "t2", "&rights=")], get(5, listing("t2")), get(5, STILL_MINE)),
     ("catalogue_is_current", SAVED, catalogue(5, "t1"), catalogue(5)),
     ("catalogue_is_current", REMOVED, catalogue(5), catalogue(5, "t1")),
     ("removed_is_gone", [LOST, publish(2, status=ABANDONED), remove(4)], search(6, hit()), search(0, hit())),
@@ -206,6 +222,8 @@ CASES = [
     ("copies_are_restored", [*SAVED, REST, audit(3, copies=3)], audit(5), audit(5, copies=3)),
     ("copies_are_restored", [*SAVED, REST], audit(5), audit(5, machines=3)),
     ("expectations_are_met", [], Event("expectation", 0, 1), Event("expectation", 0, 1, met=False)),
+    ("expectations_are_met", [LOST, replace(LOST, start=30, end=31)], publish(20), publish(20, status=503)),
+    ("expectations_are_met", [LOST, replace(LOST, start=30, end=31)], publish(20), publish(10)),
 ]
 
 

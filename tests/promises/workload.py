@@ -118,6 +118,8 @@ class Workload:
             self._contest: 14,
             self._overtake_hurried_write: 6,
             self._move_name: 4,
+            self._race_replacements: 2,
+            self._publish_with_less: 2,
             self._revive: 3,
             self._write_without_token: 1,
             self._read_any: 56,
@@ -247,6 +249,23 @@ class Workload:
             send(self.client.publish, old, name)
         self._anywhere(self.client.get, old)
         self._read(new)
+
+    def _race_replacements(self) -> None:
+        numbers = [self.new_number() for _ in range(self._chance.choice([2, 2, 3]))]
+        send = partial(self._anywhere, publisher=self._chance.choice(self.endpoints).publisher, replace="true")
+        with ThreadPoolExecutor(len(numbers)) as racers:
+            list(racers.map(lambda number: send(self.client.publish, number, f"{numbers[0]}r"), numbers))
+        for number in numbers:
+            self._anywhere(self.client.get, number)
+
+    def _publish_with_less(self) -> None:
+        """The second publish leaves the rights out, or now and then clears them."""
+        number = self.new_number()
+        send = partial(self._anywhere, publisher=self._chance.choice(self.endpoints).publisher)
+        again: dict[str, Any] = {"rights": ""} if self._chance.random() < 0.3 else {}
+        send(self.client.publish, number, f"{number}k", rights=f"rights{number}")
+        send(self.client.publish, number, f"{number}k", **again)
+        self._anywhere(self.client.get, number)
 
     def _write_without_token(self) -> None:
         number = self._any_image()
