@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstdio>
 #include <exception>
+#include <ranges>
+#include <span>
 
 #include "app/client/commands.h"
 #include "app/cluster/commands.h"
@@ -14,6 +16,19 @@
 #include "runtime/check.h"
 
 namespace {
+
+// In the reverse order that CLI11 takes. It would give `--title=` the next argument for its value.
+std::vector<std::string> arguments_of(std::span<char*> given) {
+  std::vector<std::string> arguments;
+  for (std::string_view argument : given | std::views::reverse) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      arguments.emplace_back();
+      argument.remove_suffix(1);
+    }
+    arguments.emplace_back(argument);
+  }
+  return arguments;
+}
 
 int run(int argc, char** argv) {
   mosaic::check(sodium_init() >= 0, "libsodium starts");
@@ -28,7 +43,7 @@ int run(int argc, char** argv) {
   mosaic::app::load::add_load_commands(program);
 
   try {
-    program.parse(argc, argv);
+    program.parse(arguments_of({argv + 1, argv + argc}));
   } catch (const CLI::ParseError& error) {
     return program.exit(error);
   }

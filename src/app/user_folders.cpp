@@ -11,13 +11,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An empty variable counts as unset.
 fs::path user_folder(const char* variable, const char* within_home) {
-  if (const char* chosen = std::getenv(variable); chosen != nullptr && *chosen != '\0') {
-    return fs::path(chosen) / "mosaic";
+  if (const auto chosen = environment_value(variable)) {
+    return fs::path(*chosen) / "mosaic";
   }
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') {
-    return fs::path(home) / within_home / "mosaic";
+  if (const auto home = environment_value("HOME")) {
+    return fs::path(*home) / within_home / "mosaic";
   }
   if (const passwd* user = getpwuid(getuid())) {
     return fs::path(user->pw_dir) / within_home / "mosaic";
@@ -26,6 +25,11 @@ fs::path user_folder(const char* variable, const char* within_home) {
 }
 
 }  // namespace
+
+std::optional<std::string> environment_value(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value != nullptr && *value != '\0' ? std::optional<std::string>(value) : std::nullopt;
+}
 
 fs::path user_config_folder() { return user_folder("XDG_CONFIG_HOME", ".config"); }
 

@@ -1,9 +1,14 @@
-// Mosaic's folders in the user's home, by the XDG rules. Both throw std::runtime_error if the user has no home.
+// The user's environment, and Mosaic's folders by the XDG rules. Those throw std::runtime_error if there is no home.
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
 
 namespace mosaic::app {
+
+// An empty variable counts as unset.
+std::optional<std::string> environment_value(const char* variable);
 
 // $XDG_CONFIG_HOME/mosaic or ~/.config/mosaic.
 std::filesystem::path user_config_folder();

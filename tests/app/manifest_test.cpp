@@ -28,20 +28,53 @@ TEST(Manifest, ReadsTablesAsSpreadsheetsSaveThem) {
     const Manifest manifest = parse_manifest(text);
     ASSERT_EQ(manifest.rows.size(), 1U) << text;
     EXPECT_EQ(manifest.rows[0].file, "a.jpg") << text;
-    EXPECT_EQ(manifest.rows[0].label, search::Label{.title = "Oak, \"old\"; 3"}) << text;
+    EXPECT_EQ(manifest.rows[0].label, LabelChange{.title = "Oak, \"old\"; 3"}) << text;
   }
 }
 
 TEST(Manifest, CountsLinesInsideCellsAndNamesUnusedColumns) {
   const Manifest manifest = parse_manifest("file,title,Artist,link\r\na.jpg,\"Two\r\nlines\",X,http://a\r\nb.jpg\r\n");
   ASSERT_EQ(manifest.rows.size(), 2U);
-  EXPECT_EQ(manifest.rows[0].label, (search::Label{.title = "Two\nlines", .url = "http://a"}));
+  EXPECT_EQ(manifest.rows[0].label, (LabelChange{.title = "Two\nlines", .url = "http://a"}));
   EXPECT_EQ(manifest.rows[1].line, 4U);
   EXPECT_EQ(manifest.unused_columns, std::vector<std::string>{"Artist"});
 }
 
+TEST(Manifest, TellsAnEmptyCellFromAColumnThatIsLeftOut) {
+  for (const char* text : {"file,title,url\na.jpg,,\n", "file,title,url\na.jpg\n"}) {
+    EXPECT_EQ(parse_manifest(text).rows.at(0).label, (LabelChange{.title = "", .url = ""})) << text;
+  }
+}
+
+TEST(Manifest, ReadsTheHeadingsOfCatalogues) {
+  for (const char* headings : {"Filename,Object Title,Object URL,Rights Statement,Rights Holder,Exhibition Title",
+                               "Image File,dc:title,Web Link,Copyright Notice,File Size,Artist URL",
+                               "file\u00a0name,Title*,URL,Licence,Object Title,Image URL"}) {
+    const Manifest manifest = parse_manifest(std::string(headings) + "\na.jpg,T,U,R,x,y\n");
+    EXPECT_EQ(manifest.rows.at(0).label, (LabelChange{.title = "T", .url = "U", .rights = "R"})) << headings;
+    EXPECT_EQ(manifest.unused_columns.size(), 2U) << headings;
+  }
+  EXPECT_TRUE(error_of("file,Object URL,Image URL\n").starts_with("line 1: the columns \"Object URL\" and"));
+}
+
+TEST(Manifest, TakesNamesOnlyFromAColumnMeantForThem) {
+  EXPECT_EQ(parse_manifest("Name;Title;File Name\npainting;New;a.jpg\n").rows.at(0).label.name, "");
+  EXPECT_EQ(parse_manifest("file,name\na.jpg,1999.1\n").rows.at(0).label.name, "1999.1");
+  EXPECT_EQ(parse_manifest("file,Listing Name\nrecto.jpg,7\nverso.jpg,7\n").rows.at(1).label.name, "7");
+  EXPECT_TRUE(error_of("file,name\na.jpg,print\nb.jpg,print\n").starts_with("lines 2 and 3 both have the name"));
+}
+
+TEST(Manifest, MatchesFileNamesThatAreNotUtf8) {
+  const std::vector<InputFile> files{{.path = "caf\xe9.jpg", .name = "caf\xe9.jpg"},
+                                     {.path = "caf\xe8.jpg", .name = "caf\xe8.jpg"}};
+  const Manifest manifest = parse_manifest("file,title\ncaf\u00e9.jpg,1\ncaf%E8.jpg,2\n");
+  EXPECT_EQ(match_manifest(manifest, "/absent", files).row_of_file,
+            (std::vector<const ManifestRow*>{&manifest.rows[0], &manifest.rows[1]}));
+}
+
 TEST(Manifest, RefusesWhatItCouldMisread) {
   EXPECT_TRUE(error_of("").starts_with("no row has the heading"));
+  EXPECT_TRUE(error_of("file,title,url,rights\n").starts_with("there is no row below the headings"));
   EXPECT_TRUE(error_of("a.jpg,Oak\n").starts_with("no row has the heading"));
   EXPECT_TRUE(error_of("file,url,link\n").starts_with("line 1: the columns \"url\" and \"link\""));
   EXPECT_TRUE(error_of("file,title\na.jpg,Oak, old\n").starts_with("line 2: \"old\" is under no heading"));
@@ -63,6 +96,12 @@ TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
                                 "line 6: line 3 says something else about \"y/b.jpg\", and was used",
                                 "line 8: the row names no file",
                             }));
+}
+
+TEST(Manifest, MatchesPathsThatBeginWithThePublishedFolder) {
+  const std::vector<InputFile> files{{.path = "/absent/scans/x/a.jpg", .name = "x/a.jpg"}};
+  const Manifest manifest = parse_manifest("file,title\nphotos/x/a.jpg,1\nscans\\x\\a.jpg,2\n");
+  EXPECT_EQ(match_manifest(manifest, "/elsewhere", files).row_of_file.at(0), &manifest.rows[1]);
 }
 
 TEST(Manifest, MatchesAccentsHoweverTheyAreSpelled) {

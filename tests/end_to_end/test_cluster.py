@@ -65,6 +65,19 @@ def test_the_founders_command_rejoins_without_its_data_and_down_finds_it(loaded)
         assert restarted.wait(30) == 0
 
 
+def test_up_leaves_out_a_peer_that_has_left_and_restores_the_key(loaded):
+    publisher = loaded.peers[0].status()["publisher"]
+    loaded.peers[4].run("leave")
+    loaded.cluster("down")
+    (loaded.folder / "publisher.key").unlink()
+    loaded.cluster("up", "--", "--max-disk", "50MB")
+    assert [peer.status()["publisher"] for peer in loaded.peers] == [publisher] * 4
+    assert not any(argument.startswith("mosaic1-") for argument in loaded.peers[0].command)
+    loaded.peers[0].kill()
+    loaded.cluster("up", "--", "--capacity", "1")
+    assert [peer.status()["stored"]["room_bytes"] < 50e6 for peer in loaded.peers] == [False, True, True, True]
+
+
 def test_added_peers_answer_for_earlier_images(loaded):
     loaded.cluster("add", "--peers", 2)
     assert [peer.name for peer in loaded.peers[5:]] == ["peer5", "peer6"]

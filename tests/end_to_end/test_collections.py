@@ -1,6 +1,7 @@
 """The client commands, as a museum would use them."""
 
 import json
+import os
 import shutil
 import socket
 
@@ -38,8 +39,106 @@ def test_publishes_a_folder_under_relative_names_and_skips_unchanged_files(netwo
     assert names(network.peers[3]) == ["a.npy", "prints/b.npy"]
     assert peer.ask("publish", folder)["counts"] == {"unchanged": 2}
     assert peer.ask("publish", folder, "--title", "New")["counts"] == {"published": 2}
-    peer.run("remove", folder / "a.npy")
-    assert peer.ask("publish", folder, "--title", "New")["counts"] == {"published": 1, "unchanged": 1}
+
+
+def texts(peer):
+    return [(listing["title"], listing["url"], listing["rights"]) for listing in peer.ask("list")["listings"]]
+
+
+def test_a_text_that_is_left_out_stays_and_an_empty_one_is_cleared(peer, folder, new_descriptors):
+    manifest = folder / "list.csv"
+    manifest.write_text("file,title,url,rights\na.npy,A,https://a,CC0\nb.npy,B,https://b,CC0\n")
+    peer.run("publish", folder, "--manifest", manifest)
+    assert peer.ask("publish", folder)["counts"] == {"unchanged": 2, "ignored": 1}
+    peer.run("publish", folder, "--force")
+    np.save(folder / "a.npy", new_descriptors())
+    peer.run("publish", folder, "--replace")
+    assert texts(peer) == [("A", "https://a", "CC0"), ("B", "https://b", "CC0")]
+
+    manifest.write_text("file,title\na.npy,\nb.npy,New\n")
+    assert (
+        "a.npy  <https://a>  (CC0)  (clears the title)"
+        in peer.run("publish", folder, "--manifest", manifest, "--dry-run").stdout
+    )
+    peer.run("publish", folder, "--manifest", manifest)
+    assert texts(peer) == [("", "https://a", "CC0"), ("New", "https://b", "CC0")]
+    peer.run("publish", "--url=", folder, "--rights", "")
+    assert texts(peer) == [("", "", ""), ("New", "", "")]
+
+
+def test_a_sync_does_not_bring_back_what_was_removed(network, peer, folder, tmp_path, new_descriptors):
+    removed = peer.ask("publish", folder)["files"][0]["id"]
+    network.peers[1].request("DELETE", f"/v1/images/{removed}")
+    assert peer.ask("publish", folder)["counts"] == {"skipped": 1, "unchanged": 1}
+    shutil.rmtree(tmp_path / "cache")
+    assert "--force publishes it again" in peer.run("publish", folder, "--replace", "--title", "New").stdout
+    assert names(peer) == ["prints/b.npy"]
+
+    for on_purpose in ([folder, "--force"], [folder / "a.npy"]):
+        peer.run("publish", *on_purpose)
+        assert "removed 1 listing" in peer.run("remove", "--name", "a.npy").stdout
+    np.save(folder / "a.npy", new_descriptors())
+    assert peer.ask("publish", folder)["counts"] == {"published": 1, "unchanged": 1}
+
+
+def test_a_manifest_publishes_only_its_rows(peer, folder):
+    manifest = folder / "list.csv"
+    for rows in ("", "gone.npy,G\n"):
+        manifest.write_text("file,title\n" + rows)
+        assert peer.run("publish", folder, "--manifest", manifest, check=False).returncode == 1
+    assert names(peer) == []
+    manifest.write_text("file,title\na.npy,A\n")
+    assert peer.ask("publish", folder, "--manifest", manifest)["counts"] == {"published": 1, "skipped": 1}
+    assert names(peer) == ["a.npy"]
+
+
+def test_a_catalogues_name_column_lets_no_work_replace_another(peer, folder, new_descriptors):
+    manifest = folder / "list.csv"
+    manifest.write_text("Name;Title;File Name\npainting;A;a.npy\npainting;B;prints\\b.npy\n")
+    assert "listing name" in peer.run("publish", folder, "--manifest", manifest).stderr
+    np.save(folder / "c.npy", new_descriptors())
+    manifest.write_text("Name;Title;File Name\npainting;C;c.npy\n")
+    peer.run("publish", folder, "--manifest", manifest, "--replace")
+    assert names(peer) == ["a.npy", "c.npy", "prints/b.npy"]
+
+    for file in ("a.npy", "prints/b.npy"):
+        peer.run("publish", folder / file, "--name", "painting")
+    manifest.write_text("name;file\npainting;c.npy\n")
+    assert "unrelated works" in peer.run("publish", folder, "--manifest", manifest, "--replace", check=False).stderr
+    assert names(peer).count("painting") == 2
+
+
+def test_a_dry_run_shows_what_would_be_removed_and_changes_nothing(peer, folder, new_descriptors):
+    old = peer.ask("publish", folder, "--title", "Old")["files"][0]["id"]
+    np.save(folder / "a.npy", new_descriptors())
+    before = peer.ask("list")
+    assert f'would remove {old}  a.npy  "Old"' in peer.run("publish", folder, "--replace", "--dry-run").stdout
+    assert peer.ask("list") == before
+
+
+def test_a_file_name_that_is_not_utf8_is_published_and_removed(peer, folder):
+    (folder / "a.npy").rename(folder / os.fsdecode(b"caf\xe9.npy"))
+    peer.run("publish", folder)
+    assert names(peer) == ["caf%E9.npy", "prints/b.npy"]
+    assert "removed 1 listing" in peer.run("remove", "--name", os.fsdecode(b"caf\xe9.npy")).stdout
+
+
+def test_the_flag_beats_the_environment_in_every_command(network, peer, folder, monkeypatch):
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        nowhere = f"http://127.0.0.1:{deaf.getsockname()[1]}"
+        monkeypatch.setenv("MOSAIC_PEER", peer.url)
+        for command in (
+            *(["publish", folder], ["search", folder], ["remove", folder], ["get", "0" * 32], ["audit", "0" * 32]),
+            *(["list"], ["status"], ["words"], ["invite"], ["leave"], ["recover", "--accept-data-loss"]),
+        ):
+            assert (
+                f"no answer from {nowhere}" in mosaic(*command, "--peer", nowhere, token=peer.token, check=False).stderr
+            )
+        assert peer.address in mosaic("status").stdout
+        monkeypatch.setenv("MOSAIC_PEER", nowhere)
+        assert peer.address in peer.run("status").stdout
+    monkeypatch.delenv("MOSAIC_PEER")
 
 
 def test_goes_past_bad_files_and_names_each(peer, folder):
@@ -81,9 +180,8 @@ def test_manifest_and_odd_names_survive(peer, folder, new_descriptors):
         '"l\'été ""北斎"" & 100%+.npy";\x1b[2JÉté;;\r\n'
     )
     done = peer.run("publish", folder, "--manifest", folder / "list.csv", "--rights", "Ask us")
-    assert "no row for a.npy" in done.stderr
+    assert "a.npy: the manifest has no row for it" in done.stdout
     assert [list(listing.values())[1:] for listing in peer.ask("list")["listings"]] == [
-        ["a.npy", "", "", "Ask us"],
         [odd, "\x1b[2JÉté", "", "Ask us"],
         ["prints/b.npy", "Wave; great", "https://example.org/?a=1&b=2", "CC0"],
     ]

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -9,7 +10,12 @@ from pathlib import Path
 
 import pytest
 
+from demo import wallpapers
 from local_network import PROGRAM, Peer, first_port, mosaic, wait_for
+
+needs_mounts = pytest.mark.skipif(
+    os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"]).returncode != 0, reason="needs to mount"
+)
 
 
 def free_port_pairs():
@@ -78,6 +84,7 @@ def refusal(*arguments):
 def operator(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
     started = Operator(tmp_path)
+    monkeypatch.setenv("MOSAIC_PEER", f"http://127.0.0.1:{next(started.free_ports) + 1}")
     yield started
     for process in started.processes.values():
         process.kill()
@@ -183,6 +190,137 @@ def test_a_peer_exits_after_leaving_but_three_must_stay(operator):
     wait_for(lambda: peers[0].status()["peers"] == 4, "the fourth peer to be known")
     assert peers[0].request("POST", "/v1/leave").json() == {"left": True}
     assert operator.processes["a"].wait(60) == 0
+
+
+def test_a_peer_that_has_left_stays_out_until_it_is_told_to_rejoin(operator):
+    invite, peers = operator.found()
+    leaver = operator.start("d", "--join", invite)
+    wait_until_ready(leaver)
+    wait_for(lambda: leaver.status()["peers"] == 4, "the fourth peer to be known")
+    leaver.run("leave")
+    assert operator.processes["d"].wait(60) == 0
+    for options in ([], ["--join", invite]):
+        again = mosaic("peer", *operator.place("d"), *options, check=False)
+        assert again.returncode == 3 and "--rejoin" in again.stderr
+    wait_until_ready(operator.start("d", "--rejoin"))
+    operator.stop("d")
+    operator.start("d")
+
+
+def test_a_restart_keeps_the_options_and_the_latest_word_wins(operator, tmp_path, monkeypatch):
+    invite, peers = operator.found()
+    config = tmp_path / "peer.conf"
+
+    def restart(*options):
+        operator.stop("a")
+        status = operator.start("a", *options).status()
+        return status["machine"], status["region"], status["stored"]["room_bytes"] < 50e6
+
+    default = peers[0].status()["machine"]
+    assert restart("--machine", "attic", "--max-disk", "50MB", "--no-thumbnails") == ("attic", "", True)
+    assert restart() == ("attic", "", True)
+    wait_until_ready(*peers)
+    picture = peers[0].request("POST", "/v1/images", wallpapers()[0].read_bytes(), "image/jpeg").json()["id"]
+    assert peers[0].request("GET", f"/v1/images/{picture}/thumbnail").status == 404
+
+    config.write_text("machine = cellar\nregion = north\njoin = mistyped\n")
+    monkeypatch.setenv("MOSAIC_INVITE", invite)
+    assert restart("--config", config) == ("cellar", "north", True)
+    monkeypatch.setenv("MOSAIC_INVITE", "mistyped")
+    assert restart("--config", config, "--machine", "shed", "--join", invite) == ("shed", "north", True)
+    monkeypatch.delenv("MOSAIC_INVITE")
+    assert restart() == ("shed", "north", True)
+    config.write_text("max-disk = 1GB\n")
+    assert restart("--config", config) == ("shed", "", False)
+    assert restart("--reset-options") == restart() == (default, "", False)
+
+
+def test_a_lost_or_swapped_publisher_key_stops_the_start(operator, tmp_path):
+    operator.init("a")
+    key = tmp_path / "mosaic/publisher.key"
+
+    def publisher(*options):
+        peer = operator.start("a", *options)
+        found = peer.status()["publisher"]
+        operator.stop("a")
+        return found
+
+    first = publisher()
+    mosaic("key", "export", tmp_path / "first.key")
+    key.unlink()
+    assert "is missing" in refusal("peer", *operator.place("a"))
+    assert "is missing" in refusal("peer", *operator.place("a"), "--publisher-key", tmp_path / "typo.key")
+    assert not key.exists() and not (tmp_path / "typo.key").exists()
+    key.write_text("ab" * 32)
+    assert "holds another key" in refusal("peer", *operator.place("a"))
+    key.unlink()
+    mosaic("key", "import", tmp_path / "first.key")
+    assert publisher() == first
+
+    key.unlink()
+    second = publisher("--new-publisher")
+    assert second != first and publisher() == second
+    mosaic("key", "import", tmp_path / "first.key", "--force")
+    assert publisher() == first
+    assert mosaic("key", "show", "--publisher-key", f"{key}.{second[:16]}").stdout.strip() == second
+
+
+def test_the_key_commands_take_the_peers_key_or_refuse(operator, tmp_path):
+    operator.init("a")
+    peer = operator.start("a", "--publisher-key", tmp_path / "own.key")
+    (tmp_path / "mosaic/publisher.key").write_text("ab" * 32)
+    (tmp_path / "other.key").write_text("cd" * 32)
+    for command in (["show"], ["export", tmp_path / "copy.key"], ["import", tmp_path / "other.key", "--force"]):
+        assert "--data DIR" in refusal("key", *command, "--peer", peer.url)
+    mosaic("key", "export", tmp_path / "copy.key", "--data", peer.data)
+    assert (tmp_path / "copy.key").read_text() == (tmp_path / "own.key").read_text()
+
+
+@needs_mounts
+def test_the_key_commands_find_the_services_key(operator, tmp_path):
+    (tmp_path / "other.key").write_text("cd" * 32)
+    script = f"""
+        mount -t tmpfs none /etc; mount -t tmpfs none /var/lib; mkdir /etc/mosaic /var/lib/mosaic
+        touch /etc/mosaic/peer.conf; echo {"ab" * 32} > /var/lib/mosaic/publisher.key; chown -R 61234 /var/lib/mosaic
+        {PROGRAM} key export copy.key >&2; {PROGRAM} key import other.key --force >&2
+        cat copy.key /var/lib/mosaic/publisher.key; stat -c %u /var/lib/mosaic/publisher.key"""
+    printed = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script], cwd=tmp_path, text=True)
+    assert printed.split() == ["ab" * 32, "cd" * 32, "61234"]
+
+
+@needs_mounts
+def test_a_peer_restarts_and_leaves_on_a_full_disk(operator, descriptors, tmp_path):
+    invite, peers = operator.found()
+    (tmp_path / "d").mkdir()
+    mounting = ["unshare", "--mount", "sh", "-c", "mount -t tmpfs -o size=600m none d && echo && exec cat"]
+    with subprocess.Popen(mounting, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mount:
+        mount.stdout.readline()
+        within = ["nsenter", "--mount", "--target", str(mount.pid)]
+        disk = Path(f"/proc/{mount.pid}/root{tmp_path}/d")
+
+        def resize(size):
+            subprocess.run([*within, "mount", "-o", f"remount,size={size}", tmp_path / "d"], check=True)
+
+        wait_until_ready(operator.start("d", "--join", invite, launcher=within))
+        image = peers[0].request("POST", "/v1/images", descriptors.tobytes(), "application/x-descriptors").json()["id"]
+        operator.stop("d")
+        resize(shutil.disk_usage(disk).used)
+        assert shutil.disk_usage(disk).free == 0
+
+        for options in ([], ["--region", "new"]):
+            peer = operator.start("d", *options, launcher=within)
+            wait_for(lambda: peer.request("GET", f"/v1/images/{image}").status == 200, "an answer")  # noqa: B023
+            if not options:
+                assert operator.stop("d") == 0
+        resize("600m")
+        wait_for(lambda: '"new"' in (disk / "membership.json").read_text(), "the option to be saved")
+        with contextlib.suppress(OSError), (disk / "ballast").open("wb", buffering=0) as ballast:
+            resize(shutil.disk_usage(disk).used + (4 << 20))
+            while True:
+                ballast.write(bytes(4096))
+        peer.run("leave")
+        assert operator.processes["d"].wait(60) == 0
+        assert (disk / "left").exists()
 
 
 def test_connections_leave_the_store_some_files_under_a_low_limit(operator):

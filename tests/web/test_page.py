@@ -184,10 +184,21 @@ def test_publishing_listing_and_removing_by_keyboard(page, network, tmp_path):
     [result] = network.peers[2].request("POST", "/v1/search?k=1", mine.read_bytes(), "image/jpeg").json()["results"]
     assert [(listing["name"], listing["title"]) for listing in result["listings"]] == [(mine.name, "Summer")]
 
+    for clear, title in ((False, "Summer"), (True, "")):
+        page.one("#publish-title").clear()
+        page.one("#publish-files").clear()
+        page.one("#publish-files").send_keys(str(mine))
+        page.one("#publish-rights").send_keys(f"Rights {clear}")
+        if clear:
+            page.one("#publish-clear").click()
+        page.one("#publish").click()
+        page.until_it_says(f"Rights {clear}")
+        assert network.peers[2].request("GET", f"/v1/images/{result['id']}").json()["listings"][0]["title"] == title
+
     page.one(f'button[aria-label="Remove {mine.name}"]').send_keys(Keys.ENTER)
     page.browser.switch_to.alert.accept()
     page.until_it_says(f"Removed {mine.name}.")
-    assert "Summer" not in page.one("#listings").text
+    assert mine.name not in page.one("#listings").text
     assert network.peers[2].request("GET", f"/v1/images/{result['id']}").status == 404
 
 

@@ -17,7 +17,7 @@ namespace {
 constexpr unsigned kMostExtractors = 16;
 
 Json rejection(const InputFile& file, const Rejected& rejected) {
-  return {{"file", file.path.string()},
+  return {{"file", as_utf8(file.path.string())},
           {"status", file.optional && rejected.code == "unsupported_type" ? "ignored" : "failed"},
           {"error", rejected.code},
           {"message", rejected.what()}};
@@ -25,7 +25,7 @@ Json rejection(const InputFile& file, const Rejected& rejected) {
 
 Json result_of(const Batch::Work& work, BatchWorker& worker, const InputFile& file, size_t position) {
   try {
-    Json result{{"file", file.path.string()}};
+    Json result{{"file", as_utf8(file.path.string())}};
     result.update(work(worker, position));
     return result;
   } catch (const Rejected& rejected) {

@@ -42,18 +42,23 @@ class Commands {
         ->required();
     command.add_option("--name", options.label.name, "For one file (default: its name, or its path below the folder)");
     command.add_option("--name-prefix", options.name_prefix, "Put before every name, as in prints/");
-    command.add_option("--title", options.label.title, "For every file without one in the manifest");
-    command.add_option("--url", options.label.url, "Likewise: where the picture can be seen");
-    command.add_option("--rights", options.label.rights, "Likewise: its licence");
+    // CLI11 would take an empty text for none.
+    const auto add_text = [&](const char* name, std::optional<std::string>& text, const char* help) {
+      command.add_option_function<std::string>(name, [&text](const std::string& given) { text = given; }, help);
+    };
+    add_text("--title", options.label.title, "For every file without one in the manifest; \"\" clears it");
+    add_text("--url", options.label.url, "Likewise: where the picture can be seen");
+    add_text("--rights", options.label.rights, "Likewise: its licence");
     auto* manifest =
-        command.add_option("--manifest", options.manifest, "CSV with the columns file, title, url, rights, name")
+        command
+            .add_option("--manifest", options.manifest, "CSV of the files to publish, with their title, url and rights")
             ->check(CLI::ExistingFile);
     command.add_option("--encoding", options.manifest_encoding, "Of the manifest")
         ->capture_default_str()
         ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
-    command.add_flag("--force", options.force, "Publish unchanged files too");
-    command.add_flag("--dry-run", options.dry_run, "Only show what each file would be listed as");
+    command.add_flag("--force", options.force, "Publish unchanged files too, and those that you removed");
+    command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");
     command.add_flag("--no-thumbnails", options.no_thumbnails, "Send no small copy of the picture");
     add_jobs(command, options.jobs);
   }
@@ -125,7 +130,9 @@ class Commands {
  private:
   CLI::App& add(const char* name, const char* description, void (*run)(const Arguments&)) {
     CLI::App& command = *program_.add_subcommand(name, description);
-    PeerOptions& peer = arguments_->peer;
+    // Each command has its own, since CLI11 also reads the environment into the commands that were not given.
+    const auto options = std::make_shared<PeerOptions>();
+    PeerOptions& peer = *options;
     command.add_option("--peer", peer.url, "The peer to ask")
         ->type_name("URL")
         ->envname("MOSAIC_PEER")
@@ -134,7 +141,8 @@ class Commands {
     command.add_option("--patience", peer.patience_s, "Seconds for which to try again while the network is busy")
         ->check(CLI::Range(0.0, 1e6).description(""))
         ->capture_default_str();
-    command.callback([arguments = arguments_, run] {
+    command.callback([arguments = arguments_, options, run] {
+      arguments->peer = *options;
       try {
         run(*arguments);
       } catch (const Rejected& rejected) {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "app/client/batch.h"
+#include "app/client/label_change.h"
 #include "app/client/peer_client.h"
-#include "search/records/record.h"
 
 namespace mosaic::app::client {
 
@@ -18,7 +18,7 @@ inline constexpr unsigned kSearchesAtATime = 20;
 struct PublishOptions {
   std::vector<std::filesystem::path> paths;
   // For every file, where the manifest says nothing.
-  search::Label label;
+  LabelChange label;
   std::string name_prefix;
   std::filesystem::path manifest;
   std::string manifest_encoding = "UTF-8";

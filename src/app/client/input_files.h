@@ -16,6 +16,7 @@ namespace mosaic::app::client {
 struct InputFile {
   std::filesystem::path path;
   // Its path below the folder that was given, or its own name if it was given itself. Never a full local path.
+  // It need not be UTF-8.
   std::string name;
   // Found in a folder, and its ending promises no image: if it holds none, that is no failure.
   bool optional = false;

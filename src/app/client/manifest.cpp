@@ -10,10 +10,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
+#include <set>
 #include <sstream>
 #include <stdexcept>
 
 #include "app/client/csv.h"
+#include "app/client/output.h"
 #include "app/http/text.h"
 
 namespace mosaic::app::client {
@@ -22,25 +25,89 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxManifestBytes = size_t{512} << 20;
+constexpr std::string_view kShortNameHeading = "name";
 constexpr std::string_view kByteOrderMark = "\ufeff";
 
 enum class Column : uint8_t { file, name, title, url, rights };
 
-std::optional<Column> column_called(const std::string& heading) {
-  static const std::map<std::string, Column> kHeadings{
-      {"file", Column::file},      {"filename", Column::file},  {"filepath", Column::file},
-      {"path", Column::file},      {"name", Column::name},      {"title", Column::title},
-      {"url", Column::url},        {"link", Column::url},       {"rights", Column::rights},
-      {"licence", Column::rights}, {"license", Column::rights}, {"copyright", Column::rights}};
-  std::string letters = lower_case(heading);
-  std::erase_if(letters, [](char c) { return c == ' ' || c == '_' || c == '-' || c == '\n'; });
-  const auto found = kHeadings.find(letters);
-  return found == kHeadings.end() ? std::nullopt : std::optional(found->second);
+struct Heading {
+  Column column;
+  // "Object Title" gives way to a plain "Title".
+  bool qualified = false;
+};
+
+std::optional<Heading> read_heading(const std::string& text) {
+  static const std::map<std::string, Column, std::less<>> kHeadings{
+      {"file", Column::file},      {"filename", Column::file},    {"filepath", Column::file},
+      {"path", Column::file},      {"listingname", Column::name}, {"title", Column::title},
+      {"url", Column::url},        {"link", Column::url},         {"rights", Column::rights},
+      {"licence", Column::rights}, {"license", Column::rights},   {"copyright", Column::rights}};
+  // Only words that leave the meaning alone: an "Exhibition Title" or a "Rights Holder" is something else.
+  static constexpr std::array kFirstWords{"",      "object",  "item",  "work",  "artwork", "record",  "resource",
+                                          "image", "picture", "photo", "media", "dc",      "dcterms", "web"};
+  static constexpr std::array kLastWords{"", "statement", "notice", "line"};
+  // A catalogue's own "Name" is a kind of object or its maker, and would put unrelated works under one name.
+  if (text == kShortNameHeading) {
+    return Heading{Column::name};
+  }
+  std::string letters = lower_case(text);
+  for (size_t at = 0; (at = letters.find("\u00a0")) != std::string::npos;) {
+    letters.erase(at, 2);
+  }
+  std::erase_if(letters, [](char c) { return std::string_view(" _-.:*\n").find(c) != std::string_view::npos; });
+  for (const std::string_view first : kFirstWords) {
+    for (const std::string_view last : kLastWords) {
+      std::string_view core = letters;
+      core.remove_prefix(core.starts_with(first) ? first.size() : 0);
+      core.remove_suffix(core.ends_with(last) ? last.size() : 0);
+      if (const auto found = kHeadings.find(core); found != kHeadings.end()) {
+        return Heading{found->second, core != letters};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_header(const CsvRow& row) {
-  return std::ranges::count(row.cells, std::optional(Column::file), column_called) > 0 &&
-         std::ranges::count_if(row.cells, [](const std::string& cell) { return column_called(cell).has_value(); }) > 1;
+  std::set<Column> columns;
+  for (const std::string& cell : row.cells) {
+    if (const std::optional<Heading> heading = read_heading(cell)) {
+      columns.insert(heading->column);
+    }
+  }
+  return columns.contains(Column::file) && columns.size() > 1;
+}
+
+std::map<Column, size_t> find_columns(const CsvRow& header) {
+  std::map<Column, size_t> positions;
+  for (const bool qualified : {false, true}) {
+    std::map<Column, size_t> found;
+    for (size_t position = 0; position < header.cells.size(); ++position) {
+      const std::optional<Heading> heading = read_heading(header.cells[position]);
+      if (heading && heading->qualified == qualified && !positions.contains(heading->column) &&
+          !found.emplace(heading->column, position).second) {
+        throw std::runtime_error(fmt::format("line {}: the columns \"{}\" and \"{}\" mean the same; rename one",
+                                             header.line, header.cells[found[heading->column]],
+                                             header.cells[position]));
+      }
+    }
+    positions.merge(found);
+  }
+  return positions;
+}
+
+// Names that repeat show that the column was not meant for listings.
+void require_distinct_names(std::span<const ManifestRow> rows) {
+  std::map<std::string_view, const ManifestRow*> seen;
+  for (const ManifestRow& row : rows) {
+    if (const ManifestRow* first = seen.emplace(row.label.name, &row).first->second;
+        !row.label.name.empty() && first->file != row.file) {
+      throw std::runtime_error(fmt::format(
+          "lines {} and {} both have the name \"{}\". Call the column \"listing name\" if these files are to share a "
+          "name, or anything else to leave it out",
+          first->line, row.line, row.label.name));
+    }
+  }
 }
 
 // The header and the rows below it. Only the right separator yields a header, so nothing is guessed.
@@ -52,7 +119,7 @@ std::vector<CsvRow> find_table(std::string_view text) {
       return rows;
     }
   }
-  throw std::runtime_error("no row has the heading \"file\" beside \"title\", \"url\", \"rights\" or \"name\"");
+  throw std::runtime_error("no row has the heading \"file\" beside \"title\", \"url\", \"rights\" or \"listing name\"");
 }
 
 std::string to_utf8(std::string bytes, const std::string& encoding) {
@@ -70,9 +137,10 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
   text.resize(text.size() - room);
   if (const size_t bad = std::min(text.find('\0'), text.size()); unread > 0 || bad < text.size()) {
     throw std::runtime_error(
-        fmt::format("line {} is not {} text. Save the sheet as \"CSV UTF-8\", or give its --encoding, such as "
+        fmt::format("line {} {} {} text. Save the sheet as \"CSV UTF-8\", or give its --encoding, such as "
                     "windows-1252 or utf-16",
-                    1 + std::count(text.begin(), text.begin() + bad, '\n'), encoding));
+                    1 + std::count(text.begin(), text.begin() + bad, '\n'),
+                    bad < text.size() ? "has a NUL character, which is not" : "is not", encoding));
   }
   return text;
 }
@@ -84,7 +152,37 @@ std::string composed(const std::string& name) {
   return result ? reinterpret_cast<const char*>(result.get()) : name;
 }
 
-std::string plain_path(const fs::path& path) { return composed(fs::absolute(path).lexically_normal()); }
+// How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
+// from an older system, which wrote them in the manifest's own encoding or in Windows' western one.
+std::set<std::string> spellings_of(const fs::path& path, const std::string& encoding) {
+  std::set<std::string> spellings{composed(as_utf8(path.string()))};
+  if (as_utf8(path.string()) == path.string()) {
+    return spellings;
+  }
+  for (const std::string& older : {encoding, std::string("windows-1252")}) {
+    try {
+      fs::path decoded;
+      for (const std::string part : path) {
+        decoded /= as_utf8(part) == part ? part : to_utf8(part, older);
+      }
+      spellings.insert(composed(decoded));
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return spellings;
+}
+
+fs::path plain_path(const fs::path& path) { return fs::absolute(path).lexically_normal(); }
+
+// Its name after that of the folder being published, which is how a manifest beside that folder has it.
+fs::path with_its_folder(const InputFile& file) {
+  fs::path folder = plain_path(file.path);
+  for (const fs::path name = file.name; [[maybe_unused]] const fs::path& part : name) {
+    folder = folder.parent_path();
+  }
+  return folder.filename() / file.name;
+}
 
 }  // namespace
 
@@ -94,18 +192,14 @@ Manifest parse_manifest(std::string_view utf8) {
   const CsvRow& header = table.front();
 
   Manifest manifest;
-  std::map<Column, size_t> positions;
+  const std::map<Column, size_t> positions = find_columns(header);
   size_t width = 0;
   for (size_t position = 0; position < header.cells.size(); ++position) {
-    const std::string& heading = header.cells[position];
-    width = heading.empty() ? width : position + 1;
-    const std::optional<Column> column = column_called(heading);
-    if (column && !positions.emplace(*column, position).second) {
-      throw std::runtime_error(fmt::format("line {}: the columns \"{}\" and \"{}\" mean the same; rename one",
-                                           header.line, header.cells[positions[*column]], heading));
-    }
-    if (!column && !heading.empty()) {
-      manifest.unused_columns.push_back(heading);
+    if (!header.cells[position].empty()) {
+      width = position + 1;
+      if (std::ranges::count(positions | std::views::values, position) == 0) {
+        manifest.unused_columns.push_back(header.cells[position]);
+      }
     }
   }
 
@@ -121,15 +215,26 @@ Manifest parse_manifest(std::string_view utf8) {
                         row.cells[position]));
       }
     }
-    const auto cell = [&](Column column) {
+    // Spreadsheets may leave out the empty cells at a row's end.
+    const auto cell = [&](Column column) -> std::optional<std::string> {
       const auto found = positions.find(column);
-      return found != positions.end() && found->second < row.cells.size() ? row.cells[found->second] : "";
+      if (found == positions.end()) {
+        return std::nullopt;
+      }
+      return found->second < row.cells.size() ? row.cells[found->second] : "";
     };
     if (row.cells != header.cells) {
-      manifest.rows.push_back({row.line,
-                               cell(Column::file),
-                               {cell(Column::name), cell(Column::title), cell(Column::url), cell(Column::rights)}});
+      manifest.rows.push_back(
+          {row.line,
+           cell(Column::file).value_or(""),
+           {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)}});
     }
+  }
+  if (manifest.rows.empty()) {
+    throw std::runtime_error("there is no row below the headings, and only files with a row are published");
+  }
+  if (std::ranges::count(header.cells, kShortNameHeading) > 0) {
+    require_distinct_names(manifest.rows);
   }
   return manifest;
 }
@@ -142,9 +247,11 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
     }
     std::ostringstream bytes;
     bytes << input.rdbuf();
-    return parse_manifest(to_utf8(std::move(bytes).str(), encoding));
+    Manifest manifest = parse_manifest(to_utf8(std::move(bytes).str(), encoding));
+    manifest.encoding = encoding;
+    return manifest;
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
+    throw std::runtime_error(printable(fmt::format("{}: {}", path.string(), error.what())));
   }
 }
 
@@ -153,11 +260,19 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   using Index = std::map<std::string, std::vector<size_t>>;
   Index by_name;
   Index by_path;
-  Index by_last_part;
+  Index by_ending;
   for (size_t position = 0; position < files.size(); ++position) {
-    by_name[composed(files[position].name)].push_back(position);
-    by_path[plain_path(files[position].path)].push_back(position);
-    by_last_part[composed(files[position].path.filename())].push_back(position);
+    const auto add = [&](Index& index, const fs::path& path) {
+      for (const std::string& spelling : spellings_of(path, manifest.encoding)) {
+        if (std::vector<size_t>& known = index[spelling]; known.empty() || known.back() != position) {
+          known.push_back(position);
+        }
+      }
+    };
+    add(by_name, files[position].name);
+    add(by_path, plain_path(files[position].path));
+    add(by_ending, files[position].path.filename());
+    add(by_ending, with_its_folder(files[position]));
   }
 
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
@@ -175,9 +290,10 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     const fs::path path = manifest_folder / name;
     std::error_code ignored;
     const bool exists = fs::is_regular_file(path, ignored);
-    const std::vector<size_t>& fitting = exists && by_path.contains(plain_path(path)) ? by_path[plain_path(path)]
-                                         : !by_name[name].empty()                     ? by_name[name]
-                                                                                      : by_last_part[name];
+    const std::vector<size_t>& at_path = by_path[composed(as_utf8(plain_path(path).string()))];
+    const std::vector<size_t>& fitting = !at_path.empty()         ? at_path
+                                         : !by_name[name].empty() ? by_name[name]
+                                                                  : by_ending[name];
     if (fitting.size() > 1) {
       problem(fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
                           files[fitting[1]].path.string()));

@@ -8,20 +8,22 @@
 #include <vector>
 
 #include "app/client/input_files.h"
-#include "search/records/record.h"
+#include "app/client/label_change.h"
 
 namespace mosaic::app::client {
 
 struct ManifestRow {
   size_t line = 0;
   std::string file;
-  search::Label label;
+  LabelChange label;
 };
 
 struct Manifest {
   std::vector<ManifestRow> rows;
   // Headings that mean nothing to us.
   std::vector<std::string> unused_columns;
+  // Of the file that it was read from.
+  std::string encoding = "UTF-8";
 };
 
 // Both throw std::runtime_error, with the line and what to do. `encoding` is a name that iconv knows.
@@ -35,8 +37,9 @@ struct ManifestMatch {
   std::vector<std::string> problems;
 };
 
-// A row names a file by its name in the folder being published, by its path from `manifest_folder`, or by the last part
-// of its path alone. A row for a file that exists but is not among `files` is no problem.
+// A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after
+// the folder's own, or by the last part of its path alone. A row for a file that exists but is not among `files` is no
+// problem.
 ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
                              std::span<const InputFile> files);
 

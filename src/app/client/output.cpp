@@ -1,12 +1,25 @@
 #include "app/client/output.h"
 
 #include <fmt/core.h>
+#include <utf8proc.h>
 
 #include <fstream>
 
 namespace mosaic::app::client {
 
-std::string printable(std::string_view text) {
+std::string as_utf8(std::string_view bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    utf8proc_int32_t character = 0;
+    const auto size = utf8proc_iterate(reinterpret_cast<const uint8_t*>(bytes.data()), std::ssize(bytes), &character);
+    text += size > 0 ? std::string(bytes.substr(0, size)) : percent_encode(bytes.substr(0, 1));
+    bytes.remove_prefix(size > 0 ? size : 1);
+  }
+  return text;
+}
+
+std::string printable(std::string_view bytes) {
+  const std::string text = as_utf8(bytes);
   std::string safe;
   for (size_t i = 0; i < text.size(); ++i) {
     const auto byte = static_cast<unsigned char>(text[i]);

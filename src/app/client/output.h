@@ -9,8 +9,10 @@
 
 namespace mosaic::app::client {
 
+// Spells each byte that is no part of a UTF-8 character as in a URL, so "caf\xe9" gives "caf%E9".
+std::string as_utf8(std::string_view bytes);
 // Strangers write titles, so control characters are spelled out and never reach the terminal.
-std::string printable(std::string_view text);
+std::string printable(std::string_view bytes);
 // A string without its quotes, or any other value as JSON, made printable.
 std::string shown(const Json& value);
 // The name, title, link and rights that are not empty, on one line.

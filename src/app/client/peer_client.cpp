@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "app/client/readiness.h"
 #include "app/client/token.h"
+#include "app/peer/addresses.h"
 #include "runtime/clock.h"
 
 namespace mosaic::app::client {
@@ -16,18 +18,25 @@ constexpr auto kLongestPause = 2000ms;
 
 }  // namespace
 
-std::string with_parameters(std::string path, const std::vector<std::pair<std::string, std::string>>& parameters) {
+std::string with_parameters(std::string path, const std::vector<Parameter>& parameters) {
   char separator = '?';
   for (const auto& [name, value] : parameters) {
-    if (!value.empty()) {
-      path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, percent_encode(value));
+    if (value) {
+      path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, percent_encode(*value));
     }
   }
   return path;
 }
 
 PeerClient::PeerClient(const PeerOptions& options, const Progress* progress)
-    : options_(options), progress_(progress), address_(resolve_url(options.url)), http_(users_token()) {}
+    : options_(options),
+      progress_(progress),
+      address_(resolve_url(options.url)),
+      http_(users_token(is_this_machine(address_))) {}
+
+bool PeerClient::answers() {
+  return http_.fetch_now(address_, readiness_request()).failure == ClientResponse::Failure::none;
+}
 
 std::string PeerClient::fetch(const ClientRequest& request) {
   const auto deadline = [this, began = SteadyClock::now()] {
@@ -75,14 +84,19 @@ Json PeerClient::call(const ClientRequest& request) {
 }
 
 Json PeerClient::listings(const std::string& name, const std::string& publisher) {
+  return all_pages({{"name", name}, {"publisher", publisher}});
+}
+
+Json PeerClient::removed_listings(const std::string& name) { return all_pages({{"name", name}, {"removed", true}}); }
+
+Json PeerClient::all_pages(std::vector<Parameter> parameters) {
+  parameters.emplace_back("after", std::nullopt);
   std::vector<Json> all;
-  std::string after;
   do {
-    const Json page =
-        get(with_parameters("/v1/listings", {{"name", name}, {"publisher", publisher}, {"after", after}}));
+    const Json page = get(with_parameters("/v1/listings", parameters));
     all.insert(all.end(), page.at("listings").begin(), page.at("listings").end());
-    after = page.at("next");
-  } while (!after.empty());
+    parameters.back() = {"after", page.at("next").get<std::string>()};
+  } while (parameters.back().value);
   std::ranges::sort(
       all, [](const Json& a, const Json& b) { return std::tie(a["name"], a["id"]) < std::tie(b["name"], b["id"]); });
   return all;

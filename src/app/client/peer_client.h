@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -31,8 +32,21 @@ struct PeerOptions {
   bool json = false;
 };
 
-// "path?name=value&...", without the parameters whose value is empty.
-std::string with_parameters(std::string path, const std::vector<std::pair<std::string, std::string>>& parameters);
+// One that has no value is not sent.
+struct Parameter {
+  // An empty text counts as no value.
+  Parameter(const char* key, const std::string& text)
+      : name(key), value(text.empty() ? std::nullopt : std::optional(text)) {}
+  Parameter(const char* key, std::same_as<bool> auto on) : Parameter(key, std::string(on ? "true" : "")) {}
+  // Here an empty text is sent.
+  Parameter(const char* key, std::optional<std::string> given) : name(key), value(std::move(given)) {}
+
+  const char* name;
+  std::optional<std::string> value;
+};
+
+// "path?name=value&..."
+std::string with_parameters(std::string path, const std::vector<Parameter>& parameters);
 
 class PeerClient {
  public:
@@ -42,6 +56,7 @@ class PeerClient {
   // Patience with `busy` starts again whenever `progress` moves, since the peer may be busy with the command itself.
   explicit PeerClient(const PeerOptions& options, const Progress* progress = nullptr);
 
+  bool answers();
   // The body of a 200 answer.
   std::string fetch(const ClientRequest& request);
   Json call(const ClientRequest& request);
@@ -51,8 +66,12 @@ class PeerClient {
 
   // With an empty name, all of them. With an empty publisher, the peer's own.
   Json listings(const std::string& name, const std::string& publisher = "");
+  // The images that had a listing of this name by the peer's publisher, until it was removed or replaced.
+  Json removed_listings(const std::string& name);
 
  private:
+  Json all_pages(std::vector<Parameter> parameters);
+
   const PeerOptions& options_;
   const Progress* progress_;
   Address address_;

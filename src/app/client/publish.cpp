@@ -1,149 +1,272 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "app/client/image_commands.h"
 #include "app/client/manifest.h"
 #include "app/client/output.h"
 #include "app/client/published_files.h"
+#include "app/http/text.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app::client {
 namespace {
 
-using search::Label;
-
-Json fields_of(const Label& label) {
-  return {{"name", label.name}, {"title", label.title}, {"url", label.url}, {"rights", label.rights}};
-}
+// What is to be published: for each file, a label.
+struct Plan {
+  std::vector<InputFile> files;
+  std::vector<LabelChange> labels;
+  // The names that a manifest chose.
+  std::set<std::string> chosen_names;
+};
 
 std::string describe(const Json& result) {
-  if (result["status"] == "unchanged") {
+  const std::string status = result["status"];
+  if (status == "unchanged") {
     return "";
   }
-  if (result["status"] == "planned") {
-    return describe_listing(result) + "\n";
+  if (status == "skipped") {
+    return fmt::format("skipped: {}: {}\n", shown(result["file"]), shown(result["message"]));
   }
-  std::string line = fmt::format("{}  {}", shown(result["id"]), shown(result["name"]));
-  if (const size_t replaced = result.value("replaced", 0); replaced > 0) {
-    line += fmt::format("  (replaces {})", counted(replaced, "earlier image"));
+  const bool planned = status == "planned";
+  std::string line =
+      planned ? describe_listing(result) : fmt::format("{}  {}", shown(result["id"]), shown(result["name"]));
+  for (const Json& text : result.value("cleared", Json::array())) {
+    line += fmt::format("  (clears the {})", shown(text));
   }
   if (const size_t others = result.value("others_of_this_name", 0); others > 0) {
-    line += fmt::format("  (kept {} of this name; see --replace)", counted(others, "other image"));
+    line += fmt::format("  (keeps {} of this name; see --replace)", counted(others, "other image"));
+  }
+  for (const Json& listing : result.value("removes", Json::array())) {
+    line += fmt::format("\n  {} {}  {}", planned ? "would remove" : "replaces", shown(listing["id"]),
+                        describe_listing(listing));
   }
   return line + "\n";
 }
 
-Label label_of(const InputFile& file, const ManifestRow* row, const PublishOptions& options) {
-  Label label = options.label;
-  for (std::string Label::* field : {&Label::name, &Label::title, &Label::url, &Label::rights}) {
-    if (row != nullptr && !(row->label.*field).empty()) {
-      label.*field = row->label.*field;
+LabelChange label_of(const InputFile& file, const ManifestRow* row, const PublishOptions& options) {
+  LabelChange label = options.label;
+  if (row != nullptr) {
+    label.name = row->label.name.empty() ? label.name : row->label.name;
+    for (const auto& [key, text] : kLabelTexts) {
+      if (!(label.*text) || !(row->label.*text).value_or("").empty()) {
+        label.*text = row->label.*text;
+      }
     }
   }
-  label.name = options.name_prefix + (label.name.empty() ? file.name : label.name);
+  label.name = as_utf8(options.name_prefix + (label.name.empty() ? file.name : label.name));
   return label;
 }
 
-// Reports what does not fit as failures of the batch.
-std::vector<Label> choose_labels(std::span<const InputFile> files, const PublishOptions& options, Batch& batch) {
-  const bool has_manifest = !options.manifest.empty();
-  const Manifest manifest = has_manifest ? read_manifest(options.manifest, options.manifest_encoding) : Manifest{};
-  const ManifestMatch match = match_manifest(manifest, options.manifest.parent_path(), files);
-  for (const std::string& problem : match.problems) {
-    batch.add_rejection({.path = options.manifest}, Rejected("bad_request", problem));
-  }
+void note_unused_columns(const Manifest& manifest) {
   if (!manifest.unused_columns.empty()) {
     fmt::print(stderr, "note: these columns are not published: {}\n",
                printable(fmt::format("{}", fmt::join(manifest.unused_columns, ", "))));
   }
-  std::vector<Label> labels;
+  if (std::ranges::count(manifest.unused_columns, "name", lower_case) > 0) {
+    fmt::print(stderr, "note: listings are named after their files, unless a column is called \"listing name\"\n");
+  }
+}
+
+// Reports to the batch the rows that do not fit, and the files that have none.
+Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& options, Batch& batch) {
+  const Manifest manifest = read_manifest(options.manifest, options.manifest_encoding);
+  const ManifestMatch match = match_manifest(manifest, options.manifest.parent_path(), files);
+  for (const std::string& problem : match.problems) {
+    batch.add_rejection({.path = options.manifest}, Rejected("bad_request", problem));
+  }
+  note_unused_columns(manifest);
+  Plan plan;
   for (size_t position = 0; position < files.size(); ++position) {
     const InputFile& file = files[position];
-    if (has_manifest && match.row_of_file[position] == nullptr && !file.optional) {
-      fmt::print(stderr, "note: the manifest has no row for {}\n", printable(file.name));
+    if (const ManifestRow* row = match.row_of_file[position]) {
+      plan.files.emplace_back(file).optional = false;
+      plan.labels.push_back(label_of(file, row, options));
+      if (!row->label.name.empty()) {
+        plan.chosen_names.insert(plan.labels.back().name);
+      }
+    } else if (!file.optional) {
+      batch.add({{"file", as_utf8(file.path.string())},
+                 {"status", "skipped"},
+                 {"message", "the manifest has no row for it"}});
     }
-    labels.push_back(label_of(file, match.row_of_file[position], options));
   }
-  return labels;
+  if (plan.files.empty() && match.problems.empty()) {
+    batch.add_rejection({.path = options.manifest}, Rejected("bad_request", "no row is for any of these files"));
+  }
+  return plan;
 }
 
-void require_distinct_names(std::span<const InputFile> files, std::span<const Label> labels) {
+Plan plan_all(std::span<const InputFile> files, const PublishOptions& options) {
+  Plan plan{.files = {files.begin(), files.end()}};
+  for (const InputFile& file : files) {
+    plan.labels.push_back(label_of(file, nullptr, options));
+  }
+  return plan;
+}
+
+void require_distinct_names(const Plan& plan) {
   std::map<std::string, const InputFile*> seen;
-  for (size_t position = 0; position < files.size(); ++position) {
-    if (const auto [earlier, is_new] = seen.emplace(labels[position].name, &files[position]);
-        !is_new && !files[position].optional) {
+  for (size_t position = 0; position < plan.files.size(); ++position) {
+    const InputFile& file = plan.files[position];
+    if (const auto [earlier, is_new] = seen.emplace(plan.labels[position].name, &file); !is_new && !file.optional) {
       throw std::runtime_error(printable(fmt::format(
-          "{} and {} would both be named \"{}\", so one would replace the other; publish their common folder",
-          earlier->second->path.string(), files[position].path.string(), earlier->first)));
+          "{} and {} would both be named \"{}\", so one would replace the other; give each a name of its own, or "
+          "publish their common folder",
+          earlier->second->path.string(), file.path.string(), earlier->first)));
     }
   }
 }
 
-Json publish_file(BatchWorker& worker, const InputFile& file, const Label& label, const PublishOptions& options,
-                  PublishedFiles& published) {
-  const uint64_t fingerprint = PublishedFiles::fingerprint(file.path);
-  const Json listed = worker.peer.listings(label.name);
-  if (const auto known = published.find(fingerprint);
-      known && !options.force && !(options.replace && listed.size() > 1)) {
-    Json wanted{{"id", known->text()}};
-    wanted.update(fields_of(label));
-    if (std::find(listed.begin(), listed.end(), wanted) != listed.end()) {
-      return {{"status", "unchanged"}, {"id", known->text()}, {"name", label.name}};
+void show_labels(const Plan& plan, Batch& batch) {
+  for (size_t position = 0; position < plan.files.size(); ++position) {
+    const LabelChange& label = plan.labels[position];
+    Json result{{"file", as_utf8(plan.files[position].path.string())}, {"status", "planned"}, {"name", label.name}};
+    for (const auto& [key, text] : kLabelTexts) {
+      result[key] = (label.*text).value_or("");
     }
+    batch.add(std::move(result));
+  }
+}
+
+// One file's publish. A dry run takes the same steps, up to the request that writes.
+class FilePublish {
+ public:
+  FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
+              PublishedFiles& published)
+      : worker_(worker),
+        file_(file),
+        label_(label),
+        options_(options),
+        published_(published),
+        fingerprint_(PublishedFiles::fingerprint(file.path)),
+        known_(published.find(fingerprint_)) {}
+
+  // A sync does not bring back what was removed.
+  Json run(bool is_sync, bool has_chosen_name) {
+    const std::string id = (known_ && !options_.force ? *known_ : read()).text();
+    for (const Json& listing : worker_.peer.listings(label_.name)) {
+      if (listing["id"] == id) {
+        own_ = listing;
+      } else {
+        others_.push_back(listing);
+      }
+    }
+    const bool replaces = options_.replace && !others_.empty();
+    if (replaces && has_chosen_name && others_.size() > 1) {
+      throw Rejected("bad_request",
+                     fmt::format("{} other images are named \"{}\", and may be unrelated works. If they are all to "
+                                 "go, first run `mosaic remove --name`",
+                                 others_.size(), label_.name));
+    }
+    if (!options_.force && !replaces && is_listed_as_wanted()) {
+      return {{"status", "unchanged"}, {"id", id}, {"name", label_.name}};
+    }
+    // A file that has been put back in its successor's place counts as changed.
+    if (!options_.force && is_sync && own_.is_null() && (known_ || !replaces) && was_removed(id)) {
+      return {{"status", "skipped"}, {"message", "it was removed or replaced; --force publishes it again"}, {"id", id}};
+    }
+    Json result = outcome();
+    result.update(options_.dry_run ? Json{{"id", id}} : send());
+    return result;
   }
 
-  vision::Features features = read_image(file, worker.extractors);
-  if (options.no_thumbnails) {
-    features.thumbnail.clear();
+ private:
+  search::ImageId read() {
+    features_ = read_image(file_, worker_.extractors);
+    return search::ImageId::of(features_->descriptors);
   }
-  Json result{{"status", "published"}};
-  result.update(worker.peer.call({.method = "POST",
-                                  .target = with_parameters("/v1/images", {{"name", label.name},
-                                                                           {"title", label.title},
-                                                                           {"url", label.url},
-                                                                           {"rights", label.rights},
-                                                                           {"replace", options.replace ? "true" : ""}}),
-                                  .content_type = std::string(vision::kFeaturesMediaType),
-                                  .body = vision::serialize_features(features)}));
-  published.remember(fingerprint, search::ImageId::of(features.descriptors));
-  result["name"] = label.name;
-  if (!options.replace) {
-    result["others_of_this_name"] =
-        std::count_if(listed.begin(), listed.end(), [&](const Json& listing) { return listing["id"] != result["id"]; });
+
+  // A listing alone does not show that its publish was acknowledged.
+  bool is_listed_as_wanted() const {
+    return known_ && !own_.is_null() && std::ranges::all_of(kLabelTexts, [&](const auto& field) {
+             const std::optional<std::string>& text = label_.*field.second;
+             return !text || own_[field.first] == *text;
+           });
   }
-  return result;
-}
+
+  bool was_removed(const std::string& id) {
+    const Json removed = worker_.peer.removed_listings(label_.name);
+    return std::any_of(removed.begin(), removed.end(), [&](const Json& listing) { return listing["id"] == id; });
+  }
+
+  Json outcome() const {
+    Json result{{"status", options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
+    const Json& earlier = !own_.is_null() || !options_.replace || others_.empty() ? own_ : others_.front();
+    for (const auto& [key, text] : kLabelTexts) {
+      const std::string before = earlier.is_null() ? "" : earlier.value(key, "");
+      if (options_.dry_run) {
+        result[key] = (label_.*text).value_or(before);
+      }
+      if (label_.*text == "" && !before.empty()) {
+        result["cleared"].push_back(key);
+      }
+    }
+    if (options_.replace) {
+      result["removes"] = others_;
+    } else {
+      result["others_of_this_name"] = others_.size();
+    }
+    return result;
+  }
+
+  Json send() {
+    if (!features_) {
+      read();
+    }
+    if (options_.no_thumbnails) {
+      features_->thumbnail.clear();
+    }
+    Json answer = worker_.peer.call({.method = "POST",
+                                     .target = with_parameters("/v1/images", {{"name", label_.name},
+                                                                              {"title", label_.title},
+                                                                              {"url", label_.url},
+                                                                              {"rights", label_.rights},
+                                                                              {"replace", options_.replace}}),
+                                     .content_type = std::string(vision::kFeaturesMediaType),
+                                     .body = vision::serialize_features(*features_)});
+    published_.remember(fingerprint_, search::ImageId::of(features_->descriptors));
+    return answer;
+  }
+
+  BatchWorker& worker_;
+  const InputFile& file_;
+  const LabelChange& label_;
+  const PublishOptions& options_;
+  PublishedFiles& published_;
+  const uint64_t fingerprint_;
+  const std::optional<search::ImageId> known_;
+  std::optional<vision::Features> features_;
+  // The listings that have the name now: this image's, or null, and other images'.
+  Json own_;
+  std::vector<Json> others_;
+};
 
 }  // namespace
 
 bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
-  std::vector<InputFile> files = find_input_files(options.paths);
-  std::erase_if(files, [&](const InputFile& file) {
-    std::error_code ignored;
-    return file.optional && std::filesystem::equivalent(file.path, options.manifest, ignored);
-  });
+  const std::vector<InputFile> files = find_input_files(options.paths);
   if (!options.label.name.empty() && files.size() > 1) {
     throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
   }
   Batch batch(peer, describe);
-  const std::vector<Label> labels = choose_labels(files, options, batch);
+  const Plan plan = options.manifest.empty() ? plan_all(files, options) : plan_by_manifest(files, options, batch);
   if (options.replace) {
-    require_distinct_names(files, labels);
+    require_distinct_names(plan);
   }
-
-  if (options.dry_run) {
-    batch.run(files, 1, [&](BatchWorker& /*worker*/, size_t position) {
-      Json result{{"status", "planned"}};
-      result.update(fields_of(labels[position]));
-      return result;
-    });
-  } else {
-    PublishedFiles published;
-    batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
-      return publish_file(worker, files[position], labels[position], options, published);
-    });
+  if (options.dry_run && !options.replace && !PeerClient(peer).answers()) {
+    fmt::print(stderr, "note: no peer answers at {}, so these are only the names and texts\n", peer.url);
+    show_labels(plan, batch);
+    return batch.finish();
   }
+  const bool is_sync = files.size() != 1 || files.front().path != options.paths.front();
+  PublishedFiles published;
+  batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
+    const LabelChange& label = plan.labels[position];
+    return FilePublish(worker, plan.files[position], label, options, published)
+        .run(is_sync, plan.chosen_names.contains(label.name));
+  });
   return batch.finish();
 }
 

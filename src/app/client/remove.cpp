@@ -46,7 +46,7 @@ Json remove_image(PeerClient& peer, search::ImageId id, const std::string& if_no
 
 Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
   try {
-    return remove_at(peer, with_parameters("/v1/listings", {{"name", name}}));
+    return remove_at(peer, with_parameters("/v1/listings", {{"name", as_utf8(name)}}));
   } catch (const Rejected& rejected) {
     if (rejected.code != "not_found") {
       throw;

@@ -47,7 +47,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"min_score", options.min_score},
                                                                  {"region", options.region},
                                                                  {"deadline_ms", options.deadline_ms},
-                                                                 {"exhaustive", options.exhaustive ? "true" : ""},
+                                                                 {"exhaustive", options.exhaustive},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
     vision::Features features = read_image(file, worker.extractors);

@@ -19,6 +19,7 @@
 #include "app/cluster/processes.h"
 #include "app/peer/addresses.h"
 #include "app/peer/invite.h"
+#include "app/peer/membership.h"
 #include "app/peer/secret_files.h"
 #include "dht/config.h"
 #include "search/hex.h"
@@ -37,11 +38,30 @@ constexpr const char* kPublisherKeyFile = "publisher.key";
 
 std::string this_program() { return fs::read_symlink("/proc/self/exe"); }
 fs::path log_of(const ClusterPeer& peer) { return peer.data + ".log"; }
+fs::path invite_file_of(const ClusterPeer& peer) { return peer.data + ".invite"; }
+
+// On a command line, every user of the machine could read the invite. A file that is there serves on a full disk too.
+fs::path save_invite(const ClusterPeer& peer, const std::string& invite) {
+  fs::path file = invite_file_of(peer);
+  try {
+    write_secret(file, invite);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_space_on_device || !fs::exists(file)) {
+      throw;
+    }
+  }
+  return file;
+}
 
 // The network's secret, the token and the publisher key all derive from one secret, so that machines which share it
 // agree on them without talking.
 transport::NetworkSecret derive(const fs::path& folder, std::string_view purpose) {
-  const std::string input = fmt::format("{}:{}", purpose, read_or_make_secret(folder / kSecretFile));
+  const std::optional<std::string> secret = read_secret(folder / kSecretFile);
+  if (!secret) {
+    throw std::runtime_error(fmt::format("{} is missing; restore it, or run each peer's command from cluster.json",
+                                         (folder / kSecretFile).string()));
+  }
+  const std::string input = fmt::format("{}:{}", purpose, *secret);
   transport::NetworkSecret derived{};
   crypto_generichash(derived.data(), derived.size(), reinterpret_cast<const unsigned char*>(input.data()), input.size(),
                      nullptr, 0);
@@ -126,6 +146,14 @@ void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
   if (!options.peer_options.empty()) {
     file_.peer_options = options.peer_options;
   }
+  if (options.peers != 0 && options.peers != file_.peers.size()) {
+    fmt::print(stderr, "note: the cluster exists, so --peers changes nothing; `mosaic cluster add` joins more\n");
+  }
+  if (std::ranges::all_of(file_.peers, has_left, &ClusterPeer::data)) {
+    throw std::runtime_error(fmt::format("every peer in {} has left its network", folder_.string()));
+  }
+  std::erase_if(file_.peers, [](const ClusterPeer& peer) { return has_left(peer.data); });
+  write_missing_secrets();
   const std::string joining = invite(file_.peers);
   const auto processes = find_peer_processes();
   for (ClusterPeer& peer : file_.peers) {
@@ -135,7 +163,12 @@ void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
       start(peer, joining);
     }
   }
-  file_.write(folder_);
+  try {
+    file_.write(folder_);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "warning: {}. The peers are starting, but it still has their old pids and options\n",
+               error.what());
+  }
   wait_until_ready(file_.peers, timeout);
 }
 
@@ -158,9 +191,10 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
       throw std::runtime_error(fmt::format("{} exists without a cluster.json; choose another --dir", peer.data));
     }
   }
+  read_or_make_secret(folder_ / kSecretFile);
   file_.token = search::to_hex(bytes_of(derive(folder_, kTokenFile)));
   write_secret(folder_ / kTokenFile, file_.token);
-  write_secret(folder_ / kPublisherKeyFile, search::to_hex(bytes_of(derive(folder_, kPublisherKeyFile))));
+  write_missing_secrets();
 
   try {
     // On many machines, only the common contacts are sure to lead to the founder, and the first peer here spares them.
@@ -183,6 +217,14 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
       ClusterFile::remove_from(folder_);
     }
     throw;
+  }
+}
+
+void Cluster::write_missing_secrets() const {
+  for (const char* name : {kTokenFile, kPublisherKeyFile}) {
+    if (!fs::exists(folder_ / name)) {
+      write_secret(folder_ / name, search::to_hex(bytes_of(derive(folder_, name))));
+    }
   }
 }
 
@@ -252,10 +294,11 @@ std::string Cluster::invite(const std::vector<ClusterPeer>& local_contacts) cons
 
 void Cluster::initialize_founder(size_t founding_peers, const std::string& invite) const {
   const ClusterPeer& founder = file_.peers.front();
-  const std::vector<std::string> command{
-      this_program(), "init",          "--data",           founder.data,
-      "--listen",     founder.address, "--founding-peers", std::to_string(founding_peers),
-      "--invite",     invite};
+  const std::vector<std::string> command{this_program(),     "init",
+                                         "--data",           founder.data,
+                                         "--listen",         founder.address,
+                                         "--founding-peers", std::to_string(founding_peers),
+                                         "--invite",         save_invite(founder, invite)};
   if (!succeeded(start_process(command, log_of(founder)))) {
     throw std::runtime_error("cannot found the network. " + end_of_log(founder));
   }
@@ -279,7 +322,9 @@ void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
   option("--region", peer.region);
   option("--token-file", folder_ / kTokenFile);
   option("--publisher-key", folder_ / kPublisherKeyFile);
-  option("--join", invite);
+  option("--join", save_invite(peer, invite));
+  // The command says everything, so that new peer options replace the old.
+  peer.command.emplace_back("--reset-options");
   peer.command.insert(peer.command.end(), file_.peer_options.begin(), file_.peer_options.end());
   peer.pid = start_process(peer.command, log_of(peer));
 }
@@ -291,6 +336,7 @@ std::vector<ClusterPeer> Cluster::add(size_t count) {
   }
   const size_t first = file_.peers.size();
   make_peers(count, Address::parse(file_.peers.back().address).value().port + 2, true);
+  write_missing_secrets();
   const std::string joining = invite(running);
   for (size_t i = first; i < file_.peers.size(); ++i) {
     start(file_.peers[i], joining);
@@ -314,6 +360,7 @@ void Cluster::destroy(const ClusterPeer& peer) {
     stop_processes({found->second}, SIGKILL);
   }
   fs::remove_all(peer.data);
+  fs::remove(invite_file_of(peer));
   std::erase_if(file_.peers, [&](const ClusterPeer& other) { return other.name == peer.name; });
   file_.write(folder_);
 }

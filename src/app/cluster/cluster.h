@@ -56,6 +56,8 @@ class Cluster {
 
  private:
   void create(const ClusterOptions& options, std::chrono::seconds timeout);
+  // Otherwise a peer would make a token or a key of its own.
+  void write_missing_secrets() const;
   // Fills in this machine's part, and returns how many peers found the network here: none unless it is the first host.
   size_t place_among_hosts(const ClusterOptions& options);
   void make_peers(size_t count, uint16_t first_port, bool skip_taken_ports);

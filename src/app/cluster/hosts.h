@@ -21,7 +21,4 @@ std::vector<Host> read_hosts(const std::filesystem::path& file, uint16_t default
 // The one host whose address belongs to this machine.
 size_t index_of_this_machine(const std::vector<Host>& hosts);
 
-// Whether a peer could take `port` for datagrams and the next one for HTTP.
-bool port_pair_is_free(uint16_t port);
-
 }  // namespace mosaic::app

@@ -140,6 +140,7 @@ Reply leave_network(Call call) {
     const bool timed_out = call.site.runtime.clock.now() >= deadline;
     co_return Failure{timed_out ? Failure::Kind::busy : Failure::Kind::forbidden, std::move(*reason)};
   }
+  call.site.note_leaving();
   call.site.runtime.log.info("left the network");
   HttpResponse response = json_response({{"left", true}});
   response.afterwards = call.site.stop;

@@ -22,6 +22,8 @@ struct Site {
   bool thumbnails = true;
   // Ends the peer.
   std::function<void()> stop;
+  // Notes on disk that the peer has left, so that a restart does not undo it.
+  std::function<void()> note_leaving;
 };
 
 // One request, with all that its route has in common with others already read and checked.

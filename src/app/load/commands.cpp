@@ -12,6 +12,7 @@
 #include "app/load/seed_vocabulary.h"
 #include "app/load/summary.h"
 #include "app/open_files.h"
+#include "app/peer/addresses.h"
 #include "index/vocabulary/vocabulary_file.h"
 
 namespace mosaic::app::load {
@@ -69,10 +70,15 @@ void load_network(Arguments& arguments, const std::function<Report(LoadContext)>
     throw std::runtime_error("--shard I/N counts I from 0 to N - 1");
   }
   if (arguments.targets.clusters.empty() && arguments.targets.urls.empty()) {
-    throw std::runtime_error("say where the network is, with --dir or --peer");
+    const std::optional<std::string> peer = environment_value("MOSAIC_PEER");
+    if (!peer) {
+      throw std::runtime_error("say where the network is, with --dir or --peer");
+    }
+    arguments.targets.urls = {*peer};
   }
   if (arguments.targets.clusters.empty()) {
-    arguments.targets.token = users_token();
+    arguments.targets.token = users_token(std::ranges::all_of(
+        arguments.targets.urls, [](const std::string& url) { return is_this_machine(resolve_url(url)); }));
   }
   // Each request in flight takes a connection.
   allow_many_files();
@@ -132,7 +138,7 @@ void add_network_options(CLI::App& load, Arguments& arguments) {
   load.add_option("--only", arguments.targets.only, "Send only to these of its peers, as in peer0,peer3")
       ->delimiter(',')
       ->allow_extra_args(false);
-  load.add_option("--peer", arguments.targets.urls, "A peer's URL; may be repeated")
+  load.add_option("--peer", arguments.targets.urls, "A peer's URL; may be repeated (default: MOSAIC_PEER)")
       ->delimiter(',')
       ->allow_extra_args(false);
   DriverOptions& driver = arguments.driver;

@@ -3,10 +3,29 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <stdexcept>
 
 namespace mosaic::app {
+namespace {
+
+bool can_bind(int type, Address address) {
+  const int descriptor = socket(AF_INET, type, 0);
+  if (descriptor < 0) {
+    return false;
+  }
+  // Connections that linger from an earlier run do not stop a listener.
+  const int reuse = type == SOCK_STREAM ? 1 : 0;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  const sockaddr_in local{.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.host)}};
+  const bool bound = bind(descriptor, reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0;
+  close(descriptor);
+  return bound;
+}
+
+}  // namespace
 
 Address resolve_address(std::string_view option, const std::string& text) {
   if (const std::optional<Address> numeric = Address::parse(text)) {
@@ -41,6 +60,13 @@ bool is_local(Address address) {
   // 10/8, 172.16/12, 192.168/16 and 100.64/10.
   return is_loopback(address) || within(0x0a000000, 8) || within(0xac100000, 12) || within(0xc0a80000, 16) ||
          within(0x64400000, 10);
+}
+
+bool is_this_machine(Address address) { return can_bind(SOCK_DGRAM, {address.host, 0}); }
+
+bool port_pair_is_free(uint16_t port) {
+  return can_bind(SOCK_DGRAM, {INADDR_ANY, port}) &&
+         can_bind(SOCK_STREAM, {INADDR_ANY, static_cast<uint16_t>(port + 1)});
 }
 
 }  // namespace mosaic::app

@@ -18,7 +18,7 @@ constexpr size_t kMostFoundingPeers = 100'000;
 
 struct InitSettings {
   std::filesystem::path data;
-  std::string listen{kDefaultListenAddress};
+  std::string listen;
   std::string advertise;
   std::string invite;
   size_t peers = kFewestPeers;
@@ -45,7 +45,11 @@ void init(const InitSettings& settings) {
         "{} already belongs to a network. Start it with `mosaic peer`, and get an invite with `mosaic invite`",
         settings.data.string()));
   }
-  Membership membership{.listen = resolve_address("--listen", settings.listen), .founder = true};
+  Membership membership =
+      earlier.value_or(Membership{.listen = Address::parse(kDefaultListenAddress), .founder = true});
+  if (!settings.listen.empty()) {
+    membership.move_to(resolve_address("--listen", settings.listen));
+  }
   if (!settings.advertise.empty()) {
     membership.advertise = resolve_address("--advertise", settings.advertise);
   }
@@ -80,9 +84,10 @@ void add_init_command(CLI::App& program) {
   const auto settings = std::make_shared<InitSettings>();
   CLI::App& command = *program.add_subcommand("init", "Found a network, once, and print its invite");
   command.add_option("--data", settings->data, "The founding peer's data folder")->type_name("DIR")->required();
-  command.add_option("--listen", settings->listen, "The founding peer's UDP address")
-      ->type_name("HOST:PORT")
-      ->capture_default_str();
+  command
+      .add_option("--listen", settings->listen,
+                  "The founding peer's UDP address (default: as last time, or 127.0.0.1:7100)")
+      ->type_name("HOST:PORT");
   command.add_option("--advertise", settings->advertise, "Where others reach it, if not at --listen")
       ->type_name("HOST:PORT");
   command
@@ -90,7 +95,9 @@ void add_init_command(CLI::App& program) {
                   "Begin once this many peers have joined, and share the ranges among them")
       ->check(CLI::Range(kFewestPeers, kMostFoundingPeers))
       ->capture_default_str();
-  command.add_option("--invite", settings->invite, "Use this new, unused invite instead of drawing a secret")
+  command
+      .add_option("--invite", settings->invite,
+                  "Use this new, unused invite, or the one in this file, instead of drawing a secret")
       ->type_name("INVITE");
   command.add_flag("--json", settings->json, "Print JSON");
   command.callback([settings] { init(*settings); });

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <stdexcept>
 
+#include "app/peer/secret_files.h"
 #include "runtime/bytes.h"
 #include "runtime/hash.h"
 
@@ -55,9 +56,12 @@ std::string Invite::text() const {
 }
 
 Invite require_invite(std::string_view option, std::string_view text) {
-  std::optional<Invite> invite = Invite::parse(text);
+  std::error_code ignored;
+  const bool is_file = !text.starts_with(kPrefix) && std::filesystem::exists(text, ignored);
+  std::optional<Invite> invite = Invite::parse(is_file ? read_trimmed(text).value_or("") : text);
   if (!invite) {
-    throw std::runtime_error(std::string(option) + ": this invite is mistyped or cut short. It starts with " +
+    throw std::runtime_error(std::string(option) +
+                             ": this invite is mistyped or cut short, or its file is missing. It starts with " +
                              std::string(kPrefix) + ", and `mosaic invite` prints a new one");
   }
   return std::move(*invite);

@@ -24,7 +24,7 @@ struct Invite {
   std::string text() const;
 };
 
-// Throws std::runtime_error, naming the command line's `option`, if the text is not an invite.
+// Takes an invite, or the path of a file that holds one. Throws std::runtime_error, naming the command line's `option`.
 Invite require_invite(std::string_view option, std::string_view text);
 
 }  // namespace mosaic::app

@@ -1,9 +1,14 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
+#include "app/client/peer_client.h"
 #include "app/peer/commands.h"
 #include "app/peer/publisher_key_file.h"
+#include "app/peer/secret_files.h"
+#include "search/hex.h"
 
 namespace mosaic::app {
 
@@ -11,22 +16,67 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// As in packaging/mosaic.service.
+constexpr const char* kServiceConfig = "/etc/mosaic/peer.conf";
+constexpr const char* kServiceKey = "/var/lib/mosaic/publisher.key";
+
 struct KeySettings {
   fs::path key_file;
+  fs::path data;
+  client::PeerOptions peer;
   fs::path other_file;
   bool force = false;
 };
 
 search::PublisherSeed read_key(const fs::path& file) {
-  const std::optional<std::string> line = read_secret(file);
-  if (!line) {
+  const std::optional<search::PublisherSeed> seed = read_publisher_key(file);
+  if (!seed) {
     throw std::runtime_error("there is no key at " + file.string() + "; a peer makes its key when it first starts");
   }
-  return parse_publisher_key(file, *line);
+  return *seed;
 }
 
-std::string publisher_of(const search::PublisherSeed& seed) {
-  return search::to_hex(bytes_of(search::PublisherKey(seed).id()));
+[[noreturn]] void ask_which(const std::string& doubt) {
+  throw std::runtime_error(doubt + ". Say which key you mean with --data DIR or --publisher-key FILE");
+}
+
+// The running peer's key if there is such a peer, and otherwise the only key that a peer here would take. A peer that
+// already publishes as `imported` is where that key came from, and says nothing about this machine.
+fs::path guess_key_file(const client::PeerOptions& options, const std::string& imported) {
+  std::error_code unreadable;
+  const fs::path own = default_publisher_key_file();
+  const bool has_service = fs::exists(kServiceConfig, unreadable) || unreadable;
+  client::PeerClient peer(options);
+  if (const std::string running = peer.answers() ? peer.get("/v1/status").at("publisher").get<std::string>() : imported;
+      running != imported) {
+    if (publisher_in(own) == running) {
+      return own;
+    }
+    if (has_service && publisher_in(kServiceKey) == running) {
+      return kServiceKey;
+    }
+    ask_which(fmt::format("the peer at {} publishes as {:.16}, and that key is not in {}", options.url, running,
+                          own.string()));
+  }
+  if (has_service && fs::exists(own)) {
+    ask_which(fmt::format("the service keeps its key in {}, and you have one in {}", kServiceKey, own.string()));
+  }
+  return has_service ? kServiceKey : own;
+}
+
+fs::path find_key_file(const KeySettings& settings, const std::string& imported = "") {
+  if (!settings.key_file.empty()) {
+    return settings.key_file;
+  }
+  if (settings.data.empty()) {
+    return guess_key_file(settings.peer, imported);
+  }
+  const std::optional<Membership> membership = Membership::load(settings.data);
+  if (!membership || !membership->publisher) {
+    throw std::runtime_error(fmt::format("no peer has started in {} yet, so give its key with --publisher-key FILE",
+                                         settings.data.string()));
+  }
+  return membership->publisher->key_file;
 }
 
 void copy_key(const fs::path& from, const fs::path& to, bool force) {
@@ -34,40 +84,61 @@ void copy_key(const fs::path& from, const fs::path& to, bool force) {
   const std::string line = search::to_hex(bytes_of(seed));
   if (!force && read_trimmed(to).value_or(line) != line) {
     throw std::runtime_error(fmt::format(
-        "{} holds something else. Listings can only be removed with the key that published them, so keep a copy, and "
+        "{} holds something else. Listings can only be removed with the key that published them, so be sure, and "
         "then use --force",
         to.string()));
   }
+  const auto replaced = search::from_hex<search::PublisherSeed>(read_trimmed(to).value_or(""));
+  if (replaced && *replaced != seed) {
+    const fs::path kept = replaced_key_file(to, publisher_of(*replaced));
+    // A link keeps the owner, who may be the service's user.
+    fs::remove(kept);
+    fs::create_hard_link(fs::canonical(to), kept);
+    fmt::print("Kept the key that was there as {}\n", kept.string());
+  }
   write_secret(to, line);
-  fmt::print("Wrote the secret key of publisher {} to {}\n", publisher_of(seed), to.string());
+  fmt::print("Copied the secret key of publisher {} from {} to {}\n", publisher_of(seed), from.string(), to.string());
+}
+
+// Root imports for a peer that runs as another user.
+void give_to_folders_owner(const fs::path& file) {
+  if (struct stat folder{}; geteuid() == 0 && (stat(fs::absolute(file).parent_path().c_str(), &folder) != 0 ||
+                                               lchown(file.c_str(), folder.st_uid, folder.st_gid) != 0)) {
+    throw std::system_error(errno, std::generic_category(), "cannot give " + file.string() + " to its folder's owner");
+  }
 }
 
 }  // namespace
 
 void add_key_commands(CLI::App& program) {
-  const auto settings = std::make_shared<KeySettings>();
   CLI::App& key = *program.add_subcommand("key", "Show, export or import the publisher key")->require_subcommand(1);
-  const auto add = [&](const std::string& name, const std::string& help) {
-    CLI::App* command = key.add_subcommand(name, help);
+  const auto add = [&](const char* name, const char* help, bool copies, void (*run)(const KeySettings&)) {
+    const auto settings = std::make_shared<KeySettings>();
+    CLI::App& command = *key.add_subcommand(name, help);
+    auto* file = command.add_option("--publisher-key", settings->key_file, "The key in this file")->type_name("FILE");
+    command.add_option("--data", settings->data, "The key of the peer with this folder")
+        ->type_name("DIR")
+        ->excludes(file);
     command
-        ->add_option("--publisher-key", settings->key_file, "The peer's key (default: ~/.config/mosaic/publisher.key)")
-        ->type_name("FILE");
-    return command;
+        .add_option("--peer", settings->peer.url,
+                    "Otherwise the key of this peer, or the default key if it is not running")
+        ->type_name("URL")
+        ->envname("MOSAIC_PEER")
+        ->capture_default_str();
+    if (copies) {
+      command.add_option("file", settings->other_file, "The copy")->type_name("FILE")->required();
+      command.add_flag("--force", settings->force, "Replace another key, which is kept beside it");
+    }
+    command.callback([settings, run] { run(*settings); });
   };
-  const auto add_copy = [&](const std::string& name, const std::string& help) {
-    CLI::App* command = add(name, help);
-    command->add_option("file", settings->other_file, "The copy")->type_name("FILE")->required();
-    command->add_flag("--force", settings->force, "Overwrite another key");
-    return command;
-  };
-  add("show", "Print the publisher's public id")->callback([settings] {
-    fmt::print("{}\n", publisher_of(read_key(or_default_key_file(settings->key_file))));
-  });
-  add_copy("export", "Copy the secret key to a private file")->callback([settings] {
-    copy_key(or_default_key_file(settings->key_file), settings->other_file, settings->force);
-  });
-  add_copy("import", "Publish under an exported key, from the peer's next start")->callback([settings] {
-    copy_key(settings->other_file, or_default_key_file(settings->key_file), settings->force);
+  add("show", "Print the publisher's public id", false,
+      [](const KeySettings& given) { fmt::print("{}\n", publisher_of(read_key(find_key_file(given)))); });
+  add("export", "Copy the secret key to a private file", true,
+      [](const KeySettings& given) { copy_key(find_key_file(given), given.other_file, given.force); });
+  add("import", "Publish under an exported key, from the peer's next start", true, [](const KeySettings& given) {
+    const fs::path file = find_key_file(given, publisher_of(read_key(given.other_file)));
+    copy_key(given.other_file, file, given.force);
+    give_to_folders_owner(file);
   });
 }
 

@@ -1,8 +1,11 @@
 #include "app/peer/membership.h"
 
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "app/peer/secret_files.h"
+#include "runtime/real/folders.h"
 
 namespace mosaic::app {
 
@@ -10,6 +13,7 @@ namespace {
 
 constexpr int kFormat = 1;
 constexpr std::string_view kFileName = "membership.json";
+constexpr std::string_view kLeftFileName = "left";
 
 Membership from_json(const nlohmann::json& saved) {
   Membership membership{.invite = Invite::parse(saved.at("invite").get<std::string>()).value(),
@@ -20,6 +24,13 @@ Membership from_json(const nlohmann::json& saved) {
   if (const auto right = saved.find("right_to_found"); right != saved.end()) {
     membership.right_to_found = {right->at("peers"),
                                  std::chrono::sys_seconds(std::chrono::seconds(right->at("granted").get<int64_t>()))};
+  }
+  const nlohmann::json options = saved.value("options", nlohmann::json::object());
+  for (const auto& [name, option] : options.items()) {
+    membership.options[name] = {option.at("values"), option.at("from_config_file")};
+  }
+  if (const auto publisher = saved.find("publisher"); publisher != saved.end()) {
+    membership.publisher = {publisher->at("id"), publisher->at("key_file").get<std::string>()};
   }
   return membership;
 }
@@ -55,7 +66,28 @@ void Membership::save(const std::filesystem::path& data) const {
     saved["right_to_found"] = {{"peers", right_to_found->peers},
                                {"granted", right_to_found->granted.time_since_epoch().count()}};
   }
-  write_secret(data / kFileName, saved.dump());
+  for (const auto& [name, option] : options) {
+    saved["options"][name] = {{"values", option.values}, {"from_config_file", option.from_config_file}};
+  }
+  if (publisher) {
+    saved["publisher"] = {{"id", publisher->id}, {"key_file", publisher->key_file.string()}};
+  }
+  const std::string line = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  if (read_trimmed(data / kFileName) != line) {
+    write_secret(data / kFileName, line);
+  }
+}
+
+bool has_left(const std::filesystem::path& data) { return std::filesystem::exists(data / kLeftFileName); }
+
+void set_has_left(const std::filesystem::path& data, bool left) {
+  const std::filesystem::path file = data / kLeftFileName;
+  if (!left) {
+    std::filesystem::remove(file);
+  } else if (!std::ofstream(file)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + file.string());
+  }
+  real::sync_folder(data);
 }
 
 }  // namespace mosaic::app

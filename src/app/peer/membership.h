@@ -4,7 +4,11 @@
 #include <chrono>
 #include <cstddef>
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "app/peer/invite.h"
 
@@ -21,6 +25,23 @@ struct RightToFound {
   bool valid_at(std::chrono::sys_seconds now) const { return now >= granted - 1min && now <= granted + kLifetime; }
 };
 
+// An option of `mosaic peer`, as it was last given.
+struct KeptOption {
+  std::vector<std::string> values;
+  bool from_config_file = false;
+
+  bool operator==(const KeptOption&) const = default;
+};
+// By name, without the dashes.
+using KeptOptions = std::map<std::string, KeptOption>;
+
+// The key that a peer last published under.
+struct KnownPublisher {
+  // In hexadecimal.
+  std::string id;
+  std::filesystem::path key_file;
+};
+
 struct Membership {
   Invite invite;
   // As last given, for a start without them.
@@ -31,11 +52,26 @@ struct Membership {
   std::optional<RightToFound> right_to_found;
   // Whether this peer has seen the network exist.
   bool joined = false;
+  KeptOptions options;
+  std::optional<KnownPublisher> publisher;
+
+  // What was advertised for another address does not lead to this one.
+  void move_to(Address new_listen) {
+    if (std::exchange(listen, new_listen) != new_listen) {
+      advertise.reset();
+    }
+  }
 
   // Nothing if the folder has no such file. Both throw std::runtime_error, and `load` DamagedMembership in particular.
   static std::optional<Membership> load(const std::filesystem::path& data);
+  // Needs no room on the disk if nothing has changed.
   void save(const std::filesystem::path& data) const;
 };
+
+// Whether the folder's peer has left its network. The mark is an empty file, so a full disk still takes it.
+bool has_left(const std::filesystem::path& data);
+// Durable on return. Throws std::runtime_error.
+void set_has_left(const std::filesystem::path& data, bool left);
 
 class DamagedMembership : public std::runtime_error {
  public:

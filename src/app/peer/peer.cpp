@@ -31,6 +31,7 @@ Membership find_membership(const PeerSettings& settings) {
     if (settings.invite.empty()) {
       throw;
     }
+    fmt::print(stderr, "warning: membership.json was damaged, so the options of earlier starts are forgotten\n");
   }
   if (settings.invite.empty()) {
     if (!membership) {
@@ -42,7 +43,7 @@ Membership find_membership(const PeerSettings& settings) {
   }
   const Invite invite = require_invite("--join", settings.invite);
   if (!membership || (membership->invite.secret != invite.secret && !membership->joined)) {
-    return {.invite = invite};
+    return {.invite = invite, .publisher = membership ? membership->publisher : std::nullopt};
   }
   if (membership->invite.secret != invite.secret) {
     throw std::runtime_error(
@@ -55,11 +56,7 @@ Membership find_membership(const PeerSettings& settings) {
 // Settles `listen` and `advertise`. A client's port is not remembered, since any will do.
 Address choose_listen_address(const PeerSettings& settings, Membership& membership) {
   if (!settings.listen.empty()) {
-    const Address given = resolve_address("--listen", settings.listen);
-    if (membership.listen != given) {
-      membership.advertise.reset();
-    }
-    membership.listen = given;
+    membership.move_to(resolve_address("--listen", settings.listen));
   }
   if (!settings.advertise.empty()) {
     membership.advertise = resolve_address("--advertise", settings.advertise);
@@ -108,40 +105,74 @@ HttpLimits limits_within(size_t open_files) {
   return limits;
 }
 
+void warn_of_no_right_to_found(Log& log) {
+  log.warn(
+      "the right to found has expired or was used by an earlier start. If the network does not exist yet, stop this "
+      "peer, run `mosaic init` again and start it within 10 minutes; the invite stays the same");
+}
+
 // The number of peers to found with, or zero. The caller must save the membership before it acts on this.
 size_t use_right_to_found(Membership& membership, Runtime& runtime) {
-  const std::optional<RightToFound> right = std::exchange(membership.right_to_found, std::nullopt);
-  if (right && right->valid_at(runtime.clock.calendar_time())) {
-    runtime.log.info(fmt::format("founding a network once {} peers, this one included, have joined", right->peers));
-    return right->peers;
+  const RightToFound right = std::exchange(membership.right_to_found, std::nullopt).value();
+  if (!right.valid_at(runtime.clock.calendar_time())) {
+    warn_of_no_right_to_found(runtime.log);
+    return 0;
   }
-  if (membership.founder && !membership.joined) {
-    runtime.log.warn(
-        "the right to found has expired or was used by an earlier start. If the network does not exist yet, stop this "
-        "peer, run `mosaic init` again and start it within 10 minutes; the invite stays the same");
-  }
-  return 0;
+  runtime.log.info(fmt::format("founding a network once {} peers, this one included, have joined", right.peers));
+  return right.peers;
 }
 
-// Notes on disk that the network exists, after which `mosaic init` refuses this folder.
-void note_if_joined(search::Node& node, Membership& membership, const std::filesystem::path& data, Log& log) {
-  if (node.dht().directory().has_routes() && !std::exchange(membership.joined, true)) {
+// Keeps the membership on disk up to date. A full disk must not stop a peer that could serve reads and removals.
+class MembershipSaver {
+ public:
+  MembershipSaver(Runtime& runtime, Membership& membership, std::filesystem::path data)
+      : runtime_(runtime), membership_(membership), data_(std::move(data)), retry_(runtime.clock) {}
+
+  void save() {
+    constexpr Duration kRetryDelay = 2s;
     try {
-      membership.save(data);
+      membership_.save(data_);
+      failing_ = false;
     } catch (const std::runtime_error& error) {
-      log.warn(error.what());
+      if (!std::exchange(failing_, true)) {
+        runtime_.log.warn(
+            fmt::format("{}. Until that works, a restart needs this start's options again", error.what()));
+      }
+      retry_.set(runtime_.clock.now() + kRetryDelay, [this] { save(); });
     }
   }
-}
 
-Task<> watch_joining(Runtime* runtime, search::Node* node, Membership* membership, std::filesystem::path data) {
+  // Once the network exists, `mosaic init` refuses this folder.
+  void note_if_joined(search::Node& node) {
+    if (node.dht().directory().has_routes() && !std::exchange(membership_.joined, true)) {
+      save();
+    }
+  }
+
+ private:
+  Runtime& runtime_;
+  Membership& membership_;
+  std::filesystem::path data_;
+  Timer retry_;
+  bool failing_ = false;
+};
+
+Task<> watch_joining(Runtime* runtime, search::Node* node, MembershipSaver* saver) {
   constexpr Duration kInterval = 100ms;
   for (bool ready = false; !ready;) {
     co_await Sleep(runtime->clock, kInterval);
     ready = node->dht().status().ready;
-    note_if_joined(*node, *membership, data, runtime->log);
+    saver->note_if_joined(*node);
   }
   runtime->log.info(fmt::format("ready, in a network of {} peers", node->dht().directory().peer_count()));
+}
+
+std::string describe(const KeptOptions& options) {
+  std::string text;
+  for (const auto& [name, option] : options) {
+    text += fmt::format(" --{}={}", name, fmt::join(option.values, ","));
+  }
+  return text.empty() ? " none" : text;
 }
 
 }  // namespace
@@ -165,7 +196,8 @@ void run_peer(PeerSettings settings) {
   }
   Access access = choose_access(settings);
   search::NodeOptions& options = settings.node;
-  options.publisher_seed = read_or_make_publisher_key(settings.publisher_key_file);
+  options.publisher_seed =
+      choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
   options.secret = membership.invite.secret;
   options.address = membership.advertise.value_or(process.address());
   if (options.dht.client_only && !membership.advertise && !is_loopback(options.address)) {
@@ -179,26 +211,45 @@ void run_peer(PeerSettings settings) {
   }
   // Whatever may still stop this start comes before the right to found is used up.
   HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files));
-  options.dht.founding_peers = options.dht.client_only ? 0 : use_right_to_found(membership, runtime);
-  membership.save(settings.data);
+  membership.options = settings.kept;
+  if (membership.right_to_found && !options.dht.client_only) {
+    options.dht.founding_peers = use_right_to_found(membership, runtime);
+    membership.save(settings.data);
+  } else if (membership.founder && !membership.joined) {
+    warn_of_no_right_to_found(runtime.log);
+  }
+  MembershipSaver saver(runtime, membership, settings.data);
+  saver.save();
+  if (settings.rejoin) {
+    set_has_left(settings.data, false);
+  }
 
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   search::Node node(runtime, options);
   Probes probes(runtime, node, options.dht);
   ImageReader images(process);
-  Api api({runtime, node, probes, images, options, !settings.no_thumbnails, [&process] { process.stop(); }},
-          std::move(access));
+  const auto note_leaving = [&] {
+    try {
+      set_has_left(settings.data, true);
+    } catch (const std::runtime_error& error) {
+      runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
+    }
+  };
+  Api api(
+      {runtime, node, probes, images, options, !settings.no_thumbnails, [&process] { process.stop(); }, note_leaving},
+      std::move(access));
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
-  tasks.spawn(watch_joining(&runtime, &node, &membership, settings.data));
+  tasks.spawn(watch_joining(&runtime, &node, &saver));
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}", options.address.text(),
                                server.address().text(), settings.token_file.string()));
+  runtime.log.info("options, which later starts keep:" + describe(settings.kept));
   if (!is_loopback(http_address)) {
     runtime.log.warn("HTTP is open to other machines, unencrypted; anyone who reaches it can search");
   }
   process.run();
-  note_if_joined(node, membership, settings.data, runtime.log);
+  saver.note_if_joined(node);
   runtime.log.info("stopping");
 }
 

@@ -6,12 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "app/peer/membership.h"
 #include "runtime/real/process.h"
 #include "search/node.h"
 
 namespace mosaic::app {
 
-// What the command line and the config file say. An empty text means the default.
+// What the command line, the environment, the config file and the data folder say. An empty text means the default.
 struct PeerSettings {
   std::filesystem::path data;
   std::string listen;
@@ -21,6 +22,10 @@ struct PeerSettings {
   std::string invite;
   std::filesystem::path token_file;
   std::filesystem::path publisher_key_file;
+  // What the data folder is to remember for later starts.
+  KeptOptions kept;
+  bool new_publisher = false;
+  bool rejoin = false;
   // Bytes a second, or 0 for no limit.
   std::optional<uint64_t> max_upload;
   // 0 for all.

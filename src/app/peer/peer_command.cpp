@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "app/peer/commands.h"
 #include "app/peer/peer.h"
@@ -11,15 +12,68 @@ namespace {
 
 constexpr uint64_t kLeastDisk = uint64_t{1} << 20;
 
-// CLI11 reads config files only for a program's own options, not for a command's.
-void apply_config_file(CLI::App& command, const std::string& file) {
+// As in packaging/mosaic.service.
+constexpr int kHasLeftExitCode = 3;
+// Each of these is a decision about one start, so no file may repeat it.
+constexpr std::array kCommandLineOnly{"config", "help", "new-publisher", "rejoin", "reset-options"};
+
+bool is_among(std::string_view name, const auto& names) { return std::ranges::count(names, name) > 0; }
+
+// The membership has fields of its own for the addresses and the invite.
+bool is_kept(std::string_view name) {
+  return !is_among(name, kCommandLineOnly) && !is_among(name, std::array{"data", "listen", "advertise", "join"}) &&
+         !name.starts_with("impair-");
+}
+
+// Sets the options that are not set yet, and returns their names. CLI11 reads config files only for a program's own
+// options, not for a command's.
+std::set<std::string> apply_config_file(CLI::App& command, const std::string& file) {
+  std::set<std::string> seen;
+  std::set<std::string> applied;
   for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(file)) {
     CLI::Option* option = command.get_option_no_throw("--" + item.fullname());
-    if (option == nullptr || item.name == "config" || item.name == "help") {
-      throw std::runtime_error(fmt::format("{}: '{}' is not an option of `mosaic peer`", file, item.fullname()));
+    if (option == nullptr || is_among(item.name, kCommandLineOnly)) {
+      throw std::runtime_error(fmt::format("{}: '{}' is not an option that a file can give", file, item.fullname()));
+    }
+    if (!seen.insert(item.name).second) {
+      throw std::runtime_error(fmt::format("{}: '{}' is given twice", file, item.name));
     }
     if (option->empty()) {
       option->add_result(item.inputs)->run_callback();
+      applied.insert(item.name);
+    }
+  }
+  return applied;
+}
+
+KeptOptions options_given(const CLI::App& command, const std::set<std::string>& from_config_file) {
+  KeptOptions given;
+  for (const CLI::Option* option : command.get_options()) {
+    if (const std::string& name = option->get_single_name(); !option->empty() && is_kept(name)) {
+      given[name] = {option->results(), from_config_file.contains(name)};
+      if (std::string& value = given[name].values.front(); option->get_type_name() == "FILE" && !value.empty()) {
+        value = std::filesystem::absolute(value);
+      }
+    }
+  }
+  return given;
+}
+
+// Sets the options that are not set yet as they were last time. A config file replaces all that its forerunner said,
+// so that deleting a line has an effect.
+void apply_kept_options(CLI::App& command, PeerSettings& settings, bool has_config_file) {
+  std::optional<Membership> membership;
+  try {
+    membership = Membership::load(settings.data);
+  } catch (const DamagedMembership&) {
+    // The start refuses, or warns as it writes the file again.
+    return;
+  }
+  for (const auto& [name, kept] : membership ? membership->options : KeptOptions()) {
+    CLI::Option* option = command.get_option_no_throw("--" + name);
+    if (option != nullptr && option->empty() && !(kept.from_config_file && has_config_file)) {
+      option->add_result(kept.values)->run_callback();
+      settings.kept[name] = kept;
     }
   }
 }
@@ -36,7 +90,9 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
                   "Address of the web page and the API (default: 127.0.0.1, on the port after --listen's)")
       ->type_name("HOST:PORT");
   command.add_option("--http-name", settings.http_names, "A domain name that HTTP also answers to")->type_name("NAME");
-  command.add_option("--join", settings.invite, "The network's invite, needed while the folder is empty")
+  command
+      .add_option("--join", settings.invite,
+                  "The network's invite, or a file that holds it; needed while the folder is empty")
       ->type_name("INVITE")
       ->envname("MOSAIC_INVITE");
   command
@@ -51,7 +107,7 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       ->type_name("FILE");
   command
       .add_option("--publisher-key", settings.publisher_key_file,
-                  "The key that signs listings, made if missing (default: ~/.config/mosaic/publisher.key)")
+                  "The key that signs listings, made at the first start (default: ~/.config/mosaic/publisher.key)")
       ->type_name("FILE");
 }
 
@@ -148,15 +204,30 @@ void add_peer_command(CLI::App& program) {
   const CLI::Option* config = command->add_option("--config", "A file of `option = value` lines; the command line wins")
                                   ->type_name("FILE")
                                   ->check(CLI::ExistingFile.description(""));
+  const CLI::Option* reset =
+      command->add_flag("--reset-options")->description("Forget the options of earlier starts, which otherwise stay");
+  command->add_flag("--rejoin", settings->rejoin, "Start although this peer has left its network");
+  command->add_flag("--new-publisher", settings->new_publisher,
+                    "Give up a lost publisher key, and with it its listings");
   add_place_options(*command, *settings);
   add_limit_options(*command, *settings);
   add_tuning_options(*command, *settings);
-  command->callback([settings, command, config] {
-    if (!config->empty()) {
-      apply_config_file(*command, config->as<std::string>());
-    }
+  command->callback([settings, command, config, reset] {
+    const std::set<std::string> from_config_file =
+        config->empty() ? std::set<std::string>() : apply_config_file(*command, config->as<std::string>());
     if (settings->data.empty()) {
       throw CLI::RequiredError("--data");
+    }
+    if (has_left(settings->data) && !settings->rejoin) {
+      fmt::print(stderr,
+                 "mosaic: the peer in {} has left its network. To join again, start it with --rejoin, or delete the "
+                 "file `left` there\n",
+                 settings->data.string());
+      throw CLI::RuntimeError(kHasLeftExitCode);
+    }
+    settings->kept = options_given(*command, from_config_file);
+    if (reset->empty()) {
+      apply_kept_options(*command, *settings, !config->empty());
     }
     run_peer(*settings);
   });

@@ -1,29 +1,29 @@
+// The publisher key's file. Only that key can remove its listings, so it is never replaced unawares. Failures throw
+// std::runtime_error.
 #pragma once
 
 #include <filesystem>
-#include <stdexcept>
+#include <optional>
+#include <string>
 
-#include "app/peer/secret_files.h"
-#include "search/hex.h"
+#include "app/peer/membership.h"
+#include "runtime/runtime.h"
 #include "search/publisher_key.h"
 
 namespace mosaic::app {
 
-inline search::PublisherSeed parse_publisher_key(const std::filesystem::path& file, std::string_view line) {
-  const std::optional<search::PublisherSeed> seed = search::from_hex<search::PublisherSeed>(line);
-  if (!seed) {
-    throw std::runtime_error(file.string() + " is not a publisher key, which is 64 hexadecimal digits");
-  }
-  return *seed;
-}
+// Nothing if there is no such file.
+std::optional<search::PublisherSeed> read_publisher_key(const std::filesystem::path& file);
+// The public id, in hexadecimal.
+std::string publisher_of(const search::PublisherSeed& seed);
+// Empty if there is no such file.
+std::string publisher_in(const std::filesystem::path& file);
+// Where `mosaic key import` keeps the key that it replaces.
+std::filesystem::path replaced_key_file(const std::filesystem::path& file, const std::string& publisher);
 
-inline std::filesystem::path or_default_key_file(const std::filesystem::path& file) {
-  return file.empty() ? default_publisher_key_file() : file;
-}
-
-// An empty path means the default file.
-inline search::PublisherSeed read_or_make_publisher_key(const std::filesystem::path& file) {
-  return parse_publisher_key(or_default_key_file(file), read_or_make_secret(or_default_key_file(file)));
-}
+// The key for a start, which it notes in `membership`. `given` may be empty. Unless `may_change`, a folder that has
+// had a key gets no new one, and takes another only while the earlier one is still at hand.
+search::PublisherSeed choose_publisher_key(const std::filesystem::path& given, bool may_change, Membership& membership,
+                                           Log& log);
 
 }  // namespace mosaic::app

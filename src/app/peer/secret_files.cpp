@@ -35,6 +35,8 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
     fail(errno, "write", file);
   }
   const std::string contents = std::string(line) + '\n';
+  // A short write sets none.
+  errno = ENOSPC;
   const bool saved =
       write(descriptor, contents.data(), contents.size()) == std::ssize(contents) && fsync(descriptor) == 0;
   const int error = errno;
@@ -49,7 +51,7 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
 }  // namespace
 
 std::optional<std::string> read_trimmed(const fs::path& file) {
-  if (!fs::exists(file)) {
+  if (std::error_code error; !fs::exists(file, error) && !error) {
     return std::nullopt;
   }
   std::ifstream stream(file);

@@ -76,6 +76,9 @@ UdpSocket::UdpSocket(boost::asio::io_context& io, Address listen)
   const int on = 1;
   setsockopt(handle, SOL_UDP, UDP_GRO, &on, sizeof on);
   setsockopt(handle, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
+  // On a narrower path, routers may cut a datagram apart. Their word that it is too large often gets lost.
+  const int fragment = IP_PMTUDISC_DONT;
+  setsockopt(handle, SOL_IP, IP_MTU_DISCOVER, &fragment, sizeof fragment);
   await_datagrams();
 }
 

@@ -96,7 +96,12 @@ byId("forget-token").onclick = () => {
 
 byId("publish-form").onsubmit = async (event) => {
   event.preventDefault();
-  const words = { title: byId("publish-title").value, url: byId("publish-url").value, rights: byId("publish-rights").value };
+  // A field that is not sent keeps its value, and an empty one is cleared.
+  const words = Object.fromEntries(
+    ["title", "url", "rights"]
+      .map((field) => [field, byId(`publish-${field}`).value])
+      .filter(([, text]) => text || byId("publish-clear").checked),
+  );
   byId("publish").disabled = true;
   if (await publish([...byId("publish-files").files], words)) event.target.reset();
   byId("publish").disabled = false;
