@@ -1,5 +1,7 @@
 find_library(UTF8PROC_ARCHIVE libutf8proc.a REQUIRED)
-target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE})
+set(OPENSSL_USE_STATIC_LIBS TRUE)
+find_package(OpenSSL 3 REQUIRED)
+target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} OpenSSL::SSL)
 
 # Needs only the C library at run time, so it can be copied to a bare Debian 12.
 add_executable(mosaic src/app/main.cpp)

@@ -6,6 +6,7 @@ import http.client
 import io
 import json
 import os
+import socket
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -86,9 +87,21 @@ def _bytes_of(image: Image) -> bytes:
     return Path(image).read_bytes()
 
 
-def _default_token() -> str:
+def _is_this_machine(host: str) -> bool:
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((host, 0))
+        except OSError:
+            return False
+    return True
+
+
+def _default_token(host: str) -> str:
+    """The user's own token goes to no other machine, which could use it here."""
     file = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "mosaic/token"
-    return os.environ.get("MOSAIC_TOKEN") or (file.read_text().strip() if file.exists() else "")
+    return os.environ.get("MOSAIC_TOKEN") or (
+        file.read_text().strip() if file.exists() and _is_this_machine(host) else ""
+    )
 
 
 class Client:
@@ -97,10 +110,10 @@ class Client:
     def __init__(self, url: str | None = None, token: str | None = None, patience_s: float = 60) -> None:
         """The defaults are those of the `mosaic` commands. `busy` is tried again for `patience_s`."""
         url = url or os.environ.get("MOSAIC_PEER") or "http://127.0.0.1:7101"
-        if urlsplit(url).scheme != "http":
+        self._url = urlsplit(url)
+        if self._url.scheme not in ("http", "https") or not self._url.hostname:
             raise ValueError(f"{url!r} is not a peer's URL, such as http://127.0.0.1:7101")
-        self._host = urlsplit(url).netloc
-        self._token = _default_token() if token is None else token
+        self._token = _default_token(self._url.hostname) if token is None else token
         self._patience_s = patience_s
 
     def publish(
@@ -194,9 +207,10 @@ class Client:
     def _send(self, method: str, target: str, body: bytes) -> tuple[dict[str, Any], float]:
         # The peer tells pictures from arrays by their content.
         headers = {"Content-Type": "application/octet-stream", "Authorization": f"Bearer {self._token}"}
-        connection = http.client.HTTPConnection(self._host, timeout=120)
+        kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
+        connection = kind(self._url.netloc, timeout=120)
         try:
-            connection.request(method, target, body, headers)
+            connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             response = connection.getresponse()
             return json.load(response), float(response.getheader("Retry-After", "1"))
         finally:

@@ -244,6 +244,9 @@ def test_searches_a_folder_of_pictures(network, peer, tmp_path):
     assert copy["results"][0]["listings"][0]["name"] == published.name
     peer.run("get", copy["results"][0]["id"], "--thumbnail", tmp_path / "small.jpg")
     assert (tmp_path / "small.jpg").read_bytes().startswith(b"\xff\xd8")
+    for status in ("published", "unchanged"):
+        assert peer.ask("publish", published, "--no-thumbnails")["counts"] == {status: 1}
+    assert peer.request("GET", f"/v1/images/{copy['results'][0]['id']}/thumbnail").status == 404
 
 
 def test_reports_on_the_network(peer, folder):

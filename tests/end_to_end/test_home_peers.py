@@ -84,6 +84,90 @@ def test_a_peer_behind_a_router_holds_copies_only_if_its_port_is_forwarded(inter
     assert servers[0].status()["peers"] == 4
 
 
+def test_holders_follow_a_change_of_their_public_address(internet, new_folder):
+    servers, invite = internet.found(3)
+    home = internet.home(forwarded_port=7100)
+    options = ("--join", invite, "--listen", "0.0.0.0:7100", "--advertise", f"{home.router.address}:7100")
+    home.start_peer(*options)
+    home.wait_until_ready()
+
+    def expect_holder_at(machine, host):
+        wait_for(lambda: machine.status().get("address") == f"{host}:7100", "the new address")
+        machine.wait_until_ready()
+        folder = new_folder(1)
+        machine.ask("publish", folder)
+        wait_for(lambda: servers[0].ask("audit", *folder.iterdir())["min_copies"] == 4, "a fourth copy")
+
+    expect_holder_at(home, home.router.address)
+    internet.renumber(home.router)
+    expect_holder_at(home, home.router.address)
+    internet.renumber(servers[2])
+    expect_holder_at(servers[2], servers[2].address)
+
+    # A power cut brings a new address too, and the options still have the first.
+    home.peer.kill()
+    home.peer.wait()
+    internet.renumber(home.router)
+    home.start_peer(*options)
+    expect_holder_at(home, home.router.address)
+
+
+def test_a_machine_with_two_addresses_answers_a_client_from_the_one_it_was_asked_at(internet, new_folder):
+    servers = [internet.server() for _ in range(3)]
+    places = [("--listen", "0.0.0.0:7100", "--advertise", f"198.51.100.{200 + i}:7100") for i in range(3)]
+    invite = servers[0].ask("init", "--data", servers[0].folder / "data", *places[0])["invite"]
+    for i, server in enumerate(servers):
+        server.run(f"ip address add 198.51.100.{200 + i}/24 dev eth0")
+        server.start_peer("--join", invite, *places[i])
+    home = internet.home()
+    home.start_peer("--client-only", "--join", invite)
+    home.wait_until_ready()
+    folder = new_folder(1)
+    home.ask("publish", folder)
+    expect_found(home, folder)
+
+
+def test_a_peer_that_others_cannot_reach_can_become_a_client_and_a_holder_again(internet):
+    _, invite = internet.found(3)
+    home = internet.home(forwarded_port=7100)
+    for options, client_only in (
+        (["--join", invite, "--listen", "0.0.0.0:7100", "--advertise", f"{home.router.address}:7999"], None),
+        (["--client-only"], True),
+        (["--advertise", f"{home.router.address}:7100"], False),
+    ):
+        home.start_peer(*options)
+        wait_for(home.status, "the peer to listen")
+        if client_only is not None:
+            home.wait_until_ready()
+            assert home.status()["client_only"] is client_only
+        home.peer.terminate()
+        assert home.peer.wait() == 0
+
+
+def test_a_name_that_means_loopback_only_here_goes_into_no_invite(tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 attic\n")
+
+    def init(name):
+        script = f"mount --bind hosts /etc/hosts && {PROGRAM} init --data {name} --listen {name}:7100"
+        return subprocess.run(["unshare", "-mn", "sh", "-c", script], cwd=tmp_path, capture_output=True, text=True)
+
+    assert "no other machine can reach it" in init("attic").stderr
+    assert init("localhost").stdout.startswith("mosaic1-")
+
+
+def test_the_users_own_token_goes_to_no_other_machine(internet):
+    here, there = internet.server(), internet.server()
+    for machine in (here, there):
+        (machine.folder / ".config/mosaic").mkdir(parents=True)
+        (machine.folder / ".config/mosaic/token").write_text("same")
+    there.ask("init", "--data", there.folder / "data", "--listen", f"{there.address}:7100")
+    there.start_peer("--http", "0.0.0.0:7101")
+    wait_for(there.status, "the peer to listen")
+    url = f"http://{there.address}:7101"
+    assert there.mosaic("invite", "--peer", url).returncode == 0
+    assert "wants its token" in here.mosaic("invite", "--peer", url).stderr
+
+
 def test_a_bulk_publish_keeps_to_the_upload_limit_and_completes(internet, new_folder):
     bytes_a_second, images = 100_000, 24
     _, invite = internet.found(3)

@@ -1,7 +1,10 @@
 """The Debian package, unpacked outside the checkout, does the main job."""
 
+import os
+import site
 import subprocess
 import sys
+from pathlib import Path
 
 import local_network
 from demo import make_edited_copy, wallpapers
@@ -15,6 +18,10 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
     (package,) = tmp_path.glob("mosaic_*.deb")
     assert b"libvips42" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path], check=True)
+    assert (
+        "Apache" in (tmp_path / "usr/share/doc/mosaic/copyright").read_text()
+        or not Path("/usr/share/doc/libssl-dev/copyright").exists()
+    )
 
     program = tmp_path / "usr/bin/mosaic"
     needed = subprocess.check_output(["readelf", "--dynamic", program], text=True)
@@ -29,3 +36,17 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
         assert network.peers[0].command[0] == str(program)
         network.peers[0].run("publish", wallpapers()[0])
         assert subprocess.check_output([sys.executable, "-c", FIND, network.peers[2].url, "copy.jpg"]) == b"copy\n"
+
+    # Otherwise Python's caches would keep the client's folder, and its import would still succeed.
+    client = tmp_path / "usr/lib/python3/dist-packages/mosaic_client"
+    (client / "__pycache__").mkdir(exist_ok=True)
+    subprocess.run(["dpkg-deb", "--control", package, tmp_path / "control"], check=True)
+    subprocess.run([tmp_path / "control/prerm", "remove"], env={"DPKG_ROOT": tmp_path}, check=True)
+    assert not (client / "__pycache__").exists()
+
+
+def test_installing_under_usr_local_puts_the_python_client_on_the_path(tmp_path):
+    build = local_network.PROGRAM.parent.parent
+    subprocess.run(["cmake", "--install", build], env={**os.environ, "DESTDIR": str(tmp_path)}, check=True)
+    (client,) = tmp_path.glob("**/mosaic_client")
+    assert f"/{client.parent.relative_to(tmp_path)}" in site.getsitepackages()

@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "app/asio_completion.h"
+#include "app/http/text.h"
 #include "app/peer/addresses.h"
 
 namespace mosaic::app {
@@ -25,15 +27,21 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 using asio::ip::tcp;
 using Failure = ClientResponse::Failure;
-using Connection = beast::basic_stream<tcp, asio::io_context::executor_type>;
+using Stream = beast::basic_stream<tcp, asio::io_context::executor_type>;
+
+struct Connection {
+  Stream plain;
+  std::optional<asio::ssl::stream<Stream&>> tls;
+};
 
 constexpr size_t kMaxIdleConnections = 4096;
 constexpr size_t kMaxResponseBytes = size_t{256} << 20;
 constexpr size_t kFirstReadBytes = 8192;
 
-std::string head_of(Address peer, const ClientRequest& request, const std::string& token) {
-  std::string head = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", request.method, request.target,
-                                 peer.text(), request.body.size());
+std::string head_of(const PeerUrl& peer, const ClientRequest& request, const std::string& token) {
+  std::string head =
+      fmt::format("{} {}{} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", request.method, peer.prefix, request.target,
+                  peer.host.empty() ? peer.address.text() : peer.host, request.body.size());
   if (!request.content_type.empty()) {
     head += fmt::format("Content-Type: {}\r\n", request.content_type);
   }
@@ -44,7 +52,8 @@ std::string head_of(Address peer, const ClientRequest& request, const std::strin
 }
 
 // Closes the connection unless it can carry another request.
-Task<ClientResponse> exchange(Connection& connection, std::string_view head, std::string_view body) {
+template <typename Layer>
+Task<ClientResponse> exchange_over(Layer& connection, std::string_view head, std::string_view body) {
   const std::array<asio::const_buffer, 2> parts{asio::buffer(head), asio::buffer(body)};
   beast::error_code error = co_await Completion([&](auto done) { asio::async_write(connection, parts, done); });
   const bool wrote_all = !error;
@@ -58,7 +67,7 @@ Task<ClientResponse> exchange(Connection& connection, std::string_view head, std
     error = co_await Completion([&](auto done) { beast::http::async_read(connection, buffer, parser, done); });
   }
   if (error || !wrote_all || !parser.keep_alive()) {
-    connection.close();
+    beast::get_lowest_layer(connection).close();
   }
   if (error) {
     co_return ClientResponse{.failure = error == beast::error::timeout ? Failure::timed_out : Failure::broken,
@@ -70,24 +79,74 @@ Task<ClientResponse> exchange(Connection& connection, std::string_view head, std
                            .body = std::move(response.body())};
 }
 
+Task<ClientResponse> exchange(Connection& connection, std::string_view head, std::string_view body) {
+  return connection.tls ? exchange_over(*connection.tls, head, body) : exchange_over(connection.plain, head, body);
+}
+
+// It trusts the system's certificates, or those of SSL_CERT_FILE.
+asio::ssl::context& tls_context() {
+  static asio::ssl::context context = [] {
+    asio::ssl::context made(asio::ssl::context::tls_client);
+    SSL_CTX_set_min_proto_version(made.native_handle(), TLS1_2_VERSION);
+    made.set_default_verify_paths();
+    made.set_verify_mode(asio::ssl::verify_peer);
+    return made;
+  }();
+  return context;
+}
+
+// Returns why it failed, if it did.
+Task<std::optional<std::string>> connect(Connection& connection, const PeerUrl& peer) {
+  const tcp::endpoint endpoint(asio::ip::address_v4(peer.address.host), peer.address.port);
+  beast::error_code error = co_await Completion([&](auto done) { connection.plain.async_connect(endpoint, done); });
+  if (!error) {
+    connection.plain.socket().set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
+  }
+  if (!error && !peer.tls_name.empty()) {
+    SSL* const session = connection.tls.emplace(connection.plain, tls_context()).native_handle();
+    SSL_set_tlsext_host_name(session, peer.tls_name.c_str());
+    if (SSL_set1_host(session, peer.tls_name.c_str()) != 1) {
+      co_return "no certificate can have that name";
+    }
+    error =
+        co_await Completion([&](auto done) { connection.tls->async_handshake(asio::ssl::stream_base::client, done); });
+    if (const long verdict = SSL_get_verify_result(session); verdict != X509_V_OK) {
+      co_return fmt::format(
+          "its certificate is refused: {}. Install ca-certificates, or name your own in SSL_CERT_FILE",
+          X509_verify_cert_error_string(verdict));
+    }
+  }
+  co_return error ? std::optional(error.message()) : std::nullopt;
+}
+
 }  // namespace
 
-Address resolve(std::string_view host_and_port, uint16_t default_port) {
-  const bool has_port = host_and_port.find(':') != std::string_view::npos;
-  return resolve_address("the address",
-                         has_port ? std::string(host_and_port) : fmt::format("{}:{}", host_and_port, default_port));
+PeerUrl PeerUrl::parse(std::string_view url) {
+  std::string_view rest = url;
+  const std::string scheme = url.find("://") == std::string_view::npos ? "http" : lower_case(take_until(rest, "://"));
+  const std::string_view authority = rest.substr(0, rest.find('/'));
+  if ((scheme != "http" && scheme != "https") || authority.empty() ||
+      url.find_first_of(" \r\n?#@") != std::string_view::npos) {
+    throw std::runtime_error(fmt::format("\"{}\" is not a peer's URL, such as http://127.0.0.1:7101", url));
+  }
+  PeerUrl parsed(resolve_address("the address", with_port(authority, scheme == "https" ? 443 : 80)));
+  parsed.prefix = rest.substr(0, rest.find_last_not_of('/') + 1).substr(authority.size());
+  if (scheme == "https") {
+    parsed.tls_name = authority.substr(0, authority.find(':'));
+  }
+  // A proxy chooses its site by name. A peer answers to every address, but only to the names that it was given.
+  if (scheme == "https" || !parsed.prefix.empty()) {
+    parsed.host = authority;
+  }
+  return parsed;
 }
 
 Address resolve_url(std::string_view url) {
-  constexpr std::string_view kScheme = "http://";
-  std::string_view authority = url.substr(url.starts_with(kScheme) ? kScheme.size() : 0);
-  if (authority.ends_with('/')) {
-    authority.remove_suffix(1);
+  const PeerUrl parsed = PeerUrl::parse(url);
+  if (!parsed.host.empty()) {
+    throw std::runtime_error(fmt::format("\"{}\" is a proxy's URL; this needs the peer's own http://HOST:PORT", url));
   }
-  if (authority.empty() || authority.find('/') != std::string_view::npos) {
-    throw std::runtime_error(fmt::format("\"{}\" is not a peer's URL, such as http://127.0.0.1:7101", url));
-  }
-  return resolve(authority, 80);
+  return parsed.address;
 }
 
 std::string percent_encode(std::string_view text) {
@@ -115,7 +174,7 @@ struct HttpLoop::State {
   }
 
   void keep_if_open(Address peer, std::unique_ptr<Connection> connection) {
-    if (connection->socket().is_open() && idle_count < kMaxIdleConnections) {
+    if (connection->plain.socket().is_open() && idle_count < kMaxIdleConnections) {
       idle[peer.packed()].push_back(std::move(connection));
       ++idle_count;
     }
@@ -131,34 +190,29 @@ struct HttpLoop::State {
 HttpLoop::HttpLoop(std::string token) : state_(std::make_unique<State>()) { state_->token = std::move(token); }
 HttpLoop::~HttpLoop() = default;
 
-Task<ClientResponse> HttpLoop::fetch(Address peer, const ClientRequest& request) {
+Task<ClientResponse> HttpLoop::fetch(PeerUrl peer, const ClientRequest& request) {
   const auto deadline = SteadyClock::now() + request.timeout;
   const std::string head = head_of(peer, request, state_->token);
 
   // The peer may have closed a kept connection meanwhile. Then a new one gets the request again.
-  auto connection = state_->take_idle(peer);
+  auto connection = state_->take_idle(peer.address);
   const bool was_kept = connection != nullptr;
   if (was_kept) {
-    connection->expires_at(deadline);
+    connection->plain.expires_at(deadline);
     ClientResponse response = co_await exchange(*connection, head, request.body);
     if (response.failure != Failure::broken) {
-      state_->keep_if_open(peer, std::move(connection));
+      state_->keep_if_open(peer.address, std::move(connection));
       co_return response;
     }
   }
 
-  connection = std::make_unique<Connection>(state_->context.get_executor());
-  connection->expires_at(deadline);
-  const tcp::endpoint endpoint(asio::ip::address_v4(peer.host), peer.port);
-  beast::error_code error = co_await Completion([&](auto done) { connection->async_connect(endpoint, done); });
-  if (!error) {
-    connection->socket().set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
-  }
-  if (error) {
-    co_return ClientResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = error.message()};
+  connection = std::make_unique<Connection>(Stream(state_->context.get_executor()));
+  connection->plain.expires_at(deadline);
+  if (std::optional<std::string> cause = co_await connect(*connection, peer)) {
+    co_return ClientResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = std::move(*cause)};
   }
   ClientResponse response = co_await exchange(*connection, head, request.body);
-  state_->keep_if_open(peer, std::move(connection));
+  state_->keep_if_open(peer.address, std::move(connection));
   co_return response;
 }
 
@@ -176,7 +230,7 @@ void HttpLoop::run() {
   state_->context.run();
 }
 
-ClientResponse HttpLoop::fetch_now(Address peer, const ClientRequest& request) {
+ClientResponse HttpLoop::fetch_now(const PeerUrl& peer, const ClientRequest& request) {
   ClientResponse response;
   spawn([](Task<ClientResponse> fetching, ClientResponse& result) -> Task<> { result = co_await fetching; }(
                                                                       fetch(peer, request), response));

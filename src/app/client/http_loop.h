@@ -14,9 +14,21 @@ namespace mosaic::app {
 
 using SteadyClock = std::chrono::steady_clock;
 
-// The first IPv4 address of "HOST" or "HOST:PORT". Throws std::runtime_error if there is none.
-Address resolve(std::string_view host_and_port, uint16_t default_port);
-// Reads "http://HOST:PORT". The scheme may be left out. Throws std::runtime_error.
+// Where a peer's HTTP interface is, perhaps behind a proxy.
+struct PeerUrl {
+  // Reads "http://HOST:PORT/PREFIX" or the same with https. Only the host is needed. Throws std::runtime_error.
+  static PeerUrl parse(std::string_view url);
+  PeerUrl(Address direct) : address(direct) {}
+
+  Address address;
+  // The name that the certificate must have, or empty for plain HTTP.
+  std::string tls_name;
+  // The Host header, if it is not the address.
+  std::string host;
+  std::string prefix;
+};
+
+// For those who need the peer itself, and no proxy. Throws std::runtime_error.
 Address resolve_url(std::string_view url);
 // For a value in a query string.
 std::string percent_encode(std::string_view text);
@@ -56,8 +68,8 @@ class HttpLoop {
   explicit HttpLoop(std::string token);
   ~HttpLoop();
 
-  // `request` must outlive the task.
-  Task<ClientResponse> fetch(Address peer, const ClientRequest& request);
+  // `request` must outlive the task. REQUIRES: one address always comes with the same `tls_name`.
+  Task<ClientResponse> fetch(PeerUrl peer, const ClientRequest& request);
   Task<> sleep_until(SteadyClock::time_point when);
 
   void spawn(Task<> task);
@@ -65,7 +77,7 @@ class HttpLoop {
   // Returns when every task has ended.
   void run();
   // Blocks. Not for use inside a task.
-  ClientResponse fetch_now(Address peer, const ClientRequest& request);
+  ClientResponse fetch_now(const PeerUrl& peer, const ClientRequest& request);
 
  private:
   struct State;

@@ -31,11 +31,11 @@ std::string with_parameters(std::string path, const std::vector<Parameter>& para
 PeerClient::PeerClient(const PeerOptions& options, const Progress* progress)
     : options_(options),
       progress_(progress),
-      address_(resolve_url(options.url)),
-      http_(users_token(is_this_machine(address_))) {}
+      url_(PeerUrl::parse(options.url)),
+      http_(users_token(is_this_machine(url_.address))) {}
 
 bool PeerClient::answers() {
-  return http_.fetch_now(address_, readiness_request()).failure == ClientResponse::Failure::none;
+  return http_.fetch_now(url_, readiness_request()).failure == ClientResponse::Failure::none;
 }
 
 std::string PeerClient::fetch(const ClientRequest& request) {
@@ -44,12 +44,12 @@ std::string PeerClient::fetch(const ClientRequest& request) {
            std::chrono::duration<double>(options_.patience_s);
   };
   was_repeated_ = false;
-  ClientResponse response = http_.fetch_now(address_, request);
+  ClientResponse response = http_.fetch_now(url_, request);
   for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline();
        pause = std::min(2 * pause, kLongestPause)) {
     std::this_thread::sleep_for(pause);
     was_repeated_ = true;
-    response = http_.fetch_now(address_, request);
+    response = http_.fetch_now(url_, request);
   }
   if (response.ok()) {
     return std::move(response.body);
@@ -81,6 +81,13 @@ Json PeerClient::call(const ClientRequest& request) {
     throw std::runtime_error(fmt::format("{} does not answer as a Mosaic peer does", options_.url));
   }
   return answer;
+}
+
+const std::string& PeerClient::publisher() {
+  if (publisher_.empty()) {
+    publisher_ = get("/v1/status").at("publisher");
+  }
+  return publisher_;
 }
 
 Json PeerClient::listings(const std::string& name, const std::string& publisher) {

@@ -64,6 +64,8 @@ class PeerClient {
   // Whether the last call met `busy`. An attempt that was answered so may have taken effect.
   bool was_repeated() const { return was_repeated_; }
 
+  // The peer's own, in hexadecimal.
+  const std::string& publisher();
   // With an empty name, all of them. With an empty publisher, the peer's own.
   Json listings(const std::string& name, const std::string& publisher = "");
   // The images that had a listing of this name by the peer's publisher, until it was removed or replaced.
@@ -74,8 +76,9 @@ class PeerClient {
 
   const PeerOptions& options_;
   const Progress* progress_;
-  Address address_;
+  PeerUrl url_;
   HttpLoop http_;
+  std::string publisher_;
   bool was_repeated_ = false;
 };
 

@@ -160,7 +160,7 @@ class FilePublish {
                                  "go, first run `mosaic remove --name`",
                                  others_.size(), label_.name));
     }
-    if (!options_.force && !replaces && is_listed_as_wanted()) {
+    if (!options_.force && !replaces && is_listed_as_wanted() && !(options_.no_thumbnails && has_thumbnail(id))) {
       return {{"status", "unchanged"}, {"id", id}, {"name", label_.name}};
     }
     // A file that has been put back in its successor's place counts as changed.
@@ -184,6 +184,16 @@ class FilePublish {
              const std::optional<std::string>& text = label_.*field.second;
              return !text || own_[field.first] == *text;
            });
+  }
+
+  bool has_thumbnail(const std::string& id) {
+    try {
+      worker_.peer.fetch({.target = with_parameters("/v1/images/" + id + "/thumbnail",
+                                                    {{"publisher", worker_.peer.publisher()}, {"name", label_.name}})});
+      return true;
+    } catch (const Rejected&) {
+      return false;
+    }
   }
 
   bool was_removed(const std::string& id) {
@@ -218,14 +228,16 @@ class FilePublish {
     if (options_.no_thumbnails) {
       features_->thumbnail.clear();
     }
-    Json answer = worker_.peer.call({.method = "POST",
-                                     .target = with_parameters("/v1/images", {{"name", label_.name},
-                                                                              {"title", label_.title},
-                                                                              {"url", label_.url},
-                                                                              {"rights", label_.rights},
-                                                                              {"replace", options_.replace}}),
-                                     .content_type = std::string(vision::kFeaturesMediaType),
-                                     .body = vision::serialize_features(*features_)});
+    Json answer = worker_.peer.call(
+        {.method = "POST",
+         .target = with_parameters("/v1/images", {{"name", label_.name},
+                                                  {"title", label_.title},
+                                                  {"url", label_.url},
+                                                  {"rights", label_.rights},
+                                                  {"thumbnail", std::string(options_.no_thumbnails ? "false" : "")},
+                                                  {"replace", options_.replace}}),
+         .content_type = std::string(vision::kFeaturesMediaType),
+         .body = vision::serialize_features(*features_)});
     published_.remember(fingerprint_, search::ImageId::of(features_->descriptors));
     return answer;
   }

@@ -16,8 +16,10 @@ std::string describe(const Json& result) {
   }
   const size_t removed = result["removed"];
   const size_t left = result["other_listings"];
-  std::string line = fmt::format("{}: {}", shown(result["file"]),
-                                 removed > 0 ? "removed " + counted(removed, "listing") : "is no longer listed");
+  std::string line = fmt::format(
+      "{}: {}", shown(result["file"]),
+      removed > 0 ? (result.contains("at_least") ? "removed at least " : "removed ") + counted(removed, "listing")
+                  : "is no longer listed");
   if (left > 0) {
     line += fmt::format("; searches still find it through {}, of other publishers or under other names",
                         counted(left, "listing"));
@@ -28,6 +30,10 @@ std::string describe(const Json& result) {
 Json remove_at(PeerClient& peer, const std::string& target) {
   Json result{{"status", "removed"}};
   result.update(peer.call({.method = "DELETE", .target = target}));
+  if (peer.was_repeated()) {
+    // An earlier try may have removed more.
+    result["at_least"] = true;
+  }
   return result;
 }
 

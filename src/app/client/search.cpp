@@ -62,7 +62,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
 
 bool search_files(const PeerOptions& peer, const SearchOptions& options) {
   const std::vector<InputFile> files = find_input_files(options.paths);
-  const std::string excluded = options.others_only ? PeerClient(peer).get("/v1/status").at("publisher") : "";
+  const std::string excluded = options.others_only ? PeerClient(peer).publisher() : "";
 
   if (options.paths.size() == 1 && files.size() == 1 && files.front().path == options.paths.front()) {
     ExtractorPool extractors;

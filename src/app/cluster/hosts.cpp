@@ -7,7 +7,6 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "app/client/http_loop.h"
 #include "app/peer/addresses.h"
 
 namespace mosaic::app {
@@ -27,7 +26,7 @@ std::vector<Host> read_hosts(const std::filesystem::path& file, uint16_t default
                         "a line, and a region as one word",
                         file.string(), extra, name));
       }
-      hosts.push_back({resolve(name, default_base_port), region});
+      hosts.push_back({resolve_peer_address(file.string() + ":", with_port(name, default_base_port)), region});
       if (!seen.insert(hosts.back().address).second) {
         throw std::runtime_error(fmt::format("{} lists {} twice", file.string(), name));
       }

@@ -27,6 +27,10 @@ bool can_bind(int type, Address address) {
 
 }  // namespace
 
+std::string with_port(std::string_view text, uint16_t default_port) {
+  return text.find(':') == std::string_view::npos ? fmt::format("{}:{}", text, default_port) : std::string(text);
+}
+
 Address resolve_address(std::string_view option, const std::string& text) {
   if (const std::optional<Address> numeric = Address::parse(text)) {
     return *numeric;
@@ -46,6 +50,18 @@ Address resolve_address(std::string_view option, const std::string& text) {
   address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
   freeaddrinfo(found);
   return *address;
+}
+
+Address resolve_peer_address(std::string_view option, const std::string& text) {
+  const Address address = resolve_address(option, text);
+  const std::string name = text.substr(0, text.find(':'));
+  if (is_loopback(address) && !Address::parse(text) && name != "localhost" && !name.ends_with(".localhost")) {
+    throw std::runtime_error(fmt::format(
+        "{} {} means {} on this machine (see /etc/hosts), where no other machine can reach it. Give the address in "
+        "numbers",
+        option, text, address.text()));
+  }
+  return address;
 }
 
 void require_advertisable(Address address) {

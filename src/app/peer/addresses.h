@@ -11,8 +11,13 @@ namespace mosaic::app {
 inline constexpr uint32_t kAnyHost = 0;
 inline constexpr uint32_t kLoopbackHost = 0x7f000001;
 
+// "HOST:PORT", from that or from "HOST".
+std::string with_port(std::string_view text, uint16_t default_port);
 // Reads HOST:PORT, where HOST is an IPv4 address or a name to look up now. Throws std::runtime_error, naming `option`.
 Address resolve_address(std::string_view option, const std::string& text);
+// The same for a peer's own address. It refuses a name that only this machine takes for loopback, as Debian does its
+// host name.
+Address resolve_peer_address(std::string_view option, const std::string& text);
 // Throws std::runtime_error if other peers could not send to it.
 void require_advertisable(Address address);
 

@@ -48,10 +48,10 @@ void init(const InitSettings& settings) {
   Membership membership =
       earlier.value_or(Membership{.listen = Address::parse(kDefaultListenAddress), .founder = true});
   if (!settings.listen.empty()) {
-    membership.move_to(resolve_address("--listen", settings.listen));
+    membership.move_to(resolve_peer_address("--listen", settings.listen));
   }
   if (!settings.advertise.empty()) {
-    membership.advertise = resolve_address("--advertise", settings.advertise);
+    membership.advertise = resolve_peer_address("--advertise", settings.advertise);
   }
   const Address self = membership.advertise.value_or(*membership.listen);
   if (settings.invite.empty()) {

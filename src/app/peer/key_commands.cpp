@@ -47,8 +47,7 @@ fs::path guess_key_file(const client::PeerOptions& options, const std::string& i
   const fs::path own = default_publisher_key_file();
   const bool has_service = fs::exists(kServiceConfig, unreadable) || unreadable;
   client::PeerClient peer(options);
-  if (const std::string running = peer.answers() ? peer.get("/v1/status").at("publisher").get<std::string>() : imported;
-      running != imported) {
+  if (const std::string running = peer.answers() ? peer.publisher() : imported; running != imported) {
     if (publisher_in(own) == running) {
       return own;
     }

@@ -7,6 +7,7 @@
 
 #include "app/http/api.h"
 #include "app/open_files.h"
+#include "app/peer/address_watch.h"
 #include "app/peer/addresses.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
@@ -56,10 +57,10 @@ Membership find_membership(const PeerSettings& settings) {
 // Settles `listen` and `advertise`. A client's port is not remembered, since any will do.
 Address choose_listen_address(const PeerSettings& settings, Membership& membership) {
   if (!settings.listen.empty()) {
-    membership.move_to(resolve_address("--listen", settings.listen));
+    membership.move_to(resolve_peer_address("--listen", settings.listen));
   }
   if (!settings.advertise.empty()) {
-    membership.advertise = resolve_address("--advertise", settings.advertise);
+    membership.advertise = resolve_peer_address("--advertise", settings.advertise);
   }
   const bool one_machine = std::ranges::all_of(membership.invite.contacts, is_loopback);
   if (settings.node.dht.client_only) {
@@ -175,9 +176,8 @@ std::string describe(const KeptOptions& options) {
   return text.empty() ? " none" : text;
 }
 
-}  // namespace
-
-void run_peer(PeerSettings settings) {
+// Returns the peer's new place if it stopped because it has one.
+std::optional<Place> run_at_one_place(PeerSettings settings) {
   Membership membership = find_membership(settings);
   const Address listen = choose_listen_address(settings, membership);
   const Address http_address = choose_http_address(settings, listen);
@@ -189,7 +189,13 @@ void run_peer(PeerSettings settings) {
       {.data = settings.data, .listen = listen, .impairment = settings.impairment, .cores = settings.cores});
   Runtime& runtime = process.runtime();
   boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
-  signals.async_wait([&process](const boost::system::error_code& /*error*/, int /*signal*/) { process.stop(); });
+  std::optional<Place> moved_to;
+  bool must_end = false;
+  const auto end = [&] {
+    must_end = true;
+    process.stop();
+  };
+  signals.async_wait([&end](const boost::system::error_code& /*error*/, int /*signal*/) { end(); });
 
   if (settings.token_file.empty()) {
     settings.token_file = default_token_file();
@@ -199,8 +205,8 @@ void run_peer(PeerSettings settings) {
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
   options.secret = membership.invite.secret;
-  options.address = membership.advertise.value_or(process.address());
-  if (options.dht.client_only && !membership.advertise && !is_loopback(options.address)) {
+  options.address = options.dht.client_only ? process.address() : membership.advertise.value_or(process.address());
+  if (options.dht.client_only && !is_loopback(options.address)) {
     // A router may change it, so have replies sent to wherever the requests come from.
     options.address.host = kAnyHost;
   }
@@ -228,6 +234,12 @@ void run_peer(PeerSettings settings) {
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   search::Node node(runtime, options);
   Probes probes(runtime, node, options.dht);
+  const AddressWatch address_watch(runtime, process.io(), node, options, process.address(), [&](Place found) {
+    runtime.log.warn(fmt::format("the others no longer reach this peer at {}, so it starts again on {}, known as {}",
+                                 options.address.text(), found.listen.text(), found.advertise.text()));
+    moved_to = found;
+    process.stop();
+  });
   ImageReader images(process);
   const auto note_leaving = [&] {
     try {
@@ -236,9 +248,7 @@ void run_peer(PeerSettings settings) {
       runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
     }
   };
-  Api api(
-      {runtime, node, probes, images, options, !settings.no_thumbnails, [&process] { process.stop(); }, note_leaving},
-      std::move(access));
+  Api api({runtime, node, probes, images, options, !settings.no_thumbnails, end, note_leaving}, std::move(access));
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
   tasks.spawn(watch_joining(&runtime, &node, &saver));
@@ -251,6 +261,16 @@ void run_peer(PeerSettings settings) {
   process.run();
   saver.note_if_joined(node);
   runtime.log.info("stopping");
+  return must_end ? std::nullopt : moved_to;
+}
+
+}  // namespace
+
+void run_peer(PeerSettings settings) {
+  while (const std::optional<Place> moved_to = run_at_one_place(settings)) {
+    settings.listen = moved_to->listen.text();
+    settings.advertise = moved_to->advertise.text();
+  }
 }
 
 }  // namespace mosaic::app

@@ -71,7 +71,10 @@ void apply_kept_options(CLI::App& command, PeerSettings& settings, bool has_conf
   }
   for (const auto& [name, kept] : membership ? membership->options : KeptOptions()) {
     CLI::Option* option = command.get_option_no_throw("--" + name);
-    if (option != nullptr && option->empty() && !(kept.from_config_file && has_config_file)) {
+    // Only a peer that holds copies has an address to advertise.
+    const bool is_outdated =
+        (kept.from_config_file && has_config_file) || (name == "client-only" && !settings.advertise.empty());
+    if (option != nullptr && option->empty() && !is_outdated) {
       option->add_result(kept.values)->run_callback();
       settings.kept[name] = kept;
     }

@@ -51,6 +51,8 @@ AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address
   std::erase(remembered_, peers.self().address);
 }
 
+std::vector<Address> AddressBook::saved_addresses(Disk& disk) { return load(disk); }
+
 void AddressBook::save_soon() {
   if (!save_timer_.pending()) {
     save_timer_.set(last_saved_ + save_gap_, [this] { save(); });

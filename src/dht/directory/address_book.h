@@ -15,6 +15,9 @@ class AddressBook : public Partners {
  public:
   AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts);
 
+  // Some peers that this one has lately known, as its disk has them.
+  static std::vector<Address> saved_addresses(Disk& disk);
+
   // Call it when the peers have changed.
   void save_soon();
 

@@ -22,6 +22,8 @@ constexpr size_t kMaxHeldBytes = size_t{64} << 10;
 constexpr size_t kPacketsInBatch = 8;
 // So that a flood cannot keep the thread from its timers.
 constexpr int kMaxBatchesInTurn = 32;
+// Then all are forgotten, and learned again from the next packets.
+constexpr size_t kMaxSources = 100'000;
 
 udp::endpoint endpoint_of(Address address) { return {boost::asio::ip::address_v4(address.host), address.port}; }
 
@@ -35,19 +37,15 @@ T control_value(cmsghdr* message) {
 // What the header of a packet on its way out points to.
 class Outbound {
  public:
-  msghdr describe(Address to, std::string_view datagrams) {
+  msghdr describe(uint32_t source, Address to, std::string_view datagrams) {
     destination_ = {.sin_family = AF_INET, .sin_port = htons(to.port), .sin_addr = {htonl(to.host)}};
     bytes_ = {.iov_base = const_cast<char*>(datagrams.data()), .iov_len = datagrams.size()};
     msghdr packet{.msg_name = &destination_, .msg_namelen = sizeof destination_, .msg_iov = &bytes_, .msg_iovlen = 1};
     if (datagrams.size() > kSegment) {
-      control_ = {};
-      packet.msg_control = control_.data();
-      packet.msg_controllen = control_.size();
-      cmsghdr* message = CMSG_FIRSTHDR(&packet);
-      message->cmsg_len = CMSG_LEN(sizeof kSegment);
-      message->cmsg_level = SOL_UDP;
-      message->cmsg_type = UDP_SEGMENT;
-      std::memcpy(CMSG_DATA(message), &kSegment, sizeof kSegment);
+      add_control(packet, SOL_UDP, UDP_SEGMENT, kSegment);
+    }
+    if (source != 0) {
+      add_control(packet, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = {source}});
     }
     return packet;
   }
@@ -57,9 +55,21 @@ class Outbound {
  private:
   static constexpr uint16_t kSegment = kMaxDatagramBytes;
 
+  template <typename T>
+  void add_control(msghdr& packet, int level, int type, const T& value) {
+    auto* message = reinterpret_cast<cmsghdr*>(&control_[packet.msg_controllen]);
+    std::memset(message, 0, CMSG_SPACE(sizeof value));
+    message->cmsg_len = CMSG_LEN(sizeof value);
+    message->cmsg_level = level;
+    message->cmsg_type = type;
+    std::memcpy(CMSG_DATA(message), &value, sizeof value);
+    packet.msg_control = control_.data();
+    packet.msg_controllen += CMSG_SPACE(sizeof value);
+  }
+
   sockaddr_in destination_;
   iovec bytes_;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment)> control_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof kSegment) + CMSG_SPACE(sizeof(in_pktinfo))> control_;
 };
 
 }  // namespace
@@ -76,6 +86,9 @@ UdpSocket::UdpSocket(boost::asio::io_context& io, Address listen)
   const int on = 1;
   setsockopt(handle, SOL_UDP, UDP_GRO, &on, sizeof on);
   setsockopt(handle, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
+  if (listen.host == INADDR_ANY) {
+    setsockopt(handle, SOL_IP, IP_PKTINFO, &on, sizeof on);
+  }
   // On a narrower path, routers may cut a datagram apart. Their word that it is too large often gets lost.
   const int fragment = IP_PMTUDISC_DONT;
   setsockopt(handle, SOL_IP, IP_MTU_DISCOVER, &fragment, sizeof fragment);
@@ -119,21 +132,32 @@ void UdpSocket::send_packets(std::span<const Packet> packets, std::string_view b
   std::array<Outbound, kMaxPacketsInSend> outbound;
   std::array<mmsghdr, kMaxPacketsInSend> headers;
   for (size_t i = 0; i < packets.size(); bytes.remove_prefix(packets[i++].bytes)) {
-    headers[i].msg_hdr = outbound[i].describe(packets[i].to, bytes.substr(0, packets[i].bytes));
+    headers[i].msg_hdr =
+        outbound[i].describe(source_for(packets[i].to), packets[i].to, bytes.substr(0, packets[i].bytes));
   }
   const int handle = socket_.native_handle();
   for (size_t next = 0; next < packets.size();) {
     const int sent = sendmmsg(handle, &headers[next], packets.size() - next, MSG_DONTWAIT);
+    // The machine has lost that address of its own.
+    if (sent < 0 && errno == ENETUNREACH) {
+      sources_.erase(packets[next].to.packed());
+    }
     // Some devices and narrow paths refuse a packet that is still to be cut.
     if (sent < 0 && errno != EAGAIN && packets[next].bytes > kMaxDatagramBytes) {
       const std::string_view refused = outbound[next].bytes();
       for (size_t offset = 0; offset < refused.size(); offset += kMaxDatagramBytes) {
-        const msghdr single = outbound[next].describe(packets[next].to, refused.substr(offset, kMaxDatagramBytes));
+        const msghdr single = outbound[next].describe(source_for(packets[next].to), packets[next].to,
+                                                      refused.substr(offset, kMaxDatagramBytes));
         sendmsg(handle, &single, MSG_DONTWAIT);
       }
     }
     next += std::max(sent, 1);
   }
+}
+
+uint32_t UdpSocket::source_for(Address to) const {
+  const auto found = sources_.find(to.packed());
+  return found == sources_.end() ? 0 : found->second;
 }
 
 void UdpSocket::await_datagrams() {
@@ -151,7 +175,8 @@ bool UdpSocket::receive_batch() {
   struct Slot {
     sockaddr_in source;
     iovec buffer;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> control;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) +
+                                          CMSG_SPACE(sizeof(in_pktinfo))> control;
   };
   std::array<Slot, kPacketsInBatch> slots{};
   std::array<mmsghdr, kPacketsInBatch> packets{};
@@ -172,19 +197,24 @@ bool UdpSocket::receive_batch() {
 }
 
 void UdpSocket::deliver(msghdr& packet, size_t bytes) {
+  const auto* source = static_cast<const sockaddr_in*>(packet.msg_name);
+  const Address from{.host = ntohl(source->sin_addr.s_addr), .port = ntohs(source->sin_port)};
   size_t segment = bytes;
   waited_ = {};
   for (cmsghdr* message = CMSG_FIRSTHDR(&packet); message != nullptr; message = CMSG_NXTHDR(&packet, message)) {
     if (message->cmsg_level == SOL_UDP && message->cmsg_type == UDP_GRO) {
       segment = control_value<int>(message);
+    } else if (message->cmsg_level == SOL_IP && message->cmsg_type == IP_PKTINFO) {
+      if (sources_.size() == kMaxSources) {
+        sources_.clear();
+      }
+      sources_[from.packed()] = control_value<in_pktinfo>(message).ipi_spec_dst.s_addr;
     } else if (message->cmsg_level == SOL_SOCKET && message->cmsg_type == SCM_TIMESTAMP) {
       const auto arrived = control_value<timeval>(message);
       const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
       waited_ = std::max(now - std::chrono::seconds(arrived.tv_sec) - Duration(arrived.tv_usec), Duration());
     }
   }
-  const auto* source = static_cast<const sockaddr_in*>(packet.msg_name);
-  const Address from{.host = ntohl(source->sin_addr.s_addr), .port = ntohs(source->sin_port)};
   const std::string_view datagrams(static_cast<const char*>(packet.msg_iov->iov_base), bytes);
   for (size_t offset = 0; offset < bytes && receiver_; offset += segment) {
     receiver_(from, datagrams.substr(offset, segment));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/ip/udp.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
 #include <string>
@@ -13,6 +14,8 @@ struct msghdr;
 namespace mosaic::real {
 
 // A burst crosses the kernel as one packet in each direction, where the kernel can do that (GSO and GRO).
+// A socket that listens on all of a machine's addresses sends to each peer from the one that the peer last sent to,
+// since a router on the way lets no other through.
 class UdpSocket final : public Network {
  public:
   // Throws std::runtime_error if the address cannot be bound.
@@ -36,6 +39,8 @@ class UdpSocket final : public Network {
   void send_held();
   // The packets' bytes follow each other in `bytes`.
   void send_packets(std::span<const Packet> packets, std::string_view bytes);
+  // Zero if the kernel is to choose.
+  uint32_t source_for(Address to) const;
   void await_datagrams();
   // Returns whether more may be waiting.
   bool receive_batch();
@@ -44,6 +49,8 @@ class UdpSocket final : public Network {
   boost::asio::ip::udp::socket socket_;
   Receiver receiver_;
   Duration waited_{};
+  // By packed address, in network byte order.
+  boost::unordered_flat_map<uint64_t, uint32_t> sources_;
   int holds_ = 0;
   std::vector<Packet> held_;
   std::string held_bytes_;

@@ -34,4 +34,7 @@ export async function request(method, path, { query = {}, body, signal } = {}) {
   return answer;
 }
 
-export const thumbnailUrl = (id) => `v1/images/${encodeURIComponent(id)}/thumbnail`;
+// With a listing, its own thumbnail and no other publisher's.
+export const thumbnailUrl = (id, listing) =>
+  `v1/images/${encodeURIComponent(id)}/thumbnail` +
+  (listing ? `?publisher=${listing.publisher}&name=${encodeURIComponent(listing.name)}` : "");

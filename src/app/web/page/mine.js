@@ -33,7 +33,7 @@ async function remove(own, card) {
 }
 
 function ownCard(own) {
-  const card = element("li", { className: "card" }, picture(thumbnailUrl(own.id), ""), listing(own));
+  const card = element("li", { className: "card" }, picture(thumbnailUrl(own.id, own), ""), listing(own));
   card.appendChild(button("Remove", () => remove(own, card))).ariaLabel = `Remove ${own.name}`;
   return card;
 }
@@ -42,7 +42,7 @@ function ownCard(own) {
 async function list(after) {
   try {
     const page = await request("GET", "listings", { query: after ? { after } : {} });
-    byId("listings")[after ? "append" : "replaceChildren"](...page.listings.map(ownCard));
+    byId("listings")[after ? "append" : "replaceChildren"](...page.listings.map((own) => ownCard({ ...own, publisher: page.publisher })));
     Object.assign(byId("more-listings"), { hidden: !page.next, onclick: () => list(page.next) });
     if (!page.next && !byId("listings").hasChildNodes()) {
       byId("mine-status").append(notice("", "You have published nothing yet."));
