@@ -11,14 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from local_network import running_network
-from mosaic_client import Client, _bytes_of
+from mosaic_client import Client
 
 
 def publish(client: Client, name: str, replace: bool = True) -> float:
     descriptors = np.random.default_rng().integers(0, 128, (20, 128), dtype=np.uint8)
     began = time.monotonic()
-    # Released peers know no `thumbnail`, which Client.publish sends.
-    client._call("POST", "/v1/images", {"name": name, "replace": replace}, _bytes_of(descriptors))
+    client.publish(descriptors, name=name, replace=replace)
     return 1000 * (time.monotonic() - began)
 
 

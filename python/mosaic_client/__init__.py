@@ -77,6 +77,12 @@ def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
     return [_listing({"id": image["id"], **listing}) for listing in image["listings"]]
 
 
+def _listing_parameters(
+    name: str | None, title: str | None, url: str | None, rights: str | None, thumbnail: bool
+) -> _Parameters:
+    return {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": None if thumbnail else False}
+
+
 def _bytes_of(image: Image) -> bytes:
     if isinstance(image, bytes):
         return image
@@ -133,8 +139,8 @@ class Client:
         """
         if name is None and isinstance(image, str | os.PathLike):
             name = Path(image).name
-        parameters = {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": thumbnail}
-        return str(self._call("POST", "/v1/images", parameters | {"replace": replace}, _bytes_of(image))["id"])
+        parameters: _Parameters = {**_listing_parameters(name, title, url, rights, thumbnail), "replace": replace}
+        return str(self._call("POST", "/v1/images", parameters, _bytes_of(image))["id"])
 
     def edit(
         self,
@@ -147,7 +153,7 @@ class Client:
         thumbnail: bool = True,
     ) -> None:
         """Changes the listing of that name as `publish` would. Raises MosaicError with "not_found" if there is none."""
-        parameters = {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": thumbnail}
+        parameters = _listing_parameters(name, title, url, rights, thumbnail)
         self._call("PATCH", f"/v1/images/{quote(image_id, safe='')}", parameters)
 
     def search(
