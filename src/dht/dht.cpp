@@ -130,7 +130,11 @@ Task<WriteResult> Dht::write(Batch batch, WriteOptions options) {
 }
 
 Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
-  return parts_->writer.take_version(key, deadline);
+  Batch batch;
+  batch.add({.key = key});
+  const WriteResult result =
+      co_await parts_->writer.write(std::move(batch), {.deadline = deadline, .past_guards = true}, true);
+  co_return result.version != Version::none ? std::optional(result.version) : std::nullopt;
 }
 
 Reads& Dht::reads() { return parts_->reads; }

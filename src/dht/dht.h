@@ -71,6 +71,8 @@ struct WriteResult {
 
   Status status = Status::busy;
   std::vector<Refusal> refusals;
+  // For `take_version`.
+  Version version = Version::none;
 };
 
 // Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.

@@ -45,8 +45,12 @@ struct Detours::Trip {
   std::optional<PeerInfo> go_between;
   transport::Rpc::Call relayed;
   std::vector<transport::Rpc::Call> inquiries;
-  Time next_inquiry{};
 
+  // By a redirect or a detour, so the inquiries have done their job.
+  void end(std::optional<transport::Reply> reply, transport::RetryAccount& account) {
+    account.earn(static_cast<double>(std::exchange(inquiries, {}).size()));
+    outcome.set(std::move(reply));
+  }
   Duration lateness(Time now) const { return now - began - errand.usual_hold; }
   bool is_unheard() const { return !direct.was_heard() && !(go_between && relayed.was_heard()); }
 };
@@ -87,21 +91,21 @@ Task<std::optional<transport::Reply>> Detours::call(Errand errand, std::string b
 void Detours::watch(Trip& trip) {
   const Errand& errand = trip.errand;
   const Time now = context_.now();
-  Silence& silence = silence_of(errand.holder.incarnation);
   if (std::ranges::any_of(errand.led_keys,
                           [&](Key key) { return has_other_first_holder(context_.directory, key, errand.holder); })) {
-    silence.is_superseded = true;
-    context_.rpc.retries().earn(static_cast<double>(std::exchange(trip.inquiries, {}).size()));
-    trip.outcome.set(std::nullopt);
+    silences_.erase(errand.holder.incarnation);
+    trip.end(std::nullopt, context_.rpc.retries());
     return;
   }
   trip.timer.set(now + kWatchInterval, [this, &trip] { watch(trip); });
-  const Duration lateness = trip.lateness(now);
-  const bool may_lose_lead = !errand.led_keys.empty() && (silence.is_superseded || lateness >= kSlowness);
+  if (silences_.size() >= kMaxSilences) {
+    silences_.clear();
+  }
+  Silence& silence = silences_[errand.holder.incarnation];
+  const Duration patience = trip.is_unheard() ? kSilence : (errand.led_keys.empty() ? errand.timeout : kSlowness);
   if (trip.is_unheard() && silence.go_between && silence.go_between != trip.go_between) {
     take_detour(trip, *silence.go_between);
-  } else if ((may_lose_lead || (trip.is_unheard() && lateness >= kSilence)) && now >= trip.next_inquiry &&
-             (now >= silence.next_inquiry || silence.is_superseded)) {
+  } else if (trip.lateness(now) >= patience && now >= silence.next_inquiry) {
     inquire(trip, silence);
   }
 }
@@ -110,24 +114,15 @@ void Detours::inquire(Trip& trip, Silence& silence) {
   const Errand& errand = trip.errand;
   std::vector<PeerInfo> others = context_.directory.route(errand.key).value_or(Route{}).holders;
   std::erase_if(others, [&](const PeerInfo& other) { return other.id == errand.holder.id || other == context_.self; });
-  const bool is_unheard = trip.is_unheard();
-  if (trip.inquiries.size() >= others.size()) {
-    // The whole route may be out of date.
-    if (is_unheard && !errand.led_keys.empty()) {
-      context_.directory.refresh_in_background(errand.key);
-    }
-    trip.next_inquiry = context_.now() + kInquiryTime;
-    return;
-  }
   // If everyone is late, this holder is not to blame.
-  const bool stands_out = is_unheard && last_timely_reply_ > trip.began && silence.inquiries < others.size();
-  if (!context_.rpc.retries().spend(stands_out ? Odds::good : Odds::poor)) {
+  const bool stands_out = trip.is_unheard() && last_timely_reply_ > trip.began && silence.inquiries < others.size();
+  if (trip.inquiries.size() >= others.size() || !context_.rpc.retries().spend(stands_out ? Odds::good : Odds::poor)) {
     return;
   }
-  trip.next_inquiry = silence.next_inquiry = context_.now() + kInquiryGap;
+  silence.next_inquiry = context_.now() + kInquiryGap;
   wire::Inquiry inquiry;
   *inquiry.mutable_about() = to_wire(errand.holder);
-  inquiry.set_unheard(is_unheard && trip.lateness(context_.now()) >= kSilence);
+  inquiry.set_unheard(trip.is_unheard());
   for (const Key key : std::span(errand.led_keys).first(std::min(errand.led_keys.size(), kMaxKeysInInquiry))) {
     inquiry.add_led_keys(static_cast<uint64_t>(key));
   }
@@ -136,7 +131,8 @@ void Detours::inquire(Trip& trip, Silence& silence) {
     if (wire::InquiryReply news; reply && news.ParseFromString(reply->body)) {
       std::ranges::for_each(news.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
       if (news.reachable() && trip.is_unheard()) {
-        silence_of(trip.errand.holder.incarnation).go_between = other;
+        silences_[trip.errand.holder.incarnation] = {
+            .go_between = other, .next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap};
       }
       trip.timer.set(context_.now(), [this, &trip] { watch(trip); });
     }
@@ -161,23 +157,12 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   relay.set_expected_hold_ms(milliseconds(options.expected_hold));
   const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
     if (reply) {
-      // The inquiries have done their job.
-      context_.rpc.retries().earn(static_cast<double>(std::exchange(trip.inquiries, {}).size()));
       reply->from = trip.errand.holder.incarnation;
-      trip.outcome.set(std::move(reply));
+      trip.end(std::move(reply), context_.rpc.retries());
     }
   };
   trip.go_between = go_between;
-  trip.next_inquiry = context_.now() + errand.usual_hold + kInquiryGap;
   trip.relayed = context_.rpc.start(go_between.contact(), method::kRelay, relay.SerializeAsString(), options, on_reply);
-}
-
-Detours::Silence& Detours::silence_of(Incarnation holder) {
-  if (silences_.size() >= kMaxSilences && !silences_.contains(holder)) {
-    silences_.erase(
-        std::ranges::min_element(silences_, {}, [](const auto& known) { return known.second.next_inquiry; }));
-  }
-  return silences_[holder];
 }
 
 Task<> Detours::take_inquiry(Asked asked) {
@@ -192,9 +177,9 @@ Task<> Detours::take_inquiry(Asked asked) {
   asked_.push_back(std::move(asked));
   // Every writer asks about a holder that is swamped, and all of them together must not add much to its queue.
   if (is_unheard && probed_.insert(holder.incarnation).second) {
-    // Any peer answers this at once, and a version that is left unused does no harm.
+    // Any peer answers an empty write at once.
     const std::optional<transport::Reply> reply =
-        co_await context_.rpc.call(holder.contact(), method::kVersion, {}, {.timeout = kInquiryGap, .resend = false});
+        co_await context_.rpc.call(holder.contact(), method::kWrite, {}, {.timeout = kInquiryGap, .resend = false});
     probed_.erase(holder.incarnation);
     answer_inquiries(reply ? reply->from : Incarnation::unknown);
   }

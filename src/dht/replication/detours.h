@@ -19,7 +19,7 @@ namespace mosaic::dht {
 class Detours {
  public:
   // A holder may get such a request twice.
-  static constexpr std::array kMethods{method::kVersion, method::kWrite, method::kBackgroundWrite, method::kForward};
+  static constexpr std::array kMethods{method::kWrite, method::kBackgroundWrite, method::kForward};
 
   struct Errand {
     PeerInfo holder;
@@ -46,10 +46,8 @@ class Detours {
   // What all calls to one holder have found out since its last reply.
   struct Silence {
     std::optional<PeerInfo> go_between;
-    // It has lost the lead of one range, and its others soon follow.
-    bool is_superseded = false;
-    size_t inquiries = 0;
     Time next_inquiry{};
+    size_t inquiries = 0;
   };
   struct Trip;
   struct Asked {
@@ -61,7 +59,6 @@ class Detours {
   void watch(Trip& trip);
   void inquire(Trip& trip, Silence& silence);
   void take_detour(Trip& trip, const PeerInfo& go_between);
-  Silence& silence_of(Incarnation holder);
 
   Task<> take_inquiry(Asked asked);
   // Replies if there is news. `reached` has just answered this peer.

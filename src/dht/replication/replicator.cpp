@@ -39,11 +39,6 @@ void Replicator::Round::count_holder(bool synced) {
 Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
     : context_(context), replicas_(replicas), detours_(detours), pace_(context), flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
-  rpc.serve(method::kVersion, [this](const transport::Request& request) {
-    if (wire::VersionRequest asked; asked.ParseFromString(request.body)) {
-      request.reply(hand_out_version(Key{asked.key()}).SerializeAsString());
-    }
-  });
   for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
     rpc.answer<wire::WriteRequest>(write, tasks_, [this](transport::Contact /*from*/, wire::WriteRequest request) {
       return take_write(std::move(request));
@@ -57,16 +52,6 @@ Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
 Version Replicator::next_version(const Replica& replica) {
   check(replica.leads(), "only the first holder hands out versions");
   return Version{(uint64_t{replica.config.epoch} << kTicketBits) | (tickets_ += 2)};
-}
-
-wire::VersionReply Replicator::hand_out_version(Key key) {
-  wire::VersionReply reply;
-  if (const Replica* replica = replicas_.containing(key); replica != nullptr && replica->leads()) {
-    reply.set_version(static_cast<uint64_t>(next_version(*replica)));
-  } else {
-    reply.set_route(context_.directory.describe_route(key));
-  }
-  return reply;
 }
 
 std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part,
@@ -119,6 +104,10 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
     if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
       for (auto& [first, entries] : admit(*batch, part, *outcome)) {
+        if (part.wants_version()) {
+          outcome->set_version(static_cast<uint64_t>(next_version(*replicas_.containing(first))));
+          continue;
+        }
         Future<bool> saved = write_as_first_holder(*replicas_.containing(first), entries, haste_of(request));
         savings.emplace_back(outcome, std::move(entries), std::move(saved));
       }

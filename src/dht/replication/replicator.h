@@ -40,7 +40,6 @@ class Replicator {
   };
   using Rounds = std::vector<std::shared_ptr<Round>>;
 
-  wire::VersionReply hand_out_version(Key key);
   Task<wire::WriteReply> take_write(wire::WriteRequest request);
   // Sorts the entries that this peer may store by range, and explains the rest in `outcome`.
   std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part,

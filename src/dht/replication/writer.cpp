@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "dht/replication/flush_pace.h"
 #include "dht/replication/retry_pause.h"
 
 namespace mosaic::dht {
@@ -32,11 +33,47 @@ PeerInfo first_holder(const std::optional<Route>& route) {
 
 }  // namespace
 
-Task<WriteResult> Writer::write(Batch batch, WriteOptions options) {
-  const auto job = std::make_shared<Job>(std::move(options), context_.now(), Promise<>(context_.clock()));
-  std::vector<Parcel> parcels = pack(job, batch);
-  batch = {};
-  job->parcels_left = parcels.size();
+// One call of `write`.
+struct Writer::Job {
+  WriteOptions options;
+  bool wants_version;
+  Time began;
+  Promise<> ended;
+  Haste haste = Haste::prompt;
+  size_t parcels_left = 0;
+  WriteResult result{.status = WriteResult::Status::saved};
+
+  // Returns the entries that are still unsaved.
+  Batch take(const wire::WriteReply::Outcome& outcome, Batch sent) {
+    if (outcome.status() == wire::WriteReply::EPOCH_OVER) {
+      result.status = WriteResult::Status::epoch_over;
+    } else if (outcome.status() != wire::WriteReply::SAVED) {
+      return sent;
+    }
+    result.version = Version{outcome.version()};
+    for (const wire::WriteReply::Refusal& refusal : outcome.refusals()) {
+      if (std::ranges::count(result.refusals, Key{refusal.key()}, &Refusal::key) == 0) {
+        result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
+      }
+    }
+    const std::set<uint64_t> keys(outcome.unsaved_keys().begin(), outcome.unsaved_keys().end());
+    Batch unsaved;
+    for (const Entry& entry : sent) {
+      if (keys.contains(static_cast<uint64_t>(entry.key))) {
+        unsaved.add(entry);
+      }
+    }
+    if (unsaved.empty() && --parcels_left == 0) {
+      ended.set();
+    }
+    return unsaved;
+  }
+};
+
+Task<WriteResult> Writer::write(Batch batch, WriteOptions options, bool wants_version) {
+  const auto job =
+      std::make_shared<Job>(std::move(options), wants_version, context_.now(), Promise<>(context_.clock()));
+  std::vector<Parcel> parcels = pack(job, std::exchange(batch, {}));
   if (!job->options.urgent && context_.now() >= hurry_until_) {
     const Haste if_narrow = job->options.crowded ? Haste::crowded : Haste::prompt;
     job->haste = parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow;
@@ -79,13 +116,14 @@ std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const 
     parcel.batch.add(entry);
     parcel.routes.try_emplace(route ? route->range : Range{}, entry.key, route ? route->epoch : 0);
   }
+  job->parcels_left += parcels.size();
   return parcels;
 }
 
-void Writer::enqueue(Parcel parcel, bool has_failed) {
+void Writer::enqueue(Parcel parcel, bool is_retry) {
   const QueueId id{.holder = parcel.to.incarnation,
                    .background = parcel.job.lock()->options.background,
-                   .retries = has_failed || parcel.to.incarnation == Incarnation::unknown};
+                   .retries = is_retry || parcel.to.incarnation == Incarnation::unknown};
   Queue& queue = queues_[id];
   queue.waiting.push_back(std::move(parcel));
   if (const size_t flight = id.background ? kBackgroundFlight : kFlight; queue.senders < (id.retries ? 1 : flight)) {
@@ -101,9 +139,8 @@ Task<> Writer::send_from(QueueId id) {
     if (id.retries || failures > 0) {
       co_await Sleep(context_.clock(), retry_pause(context_.runtime.random, failures, id.background));
     }
-    std::deque<Parcel> waiting = std::exchange(queue.waiting, {});
-    for (Parcel& parcel : waiting) {
-      if (!dispose_of(parcel)) {
+    for (Parcel& parcel : std::exchange(queue.waiting, {})) {
+      if (!dispose_of(parcel, false)) {
         queue.waiting.push_back(std::move(parcel));
       }
     }
@@ -111,10 +148,15 @@ Task<> Writer::send_from(QueueId id) {
       break;
     }
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
-    const bool may_go = id.retries ? pay_for_retry(failures, (*queue.waiting.front().batch.begin()).key)
-                                   : !id.background || context_.congestion.delay() == 0s || account.spend(Odds::poor);
-    ++failures;
-    if (!may_go || id.holder == Incarnation::unknown) {
+    const bool is_extra = id.retries || (id.background && context_.congestion.delay() > 0s);
+    const bool has_lasted = failures++ >= kPassingFailures;
+    if (is_extra && !account.spend(id.retries && !has_lasted ? Odds::good : Odds::poor)) {
+      continue;
+    }
+    if (id.retries && has_lasted) {
+      context_.directory.refresh_in_background((*queue.waiting.front().batch.begin()).key);
+    }
+    if (id.holder == Incarnation::unknown) {
       continue;
     }
     std::vector<Parcel> merged;
@@ -135,7 +177,7 @@ Task<> Writer::send_from(QueueId id) {
   }
 }
 
-bool Writer::dispose_of(Parcel& parcel) {
+bool Writer::dispose_of(const Parcel& parcel, bool has_failed) {
   const std::shared_ptr<Job> job = parcel.job.lock();
   if (!job) {
     return true;
@@ -144,29 +186,24 @@ bool Writer::dispose_of(Parcel& parcel) {
     job->ended.set();
     return true;
   }
-  if (std::ranges::all_of(parcel.routes, [&](const auto& went_by) {
-        const std::optional<Route> route = context_.directory.route(went_by.second.first);
-        return (route ? route->epoch : 0) == went_by.second.second && first_holder(route) == parcel.to;
-      })) {
-    return false;
-  }
   // This happens once for each epoch, so it needs neither a pause nor the account.
-  if (!job->options.background && context_.now() - job->began > kStall) {
+  const bool is_redirected = std::ranges::any_of(parcel.routes, [&](const auto& went_by) {
+    const std::optional<Route> route = context_.directory.route(went_by.second.first);
+    return (route ? route->epoch : 0) != went_by.second.second || first_holder(route) != parcel.to;
+  });
+  if (is_redirected && !job->options.background && context_.now() - job->began > kStall) {
     hurry_until_ = job->haste == Haste::patient ? hurry_until_ : context_.now() + kHurryAfterStall;
     job->options.urgent = true;
   }
-  repack(parcel, false);
-  return true;
-}
-
-void Writer::repack(const Parcel& parcel, bool has_failed) {
-  const std::shared_ptr<Job> job = parcel.job.lock();
-  std::vector<Parcel> parts = pack(job, parcel.batch);
-  job->parcels_left += parts.size() - 1;
-  for (Parcel& part : parts) {
-    const bool is_retry = has_failed && part.to == parcel.to;
+  if (!is_redirected && !has_failed) {
+    return false;
+  }
+  --job->parcels_left;
+  for (Parcel& part : pack(job, parcel.batch)) {
+    const bool is_retry = !is_redirected && part.to == parcel.to;
     enqueue(std::move(part), is_retry);
   }
+  return true;
 }
 
 Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
@@ -181,6 +218,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     part.set_entries(parcel.batch.bytes());
     part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
     part.set_past_guards(job->options.past_guards);
+    part.set_wants_version(job->wants_version);
     haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
     errand.timeout = std::max(errand.timeout, std::min(kCallTimeout, job->options.deadline - context_.now()));
     for (const auto& [range, went_by] : parcel.routes) {
@@ -203,77 +241,18 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   }
   std::ranges::for_each(reply.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
   bool has_progressed = false;
-  for (int i = 0; Parcel & parcel : parcels) {
-    const size_t bytes = parcel.batch.bytes().size();
-    const std::shared_ptr<Job> job = parcel.job.lock();
-    if (const int place = i++; job && place < reply.outcomes_size()) {
-      settle(parcel, *job, reply.outcomes(place));
+  for (size_t i = 0; i < parcels.size(); ++i) {
+    Batch& batch = parcels[i].batch;
+    const size_t bytes = batch.bytes().size();
+    if (const std::shared_ptr<Job> job = parcels[i].job.lock(); job && !reply.outcomes().empty()) {
+      batch = job->take(reply.outcomes(static_cast<int>(i)), std::move(batch));
     }
-    has_progressed |= parcel.batch.bytes().size() < bytes;
-    if (!parcel.batch.empty() && !dispose_of(parcel)) {
-      repack(parcel, true);
+    has_progressed |= batch.bytes().size() < bytes;
+    if (!batch.empty()) {
+      dispose_of(parcels[i], true);
     }
   }
   co_return has_progressed;
-}
-
-void Writer::settle(Parcel& parcel, Job& job, const wire::WriteReply::Outcome& outcome) {
-  for (const wire::WriteReply::Refusal& refusal : outcome.refusals()) {
-    if (std::ranges::count(job.result.refusals, Key{refusal.key()}, &Refusal::key) == 0) {
-      job.result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
-    }
-  }
-  if (outcome.status() == wire::WriteReply::EPOCH_OVER) {
-    job.result.status = WriteResult::Status::epoch_over;
-  } else if (outcome.status() != wire::WriteReply::SAVED) {
-    return;
-  }
-  const Batch sent = std::exchange(parcel.batch, {});
-  const std::set<uint64_t> unsaved(outcome.unsaved_keys().begin(), outcome.unsaved_keys().end());
-  for (auto entry = sent.begin(); !unsaved.empty() && entry != Batch::end(); ++entry) {
-    if (unsaved.contains(static_cast<uint64_t>((*entry).key))) {
-      parcel.batch.add(*entry);
-    }
-  }
-  if (parcel.batch.empty() && --job.parcels_left == 0) {
-    job.ended.set();
-  }
-}
-
-bool Writer::pay_for_retry(int failures, Key key) {
-  if (!context_.rpc.retries().spend(failures < kPassingFailures ? Odds::good : Odds::poor)) {
-    return false;
-  }
-  if (failures >= kPassingFailures) {
-    context_.directory.refresh_in_background(key);
-  }
-  return true;
-}
-
-Task<std::optional<Version>> Writer::take_version(Key key, Time deadline) {
-  wire::VersionRequest request;
-  request.set_key(static_cast<uint64_t>(key));
-  const Time began = context_.now();
-  PeerInfo asked;
-  for (int failures = 0; context_.now() < deadline;) {
-    const PeerInfo holder = first_holder(context_.directory.route(key));
-    const bool may_ask = std::exchange(asked, holder) != holder || pay_for_retry(failures++, key);
-    if (may_ask && holder.incarnation != Incarnation::unknown) {
-      Detours::Errand errand{holder, key,  method::kVersion, std::min(kCallTimeout, deadline - context_.now()),
-                             0s,     {key}};
-      const auto answer = co_await detours_.call(std::move(errand), request.SerializeAsString());
-      if (wire::VersionReply reply; answer && reply.ParseFromString(answer->body)) {
-        if (reply.version() != 0) {
-          hurry_until_ = context_.now() - began > kStall ? context_.now() + kHurryAfterStall : hurry_until_;
-          co_return Version{reply.version()};
-        }
-        context_.directory.absorb(reply.route());
-      }
-    }
-    co_await Sleep(context_.clock(), std::clamp(deadline - context_.now(), Duration(0),
-                                                retry_pause(context_.runtime.random, failures, false)));
-  }
-  co_return std::nullopt;
 }
 
 }  // namespace mosaic::dht

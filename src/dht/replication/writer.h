@@ -3,12 +3,10 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "dht/context.h"
 #include "dht/replication/detours.h"
-#include "dht/replication/flush_pace.h"
 
 namespace mosaic::dht {
 
@@ -17,20 +15,11 @@ class Writer {
  public:
   Writer(Context& context, Detours& detours) : context_(context), detours_(detours) {}
 
-  // See Dht::write and Dht::take_version.
-  Task<WriteResult> write(Batch batch, WriteOptions options);
-  Task<std::optional<Version>> take_version(Key key, Time deadline);
+  // See Dht::write. With `wants_version`, nothing is stored, and the result has a version for the batch's key.
+  Task<WriteResult> write(Batch batch, WriteOptions options, bool wants_version = false);
 
  private:
-  // One call of `write`.
-  struct Job {
-    WriteOptions options;
-    Time began;
-    Promise<> ended;
-    Haste haste = Haste::prompt;
-    size_t parcels_left = 0;
-    WriteResult result{WriteResult::Status::saved, {}};
-  };
+  struct Job;
 
   // Unsaved entries of one job for one first holder.
   struct Parcel {
@@ -56,20 +45,15 @@ class Writer {
     size_t senders = 0;
   };
 
+  // By the routes known now. The job counts them.
   std::vector<Parcel> pack(const std::shared_ptr<Job>& job, const Batch& batch) const;
-  void enqueue(Parcel parcel, bool has_failed);
-  // Queues its entries by the routes known now.
-  void repack(const Parcel& parcel, bool has_failed);
+  void enqueue(Parcel parcel, bool is_retry);
   // Empties the queue, with one message in flight.
   Task<> send_from(QueueId id);
-  // True if the parcel is no longer wanted, or has been sent on by a newer route.
-  bool dispose_of(Parcel& parcel);
-  // True if anything was saved or refused. The rest is queued again.
+  // Drops a parcel that is no longer wanted, and queues again one that has a newer route or has failed. Else false.
+  bool dispose_of(const Parcel& parcel, bool has_failed);
+  // True if anything was saved or refused.
   Task<bool> send(std::vector<Parcel> parcels, bool background);
-  // Leaves in the parcel what is still unsaved.
-  void settle(Parcel& parcel, Job& job, const wire::WriteReply::Outcome& outcome);
-  // Whether a retry may go now.
-  bool pay_for_retry(int failures, Key key);
 
   Context& context_;
   Detours& detours_;
