@@ -182,6 +182,7 @@ void coming_and_going(const Ailment& ailment, Trial& trial, Report& report) {
 
 void overload(double factor, Trial& trial, Report& report) {
   constexpr double kPeersForEachProcessor = 120;
+  constexpr double kStep = 1.4;
   constexpr Duration kStepTime = 4s;
   // The machines are so weak that the usual load takes about a quarter of them, which makes overload cheap to simulate.
   const double processors = std::max(1.0 / 3, static_cast<double>(trial.options().peers) / kPeersForEachProcessor);
@@ -195,11 +196,11 @@ void overload(double factor, Trial& trial, Report& report) {
     });
     return static_cast<double>(served) / spell.seconds();
   };
-  // The load rises by steps until a fifth of it is refused.
+  // The load rises by steps until half of it is refused.
   const Traffic::Rates usual = trial.usual_rates();
   const double usual_sum = usual.searches + usual.publishes;
   double peak = 0;
-  for (double times = 2; peak == 0 || peak > 0.8 * usual_sum * times / 1.3; times *= 1.3) {
+  for (double times = 2; peak == 0 || peak > usual_sum * times / kStep / 2; times *= kStep) {
     trial.traffic.set_rates(usual * times);
     peak = std::max({peak, goodput(trial.run(kStepTime)), 1.0});
   }

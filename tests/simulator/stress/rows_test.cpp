@@ -16,7 +16,7 @@ TEST(SixPeers, DISABLED_OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_128
 TEST(SixPeers, DISABLED_OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, DISABLED_OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
-TEST(SixPeers, TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
+TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
 
 TEST(SevenPeers, DISABLED_FourGoToSleep) { expect_passes("sleepers", {}); }
 

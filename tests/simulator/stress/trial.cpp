@@ -12,7 +12,10 @@ constexpr size_t kFewestWords = 256;
 // Small networks get more than their share, or a spell would have too few requests for a p99.
 constexpr Traffic::Rates kRatesForEachPeer = {.searches = 5.0 / 60, .publishes = 2.0 / 60};
 constexpr Traffic::Rates kLeastRates = {.searches = 20, .publishes = 4};
-constexpr Duration kWarmUp = 10s;
+// Until most pairs of peers have met, their handshakes would inflate the calm.
+constexpr Duration kLeastWarmUp = 10s;
+constexpr Duration kMostWarmUp = 40s;
+constexpr Duration kWarmUpForEachPeer = 400ms;
 constexpr Duration kCalmTime = 20s;
 
 size_t machines_of(const TrialOptions& options) {
@@ -57,7 +60,7 @@ Trial::Trial(const TrialOptions& options)
     machine->processor.set_rate(kProcessorRate);
   }
   traffic.set_rates(usual_rates());
-  world.run_for(kWarmUp);
+  world.run_for(std::clamp<Duration>(kWarmUpForEachPeer * options.peers, kLeastWarmUp, kMostWarmUp));
 }
 
 Trial::~Trial() {
