@@ -75,6 +75,7 @@ class Internet:
         self._stack = stack
         self._folder = folder
         self._machines = 0
+        self._servers = []
         self._backbone = self._machine()
         self._backbone.run("ip link add switch up type bridge")
 
@@ -91,6 +92,7 @@ class Internet:
         )
         server.run(f"ip address add {server.address}/24 dev eth0")
         server.run("ip link set eth0 up")
+        self._servers.append(server)
         return server
 
     def home(self, forwarded_port=None):
@@ -119,6 +121,9 @@ class Internet:
         router.run("ip address flush dev eth0")
         router.address = f"198.51.100.{self._machines}"
         router.run(f"ip address add {router.address}/24 dev eth0")
+        # Or its neighbours would still deliver to the old address, for half a minute.
+        for server in self._servers:
+            server.run("ip neighbour flush dev eth0")
 
     def found(self, peers, *options):
         """Returns the servers, ready, and the invite."""

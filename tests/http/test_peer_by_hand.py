@@ -147,8 +147,14 @@ def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator,
     assert mosaic("key", "show").stdout.strip() == status["publisher"]
 
     assert "negative" in refusal("peer", "--config", config, "--max-disk", "-5")
-    config.write_text("max-dsik = 1GB\n")
-    assert "max-dsik" in refusal("peer", "--config", config)
+    for text, cause in (
+        ("max-dsik = 1GB\n", "max-dsik"),
+        ("\ufeff# Saved on Windows\r\nregion = a\r\nmachine = m\r\nregion = b\r\n", "'region' is given twice"),
+        ('machine = "attic#2"\n', "begins a comment"),
+        ("rejoin = true\n", "not an option that a file can give"),
+    ):
+        config.write_text(text)
+        assert cause in refusal("peer", "--config", config)
 
 
 def test_a_token_is_one_word_and_is_never_cut(operator, tmp_path):

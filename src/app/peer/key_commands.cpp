@@ -44,7 +44,7 @@ search::PublisherSeed read_key(const fs::path& file) {
 // already publishes as `imported` is where that key came from, and says nothing about this machine.
 fs::path guess_key_file(const client::PeerOptions& options, const std::string& imported) {
   std::error_code unreadable;
-  const fs::path own = default_publisher_key_file();
+  fs::path own = default_publisher_key_file();
   const bool has_service = fs::exists(kServiceConfig, unreadable) || unreadable;
   client::PeerClient peer(options);
   if (const std::string running = peer.answers() ? peer.publisher() : imported; running != imported) {

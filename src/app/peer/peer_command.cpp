@@ -2,9 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <set>
+#include <sstream>
 
 #include "app/peer/commands.h"
 #include "app/peer/peer.h"
+#include "app/peer/secret_files.h"
 
 namespace mosaic::app {
 
@@ -30,13 +32,20 @@ bool is_kept(std::string_view name) {
 std::set<std::string> apply_config_file(CLI::App& command, const std::string& file) {
   std::set<std::string> seen;
   std::set<std::string> applied;
-  for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(file)) {
+  constexpr std::string_view kByteOrderMark = "\ufeff";
+  const std::string text = read_trimmed(file).value_or("");
+  std::istringstream lines(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_config(lines)) {
     CLI::Option* option = command.get_option_no_throw("--" + item.fullname());
     if (option == nullptr || is_among(item.name, kCommandLineOnly)) {
       throw std::runtime_error(fmt::format("{}: '{}' is not an option that a file can give", file, item.fullname()));
     }
     if (!seen.insert(item.name).second) {
       throw std::runtime_error(fmt::format("{}: '{}' is given twice", file, item.name));
+    }
+    if (std::ranges::any_of(item.inputs, [](const std::string& value) { return value.starts_with('"'); })) {
+      throw std::runtime_error(fmt::format(
+          "{}: the quote in '{}' is not closed. A # begins a comment, even inside quotes", file, item.name));
     }
     if (option->empty()) {
       option->add_result(item.inputs)->run_callback();
