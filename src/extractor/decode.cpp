@@ -17,7 +17,7 @@ using namespace std::string_view_literals;
 
 // Features depend on brightness alone, and do not notice a smaller change. So most photographs in Display P3 or Adobe
 // RGB need no conversion, and have one id with or without their profile. See journal/reading-files.md.
-constexpr double kNoticeableBrightnessChange = 5;
+constexpr double kNoticeableBrightnessChange = 16;
 
 struct Signature {
   size_t offset = 0;

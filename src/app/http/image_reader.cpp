@@ -57,7 +57,7 @@ Outcome<Format> unwrap_form(std::string_view content_type, std::string& body, Pa
     return parts.failure();
   }
   if (std::ranges::count_if(*parts, &FormPart::is_file) != 1) {
-    return bad_request("the form must hold exactly one file; with curl, use -F image=@FILE");
+    return bad_request("the form must hold exactly one file");
   }
   for (const FormPart& part : *parts) {
     if (!part.is_file) {
@@ -134,7 +134,12 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
   if (!format) {
     co_return format.failure();
   }
-  switch (*format == Format::unnamed ? judge_by_content(body) : *format) {
+  format = *format == Format::unnamed ? judge_by_content(body) : *format;
+  const auto page = static_cast<uint32_t>(parameters->integer("page", 1, UINT32_MAX).value_or(0));
+  if (page > 1 && *format != Format::picture) {
+    co_return bad_request("only a picture file has pages; leave out the page");
+  }
+  switch (*format) {
     case Format::descriptors:
       co_return features_of(parse_raw_descriptors(body));
     case Format::npy:
@@ -142,18 +147,19 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
     case Format::features:
       co_return features_of(vision::parse_features(body));
     default:
-      co_return co_await extract(std::move(body));
+      co_return co_await extract(std::move(body), {.page = page});
   }
 }
 
-Task<Outcome<vision::Features>> ImageReader::extract(std::string picture) {
+Task<Outcome<vision::Features>> ImageReader::extract(std::string picture, vision::Reading reading) {
   if (picture.empty()) {
-    co_return bad_request("the body is empty; send the image in it, for example with curl --data-binary @FILE");
+    co_return bad_request("no picture was sent, or its file is empty; send the picture as the body");
   }
   const Promise<vision::Extraction> promise(process_.runtime().clock);
-  extraction_.submit(std::move(picture), [&io = process_.io(), promise](vision::Extraction result) {
+  auto done = [&io = process_.io(), promise](vision::Extraction result) {
     boost::asio::post(io, [promise, result = std::move(result)]() mutable { promise.set(std::move(result)); });
-  });
+  };
+  extraction_.submit(std::move(picture), std::move(done), reading);
   vision::Extraction extraction = co_await promise.future();
   if (auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     co_return failure_of(std::move(*refusal));

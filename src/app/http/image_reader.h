@@ -18,13 +18,13 @@ class ImageReader {
 
   // Fails with `unsupported_type` unless an image can have this type.
   static Outcome<BodyLimit> limit_for(std::string_view content_type);
-  // A form's other fields are added to `parameters`.
+  // A form's other fields are added to `parameters`, whose `page` chooses among a picture file's pages.
   Task<Outcome<vision::Features>> read(std::string content_type, std::string body, Parameters* parameters);
 
   bool reads_pictures() const { return extraction_.available(); }
 
  private:
-  Task<Outcome<vision::Features>> extract(std::string picture);
+  Task<Outcome<vision::Features>> extract(std::string picture, vision::Reading reading);
 
   real::Process& process_;
   ExtractionQueue extraction_;

@@ -110,6 +110,15 @@ search::ListingEdit read_edit(Parameters& parameters) {
           .withdraws_thumbnail = parameters.text("thumbnail") && !parameters.flag("thumbnail")};
 }
 
+// Tells which page was read, if the file has others.
+HttpResponse with_paging(Json answer, const vision::Paging& paging) {
+  if (paging.pages > 1) {
+    answer["page"] = paging.page;
+    answer["pages"] = paging.pages;
+  }
+  return json_response(answer);
+}
+
 }  // namespace
 
 Reply publish_image(Call call) {
@@ -123,18 +132,19 @@ Reply publish_image(Call call) {
   }
   edit.withdraws_thumbnail |= !call.site.thumbnails;
   search::Publisher& publisher = call.site.node.publisher();
+  const vision::Paging paging = call.image->paging;
   if (replace) {
     const auto published = co_await publisher.replace(std::move(*call.image), std::move(edit), call.deadline());
     if (!published) {
       co_return published.failure();
     }
-    co_return json_response({{"id", published->id.text()}, {"replaced", published->replaced}});
+    co_return with_paging({{"id", published->id.text()}, {"replaced", published->replaced}}, paging);
   }
   const auto id = co_await publisher.publish(std::move(*call.image), std::move(edit), call.deadline());
   if (!id) {
     co_return id.failure();
   }
-  co_return json_response({{"id", id->text()}});
+  co_return with_paging({{"id", id->text()}}, paging);
 }
 
 Reply edit_listing(Call call) {
@@ -170,6 +180,7 @@ Reply search_images(Call call) {
   if (id && call.image) {
     co_return bad_request("give either an id or an image in the body, not both");
   }
+  const vision::Paging paging = call.image ? call.image->paging : vision::Paging{};
   if (id) {
     query.image = *id;
   } else {
@@ -179,7 +190,7 @@ Reply search_images(Call call) {
   if (!answer) {
     co_return answer.failure();
   }
-  co_return json_response(describe(*answer));
+  co_return with_paging(describe(*answer), paging);
 }
 
 Reply get_image(Call call) {
