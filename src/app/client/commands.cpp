@@ -72,6 +72,7 @@ class Commands {
     command.add_option("-k,--results", options.k, "The most results (default: 10)")->type_name("N");
     command.add_option("--min-score", options.min_score, "From 0 to 1")->type_name("SCORE");
     command.add_option("--region", options.region, "Only this part, in fractions of the picture")->type_name("X,Y,W,H");
+    command.add_option("--page", options.page, "This page or frame of the file, counted from 1")->type_name("N");
     command.add_option("--deadline-ms", options.deadline_ms, "Answer by then, in part if need be")->type_name("MS");
     command.add_flag("--exhaustive", options.exhaustive, "Look up every word");
     command.add_flag("--others-only", options.others_only, "Leave out your own listings");

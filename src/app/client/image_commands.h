@@ -36,6 +36,8 @@ struct SearchOptions {
   std::string min_score;
   std::string region;
   std::string deadline_ms;
+  // Of a picture file. Zero means the first that shows something.
+  uint32_t page = 0;
   bool exhaustive = false;
   bool others_only = false;
   unsigned jobs = kSearchesAtATime;

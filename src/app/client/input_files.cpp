@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include "app/client/peer_client.h"
 #include "app/http/descriptor_formats.h"
@@ -21,9 +22,9 @@ namespace fs = std::filesystem;
 
 // Over the size of the most descriptors as floats.
 constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
-constexpr auto kImageEndings =
-    std::to_array<std::string_view>({".avif", ".bmp", ".bvecs", ".fvecs", ".gif", ".heic", ".heif", ".jp2", ".jpeg",
-                                     ".jpg", ".jxl", ".npy", ".png", ".tif", ".tiff", ".webp"});
+constexpr auto kImageEndings = std::to_array<std::string_view>(
+    {".avif", ".bmp",  ".bvecs", ".fvecs", ".gif", ".heic", ".heif", ".hif", ".j2k",  ".jp2",
+     ".jpx",  ".jfif", ".jpeg",  ".jpg",   ".jxl", ".npy",  ".png",  ".tif", ".tiff", ".webp"});
 
 std::string ending_of(const fs::path& path) { return lower_case(path.extension().string()); }
 
@@ -85,7 +86,7 @@ std::vector<InputFile> find_input_files(std::span<const fs::path> paths) {
   return files;
 }
 
-vision::Features read_image(const InputFile& file, ExtractorPool& extractors) {
+vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading) {
   std::error_code error;
   const fs::file_status status = fs::status(file.path, error);
   if (error || !file.problem.empty()) {
@@ -114,11 +115,49 @@ vision::Features read_image(const InputFile& file, ExtractorPool& extractors) {
     }
     return std::get<vision::Features>(std::move(parsed));
   }
-  vision::Extraction extraction = extractors.extract_file(file.path);
+  vision::Extraction extraction = extractors.extract_file(file.path, reading);
   if (const auto* refusal = std::get_if<vision::Refusal>(&extraction)) {
     reject(failure_of(*refusal));
   }
   return std::get<vision::Features>(std::move(extraction));
+}
+
+std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors) {
+  std::vector<vision::Features> pages{read_image(file, extractors)};
+  const vision::Paging first = pages.front().paging;
+  std::set<search::ImageId> seen{search::ImageId::of(pages.front().descriptors)};
+  for (uint32_t page = first.page + 1; page <= first.pages && !first.is_animation; ++page) {
+    try {
+      vision::Features features = read_image(file, extractors, {.page = page});
+      if (seen.insert(search::ImageId::of(features.descriptors)).second) {
+        pages.push_back(std::move(features));
+      }
+    } catch (const Rejected& rejected) {
+      if (rejected.code != "no_features") {
+        throw Rejected(rejected.code, fmt::format("page {}: {}", page, rejected.what()));
+      }
+    }
+  }
+  return pages;
+}
+
+std::vector<search::ImageId> ids_of(std::span<const vision::Features> images) {
+  std::vector<search::ImageId> ids;
+  for (const vision::Features& image : images) {
+    ids.push_back(search::ImageId::of(image.descriptors));
+  }
+  return ids;
+}
+
+std::optional<search::ImageId> former_id_of(const InputFile& file, ExtractorPool& extractors) {
+  try {
+    return search::ImageId::of(read_image(file, extractors, {.version = 1}).descriptors);
+  } catch (const Rejected& rejected) {
+    if (rejected.code == "busy") {
+      throw;
+    }
+    return std::nullopt;
+  }
 }
 
 std::optional<search::ImageId> id_in_place_of(const InputFile& file) {

@@ -28,7 +28,12 @@ struct InputFile {
 std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths);
 
 // Pictures and features are known by their content, and .npy, .bvecs and .fvecs by their ending. Throws Rejected.
-vision::Features read_image(const InputFile& file, ExtractorPool& extractors);
+vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading = {});
+// The same for each different page of a document that is not blank. An animation is one image.
+std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors);
+std::vector<search::ImageId> ids_of(std::span<const vision::Features> images);
+// The id that features version 1 gave the file, if it could read it.
+std::optional<search::ImageId> former_id_of(const InputFile& file, ExtractorPool& extractors);
 
 // Where a command takes either: the id that was given, unless a file has that name.
 std::optional<search::ImageId> id_in_place_of(const InputFile& file);

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <set>
 
+#include "app/client/file_publish.h"
 #include "app/client/image_commands.h"
 #include "app/client/manifest.h"
 #include "app/client/output.h"
 #include "app/client/published_files.h"
 #include "app/http/text.h"
-#include "vision/features_format.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -32,6 +32,15 @@ std::string describe(const Json& result) {
   const bool planned = status == "planned";
   std::string line =
       planned ? describe_listing(result) : fmt::format("{}  {}", shown(result["id"]), shown(result["name"]));
+  if (const size_t pages = result.value("page_ids", Json::array()).size(); pages > 0) {
+    line += fmt::format("  ({} pages, each an image)", pages);
+  }
+  if (result.contains("frame")) {
+    line += fmt::format("  (frame {} of {})", result.value("frame", 0), result.value("frames", 0));
+  }
+  if (result.contains("former_id")) {
+    line += fmt::format("  (in place of its former id {})", shown(result["former_id"]));
+  }
   for (const Json& text : result.value("cleared", Json::array())) {
     line += fmt::format("  (clears the {})", shown(text));
   }
@@ -130,131 +139,6 @@ void show_labels(const Plan& plan, Batch& batch) {
   }
 }
 
-// One file's publish. A dry run takes the same steps, up to the request that writes.
-class FilePublish {
- public:
-  FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
-              PublishedFiles& published)
-      : worker_(worker),
-        file_(file),
-        label_(label),
-        options_(options),
-        published_(published),
-        fingerprint_(PublishedFiles::fingerprint(file.path)),
-        known_(published.find(fingerprint_)) {}
-
-  // A sync does not bring back what was removed.
-  Json run(bool is_sync, bool has_chosen_name) {
-    const std::string id = (known_ && !options_.force ? *known_ : read()).text();
-    for (const Json& listing : worker_.peer.listings(label_.name)) {
-      if (listing["id"] == id) {
-        own_ = listing;
-      } else {
-        others_.push_back(listing);
-      }
-    }
-    const bool replaces = options_.replace && !others_.empty();
-    if (replaces && has_chosen_name && others_.size() > 1) {
-      throw Rejected("bad_request",
-                     fmt::format("{} other images are named \"{}\", and may be unrelated works. If they are all to "
-                                 "go, first run `mosaic remove --name`",
-                                 others_.size(), label_.name));
-    }
-    if (!options_.force && !replaces && is_listed_as_wanted() && !(options_.no_thumbnails && has_thumbnail(id))) {
-      return {{"status", "unchanged"}, {"id", id}, {"name", label_.name}};
-    }
-    // A file that has been put back in its successor's place counts as changed.
-    if (!options_.force && is_sync && own_.is_null() && (known_ || !replaces) && was_removed(id)) {
-      return {{"status", "skipped"}, {"message", "it was removed or replaced; --force publishes it again"}, {"id", id}};
-    }
-    Json result = outcome();
-    result.update(options_.dry_run ? Json{{"id", id}} : send());
-    return result;
-  }
-
- private:
-  search::ImageId read() {
-    features_ = read_image(file_, worker_.extractors);
-    return search::ImageId::of(features_->descriptors);
-  }
-
-  // A listing alone does not show that its publish was acknowledged.
-  bool is_listed_as_wanted() const {
-    return known_ && !own_.is_null() && std::ranges::all_of(kLabelTexts, [&](const auto& field) {
-             const std::optional<std::string>& text = label_.*field.second;
-             return !text || own_[field.first] == *text;
-           });
-  }
-
-  bool has_thumbnail(const std::string& id) {
-    try {
-      worker_.peer.fetch({.target = with_parameters("/v1/images/" + id + "/thumbnail",
-                                                    {{"publisher", worker_.peer.publisher()}, {"name", label_.name}})});
-      return true;
-    } catch (const Rejected&) {
-      return false;
-    }
-  }
-
-  bool was_removed(const std::string& id) {
-    const Json removed = worker_.peer.removed_listings(label_.name);
-    return std::any_of(removed.begin(), removed.end(), [&](const Json& listing) { return listing["id"] == id; });
-  }
-
-  Json outcome() const {
-    Json result{{"status", options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
-    const Json& earlier = !own_.is_null() || !options_.replace || others_.empty() ? own_ : others_.front();
-    for (const auto& [key, text] : kLabelTexts) {
-      const std::string before = earlier.is_null() ? "" : earlier.value(key, "");
-      if (options_.dry_run) {
-        result[key] = (label_.*text).value_or(before);
-      }
-      if (label_.*text == "" && !before.empty()) {
-        result["cleared"].push_back(key);
-      }
-    }
-    if (options_.replace) {
-      result["removes"] = others_;
-    } else {
-      result["others_of_this_name"] = others_.size();
-    }
-    return result;
-  }
-
-  Json send() {
-    if (!features_) {
-      read();
-    }
-    if (options_.no_thumbnails) {
-      features_->thumbnail.clear();
-    }
-    Json answer = worker_.peer.call(
-        {.method = "POST",
-         .target = with_parameters("/v1/images", {{"name", label_.name},
-                                                  {"title", label_.title},
-                                                  {"url", label_.url},
-                                                  {"rights", label_.rights},
-                                                  {"thumbnail", std::string(options_.no_thumbnails ? "false" : "")},
-                                                  {"replace", options_.replace}}),
-         .content_type = std::string(vision::kFeaturesMediaType),
-         .body = vision::serialize_features(*features_)});
-    published_.remember(fingerprint_, search::ImageId::of(features_->descriptors));
-    return answer;
-  }
-
-  BatchWorker& worker_;
-  const InputFile& file_;
-  const LabelChange& label_;
-  const PublishOptions& options_;
-  PublishedFiles& published_;
-  const uint64_t fingerprint_;
-  const std::optional<search::ImageId> known_;
-  std::optional<vision::Features> features_;
-  // The listings that have the name now: this image's, or null, and other images'.
-  Json own_;
-  std::vector<Json> others_;
-};
-
 }  // namespace
 
 bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
@@ -276,8 +160,8 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   PublishedFiles published;
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];
-    return FilePublish(worker, plan.files[position], label, options, published)
-        .run(is_sync, plan.chosen_names.contains(label.name));
+    return publish_file(worker, plan.files[position], label, options, published,
+                        {.is_sync = is_sync, .has_chosen_name = plan.chosen_names.contains(label.name)});
   });
   return batch.finish();
 }

@@ -7,6 +7,7 @@
 
 #include "app/user_folders.h"
 #include "runtime/hash.h"
+#include "vision/extraction.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -25,17 +26,25 @@ PublishedFiles::PublishedFiles() {
   if (error) {
     return;
   }
-  const fs::path file = folder / "published-files-1";
+  const fs::path file = folder / fmt::format("published-files-{}", vision::kFeaturesVersion);
   if (fs::file_size(file, error) > kMaxCacheBytes) {
     fs::remove(file, error);
   }
   std::ifstream input(file);
   for (std::string line; std::getline(input, line);) {
     uint64_t fingerprint = 0;
-    std::string id;
-    std::istringstream(line) >> fingerprint >> id;
-    if (const auto parsed = search::ImageId::parse(id)) {
-      earlier_[fingerprint] = *parsed;
+    size_t count = 0;
+    std::istringstream words(line);
+    words >> fingerprint >> count;
+    std::vector<search::ImageId> ids;
+    for (std::string word; words >> word;) {
+      if (const auto id = search::ImageId::parse(word)) {
+        ids.push_back(*id);
+      }
+    }
+    // A crash may have cut the line.
+    if (ids.size() == count) {
+      earlier_[fingerprint] = std::move(ids);
     }
   }
   log_.open(file, std::ios::app);
@@ -49,14 +58,18 @@ uint64_t PublishedFiles::fingerprint(const fs::path& file) {
                             status.st_ctim.tv_nsec));
 }
 
-std::optional<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
+std::vector<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
   const auto found = earlier_.find(fingerprint);
-  return found == earlier_.end() ? std::nullopt : std::optional(found->second);
+  return found == earlier_.end() ? std::vector<search::ImageId>() : found->second;
 }
 
-void PublishedFiles::remember(uint64_t fingerprint, search::ImageId id) {
+void PublishedFiles::remember(uint64_t fingerprint, std::span<const search::ImageId> ids) {
   const std::lock_guard lock(mutex_);
-  log_ << fingerprint << ' ' << id.text() << '\n' << std::flush;
+  log_ << fingerprint << ' ' << ids.size();
+  for (const search::ImageId id : ids) {
+    log_ << ' ' << id.text();
+  }
+  log_ << '\n' << std::flush;
 }
 
 }  // namespace mosaic::app::client

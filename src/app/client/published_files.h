@@ -1,13 +1,14 @@
-// Remembers the id of each file whose publish was acknowledged, so that an unchanged file need not be read again. It is
-// only a cache: whether the image is still listed is for the network to say.
+// Remembers the ids of each file whose publish was acknowledged, so that an unchanged file need not be read again. It
+// is only a cache: whether the image is still listed is for the network to say.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
 #include <mutex>
-#include <optional>
+#include <span>
 #include <unordered_map>
+#include <vector>
 
 #include "search/image_id.h"
 
@@ -22,12 +23,12 @@ class PublishedFiles {
   // Changes whenever the file is written or replaced.
   static uint64_t fingerprint(const std::filesystem::path& file);
 
-  // Among those remembered by earlier runs.
-  std::optional<search::ImageId> find(uint64_t fingerprint) const;
-  void remember(uint64_t fingerprint, search::ImageId id);
+  // Among those remembered by earlier runs: an id for each page, or none.
+  std::vector<search::ImageId> find(uint64_t fingerprint) const;
+  void remember(uint64_t fingerprint, std::span<const search::ImageId> ids);
 
  private:
-  std::unordered_map<uint64_t, search::ImageId> earlier_;
+  std::unordered_map<uint64_t, std::vector<search::ImageId>> earlier_;
   std::mutex mutex_;
   std::ofstream log_;
 };

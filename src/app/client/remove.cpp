@@ -38,9 +38,16 @@ Json remove_at(PeerClient& peer, const std::string& target) {
 }
 
 // `if_none` is the failure to report when nothing was listed.
-Json remove_image(PeerClient& peer, search::ImageId id, const std::string& if_none) {
-  Json result = remove_at(peer, "/v1/images/" + id.text());
-  if (result["removed"] == 0 && !peer.was_repeated()) {
+Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, const std::string& if_none) {
+  Json result{{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
+  for (const search::ImageId id : ids) {
+    Json part = remove_at(peer, "/v1/images/" + id.text());
+    for (const char* count : {"removed", "other_listings"}) {
+      part[count] = part[count].get<size_t>() + result[count].get<size_t>();
+    }
+    result.update(part);
+  }
+  if (result["removed"] == 0 && !result.contains("at_least")) {
     const size_t others = result["other_listings"];
     throw Rejected("not_found", "nothing was removed: " + if_none +
                                     (others > 0 ? fmt::format(". It has {} that only other publishers can remove",
@@ -65,6 +72,27 @@ Json remove_named(PeerClient& peer, const std::string& name, const std::string& 
   }
 }
 
+// Every id under which the file may be listed. `known` are those of its pages, or none.
+std::set<search::ImageId> possible_ids(const InputFile& file, std::vector<search::ImageId> known,
+                                       ExtractorPool& extractors) {
+  if (const auto given = id_in_place_of(file)) {
+    return {*given};
+  }
+  const std::optional<search::ImageId> former = former_id_of(file, extractors);
+  try {
+    known = known.empty() ? ids_of(read_pages(file, extractors)) : known;
+  } catch (const Rejected& rejected) {
+    // A damaged file may have been published before its damage was noticed.
+    if (!former || rejected.code == "busy") {
+      throw;
+    }
+  }
+  if (former) {
+    known.push_back(*former);
+  }
+  return {known.begin(), known.end()};
+}
+
 }  // namespace
 
 bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
@@ -77,7 +105,7 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
   }
 
-  // It saves reading the pictures again, but takes seconds to load once it knows millions.
+  // It saves one of two readings of each picture, but takes seconds to load once it knows millions.
   const auto published = first_name > 1 ? std::make_optional<PublishedFiles>() : std::nullopt;
   // Two files may hold one image. A second removal would find nothing, and seem to fail.
   std::mutex mutex;
@@ -91,13 +119,18 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
-    const auto known = published ? published->find(PublishedFiles::fingerprint(file.path)) : std::nullopt;
-    const search::ImageId id = known ? *known : id_of(file, worker.extractors);
-    if (const std::lock_guard lock(mutex); !begun.insert(id).second) {
+    const auto known =
+        published ? published->find(PublishedFiles::fingerprint(file.path)) : std::vector<search::ImageId>();
+    std::set<search::ImageId> ids = possible_ids(file, known, worker.extractors);
+    std::unique_lock lock(mutex);
+    std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); });
+    begun.insert(ids.begin(), ids.end());
+    lock.unlock();
+    if (ids.empty()) {
       return Json{{"status", "duplicate"}};
     }
     const std::string hint = id_in_place_of(file) ? "" : ". If the file has changed since, remove it by --name";
-    return remove_image(worker.peer, id, "you have no listing of this image" + hint);
+    return remove_all(worker.peer, ids, "you have no listing of this image" + hint);
   });
   return batch.finish();
 }

@@ -50,7 +50,11 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"exhaustive", options.exhaustive},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
-    vision::Features features = read_image(file, worker.extractors);
+    vision::Features features = read_image(file, worker.extractors, {.page = options.page});
+    if (options.page == 0 && features.paging.pages > 1) {
+      fmt::print(stderr, "note: {}: searching by page {} of {}; --page chooses another\n",
+                 printable(file.path.string()), features.paging.page, features.paging.pages);
+    }
     features.thumbnail.clear();
     request.content_type = vision::kFeaturesMediaType;
     request.body = vision::serialize_features(features);

@@ -1,0 +1,236 @@
+#include "app/client/file_publish.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "vision/features_format.h"
+
+namespace mosaic::app::client {
+namespace {
+
+class FilePublish {
+ public:
+  FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
+              PublishedFiles& published)
+      : worker_(worker),
+        file_(file),
+        label_(label),
+        options_(options),
+        published_(published),
+        fingerprint_(PublishedFiles::fingerprint(file.path)),
+        ids_(published.find(fingerprint_)),
+        is_known_(!ids_.empty()) {}
+
+  Json run(bool is_sync, bool has_chosen_name) {
+    if (!is_known_ || options_.force) {
+      read();
+    }
+    const std::string id = ids_.front().text();
+    sort_listings();
+    const bool replaces = options_.replace && !others_.empty();
+    if (replaces && has_chosen_name && others_.size() > 1) {
+      throw Rejected("bad_request",
+                     fmt::format("{} other images are named \"{}\", and may be unrelated works. If they are all to "
+                                 "go, first run `mosaic remove --name`",
+                                 others_.size(), label_.name));
+    }
+    // A file that has been put back in its successor's place counts as changed.
+    if (!options_.force && is_sync && own_.size() < ids_.size() && (is_known_ || !replaces)) {
+      find_removed();
+    }
+    if (own_.empty() && !removed_.empty()) {
+      return {{"status", "skipped"}, {"message", "it was removed or replaced; --force publishes it again"}, {"id", id}};
+    }
+    if (!options_.force && !replaces && is_listed_as_wanted()) {
+      return {{"status", "unchanged"}, {"id", id}, {"name", label_.name}};
+    }
+    Json result{{"status", options_.dry_run ? "planned" : "published"}, {"name", label_.name}, {"id", id}};
+    if (!options_.dry_run) {
+      result.update(send());
+    }
+    result.update(outcome());
+    return result;
+  }
+
+ private:
+  void read() {
+    pages_ = read_pages(file_, worker_.extractors);
+    ids_ = ids_of(pages_);
+  }
+
+  bool is_own(const std::string& id) const { return std::ranges::count(ids_, id, &search::ImageId::text) > 0; }
+
+  // Whether an earlier version gave the file this id.
+  bool is_former(const std::string& id) {
+    if (!former_id_) {
+      const std::optional<search::ImageId> former = former_id_of(file_, worker_.extractors);
+      former_id_ = former ? former->text() : "";
+    }
+    return id == *former_id_;
+  }
+
+  // A known file has no former listing, since it is remembered only once that is gone.
+  void sort_listings() {
+    for (const Json& listing : worker_.peer.listings(label_.name)) {
+      if (is_own(listing["id"])) {
+        own_[listing["id"]] = listing;
+      } else if (!is_known_ && is_former(listing["id"])) {
+        former_ = listing;
+      } else {
+        others_.push_back(listing);
+      }
+    }
+  }
+
+  void find_removed() {
+    for (const Json& listing : worker_.peer.removed_listings(label_.name)) {
+      if (is_own(listing["id"]) || (own_.empty() && is_former(listing["id"]))) {
+        removed_.insert(listing["id"]);
+      }
+    }
+  }
+
+  // A listing alone does not show that its publish was acknowledged.
+  bool is_listed_as_wanted() const {
+    const auto has_texts = [&](const auto& own) {
+      return std::ranges::all_of(kLabelTexts, [&](const auto& field) {
+        const std::optional<std::string>& text = label_.*field.second;
+        return !text || own.second[field.first] == *text;
+      });
+    };
+    return is_known_ && own_.size() + removed_.size() == ids_.size() && std::ranges::all_of(own_, has_texts) &&
+           !(options_.no_thumbnails &&
+             std::ranges::any_of(own_, [&](const auto& own) { return has_thumbnail(own.first); }));
+  }
+
+  bool has_thumbnail(const std::string& id) const {
+    try {
+      worker_.peer.fetch({.target = with_parameters("/v1/images/" + id + "/thumbnail",
+                                                    {{"publisher", worker_.peer.publisher()}, {"name", label_.name}})});
+      return true;
+    } catch (const Rejected&) {
+      return false;
+    }
+  }
+
+  // What the listing said that this one continues.
+  std::string earlier_text(const char* key) const {
+    if (!own_.empty()) {
+      return own_.begin()->second.value(key, "");
+    }
+    if (!former_.is_null()) {
+      return former_.value(key, "");
+    }
+    return options_.replace && !others_.empty() ? others_.front().value(key, "") : "";
+  }
+
+  Json outcome() const {
+    Json result = Json::object();
+    for (const auto& [key, text] : kLabelTexts) {
+      const std::string before = earlier_text(key);
+      if (options_.dry_run) {
+        result[key] = (label_.*text).value_or(before);
+      }
+      if (label_.*text == "" && !before.empty()) {
+        result["cleared"].push_back(key);
+      }
+    }
+    if (options_.replace) {
+      result["removes"] = others_;
+    } else {
+      result["others_of_this_name"] = others_.size();
+    }
+    for (size_t page = 0; page < ids_.size() && ids_.size() > 1; ++page) {
+      result["page_ids"].push_back(ids_[page].text());
+    }
+    if (!pages_.empty() && pages_.front().paging.is_animation) {
+      result.update({{"frame", pages_.front().paging.page}, {"frames", pages_.front().paging.pages}});
+    }
+    if (!former_.is_null()) {
+      result["former_id"] = former_["id"];
+    }
+    return result;
+  }
+
+  // Returns the number replaced, where that was asked for.
+  Json send() {
+    if (pages_.empty()) {
+      read();
+    }
+    // The peer's replacement would leave one page.
+    const bool peer_replaces = options_.replace && pages_.size() == 1;
+    size_t replaced = 0;
+    for (size_t page = 0; page < pages_.size(); ++page) {
+      if (const std::string id = ids_[page].text(); !removed_.contains(id)) {
+        replaced += post(pages_[page], own_.contains(id), peer_replaces).value("replaced", 0);
+      }
+    }
+    if (!peer_replaces && !former_.is_null()) {
+      remove(former_);
+    }
+    for (size_t other = 0; other < others_.size() && options_.replace && !peer_replaces; ++other) {
+      replaced += remove(others_[other]);
+    }
+    published_.remember(fingerprint_, ids_);
+    return options_.replace ? Json{{"replaced", replaced}} : Json::object();
+  }
+
+  Json post(vision::Features page, bool is_listed, bool peer_replaces) {
+    if (options_.no_thumbnails) {
+      page.thumbnail.clear();
+    }
+    LabelChange label = label_;
+    for (const auto& [key, text] : kLabelTexts) {
+      if (const std::string before = earlier_text(key); !(label.*text) && !is_listed && !before.empty()) {
+        label.*text = before;
+      }
+    }
+    return worker_.peer.call(
+        {.method = "POST",
+         .target = with_parameters("/v1/images", {{"name", label.name},
+                                                  {"title", label.title},
+                                                  {"url", label.url},
+                                                  {"rights", label.rights},
+                                                  {"thumbnail", std::string(options_.no_thumbnails ? "false" : "")},
+                                                  {"replace", peer_replaces}}),
+         .content_type = std::string(vision::kFeaturesMediaType),
+         .body = vision::serialize_features(page)});
+  }
+
+  size_t remove(const Json& listing) {
+    const std::string target = with_parameters("/v1/images/" + listing.value("id", ""), {{"name", label_.name}});
+    return worker_.peer.call({.method = "DELETE", .target = target}).at("removed");
+  }
+
+  BatchWorker& worker_;
+  const InputFile& file_;
+  const LabelChange& label_;
+  const PublishOptions& options_;
+  PublishedFiles& published_;
+  const uint64_t fingerprint_;
+  // One for each page.
+  std::vector<search::ImageId> ids_;
+  const bool is_known_;
+  // Empty until the file has been read.
+  std::vector<vision::Features> pages_;
+  // Nothing until it is needed, and empty if there is none.
+  std::optional<std::string> former_id_;
+  // The listings that have the name now: the pages' by id, the former id's or null, and other images'.
+  std::map<std::string, Json> own_;
+  Json former_;
+  std::vector<Json> others_;
+  // The ids of this file that were removed from the name, and are to stay so.
+  std::set<std::string> removed_;
+};
+
+}  // namespace
+
+Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
+                  PublishedFiles& published, PublishContext context) {
+  return FilePublish(worker, file, label, options, published).run(context.is_sync, context.has_chosen_name);
+}
+
+}  // namespace mosaic::app::client

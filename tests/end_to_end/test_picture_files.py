@@ -1,0 +1,121 @@
+"""Files with several pages, and files whose id has changed since version 0.4.0."""
+
+import re
+import struct
+import subprocess
+
+import numpy as np
+import pytest
+
+UNSPECIFIED, ALPHA = 0, 2
+SIDE = 320
+
+
+def tiles(seed):
+    return np.kron(np.random.default_rng(seed).integers(0, 256, (20, 20), np.uint8), np.ones((16, 16), np.uint8))
+
+
+def tiff(pages, extra=ALPHA, second_channel=255):
+    """Grey pages with a second channel of that kind."""
+    file = b"II*\0"
+    for page in pages:
+        pixels = np.dstack([page, np.broadcast_to(second_channel, page.shape)]).astype(np.uint8).tobytes()
+        start = len(file) + 4
+        tags = {256: SIDE, 257: SIDE, 258: 8, 262: 1, 273: start, 277: 2, 279: len(pixels), 338: extra}
+        file += struct.pack("<I", start + len(pixels)) + pixels + struct.pack("<H", len(tags))
+        file += b"".join(struct.pack("<HHII", tag, 4, 1, value) for tag, value in tags.items())
+    return file + bytes(4)
+
+
+@pytest.fixture
+def peer(network):
+    yield network.peers[0]
+    if ids := listed(network.peers[0]):
+        network.peers[0].run("remove", *ids)
+
+
+@pytest.fixture
+def scan(tmp_path, request):
+    (tmp_path / "scans").mkdir()
+    return tmp_path / "scans" / (re.sub(r"\W", "", request.node.name) + ".tif")
+
+
+def listed(peer):
+    return {listing["id"]: listing["title"] for listing in peer.ask("list")["listings"]}
+
+
+def sync(peer, scan, *options):
+    (result,) = peer.ask("publish", scan.parent, *options)["files"]
+    return result
+
+
+@pytest.fixture
+def former_id(peer, scan):
+    """`scan` has a saved selection, and is listed as 0.4.0 read it: with that selection for transparency."""
+    selection = np.where(np.arange(SIDE) < SIDE // 2, 255, 0)
+    scan.write_bytes(tiff([tiles(1)], UNSPECIFIED, selection))
+    misread = tiff([tiles(1)], ALPHA, selection)
+    return peer.request("POST", f"/v1/images?name={scan.name}&title=Kept", misread, "image/tiff").json()["id"]
+
+
+def test_removing_a_file_removes_its_former_id(peer, scan, former_id):
+    peer.run("publish", scan, "--name", "again")
+    assert len(listed(peer)) == 2
+    assert peer.ask("remove", scan)["files"][0]["removed"] == 2
+    assert listed(peer) == {}
+
+
+@pytest.mark.parametrize("options", [[], ["--replace"]])
+def test_a_sync_moves_a_listing_to_the_new_id(peer, scan, former_id, options):
+    assert sync(peer, scan, "--dry-run", *options)["former_id"] == former_id
+    assert listed(peer) == {former_id: "Kept"}
+    result = sync(peer, scan, *options)
+    assert result["id"] != former_id
+    assert listed(peer) == {result["id"]: "Kept"}
+    assert sync(peer, scan, *options)["status"] == "unchanged"
+
+
+def test_a_file_removed_under_its_former_id_stays_removed(peer, scan, former_id):
+    peer.run("remove", former_id)
+    assert sync(peer, scan)["status"] == "skipped"
+    assert listed(peer) == {}
+
+
+def test_a_damaged_file_that_was_once_taken_can_be_removed(peer, scan, tmp_path):
+    scan.write_bytes(tiff([tiles(2)]))
+    subprocess.run(["vips", "copy", scan, tmp_path / "whole.jpg"], check=True)
+    whole = (tmp_path / "whole.jpg").read_bytes()
+    # So much data after the last block is a sign of damage, which 0.4.0 did not see.
+    scan.write_bytes(whole[:-2] + b"x" * 1000 + whole[-2:])
+    peer.request("POST", "/v1/images", whole, "image/jpeg")
+    assert "damaged" in peer.run("publish", scan, check=False).stderr
+    assert peer.ask("remove", scan)["files"][0]["removed"] == 1
+
+
+def test_each_page_of_a_document_is_published_found_and_removed(peer, scan):
+    blank = np.full((SIDE, SIDE), 255)
+    scan.write_bytes(tiff([blank, tiles(3), blank, tiles(4), tiles(5)]))
+    first, second, third = sync(peer, scan, "--title", "Book")["page_ids"]
+    assert listed(peer) == dict.fromkeys([first, second, third], "Book")
+    assert peer.ask("search", scan, "--page", 4)["results"][0]["id"] == second
+    assert "page 2 of 5" in peer.run("search", scan).stderr
+    answer = peer.request("POST", "/v1/search?page=5", scan.read_bytes(), "image/tiff").json()
+    assert (answer["results"][0]["id"], answer["page"], answer["pages"]) == (third, 5, 5)
+    answer = peer.request("POST", "/v1/images", scan.read_bytes(), "image/tiff").json()
+    assert answer == {"id": first, "page": 2, "pages": 5}
+
+    peer.run("remove", third)
+    assert sync(peer, scan)["status"] == "unchanged"
+    assert sync(peer, scan, "--title", "Album")["status"] == "published"
+    assert third not in listed(peer)
+    peer.run("remove", scan)
+    assert listed(peer) == {}
+
+
+def test_replacing_a_document_keeps_all_its_new_pages(peer, scan):
+    scan.write_bytes(tiff([tiles(6), tiles(7)]))
+    sync(peer, scan, "--title", "Book")
+    scan.write_bytes(tiff([tiles(8), tiles(7), tiles(9)]))
+    result = sync(peer, scan, "--replace")
+    assert result["replaced"] == 1
+    assert listed(peer) == dict.fromkeys(result["page_ids"], "Book")
