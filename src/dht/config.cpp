@@ -49,6 +49,8 @@ std::vector<PeerInfo> Config::peers(Role role) const {
 
 size_t Config::count(Role role) const { return std::ranges::count(members, role, &Member::role); }
 
+bool Config::any_suspended() const { return std::ranges::any_of(members, &Member::suspended); }
+
 size_t Config::voter_count() const { return std::ranges::count(members, true, &Member::votes); }
 
 const Member* Config::first_holder() const {
@@ -139,6 +141,8 @@ wire::Config to_wire(const Config& config) {
     added.set_admitted(member.admitted);
     added.set_votes(member.votes);
     added.set_retiring(member.retiring);
+    added.set_suspended(member.suspended);
+    added.set_suspensions(member.suspensions);
   }
   for (const DiskSet& set : config.history) {
     wire::DiskSet& added = *out.add_history();
@@ -158,7 +162,7 @@ Config from_wire(const wire::Config& config) {
              .extra_holders = config.extra_holders()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
-                           member.votes(), member.retiring()});
+                           member.votes(), member.retiring(), member.suspended(), member.suspensions()});
   }
   for (const wire::DiskSet& set : config.history()) {
     DiskSet& added = out.history.emplace_back();

@@ -27,6 +27,10 @@ struct Member {
   bool votes = true;
   // Holds the range only until its replacement serves.
   bool retiring = false;
+  // A witness that was a holder until it was found slow or silent. It keeps its copy, and is expected back.
+  bool suspended = false;
+  // How many times in close succession that has happened.
+  uint32_t suspensions = 0;
 
   bool holds() const { return role != Role::witness; }
   bool operator==(const Member&) const = default;
@@ -44,6 +48,7 @@ struct DiskRead {
 struct Config {
   Range range;
   Epoch epoch = 0;
+  // Serving holders come first, then filling ones, then witnesses.
   std::vector<Member> members;
   // Every acknowledged write is on all the disks of at least one of these sets.
   std::vector<DiskSet> history;
@@ -59,6 +64,7 @@ struct Config {
   std::vector<PeerInfo> peers(Role role) const;
   size_t count(Role role) const;
   size_t holder_count() const { return members.size() - count(Role::witness); }
+  bool any_suspended() const;
   size_t voter_count() const;
   size_t majority() const { return (voter_count() / 2) + 1; }
   // The first that is serving.

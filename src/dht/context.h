@@ -28,13 +28,6 @@ struct Context {
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
   bool has_teams() const { return directory.peer_count() >= kLeastPeersForTeams; }
-  // Syncs the store, and lets waits for other peers' syncs allow for how long that took.
-  Task<bool> timed_sync() {
-    const Time began = now();
-    const bool synced = co_await store.sync();
-    congestion.observe_sync(now() - began);
-    co_return synced;
-  }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }
 };
@@ -56,6 +49,7 @@ inline constexpr Method kDifference{10, Priority::background};
 inline constexpr Method kRollCall{11, Priority::control};
 inline constexpr Method kInquiry{12, Priority::write};
 inline constexpr Method kRelay{13, Priority::write};
+inline constexpr Method kProbe{14, Priority::write};
 
 }  // namespace method
 

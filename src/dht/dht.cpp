@@ -1,6 +1,7 @@
 #include "dht/dht.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dht/consensus/acceptor.h"
 #include "dht/gossip/gossip.h"
@@ -27,8 +28,18 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
           static_cast<uint32_t>(hash64(options.machine)), static_cast<uint32_t>(hash64(options.region))};
 }
 
-std::string role_name(Role role) {
-  return role == Role::serving ? "serving" : (role == Role::filling ? "filling" : "witness");
+std::string role_name(const Member& member) {
+  if (member.holds()) {
+    return member.role == Role::serving ? "serving" : "filling";
+  }
+  return member.suspended ? "suspended" : "witness";
+}
+
+void add_trouble(std::vector<Trouble>& troubles, const Trouble& trouble) {
+  const auto known = std::ranges::find_if(
+      troubles, [&](const Trouble& other) { return other.peer == trouble.peer && other.kind == trouble.kind; });
+  Trouble& listed = known == troubles.end() ? troubles.emplace_back(trouble) : *known;
+  listed.lasted = std::max(listed.lasted, trouble.lasted);
 }
 
 }  // namespace
@@ -43,28 +54,25 @@ struct Dht::Parts {
                  [this](Replica& replica, const std::optional<Config>& earlier) { epoch_changed(replica, earlier); }),
         reads(runtime, rpc, directory, replicas),
         loads(context, replicas),
-        leases(context, replicas,
+        lateness(context, [this] { reconfigurer.review_soon(kHeartbeatInterval / 10); }),
+        leases(context, replicas, lateness,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
         acceptor(context, replicas),
-        surveyor(context, replicas, leases),
+        surveyor(context, replicas, leases, lateness),
         roll_call(context, replicas),
-        reconfigurer(context, replicas, leases, loads, surveyor),
+        reconfigurer(context, replicas, leases, lateness, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         detours(context),
-        replicator(context, replicas, detours),
+        replicator(context, replicas, lateness, detours),
         writer(context, detours) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
   }
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
-    // A founding makes about two ranges for each peer, and this one may not know of them all yet.
-    if (const size_t founders = (size_t{1} << replica.config.range.depth) / 2;
-        replica.place && replica.config.epoch == 1 && founders >= kLeastPeersForTeams) {
-      context.congestion.expect_founding(founders);
-    }
+    loads.epoch_changed(replica, earlier);
     replicator.epoch_changed(replica.config.range);
     detours.epoch_changed();
     filler.epoch_changed(replica, earlier);
@@ -81,6 +89,7 @@ struct Dht::Parts {
     while (true) {
       replicas.tick();
       loads.tick();
+      lateness.tick();
       leases.beat();
       reads.set_congestion(context.congestion.delay());
       gossip.set_extra_rest(context.congestion.gap_between_efforts());
@@ -99,6 +108,25 @@ struct Dht::Parts {
     return replica.place && !replica.outdated && (!is_needed || replicas.can_answer(replica.config.range.first));
   }
 
+  void add_troubles(std::vector<Trouble>& troubles, const Replica& replica) const {
+    const Time now = context.now();
+    for (size_t place = 0; place < replica.config.members.size() && !replica.outdated; ++place) {
+      const Member& member = replica.config.members[place];
+      if (member.suspended) {
+        add_trouble(troubles, {member.peer, Trouble::Kind::suspended, now - replica.ties[place].known_since});
+      }
+      if (!replica.holds() || !(member.holds() || member.suspended)) {
+        continue;
+      }
+      if (const Duration silence = leases.unanswered_for(member);
+          silence > kLease && (member.votes || member.suspended)) {
+        add_trouble(troubles, {member.peer, Trouble::Kind::silent, silence});
+      } else if (const std::optional<Time> since = leases.full_since(member)) {
+        add_trouble(troubles, {member.peer, Trouble::Kind::full, now - *since});
+      }
+    }
+  }
+
   Options options;
   Gossip gossip;
   Directory directory;
@@ -106,6 +134,7 @@ struct Dht::Parts {
   Replicas replicas;
   Reads reads;
   Loads loads;
+  Lateness lateness;
   Leases leases;
   Acceptor acceptor;
   Surveyor surveyor;
@@ -189,9 +218,15 @@ Status Dht::status() const {
         replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_dead_voter(replica);
     status.repairs_in_progress +=
         short_of_copies || short_of_voters || !replica.place || replica.holding.damaged ? 1 : 0;
-    status.ranges.push_back({config.range, config.epoch, replica.place ? role_name(replica.me()->role) : "restarted",
+    parts_->add_troubles(status.troubles, replica);
+    std::vector<PeerInfo> suspended;
+    for (const Member& member : config.members | std::views::filter(&Member::suspended)) {
+      suspended.push_back(member.peer);
+    }
+    status.ranges.push_back({config.range, config.epoch, replica.place ? role_name(*replica.me()) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
-                             parts_->loads.of(replica), parts_->replicas.can_answer(first), replica.outdated});
+                             suspended, parts_->loads.of(replica), parts_->replicas.can_answer(first),
+                             replica.outdated});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring();
   status.ready = parts_->was_ready;

@@ -87,16 +87,34 @@ struct Load {
 struct RangeStatus {
   Range range;
   Epoch epoch = 0;
-  // This peer's part: "serving", "filling", "witness", or "restarted" until it is readmitted.
+  // This peer's part: "serving", "filling", "suspended", "witness", or "restarted" until it is readmitted.
   std::string role;
   std::vector<PeerInfo> serving;
   std::vector<PeerInfo> filling;
+  // The suspended members are among them.
   std::vector<PeerInfo> witnesses;
+  std::vector<PeerInfo> suspended;
   Load load;
   // It is serving, and has a lease.
   bool answers_reads = false;
   // This is only a part of the range that the epoch had. That has split since, and the part's news has yet to come.
   bool outdated = false;
+};
+
+// A holder of one of this peer's ranges, or this peer itself, that is not doing its part.
+struct Trouble {
+  enum class Kind : uint8_t {
+    // Writes no longer wait for it, and it answers no reads.
+    suspended,
+    // It has answered no heartbeat for a lease.
+    silent,
+    full,
+  };
+
+  PeerInfo peer;
+  Kind kind = Kind::suspended;
+  // As far as this run has seen.
+  Duration lasted{};
 };
 
 struct Status {
@@ -108,6 +126,8 @@ struct Status {
   uint64_t epochs_decided = 0;
   uint64_t repair_bytes_received = 0;
   std::vector<RangeStatus> ranges;
+  // At most one of each kind for a peer.
+  std::vector<Trouble> troubles;
 };
 
 class Dht {

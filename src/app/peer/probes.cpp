@@ -35,7 +35,7 @@ wire::PeerReport Probes::own_report() const {
   report.set_region(options_.region);
   report.set_ready(status.ready);
   for (const dht::RangeStatus& range : status.ranges) {
-    report.set_ranges(report.ranges() + (range.role == "witness" ? 0 : 1));
+    report.set_ranges(report.ranges() + (range.role == "witness" || range.role == "suspended" ? 0 : 1));
     report.set_reads_per_second(report.reads_per_second() + range.load.reads_per_second);
   }
   report.set_postings(totals.postings);

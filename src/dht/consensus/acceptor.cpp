@@ -32,7 +32,8 @@ Time Acceptor::withhold_leases(Replica& replica, const wire::Successors& value) 
   for (size_t i = 0; i < replica.config.members.size(); ++i) {
     const Member& member = replica.config.members[i];
     const Incarnation run = member.peer.incarnation;
-    if (member.holds() && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
+    // A filling holder answers nothing, whatever its lease.
+    if (member.role == Role::serving && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
       dropped.push_back(&replica.ties[i]);
       free_at = std::max(free_at, replica.ties[i].promised_until);
     }
@@ -65,8 +66,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     const Time now = context_.now();
     const Time free_at = proposal.has_value() ? std::max(now, withhold_leases(*replica, proposal.value())) : now;
     if (ballot.incarnation != context_.self.incarnation) {
-      replica->contested_until =
-          free_at + context_.congestion.with_sync(context_.runtime.random.jitter(kProposerGrace));
+      replica->contested_until = free_at + context_.runtime.random.jitter(kProposerGrace);
     }
     if (free_at == now) {
       break;
@@ -89,7 +89,15 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     *vote.mutable_accepted() = *replica->accepted;
   }
   replicas_.save(*replica);
-  vote.set_granted(co_await context_.timed_sync());
+  const Time began = context_.now();
+  ++replica->votes_syncing;
+  vote.set_granted(co_await context_.store.sync());
+  replica = replicas_.at(current);
+  if (replica != nullptr) {
+    --replica->votes_syncing;
+    // The proposer also waits for other disks, which may well be as slow as this one.
+    replica->contested_until += ballot.incarnation != context_.self.incarnation ? 2 * (context_.now() - began) : 0s;
+  }
   co_return vote;
 }
 

@@ -13,8 +13,6 @@ constexpr Duration kTrustedLease = kLease * 95 / 100;
 constexpr Duration kLate = 300ms;
 constexpr Duration kFirstRetry = 20ms;
 constexpr Duration kReplyOverdue = 2s;
-// A reply this late renews no lease, but it tells a slow neighbour from a dead one.
-constexpr Duration kReplyTimeout = 8s;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
@@ -22,9 +20,10 @@ constexpr Duration kForgetNeighbourAfter = 60s;
 
 }  // namespace
 
-Leases::Leases(Context& context, Replicas& replicas, LoadExchange loads)
+Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExchange loads)
     : context_(context),
       replicas_(replicas),
+      lateness_(lateness),
       loads_(std::move(loads)),
       last_beat_(context.now()),
       awake_since_(context.now()),
@@ -53,6 +52,11 @@ Duration Leases::unanswered_for(const Member& member) const {
   return found == neighbours_.end() ? 0s : now - std::max(awake_since_, found->second.unanswered_since.value_or(now));
 }
 
+std::optional<Time> Leases::full_since(const Member& member) const {
+  const auto found = neighbours_.find(member.peer.incarnation);
+  return found == neighbours_.end() ? std::nullopt : found->second.full_since;
+}
+
 void Leases::beat() {
   const Time now = context_.now();
   if (now - last_beat_ > 2 * kHeartbeatInterval) {
@@ -72,7 +76,7 @@ void Leases::beat() {
   }
   send(std::move(round));
   if (!retry_.pending()) {
-    retry_.set(now + context_.congestion.stretch(kLate), [this] { renew_short_leases(); });
+    retry_.set(now + lateness_.stretch(kLate), [this] { renew_short_leases(); });
   }
 }
 
@@ -82,10 +86,15 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
   if (replica.holds() && !replica.outdated) {
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
-      const bool check_witness =
-          replica.leads() && (now - last_heard(replica, i) > kWitnessCheckInterval || unanswered_for(member) > 0s);
-      if (member.holds() ? member.votes : check_witness) {
+      const bool is_mate = member.votes && (member.holds() || member.suspended);
+      const bool needs_check =
+          member.suspended || unanswered_for(member) > 0s || now - last_heard(replica, i) > kWitnessCheckInterval;
+      if (is_mate || (replica.leads() && !member.holds() && needs_check)) {
         claim(round, replica, member.peer.contact());
+      }
+      // Batches try the lines of all the other holders.
+      if (replica.leads() ? member.suspended : &member == config.first_holder()) {
+        lateness_.probe(replica, member.peer.contact());
       }
     }
     if (now - replica.last_contact < kOrphanedAfter) {
@@ -137,7 +146,7 @@ void Leases::renew_short_leases() {
   }
   last_hurried_ = context_.now();
   retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
-  retry_.set(last_hurried_ + context_.congestion.stretch(retry_after_), [this] { renew_short_leases(); });
+  retry_.set(last_hurried_ + lateness_.stretch(retry_after_), [this] { renew_short_leases(); });
   // Asking a slow voter again would only make it slower.
   std::erase_if(round, [this](const auto& entry) {
     const auto voter = neighbours_.find(entry.second.to.incarnation);
@@ -156,10 +165,11 @@ Task<> Leases::exchange(Message message) {
   const Time asked_at = context_.now();
   Neighbour& neighbour = neighbours_[message.to.incarnation];
   neighbour.last_used = asked_at;
-  neighbour.awaited_until = asked_at + kReplyOverdue;
+  neighbour.awaited_until = asked_at + lateness_.stretch(kLate);
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
   wire::Heartbeat heartbeat;
   heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
+  *heartbeat.mutable_strikes() = lateness_.own_strikes();
   for (const Claim& claimed : message.claims) {
     wire::RangeEpoch& added = *heartbeat.add_claims();
     *added.mutable_range() = to_wire(claimed.range);
@@ -167,8 +177,7 @@ Task<> Leases::exchange(Message message) {
   }
 
   const std::optional<transport::Reply> reply =
-      co_await context_.rpc.call(message.to, method::kHeartbeat, heartbeat.SerializeAsString(),
-                                 {.timeout = kReplyTimeout, .resend_for = kReplyOverdue});
+      co_await lateness_.timed_call(message.to, method::kHeartbeat, heartbeat.SerializeAsString());
   wire::HeartbeatReply answered;
   if (!reply || !answered.ParseFromString(reply->body) ||
       std::cmp_not_equal(answered.verdicts_size(), message.claims.size())) {
@@ -178,6 +187,8 @@ Task<> Leases::exchange(Message message) {
   replier.heard = replier.last_used = context_.now();
   replier.unanswered_since.reset();
   replier.awaited_until = {};
+  replier.full_since = answered.load().full() ? std::optional(replier.full_since.value_or(asked_at)) : std::nullopt;
+  lateness_.hear(reply->from, answered.strikes());
   measure(replier, message.to.address, context_.now() - asked_at);
   loads_.heard(message.to.address, answered.load());
   replicas_.adopt(answered.newer());
@@ -224,7 +235,9 @@ wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& hea
     Neighbour& neighbour = neighbours_[from];
     neighbour.heard = neighbour.last_used = now;
   }
+  lateness_.hear(from, heartbeat.strikes());
   wire::HeartbeatReply reply;
+  *reply.mutable_strikes() = lateness_.own_strikes();
   for (const wire::RangeEpoch& claimed : heartbeat.claims()) {
     const Range range = from_wire(claimed.range());
     Replica* replica = replicas_.at(range, claimed.epoch());

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "dht/consensus/lateness.h"
 #include "dht/consensus/replicas.h"
 #include "dht/flow/queue_gauge.h"
 
@@ -22,7 +23,7 @@ class Leases {
     std::function<void(Address, const wire::Load&)> heard;
   };
 
-  Leases(Context& context, Replicas& replicas, LoadExchange loads);
+  Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExchange loads);
 
   // Call it every kHeartbeatInterval.
   void beat();
@@ -33,6 +34,8 @@ class Leases {
   Time last_heard(const Replica& replica, size_t member) const;
   // How long heartbeats to the member have gone unanswered. Only the first holder sends them to every witness.
   Duration unanswered_for(const Member& member) const;
+  // Nothing unless its last heartbeat said that it has no room.
+  std::optional<Time> full_since(const Member& member) const;
 
  private:
   struct Claim {
@@ -49,6 +52,7 @@ class Leases {
     Time last_used{};
     std::optional<Time> unanswered_since;
     Time awaited_until{};
+    std::optional<Time> full_since;
     QueueGauge gauge;
   };
 
@@ -67,6 +71,7 @@ class Leases {
 
   Context& context_;
   Replicas& replicas_;
+  Lateness& lateness_;
   LoadExchange loads_;
   std::map<Incarnation, Neighbour> neighbours_;
   Time last_beat_;

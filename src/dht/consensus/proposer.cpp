@@ -8,8 +8,6 @@
 namespace mosaic::dht {
 namespace {
 
-// Long enough for a sync on a busy disk, and longer where syncs have lately been slow.
-constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kUnwillingFor = 10s;
 
 bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes) {
@@ -74,9 +72,8 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
            (has_quorum(current, so_far) &&
             std::ranges::all_of(recruits, [&](const PeerInfo& recruit) { return has_voted(recruit, so_far); }));
   };
-  std::vector<wire::Vote> votes =
-      co_await gather<wire::Vote>(context_, replicas_.contacts(asked), method::kPropose, proposal.SerializeAsString(),
-                                  context_.congestion.with_sync(timeout), is_over);
+  std::vector<wire::Vote> votes = co_await gather<wire::Vote>(context_, replicas_.contacts(asked), method::kPropose,
+                                                              proposal.SerializeAsString(), timeout, is_over);
   for (const wire::Vote& vote : votes) {
     replicas_.adopt(vote.newer());
     highest_round_ = std::max(highest_round_, vote.promised().round());
@@ -90,7 +87,7 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   co_return votes;
 }
 
-Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> value) {
+Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> value, Duration patience) {
   const Replica* replica = replicas_.at(current);
   if (replica == nullptr) {
     co_return false;
@@ -101,7 +98,7 @@ Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> val
   *proposal.mutable_ballot() = to_wire(Ballot{highest_round_, context_.self.incarnation});
 
   const std::vector<PeerInfo> recruits = recruits_of(current, value.value_or(wire::Successors()));
-  const auto promises = co_await run_phase(current, proposal, recruits, kVoteTimeout);
+  const auto promises = co_await run_phase(current, proposal, recruits, patience);
   if (!promises) {
     co_return false;
   }
@@ -112,7 +109,7 @@ Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> val
     co_return false;
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
-  if (!co_await run_phase(current, proposal, {}, kLease + kVoteTimeout)) {
+  if (!co_await run_phase(current, proposal, {}, kLease + patience)) {
     co_return false;
   }
 

@@ -59,6 +59,7 @@ struct Replica {
   Time last_contact{};
   // Another peer is proposing, so this one holds back until then.
   Time contested_until{};
+  int votes_syncing = 0;
   // This holder has given up its lease so that it can be dropped at once.
   bool resigned = false;
 
@@ -69,6 +70,7 @@ struct Replica {
     bool damaged = false;
     // The store refused one of the range's writes.
     bool unfit = false;
+    std::optional<Time> written_at;
     uint64_t reads_since_tick = 0;
     // What all the serving holders would get, if each got as many as this one.
     double reads_per_second = 0;
@@ -86,7 +88,7 @@ struct Replica {
   bool binds(const PeerInfo& self) const { return consented || config.seat_of(self) || config.lists(self); }
   // Whole here, and no holder is coming or going.
   bool is_settled() const {
-    return is_whole() && !outdated && config.count(Role::filling) == 0 &&
+    return is_whole() && !outdated && config.count(Role::filling) == 0 && !config.any_suspended() &&
            std::ranges::none_of(config.members, &Member::retiring);
   }
   bool leads() const { return is_whole() && !outdated && config.first_holder() == me(); }

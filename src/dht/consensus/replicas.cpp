@@ -223,7 +223,8 @@ void Replicas::drop_unneeded_data(const Replica& replica) {
   const Config& config = replica.config;
   const std::optional<size_t> mine = config.seat_of(context_.self);
   // A witness of a range that is short of holders is likely to be made one again.
-  const bool may_hold = mine && (config.members[*mine].holds() || config.count(Role::serving) < kHolders);
+  const bool may_hold = mine && (config.members[*mine].holds() || config.members[*mine].suspended ||
+                                 config.count(Role::serving) < kHolders);
   if (!may_hold && !config.lists(context_.self) && context_.store.bytes_in(config.range) > 0) {
     context_.store.drop(config.range);
   }

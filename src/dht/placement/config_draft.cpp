@@ -6,6 +6,9 @@
 namespace mosaic::dht {
 namespace {
 
+// With fewer, a restart of all could not outvote two old disks, so only a long silence takes a range below this.
+constexpr size_t kLeastVotersInHaste = 5;
+
 // The candidate with the lowest rank, of those that have one.
 template <typename Rank>
 const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
@@ -25,7 +28,7 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
 ConfigDraft::ConfigDraft(const Config& current)
     : current_(current), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
   for (const Member& member : current.members) {
-    slots_.push_back({member});
+    slots_.push_back({member, member.suspended && !member.votes ? Presence::absent : Presence::present});
   }
 }
 
@@ -40,8 +43,10 @@ Config ConfigDraft::found(Range range, std::span<const Candidate> candidates) {
 
 void ConfigDraft::readmit(size_t member, const PeerInfo& run) {
   slots_[member].peer = run;
+  slots_[member].suspensions = 0;
   slots_[member].retiring = false;
   refill(member);
+  take_back(member);
 }
 
 void ConfigDraft::refill(size_t member) {
@@ -57,9 +62,26 @@ void ConfigDraft::promote(size_t member) {
   }
 }
 
+void ConfigDraft::suspend(size_t member, bool is_relapse) {
+  release(member);
+  Slot& slot = slots_[member];
+  slot.suspended = slot.awaited = true;
+  slot.suspensions = is_relapse ? slot.suspensions + 1 : 1;
+}
+
+void ConfigDraft::take_back(size_t member) {
+  if (Slot& slot = slots_[member]; slot.suspended && staying_holders() < wanted_holders()) {
+    slot.suspended = slot.awaited = false;
+    add_holder(slot.peer);
+  }
+}
+
 void ConfigDraft::dismiss(size_t member, bool for_good) {
   release(member);
-  slots_[member].presence = for_good ? Presence::gone_for_good : Presence::absent;
+  Slot& slot = slots_[member];
+  slot.presence = for_good ? Presence::gone_for_good : Presence::absent;
+  slot.suspended &= !for_good;
+  slot.awaited &= !for_good;
 }
 
 void ConfigDraft::retire(size_t member, bool retiring) { slots_[member].retiring = retiring && slots_[member].holds(); }
@@ -92,7 +114,7 @@ const ConfigDraft::Slot* ConfigDraft::slot_of(PeerId id) const {
   return found == slots_.end() ? nullptr : &*found;
 }
 
-bool ConfigDraft::stands_in(const PeerInfo& peer) const {
+bool ConfigDraft::takes_over_address(const PeerInfo& peer) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
     return slot.presence == Presence::present && slot.peer.address == peer.address && slot.peer.id != peer.id;
   });
@@ -113,6 +135,16 @@ size_t ConfigDraft::holders_on(uint32_t machine) const {
 size_t ConfigDraft::present_count() const { return std::ranges::count(slots_, Presence::present, &Slot::presence); }
 
 size_t ConfigDraft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
+
+bool ConfigDraft::is_writable() const {
+  return std::ranges::count(slots_, Role::serving, &Slot::role) > 0 &&
+         std::cmp_greater_equal(std::ranges::count_if(slots_, &Slot::holds), kMinCopies);
+}
+
+bool ConfigDraft::lacks_holders() const {
+  return staying_holders() < kMinCopies ||
+         staying_holders() + std::ranges::count_if(slots_, &Slot::awaited) < wanted_holders();
+}
 
 size_t ConfigDraft::serving_besides(size_t member, bool count_retiring) const {
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
@@ -138,7 +170,7 @@ bool ConfigDraft::has_crowded_machine() const {
 }
 
 bool ConfigDraft::lacks_members() const {
-  return staying_holders() < wanted_holders() || present_count() < kVoters || has_crowded_machine();
+  return lacks_holders() || present_count() < kVoters || has_crowded_machine();
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
@@ -146,8 +178,8 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
   return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
-    if (!candidate.can_hold || stands_in(peer) ||
-        (slot != nullptr && (slot->holds() || slot->presence != Presence::present))) {
+    if (!candidate.can_hold || takes_over_address(peer) ||
+        (slot != nullptr && (slot->holds() || slot->suspended || slot->presence != Presence::present))) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count_if(
@@ -160,7 +192,7 @@ const Candidate* ConfigDraft::best_witness(std::span<const Candidate> candidates
   using Rank = std::tuple<size_t, size_t>;
   return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
-    if (slot_of(peer.id) != nullptr || stands_in(peer)) {
+    if (slot_of(peer.id) != nullptr || takes_over_address(peer)) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count(slots_, peer.region, [](const Slot& slot) { return slot.peer.region; });
@@ -196,7 +228,7 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
       retire(*crowded, true);
     }
   }
-  while (staying_holders() < wanted_holders()) {
+  while (lacks_holders()) {
     const Candidate* chosen = best_holder(candidates);
     if (chosen == nullptr) {
       break;
@@ -227,13 +259,15 @@ std::vector<bool> ConfigDraft::choose_voters() const {
         crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
       }
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
-      return std::tuple(bool{votes[member]}, slot.presence, !core, slot.holds(), crowding);
+      return std::tuple(bool{votes[member]}, slot.presence, !core, slot.holds(), slot.suspended && !slot.votes,
+                        crowding);
     };
     size_t best = 0;
     for (size_t member = 1; member < slots_.size(); ++member) {
       best = rank(member) < rank(best) ? member : best;
     }
-    if (slots_[best].presence == Presence::gone_for_good && chosen >= kMinCopies) {
+    if (const Presence presence = slots_[best].presence;
+        presence != Presence::present && chosen >= (presence == Presence::absent ? kLeastVotersInHaste : kMinCopies)) {
       break;
     }
     votes[best] = true;
@@ -261,12 +295,16 @@ std::optional<Config> ConfigDraft::finish() const {
   next.members.clear();
   next.extra_holders = extra_holders_;
   const std::vector<bool> votes = choose_voters();
+  const auto serves_on = [](const Slot& slot) { return slot.role == Role::serving && !slot.retiring; };
+  const bool is_complete = std::cmp_greater_equal(std::ranges::count_if(slots_, serves_on), wanted_holders());
   // Serving holders come first and keep their order, so the first holder changes only when it must.
   for (const Role role : {Role::serving, Role::filling, Role::witness}) {
-    for (size_t member = 0; member < slots_.size(); ++member) {
-      if (slots_[member].role == role && (slots_[member].holds() || votes[member])) {
-        next.members.push_back(static_cast<const Member&>(slots_[member]));
-        next.members.back().votes = votes[member];
+    for (size_t place = 0; place < slots_.size(); ++place) {
+      Member member = static_cast<const Member&>(slots_[place]);
+      member.votes = votes[place];
+      member.suspended &= !is_complete;
+      if (member.role == role && (member.holds() || member.votes || member.suspended)) {
+        next.members.push_back(member);
       }
     }
   }

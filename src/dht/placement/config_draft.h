@@ -29,7 +29,15 @@ class ConfigDraft {
   // A holder has lost data.
   void refill(size_t member);
   void promote(size_t member);
-  // The member stops holding and is replaced as a voter. If nobody can replace it, it keeps its seat unless `for_good`.
+  // Writes no longer wait for the holder. It keeps its vote, and its place unless fewer than three holders are left.
+  void suspend(size_t member, bool is_relapse);
+  // A suspended member becomes a holder again, and must fill. Ignored if the range has all its holders.
+  void take_back(size_t member);
+  // A suspended member's place is no longer kept for it.
+  void give_up_on(size_t member) { slots_[member].awaited = false; }
+  void note_present(size_t member) { slots_[member].presence = Presence::present; }
+  // The member stops holding and is replaced as a voter. If nobody can replace it, it loses its vote only while five
+  // voters remain, or three if it goes `for_good`. Only that ends a suspension.
   void dismiss(size_t member, bool for_good);
   // The holder is to be replaced, and serves until then.
   void retire(size_t member, bool retiring);
@@ -46,6 +54,8 @@ class ConfigDraft {
   void recruit(std::span<const Candidate> candidates);
   // Holders that are not retiring.
   size_t staying_holders() const;
+  // Whether it has a serving holder, and enough holders to save a write.
+  bool is_writable() const;
   size_t wanted_holders() const { return kHolders + extra_holders_; }
   size_t serving_besides(size_t member, bool count_retiring) const;
   bool any_filling() const;
@@ -57,13 +67,16 @@ class ConfigDraft {
   enum class Presence : uint8_t { present, absent, gone_for_good };
   struct Slot : Member {
     Presence presence = Presence::present;
+    // Suspended, with its place kept.
+    bool awaited = suspended;
 
     bool stays_as_holder() const { return holds() && !retiring; }
   };
 
+  bool lacks_holders() const;
   const Slot* slot_of(PeerId id) const;
   // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
-  bool stands_in(const PeerInfo& peer) const;
+  bool takes_over_address(const PeerInfo& peer) const;
   size_t present_on(uint32_t machine, PeerId besides) const;
   size_t holders_on(uint32_t machine) const;
   size_t present_count() const;

@@ -30,7 +30,7 @@ Task<bool> force_if_stuck(Context& context, Replicas& replicas, Surveyor& survey
   if (replicas.at(config) == nullptr) {
     co_return false;
   }
-  const Survey survey = co_await surveyor.survey(config, true);
+  const Survey survey = co_await surveyor.survey(config, std::nullopt);
   const std::vector<PeerInfo> survivors = survey.answered();
   std::vector<DiskRead> disks;
   for (const std::optional<wire::SurveyReply>& reply : survey.replies) {

@@ -28,7 +28,11 @@ constexpr double kReadsToAverageInTeams = 150;
 constexpr Seconds kShortestReadMemory = 6s;
 constexpr Duration kSampleInterval = 3s;
 constexpr Duration kSampleLife = 30s;
-constexpr Duration kOfferTimeout = 500ms;
+constexpr Duration kOfferTimeout = 2s;
+constexpr Duration kOfferGrace = 500ms;
+// An unloaded peer looks healthy, so one that was replaced would soon be given ranges, and be replaced again.
+constexpr Duration kLeastUnreliable = 2min;
+constexpr Duration kLongestUnreliable = 1h;
 constexpr Duration kReservation = 1s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
 constexpr size_t kNeighbourhood = 48;
@@ -125,6 +129,7 @@ void Loads::measure_own(Duration elapsed) {
   own_.set_bytes(static_cast<float>(total.bytes));
   own_.set_reads_per_second(static_cast<float>(total.reads_per_second));
   own_.set_ranges(ranges);
+  own_.set_full(context_.store.room_bytes() == 0);
   heard(context_.self.address, own_);
 }
 
@@ -156,6 +161,20 @@ void Loads::heard(Address from, const wire::Load& load) {
   // Before the founding every peer is empty, which says nothing of the mean afterwards.
   if (load.capacity() > 0 && (context_.directory.has_routes() || from == context_.self.address)) {
     samples_[from] = {context_.now(), load};
+  }
+}
+
+void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& earlier) {
+  const auto means_to_hold = [this](const Config& config) {
+    const std::optional<size_t> place = config.place_of(context_.self.incarnation);
+    return place && (config.members[*place].suspended || config.members[*place].holds());
+  };
+  const Time now = context_.now();
+  if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config) && now >= unreliable_until_ &&
+      !earlier->members[*earlier->place_of(context_.self.incarnation)].retiring && !context_.store_is_failing()) {
+    const bool is_relapse = now - unreliable_until_ < kLongestUnreliable;
+    unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s, kLeastUnreliable, kLongestUnreliable);
+    unreliable_until_ = now + unreliable_for_;
   }
 }
 
@@ -203,7 +222,8 @@ Task<> Loads::resample() {
 }
 
 Task<> Loads::sample(PeerInfo peer) {
-  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), 2s);
+  const auto offered =
+      co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), kOfferTimeout);
   if (offered) {
     context_.congestion.observe_round_trip(context_.rpc.round_trip(peer.address).value_or(0s));
   }
@@ -223,7 +243,9 @@ wire::Offer Loads::offer(bool reserve) {
   // Counted afresh, so that the repairs after a crash do not all choose the same peer.
   uint32_t ranges = 0;
   uint32_t filling = 0;
+  bool suspended = false;
   for (const auto& [first, replica] : replicas_.all()) {
+    suspended |= replica.place && !replica.outdated && replica.me()->suspended;
     ranges += replica.holds() ? 1 : 0;
     filling += replica.holds() && replica.me()->role == Role::filling ? 1 : 0;
   }
@@ -231,7 +253,8 @@ wire::Offer Loads::offer(bool reserve) {
   offer.mutable_load()->set_bytes(own_.bytes() + static_cast<float>(filling * mean_.bytes() / (mean_ranges_ + 1)));
   offer.set_can_vote(!context_.options.client_only && !context_.leaving);
   offer.set_room_bytes(context_.store_is_failing() ? 0 : context_.store.room_bytes());
-  offer.set_settling(filling > 0 || now < settling_until_);
+  offer.set_unreliable(suspended || now < unreliable_until_);
+  offer.set_settling(offer.unreliable() || filling > 0 || now < settling_until_);
   offer.set_congestion_ms(static_cast<uint32_t>(context_.congestion.delay() / 1ms));
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;
@@ -308,11 +331,10 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
   std::vector<transport::Contact> contacts;
   std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   // Dead peers are likely among them, so a large sample does not wait for its last few.
-  const size_t enough = contacts.size() - (contacts.size() / (context_.has_teams() ? 4 : 6));
+  const size_t enough = contacts.size() - (contacts.size() / 4);
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
-      context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(),
-      context_.congestion.timeout(kOfferTimeout),
-      [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; });
+      context_, contacts, method::kOffer, wire::OfferRequest().SerializeAsString(), kOfferTimeout,
+      [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, kOfferGrace);
   std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
   for (const wire::Offer& offer : offers) {
     heard(Address::unpack(offer.peer().address()), offer.load());
@@ -323,8 +345,7 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers) {
 Task<std::optional<wire::Offer>> Loads::reserve(PeerInfo peer) {
   wire::OfferRequest request;
   request.set_reserve(true);
-  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request,
-                                                              context_.congestion.timeout(kOfferTimeout));
+  const auto offered = co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, request, kOfferTimeout);
   co_return offered && offered->can_vote() && !offered->settling() && offered->load().capacity() > 0 ? offered
                                                                                                      : std::nullopt;
 }

@@ -32,6 +32,8 @@ class Loads {
   // Call it about once a second.
   void tick();
   void heard(Address from, const wire::Load& load);
+  // Notices when this peer is replaced against its will, after which it is given no ranges for a while.
+  void epoch_changed(const Replica& replica, const std::optional<Config>& earlier);
 
   const wire::Load& own() const { return own_; }
   Load of(const Replica& replica) const;
@@ -91,6 +93,8 @@ class Loads {
   Time last_tick_;
   Time next_sample_{};
   Time settling_until_{};
+  Time unreliable_until_{};
+  Duration unreliable_for_{};
   TaskScope tasks_;
 };
 

@@ -5,27 +5,33 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
 
 // Holders notice a death at the same moment, so each waits this long for the one before it.
-constexpr Duration kTurn = 300ms;
+constexpr Duration kTurn = 500ms;
 constexpr Duration kRest = 150ms;
-// A lost machine sets hundreds of ranges deciding on each of the others, and rivals and retries then only add to that.
-constexpr int kSlowerInTeams = 3;
 constexpr Duration kRestWhenStuck = 700ms;
 // Efforts that keep failing slow down, because their usual cause is an overload that they add to.
 constexpr int kFailingTimeForEachRest = 4;
 constexpr Duration kLongestRest = 5s;
+// They also wait longer for answers, up to this many times as long, in case disks or paths are slow everywhere.
+constexpr int kMostPatience = 4;
+constexpr Duration kSurveyGrace = 500ms;
+constexpr Duration kVoteTimeout = 3s;
 // Witnesses are checked every ten seconds, and these count from the first check that gets no answer.
-constexpr Duration kWitnessDeadAfter = 5s;
-// While a dead voter that nobody can replace keeps its seat, a restart of the others may have to wait for it.
-constexpr Duration kSeatForfeitAfter = 20s;
+constexpr Duration kUnseatAfter = 5s;
+// Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
+constexpr Duration kReplaceSilentAfter = 20s;
+constexpr Duration kReplaceSuspendedAfter = 120s;
+constexpr Duration kRelapseWithin = 10min;
+constexpr uint32_t kMostDoublings = 4;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
-constexpr Duration kHeadStartIfAccepted = 60s;
 constexpr double kIdleEnough = 0.8;
+constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -44,24 +50,29 @@ wire::Successors halves_of(Config config, bool keep_first_holder) {
   return halves;
 }
 
-bool has_wrong_members(const Config& config) {
-  const ConfigDraft draft(config);
-  return draft.lacks_members() || draft.has_surplus();
-}
+// From 0 to 1, and always the same for one value.
+double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000; }
+
+Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
 
 }  // namespace
 
-Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Loads& loads, Surveyor& surveyor)
+Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness, Loads& loads,
+                           Surveyor& surveyor)
     : context_(context),
       replicas_(replicas),
       leases_(leases),
+      lateness_(lateness),
       loads_(loads),
       surveyor_(surveyor),
       proposer_(context, replicas),
       timer_(context.clock()) {}
 
-void Reconfigurer::review_soon() {
-  timer_.set(context_.now(), [this] { review(); });
+void Reconfigurer::review_soon(Duration delay) {
+  if (const Time when = context_.now() + delay; !timer_.pending() || when < review_at_) {
+    review_at_ = when;
+    timer_.set(when, [this] { review(); });
+  }
 }
 
 void Reconfigurer::review() {
@@ -82,7 +93,8 @@ void Reconfigurer::review() {
     if (peers_joined) {
       efforts.next_routine = now;
     }
-    const std::optional<Time> wanted = efforts.under_way ? std::nullopt : due(replica, efforts);
+    const std::optional<Time> wanted =
+        efforts.under_way || replica.votes_syncing > 0 ? std::nullopt : due(replica, efforts);
     if (!wanted) {
       continue;
     }
@@ -93,41 +105,22 @@ void Reconfigurer::review() {
       next_review = std::min(next_review, when);
     }
   }
-  if (const Duration gap = context_.congestion.gap_between_efforts(); gap > 0s && !to_attend.empty()) {
-    // A range renews no leases while a proposal is half decided. Of the others, the one that has waited longest goes
-    // first, so that one which is stuck cannot take every turn.
-    const auto turn = [this](const Config& config) {
-      const Time rested_since = efforts_[{config.range, config.epoch}].rest_until;
-      return rested_since - (replicas_.at(config)->accepted ? kHeadStartIfAccepted : 0s);
-    };
-    std::iter_swap(to_attend.begin(), std::ranges::min_element(to_attend, {}, turn));
-    to_attend.resize(now >= last_effort_ + gap ? 1 : 0);
-    next_review = std::min(next_review, (to_attend.empty() ? last_effort_ : now) + gap);
-  }
   // Anything later is seen by the review that follows each heartbeat, which saves an idle peer a wake-up.
   if (next_review < now + kHeartbeatInterval) {
-    timer_.set(next_review, [this] { review(); });
+    review_soon(next_review - now);
   }
   for (Config& config : to_attend) {
     tasks_.spawn(attend(std::move(config), {}));
   }
 }
 
-Duration Reconfigurer::paced(Duration wait) const { return context_.has_teams() ? kSlowerInTeams * wait : wait; }
-
 Duration Reconfigurer::silence(const Replica& replica, size_t member) const {
   return context_.now() - leases_.last_heard(replica, member);
 }
 
-std::optional<Time> Reconfigurer::due(const Replica& replica, const Efforts& efforts) const {
+std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {
   if (replica.accepted || has_own_business(replica)) {
     return Time::min();
-  }
-  std::optional<Time> earliest;
-  if (replica.leads() && has_dead_voter(replica)) {
-    earliest = std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
-  } else if (replica.leads() && has_wrong_members(replica.config)) {
-    earliest = efforts.next_routine;
   }
   if (!replica.holds()) {
     Time heard = Time::min();
@@ -138,20 +131,42 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, const Efforts& eff
     }
     return heard + kHoldersLostAfter;
   }
-  if (!replica.me()->votes) {
-    return earliest;
+  const std::optional<Time> as_first = replica.leads() ? due_as_first_holder(replica, efforts) : std::nullopt;
+  return replica.me()->votes ? std::min(as_first.value_or(Time::max()), due_for_holders(replica, efforts)) : as_first;
+}
+
+std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
+  const Config& config = replica.config;
+  const ConfigDraft draft = draft_of(replica);
+  bool has_dead = has_dead_voter(replica);
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const Member& member = config.members[place];
+    if (may_return(replica, place) && draft.staying_holders() < draft.wanted_holders()) {
+      return Time::min();
+    }
+    has_dead |= member.suspended && leases_.unanswered_for(member) > silence_to_replace(config.range);
   }
+  if (has_dead) {
+    return std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
+  }
+  return draft.lacks_members() || draft.has_surplus() ? std::optional(efforts.next_routine) : std::nullopt;
+}
+
+Time Reconfigurer::due_for_holders(const Replica& replica, Efforts& efforts) const {
+  const Time now = context_.now();
+  const std::vector<size_t> slow = lateness_.slow_holders(replica);
+  const auto is_slow = [&](size_t member) { return std::ranges::count(slow, member) > 0; };
   Duration longest_silence{};
   int turns_before_mine = 0;
-  for (size_t member = 0; member < replica.config.members.size(); ++member) {
-    if (replica.config.members[member].holds()) {
-      longest_silence = std::max(longest_silence, silence(replica, member));
-      turns_before_mine += member < *replica.place && silence(replica, member) < 2 * kHeartbeatInterval ? 1 : 0;
-    }
+  for (size_t member = 0; member < replica.config.holder_count(); ++member) {
+    longest_silence = std::max(longest_silence, silence(replica, member));
+    const bool will_act = silence(replica, member) < 2 * kHeartbeatInterval && !is_slow(member);
+    turns_before_mine += member < *replica.place && will_act ? 1 : 0;
   }
-  const Time suspect_at = context_.now() - longest_silence + kLease + context_.congestion.benefit_of_doubt() +
-                          (turns_before_mine * (paced(kTurn) + context_.congestion.gap_between_efforts()));
-  return std::min(earliest.value_or(suspect_at), suspect_at);
+  std::optional<Time>& since = efforts.slow_holder_since;
+  since = slow.empty() || is_slow(*replica.place) ? std::nullopt : std::optional(since.value_or(now));
+  return std::min(since.value_or(Time::max()), now - longest_silence + silence_to_suspend(replica)) +
+         (turns_before_mine * lateness_.stretch(kTurn));
 }
 
 bool Reconfigurer::has_own_business(const Replica& replica) const {
@@ -171,17 +186,56 @@ bool Reconfigurer::must_end_epoch(const Replica& replica) const {
 
 // A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
 bool Reconfigurer::has_dead_voter(const Replica& replica) const {
-  return std::ranges::any_of(replica.config.members,
-                             [this](const Member& member) { return member.votes && is_dead_witness(member); });
+  return std::ranges::any_of(replica.config.members, [&](const Member& member) {
+    const Duration silence = member.votes ? leases_.unanswered_for(member) : 0s;
+    return silence > kUnseatAfter && silence > silence_to_unseat(replica);
+  });
 }
 
-bool Reconfigurer::is_dead_witness(const Member& member) const {
-  return leases_.unanswered_for(member) > kWitnessDeadAfter + context_.congestion.benefit_of_doubt();
+Duration Reconfigurer::silence_to_suspend(const Replica& replica) const {
+  return lateness_.stretch(kLease) + lateness_.doubt(replica);
+}
+
+Duration Reconfigurer::silence_to_unseat(const Replica& replica) const {
+  return lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica);
+}
+
+Duration Reconfigurer::silence_to_replace(Range range) const {
+  return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), kReplaceSilentAfter));
+}
+
+bool Reconfigurer::may_return(const Replica& replica, size_t member) const {
+  const Member& out = replica.config.members[member];
+  if (!out.suspended) {
+    return false;
+  }
+  // The peers of one machine return one by one, since it may cope with only some of them.
+  const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
+                                   Lateness::kMemory * (1 << std::min(out.suspensions - 1, kMostDoublings)));
+  const Duration out_for = context_.now() - replica.ties[member].known_since;
+  const bool is_no_worse = lateness_.all_stall(replica.config) && leases_.unanswered_for(out) == 0s;
+  return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;
+}
+
+ConfigDraft Reconfigurer::draft_of(const Replica& replica) const {
+  ConfigDraft draft(replica.config);
+  for (size_t member = 0; member < replica.ties.size(); ++member) {
+    if (replica.leads() &&
+        context_.now() - replica.ties[member].known_since >=
+            kReplaceSuspendedAfter + silence_to_replace(replica.config.range) - kReplaceSilentAfter) {
+      draft.give_up_on(member);
+    }
+  }
+  return draft;
+}
+
+void Reconfigurer::suspend(ConfigDraft& draft, const Replica& replica, size_t member) const {
+  draft.suspend(member, context_.now() - replica.ties[member].known_since < kRelapseWithin);
 }
 
 void Reconfigurer::wish(const Replica& replica, const Wish& wish) {
   if (!efforts_[{replica.config.range, replica.config.epoch}].under_way && context_.now() >= replica.contested_until &&
-      context_.congestion.allows_balancing()) {
+      lateness_.is_calm()) {
     tasks_.spawn(attend(replica.config, wish));
   }
 }
@@ -189,15 +243,16 @@ void Reconfigurer::wish(const Replica& replica, const Wish& wish) {
 Task<> Reconfigurer::attend(Config config, Wish wish) {
   Efforts& efforts = efforts_[{config.range, config.epoch}];
   efforts.under_way = true;
-  last_effort_ = context_.now();
   if (context_.now() > efforts.rest_until + (2 * kHeartbeatInterval)) {
     efforts.trying_since = context_.now();
   }
+  const int64_t patience =
+      std::min<int64_t>(1 + ((context_.now() - efforts.trying_since) / kVoteTimeout), kMostPatience);
   std::vector<PeerInfo> dead;
-  const std::optional<wire::Successors> value = co_await plan(config, wish, dead);
+  const std::optional<wire::Successors> value = co_await plan(config, wish, patience * kSurveyGrace, dead);
   const Replica* replica = replicas_.at(config);
   if (replica != nullptr && (value || replica->accepted) && context_.now() >= replica->contested_until) {
-    if (co_await proposer_.propose(config, value)) {
+    if (co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
       report(config, *value, dead);
     }
   } else if (!value) {
@@ -208,22 +263,24 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;
   const Duration rest = std::clamp((context_.now() - efforts.trying_since) / kFailingTimeForEachRest,
-                                   is_stuck ? kRestWhenStuck : paced(kRest), kLongestRest);
+                                   is_stuck ? kRestWhenStuck : lateness_.stretch(kRest), kLongestRest);
   efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
   efforts.under_way = false;
   review_soon();
 }
 
-Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wish, std::vector<PeerInfo>& dead) {
-  const Survey survey = co_await surveyor_.survey(config, false);
+Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wish, Duration grace,
+                                                         std::vector<PeerInfo>& dead) {
+  const Survey survey = co_await surveyor_.survey(config, grace);
   Replica* replica = replicas_.at(config);
   if (replica == nullptr || !config.is_quorum(survey.answered())) {
     co_return std::nullopt;
   }
-  ConfigDraft draft(config);
+  ConfigDraft draft = draft_of(*replica);
+  std::vector<size_t> slow = lateness_.slow_holders(*replica);
   // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
   // stall writes for a second lease.
-  if (!apply_findings(draft, *replica, survey, dead)) {
+  if (!apply_findings(draft, *replica, survey, slow, dead)) {
     std::optional<Time>& since = efforts_[{config.range, config.epoch}].waiting_for_holder_since;
     since = since.value_or(context_.now());
     if (context_.now() - *since < kLease + kHeartbeatInterval) {
@@ -231,8 +288,8 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     }
   }
 
-  const bool healthy =
-      !draft.finish() && config.count(Role::serving) == draft.staying_holders() && !draft.any_filling();
+  const bool healthy = !draft.finish() && slow.empty() && !config.any_suspended() &&
+                       config.count(Role::serving) == draft.staying_holders() && !draft.any_filling();
   if (healthy && wish.split) {
     co_return halves_of(config, context_.has_teams());
   }
@@ -251,13 +308,15 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   if (must_go) {
     draft.retire(*replica->place, true);
   }
-  if (draft.lacks_members()) {
-    draft.recruit(co_await find_candidates(config, survey));
+  std::vector<Candidate> candidates;
+  if (draft.lacks_members() || draft.staying_holders() < kMinCopies + slow.size()) {
+    candidates = co_await find_candidates(config, survey);
     replica = replicas_.at(config);
     if (replica == nullptr) {
       co_return std::nullopt;
     }
   }
+  staff(draft, *replica, survey, slow, candidates);
 
   wire::Successors value;
   if (may_resign(draft, *replica)) {
@@ -278,36 +337,70 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 }
 
 bool Reconfigurer::apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey,
-                                  std::vector<PeerInfo>& dead) const {
+                                  std::vector<size_t>& slow, std::vector<PeerInfo>& dead) const {
   const Config& config = replica.config;
   bool certain = true;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
     const std::optional<wire::SurveyReply>& reply = survey.replies[place];
-    if (!reply && member.holds()) {
-      if (survey.finds_dead(config, place)) {
-        draft.dismiss(place, false);
-        dead.push_back(member.peer);
-      } else {
-        certain = false;
+    if (!reply) {
+      const bool has_stopped =
+          member.holds() && survey.finds_dead(config, place) &&
+          (lateness_.doubt(replica) == 0s || silence(replica, place) >= silence_to_suspend(replica));
+      if (has_stopped) {
+        suspend(draft, replica, place);
+        std::erase(slow, place);
       }
-    } else if (!reply) {
+      certain &= has_stopped || !member.holds() || std::ranges::count(slow, place) > 0;
       // Only the first holder listens for witnesses.
-      if (replica.leads() && is_dead_witness(member)) {
-        draft.dismiss(place, leases_.unanswered_for(member) > kSeatForfeitAfter);
+      const Duration silent_for = has_stopped ? silence(replica, place) : leases_.unanswered_for(member);
+      if ((has_stopped || (replica.leads() && !member.holds())) && silent_for > silence_to_unseat(replica)) {
+        draft.dismiss(place, silent_for > silence_to_replace(config.range));
+        if (has_stopped || member.suspended) {
+          dead.push_back(member.peer);
+        }
       }
-    } else if (const PeerInfo run = from_wire(reply->peer()); run != member.peer) {
+      continue;
+    }
+    draft.note_present(place);
+    const PeerInfo run = from_wire(reply->peer());
+    if (run != member.peer) {
       draft.readmit(place, run);
+      std::erase(slow, place);
     } else if (reply->damaged()) {
       draft.refill(place);
     } else if (reply->filled()) {
       draft.promote(place);
+    } else if (replica.leads() && may_return(replica, place)) {
+      draft.take_back(place);
     }
-    if (reply && reply->leaving() && (member.role != Role::serving || from_wire(reply->peer()) != member.peer)) {
+    if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
       draft.dismiss(place, true);
+      std::erase(slow, place);
     }
   }
+  // Its own draft may yet have it resign.
+  std::erase(slow, replica.place);
   return certain;
+}
+
+void Reconfigurer::staff(ConfigDraft& draft, const Replica& replica, const Survey& survey,
+                         const std::vector<size_t>& slow, const std::vector<Candidate>& candidates) const {
+  draft.recruit(candidates);
+  // A slow holder is better than no writes at all.
+  for (size_t member = 0; member < survey.replies.size(); ++member) {
+    if (survey.replies[member] && draft.staying_holders() < kMinCopies) {
+      draft.take_back(member);
+    }
+  }
+  for (const size_t member : slow) {
+    ConfigDraft without = draft;
+    suspend(without, replica, member);
+    without.recruit(candidates);
+    if (without.is_writable()) {
+      draft = std::move(without);
+    }
+  }
 }
 
 bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) const {
@@ -342,7 +435,8 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     // A team's repairs share their offers, so an idle peer would not show what it has just been given.
     const double load = std::max(loads_.share(offer.load()).largest(), context_.has_teams() ? kIdleEnough : 0) /
                         offer.load().capacity();
-    candidates.push_back({from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes});
+    candidates.push_back({from_wire(offer.peer()), load + noise + (offer.unreliable() ? kLoadOfUnreliable : 0),
+                          offer.room_bytes() > bytes});
   }
   co_return candidates;
 }
@@ -350,11 +444,20 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
 void Reconfigurer::report(const Config& before, const wire::Successors& decided, const std::vector<PeerInfo>& dead) {
   for (const PeerInfo& peer : dead) {
     context_.directory.report_gone(peer);
-    context_.runtime.log.warn(
-        fmt::format("range {}: dropped {}, which has stopped answering", before.range.text(), peer.address.text()));
   }
   for (const wire::Config& successor : decided.configs()) {
     const Config config = from_wire(successor);
+    for (const Member& member : before.members) {
+      const std::optional<size_t> place = config.place_of(member.peer.incarnation);
+      const bool is_suspended = place && config.members[*place].suspended;
+      if (is_suspended && !member.suspended) {
+        context_.runtime.log.warn(fmt::format("range {}: suspended {}, which is slow or silent", config.range.text(),
+                                              member.peer.address.text()));
+      } else if (!is_suspended && std::ranges::count(dead, member.peer) > 0) {
+        context_.runtime.log.warn(fmt::format("range {}: dropped {}, which has stopped answering", config.range.text(),
+                                              member.peer.address.text()));
+      }
+    }
     context_.runtime.log.info(fmt::format("range {}: epoch {} has {} serving, {} filling and {} voters",
                                           config.range.text(), config.epoch, config.count(Role::serving),
                                           config.count(Role::filling), config.voter_count()));

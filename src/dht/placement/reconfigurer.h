@@ -25,11 +25,12 @@ struct Wish {
 // for what it alone knows, and in turn for what they all know.
 class Reconfigurer {
  public:
-  Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Loads& loads, Surveyor& surveyor);
+  Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness, Loads& loads,
+               Surveyor& surveyor);
 
-  // Looks over all the seats, after the current callback.
-  void review_soon();
-  // Tried once. Ignored if something else is under way for the range, or the network is congested.
+  // Looks over all the replicas after the current callback, or with others' news within `delay`.
+  void review_soon(Duration delay = {});
+  // Tried once. Ignored if something else is under way for the range, or most neighbours are late.
   void wish(const Replica& replica, const Wish& wish);
 
   // Only the first holder can tell.
@@ -46,24 +47,39 @@ class Reconfigurer {
     Time next_routine{};
     Duration routine_pause{};
     std::optional<Time> waiting_for_holder_since;
+    std::optional<Time> slow_holder_since;
   };
   using EpochOfRange = std::pair<Range, Epoch>;
 
   void review();
   // When this peer should next act for the seat, if nothing changes.
-  std::optional<Time> due(const Replica& replica, const Efforts& efforts) const;
+  std::optional<Time> due(const Replica& replica, Efforts& efforts) const;
+  // The same for what only the first holder watches: witnesses, suspended members and the range's shape.
+  std::optional<Time> due_as_first_holder(const Replica& replica, const Efforts& efforts) const;
+  // The same for holders that are slow or silent.
+  Time due_for_holders(const Replica& replica, Efforts& efforts) const;
   bool has_own_business(const Replica& replica) const;
   // Even if nothing changes.
   bool must_end_epoch(const Replica& replica) const;
-  bool is_dead_witness(const Member& member) const;
-  Duration paced(Duration wait) const;
+  // A silence after which a holder is suspended, and one after which any member loses its vote.
+  Duration silence_to_suspend(const Replica& replica) const;
+  Duration silence_to_unseat(const Replica& replica) const;
+  // A silence after which a member is replaced.
+  Duration silence_to_replace(Range range) const;
+  bool may_return(const Replica& replica, size_t member) const;
+  // The current configuration, with no place kept for those that have been suspended for too long.
+  ConfigDraft draft_of(const Replica& replica) const;
+  void suspend(ConfigDraft& draft, const Replica& replica, size_t member) const;
   Duration silence(const Replica& replica, size_t member) const;
 
   Task<> attend(Config config, Wish wish);
-  Task<std::optional<wire::Successors>> plan(Config config, Wish wish, std::vector<PeerInfo>& dead);
-  // False if a holder is silent but not yet known to be dead.
-  bool apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey,
+  Task<std::optional<wire::Successors>> plan(Config config, Wish wish, Duration grace, std::vector<PeerInfo>& dead);
+  // False if a holder is silent but not yet known to be dead or `slow`.
+  bool apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey, std::vector<size_t>& slow,
                       std::vector<PeerInfo>& dead) const;
+  // Recruits what the draft lacks, and suspends as many of the slow holders as leave the range writable.
+  void staff(ConfigDraft& draft, const Replica& replica, const Survey& survey, const std::vector<size_t>& slow,
+             const std::vector<Candidate>& candidates) const;
   bool may_resign(const ConfigDraft& draft, const Replica& replica) const;
   Task<std::vector<Candidate>> find_candidates(Config config, Survey survey);
   void report(const Config& before, const wire::Successors& decided, const std::vector<PeerInfo>& dead);
@@ -71,12 +87,13 @@ class Reconfigurer {
   Context& context_;
   Replicas& replicas_;
   Leases& leases_;
+  Lateness& lateness_;
   Loads& loads_;
   Surveyor& surveyor_;
   Proposer proposer_;
   std::map<EpochOfRange, Efforts> efforts_;
   size_t peers_at_last_review_ = 0;
-  Time last_effort_ = Time::min();
+  Time review_at_{};
   Timer timer_;
   TaskScope tasks_;
 };

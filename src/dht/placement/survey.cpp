@@ -8,8 +8,7 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr Duration kSurveyTimeout = 500ms;
-constexpr Duration kPatientTimeout = 3s;
+constexpr Duration kSurveyTimeout = 3s;
 
 }  // namespace
 
@@ -34,8 +33,8 @@ bool Survey::finds_dead(const Config& config, size_t holder) const {
   return not_hearing >= config.majority();
 }
 
-Surveyor::Surveyor(Context& context, Replicas& replicas, Leases& leases)
-    : context_(context), replicas_(replicas), leases_(leases) {
+Surveyor::Surveyor(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness)
+    : context_(context), replicas_(replicas), leases_(leases), lateness_(lateness) {
   context_.rpc.serve(method::kSurvey, [this](const transport::Request& request) {
     if (wire::Config config; config.ParseFromString(request.body)) {
       request.reply(answer(from_wire(config)).SerializeAsString());
@@ -56,7 +55,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   }
   for (size_t member = 0; member < config.members.size(); ++member) {
     if (config.members[member].holds() &&
-        context_.now() - leases_.last_heard(*replica, member) >= kLease + context_.congestion.benefit_of_doubt()) {
+        context_.now() - leases_.last_heard(*replica, member) >= lateness_.stretch(kLease)) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
@@ -65,14 +64,17 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   return reply;
 }
 
-Task<Survey> Surveyor::survey(Config config, bool patient) {
+Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   const Replica& replica = *replicas_.at(config);
-  // Whoever has missed a heartbeat, or is reported gone, is not waited for while a quorum can be had without it.
+  const std::vector<size_t> slow = lateness_.slow_holders(replica);
   std::vector<bool> awaited;
-  for (size_t member = 0; member < config.members.size(); ++member) {
-    const bool late = replica.holds() && config.members[member].holds() &&
-                      context_.now() - leases_.last_heard(replica, member) > kHeartbeatInterval * 3 / 2;
-    awaited.push_back(patient || !(late || context_.directory.is_gone(config.members[member].peer.id)));
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const Member& member = config.members[place];
+    const bool late = replica.holds() && (member.holds() || member.suspended) &&
+                      (context_.now() - leases_.last_heard(replica, place) > kHeartbeatInterval * 3 / 2 ||
+                       std::ranges::count(slow, place) > 0 ||
+                       (member.suspended && lateness_.on_time_for(member.peer.incarnation) < Lateness::kMemory));
+    awaited.push_back(!grace || !(late || context_.directory.is_gone(member.peer.id)));
   }
 
   Survey survey;
@@ -90,7 +92,7 @@ Task<Survey> Surveyor::survey(Config config, bool patient) {
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
-      context_.congestion.timeout(patient ? kPatientTimeout : kSurveyTimeout), is_enough);
+      lateness_.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
     replicas_.adopt(reply.newer());
   }

@@ -20,10 +20,11 @@ struct Survey {
 // Asks the members before a proposal, and answers such questions. A survey binds nobody.
 class Surveyor {
  public:
-  Surveyor(Context& context, Replicas& replicas, Leases& leases);
+  Surveyor(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness);
 
-  // Adopts any newer configuration that it hears of. With `patient` it waits even for members that seem dead.
-  Task<Survey> survey(Config config, bool patient);
+  // Adopts any newer configuration that it hears of. Members get `grace` longer than the quickest, and those that seem
+  // slow or dead are waited for only if a quorum needs them. Without `grace` it waits for all.
+  Task<Survey> survey(Config config, std::optional<Duration> grace);
 
  private:
   wire::SurveyReply answer(const Config& config);
@@ -31,6 +32,7 @@ class Surveyor {
   Context& context_;
   Replicas& replicas_;
   Leases& leases_;
+  Lateness& lateness_;
 };
 
 }  // namespace mosaic::dht

@@ -5,11 +5,12 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr Duration kRetryPause = 100ms;
+constexpr Duration kFirstRetryPause = 100ms;
+constexpr Duration kLongestRetryPause = 2s;
 // The first try fails harmlessly if a source has yet to hear of the epoch.
 constexpr int kTriesWithAllSources = 2;
-// After the loss of a machine, hundreds of fills would start on each of the others just as stalled writes resume.
-constexpr Duration kSpreadRepairsOver = 12s;
+// A holder that was suspended takes batches for this long before it serves. Until then it can be dropped at once.
+constexpr Duration kTrial = 3s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
 constexpr Duration kComparisonAfterCrash = 30s;
@@ -53,10 +54,10 @@ Replica* Filler::filling(Range range, Epoch admitted) {
 
 Task<> Filler::fill(Range range, Epoch admitted) {
   const Replica* admitting = filling(range, admitted);
-  const bool can_wait = context_.has_teams() && admitting != nullptr &&
-                        admitting->config.count(Role::serving) == kMinCopies && context_.store.bytes_in(range) == 0;
-  co_await Sleep(context_.clock(),
-                 can_wait ? context_.runtime.random.jitter(kSpreadRepairsOver) - (kSpreadRepairsOver / 2) : 0s);
+  const bool is_on_trial =
+      admitting != nullptr && admitting->me()->suspensions > 0 && admitting->config.count(Role::serving) >= kMinCopies;
+  co_await Sleep(context_.clock(), is_on_trial ? kTrial : 0s);
+  Duration pause = kFirstRetryPause;
   Difference::Cursor cursor{range.first, {}};
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
@@ -86,7 +87,8 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       }
       break;
     }
-    co_await Sleep(context_.clock(), context_.runtime.random.jitter(kRetryPause));
+    co_await Sleep(context_.clock(), context_.runtime.random.jitter(pause));
+    pause = std::min(pause * 3 / 2, kLongestRetryPause);
   }
   fills_.erase({range, admitted});
 }

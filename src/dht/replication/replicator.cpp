@@ -36,8 +36,13 @@ void Replicator::Round::count_holder(bool synced) {
   }
 }
 
-Replicator::Replicator(Context& context, Replicas& replicas, Detours& detours)
-    : context_(context), replicas_(replicas), detours_(detours), pace_(context), flush_timer_(context.clock()) {
+Replicator::Replicator(Context& context, Replicas& replicas, Lateness& lateness, Detours& detours)
+    : context_(context),
+      replicas_(replicas),
+      lateness_(lateness),
+      detours_(detours),
+      pace_(context),
+      flush_timer_(context.clock()) {
   transport::Rpc& rpc = context_.rpc;
   for (const transport::Method write : {method::kWrite, method::kBackgroundWrite}) {
     rpc.answer<wire::WriteRequest>(write, tasks_, [this](transport::Contact /*from*/, wire::WriteRequest request) {
@@ -138,6 +143,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
     replica.holding.unfit = true;
     return false;
   }
+  replica.holding.written_at = context_.now();
   bytes_since_flush_ += batch.bytes().size();
   return true;
 }
@@ -216,6 +222,7 @@ void Replicator::flush() {
     size_t bytes = 0;
   };
   std::map<Incarnation, Outgoing> messages;
+  const auto race = std::make_shared<Lateness::Race>(lateness_);
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
     round->holders_waiting = round->config.holder_count();
@@ -226,7 +233,7 @@ void Replicator::flush() {
       }
       Outgoing& message = messages.try_emplace(member.peer.incarnation, Outgoing{.holder = member.peer}).first->second;
       if (message.bytes > 0 && message.bytes + bytes > kForwardBytes) {
-        tasks_.spawn(pass_on(message.holder, std::exchange(message.rounds, {})));
+        tasks_.spawn(pass_on(message.holder, std::exchange(message.rounds, {}), race));
         message.bytes = 0;
       }
       message.rounds.push_back(round);
@@ -234,13 +241,15 @@ void Replicator::flush() {
     }
   }
   for (auto& [incarnation, message] : messages) {
-    tasks_.spawn(pass_on(message.holder, std::move(message.rounds)));
+    tasks_.spawn(pass_on(message.holder, std::move(message.rounds), race));
   }
-  tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {})));
+  tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
 }
 
-Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
-  const bool synced = co_await context_.timed_sync();
+Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race) {
+  race->enter(context_.self.incarnation);
+  const bool synced = co_await context_.store.sync();
+  race->finish(context_.self.incarnation, synced);
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, replica] : replicas_.all()) {
@@ -255,7 +264,7 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers) {
   }
 }
 
-Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
+Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Lateness::Race> race) {
   const bool patient = std::ranges::all_of(rounds, &Round::patient);
   std::string body;
   {
@@ -275,12 +284,14 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds) {
                                .timeout = kForwardTimeout,
                                .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
   bytes_in_flight_ += bytes;
+  race->enter(holder.incarnation);
   const std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body));
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;
   const bool understood =
       reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
+  race->finish(holder.incarnation, std::ranges::count(answered.verdicts(), wire::GRANTED) > 0);
   replicas_.adopt(answered.newer());
   for (size_t i = 0; i < rounds.size(); ++i) {
     const wire::Verdict verdict = understood ? answered.verdicts(static_cast<int>(i)) : wire::REFUSED;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "dht/consensus/lateness.h"
 #include "dht/consensus/replicas.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
@@ -16,7 +17,7 @@ namespace mosaic::dht {
 // flushes, which are spaced out under load because syncs and wake-ups are what disturb searches.
 class Replicator {
  public:
-  Replicator(Context& context, Replicas& replicas, Detours& detours);
+  Replicator(Context& context, Replicas& replicas, Lateness& lateness, Detours& detours);
 
   // See the methods of Dht with these names.
   void add_write_guard(WriteGuard guard) { guards_.push_back(std::move(guard)); }
@@ -49,11 +50,12 @@ class Replicator {
 
   void schedule_flush(Haste haste);
   void flush();
-  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers);
-  Task<> pass_on(PeerInfo holder, Rounds rounds);
+  Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race);
+  Task<> pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Lateness::Race> race);
 
   Context& context_;
   Replicas& replicas_;
+  Lateness& lateness_;
   Detours& detours_;
   std::vector<WriteGuard> guards_;
   uint64_t tickets_ = 0;

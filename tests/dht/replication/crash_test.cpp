@@ -86,7 +86,8 @@ TEST(Crashes, ReadsCarryOnWhileTwoHoldersAreReplaced) {
     ASSERT_EQ(network.get(reader, kKey, 200ms), "value") << i;
     network.world.run_for(20ms);
   }
-  network.settle(1s);
+  // The second of the two is replaced only after its long silence.
+  network.settle(16s);
 }
 
 TEST(Crashes, APausedHolderAnswersNothingStaleWhenItWakes) {

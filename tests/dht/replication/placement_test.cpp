@@ -113,7 +113,10 @@ double time_to_leave(bool searches_queue) {
   }
   const std::vector<TestPeer*> holders = network.holders(Key{});
   TaskScope readers;
-  readers.spawn(read_forever(&network.stranger_to(Key{})));
+  // A lone reader might favour the leaver, which is no source.
+  for (TestPeer* reader : network.live()) {
+    readers.spawn(read_forever(reader));
+  }
   for (TestPeer* holder : holders) {
     holder->host.clock().set_cost_of_reading(searches_queue ? 300us : 1us);
   }

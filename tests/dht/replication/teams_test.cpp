@@ -343,18 +343,28 @@ TEST(Teams, AHotKeyGainsHoldersInANetworkThatGrewWithoutTeams) {
   EXPECT_GE(network.holders(kHot).size(), 9);
 }
 
+std::map<Range, std::set<PeerId>> holders_by_range(TestNetwork& network) {
+  std::map<Range, std::set<PeerId>> holders;
+  for (const TestPeer* peer : network.live()) {
+    for (const RangeStatus& range : held_by(*peer)) {
+      holders[range.range].insert(peer->dht().self().id);
+    }
+  }
+  return holders;
+}
+
 void expect_doubt_and_then_repair(Duration one_way, Duration silence) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);
   const TestPeer& silent = leader_of_first_range(network);
   network.world.fabric().set_all_links({.delay = one_way});
   network.world.run_for(8s);
-  const uint64_t before = epochs_decided(network);
+  const auto before = holders_by_range(network);
   network.world.fabric().isolate(silent.host.address());
   network.world.run_for(silence);
   network.world.fabric().heal();
-  network.world.run_for(20s);
-  EXPECT_EQ(epochs_decided(network), before);
+  network.world.run_for(30s);
+  EXPECT_EQ(holders_by_range(network), before);
 
   leader_of_first_range(network).kill();
   network.settle(600s);
@@ -468,8 +478,9 @@ TEST(Teams, ANewNetworkOnMachinesThatStallForSecondsDecidesFewEpochs) {
   }
   network.settle(120s);
   network.world.run_for(90s);
-  // The first stalls cannot be told from deaths. Replacing one peer takes about 16 epochs.
-  EXPECT_LE(epochs_decided(network), 4 * 16);
+  // The first stalls cannot be told from deaths. Suspending one peer and taking it back takes about 24 epochs.
+  EXPECT_LE(epochs_decided(network), 4 * 24);
+  EXPECT_EQ(count_scattered(network), 0);
 }
 
 TEST(Teams, TheSmallSideOfAPartitionReportsFewOfTheOthersGone) {

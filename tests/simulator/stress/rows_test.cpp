@@ -11,19 +11,19 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
 }
 
 TEST(SixPeers, DISABLED_OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
-TEST(SixPeers, DISABLED_OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
+TEST(SixPeers, OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
 TEST(SixPeers, DISABLED_OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
 TEST(SixPeers, DISABLED_OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
-TEST(SixPeers, DISABLED_OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
+TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
 TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
 
-TEST(SevenPeers, DISABLED_FourGoToSleep) { expect_passes("sleepers", {}); }
+TEST(SevenPeers, FourGoToSleep) { expect_passes("sleepers", {}); }
 
-TEST(TwelvePeers, DISABLED_OneHasThreeQuartersOfTheLineItNeeds) { expect_passes("capped", {.peers = 12}); }
-TEST(TwelvePeers, DISABLED_OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12}); }
+TEST(TwelvePeers, OneHasThreeQuartersOfTheLineItNeeds) { expect_passes("capped", {.peers = 12}); }
+TEST(TwelvePeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
-TEST(TwelvePeers, DISABLED_OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
+TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }

@@ -1,0 +1,272 @@
+#include "dht/consensus/lateness.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "transport/frame.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kLate = 500ms;
+// A reply this late renews no lease, but it tells a slow neighbour from a dead one.
+constexpr Duration kReplyTimeout = 8s;
+constexpr Duration kProbeInterval = 4s;
+constexpr Duration kIdleProbeInterval = 1min;
+constexpr Duration kOpinionLife = 2500ms;
+constexpr Duration kForgetNeighbourAfter = 5min;
+// One lost heartbeat or one slow sync is no sign of anything.
+constexpr size_t kStrikesOnLine = 2;
+constexpr size_t kStrikesOnBatches = 3;
+// A slow holder has this many more for each strike between the two that get on best.
+constexpr size_t kTimesTheBest = 3;
+// What a stall loses with each round of heartbeats.
+constexpr int kStallFadesBy = 32;
+constexpr int kDoubtForStall = 4;
+constexpr Duration kMostDoubt = 12s;
+constexpr Duration kIdleAfter = 30s;
+constexpr size_t kNone = std::numeric_limits<size_t>::max();
+
+}  // namespace
+
+Lateness::Race::Race(Lateness& lateness)
+    : lateness_(lateness), began_(lateness.context_.now()), overdue_(lateness.context_.clock()) {}
+
+void Lateness::Race::finish(Incarnation holder, bool synced) {
+  running_.erase(running_.find(holder));
+  // The first holder's own sync crosses no network, so it sets no pace.
+  if (synced && holder != lateness_.context_.self.incarnation && !overdue_.pending()) {
+    strike_the_rest_after(kLate + (lateness_.context_.now() - began_));
+  }
+}
+
+void Lateness::Race::strike_the_rest_after(Duration wait) {
+  overdue_.set(lateness_.context_.now() + wait, [this] {
+    for (const Incarnation holder : running_) {
+      // Strikes measure the time for which writes were held up, however many flushes there were.
+      const std::deque<Time>& earlier = lateness_.neighbour(holder).batches;
+      if (earlier.empty() || lateness_.context_.now() - earlier.back() >= kLate) {
+        lateness_.strike(holder, &Neighbour::batches);
+      }
+    }
+    strike_the_rest_after(kLate);
+  });
+}
+
+Lateness::Lateness(Context& context, std::function<void()> on_news) : context_(context), on_news_(std::move(on_news)) {
+  context_.rpc.serve(method::kProbe, [](transport::Request request) { request.reply(std::move(request.body)); });
+}
+
+Lateness::Neighbour& Lateness::neighbour(Incarnation run) {
+  Neighbour& found = neighbours_[run];
+  found.last_used = context_.now();
+  return found;
+}
+
+void Lateness::tick() {
+  const Time now = context_.now();
+  busy_until_ = context_.rpc.queue_delay() > 30ms ? now + kMemory : busy_until_;
+  round_trip_ = std::exchange(quickest_, std::nullopt).value_or(round_trip_);
+  std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
+  const auto is_forgiven = [&](Time struck) { return now - struck >= kMemory; };
+  for (auto& [run, known] : neighbours_) {
+    std::erase_if(known.line, is_forgiven);
+    std::erase_if(known.batches, is_forgiven);
+    known.stall = known.stall > kLate ? known.stall - (known.stall / kStallFadesBy) : 0s;
+  }
+}
+
+void Lateness::strike(Incarnation run, std::deque<Time> Neighbour::* kind) {
+  Neighbour& late = neighbour(run);
+  late.last_strike = context_.now();
+  (late.*kind).push_back(late.last_strike);
+  on_news_();
+}
+
+Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to, transport::Method method,
+                                                           std::string body) {
+  const Time asked_at = context_.now();
+  Timer overdue(context_.clock());
+  overdue.set(asked_at + stretch(kLate), [&] { strike(to.incarnation, &Neighbour::line); });
+  std::optional<transport::Reply> reply =
+      co_await context_.rpc.call(to, method, std::move(body), {.timeout = kReplyTimeout, .resend = false});
+  if (const Duration took = context_.now() - asked_at; reply && took > kLate) {
+    Duration& stall = neighbour(to.incarnation).stall;
+    stall = std::max(stall, took);
+  }
+  if (reply && !overdue.pending()) {
+    strike(to.incarnation, &Neighbour::line);
+  }
+  if (reply && to.address != context_.self.address) {
+    quickest_ = std::min(quickest_.value_or(Duration::max()), context_.now() - asked_at);
+  }
+  co_return reply;
+}
+
+bool Lateness::is_idle(const Replica& replica) const {
+  return !replica.holding.written_at || context_.now() - *replica.holding.written_at > kIdleAfter;
+}
+
+void Lateness::probe(const Replica& replica, transport::Contact neighbour) {
+  Neighbour& tried = this->neighbour(neighbour.incarnation);
+  // Until one is on time, a probe goes with each heartbeat.
+  const Duration gap = tried.passed_probe ? (is_idle(replica) ? kIdleProbeInterval : kProbeInterval) : kLate;
+  if (!tried.probed_at || context_.now() - *tried.probed_at >= gap) {
+    tried.probed_at = context_.now();
+    tried.passed_probe = false;
+    tasks_.spawn(send_probe(neighbour));
+  }
+}
+
+Task<> Lateness::send_probe(transport::Contact neighbour) {
+  const Time asked_at = context_.now();
+  const auto echo = co_await timed_call(neighbour, method::kProbe, std::string(transport::kFragmentBytes, '\0'));
+  this->neighbour(neighbour.incarnation).passed_probe |= echo && context_.now() - asked_at < stretch(kLate);
+}
+
+wire::Strikes Lateness::own_strikes() const {
+  wire::Strikes strikes;
+  strikes.set_busy(context_.now() < busy_until_);
+  for (const auto& [run, known] : neighbours_) {
+    if (!known.line.empty() || !known.batches.empty() || known.stall > 0s) {
+      wire::Strikes::Count& count = *strikes.add_counts();
+      count.set_incarnation(static_cast<uint64_t>(run));
+      count.set_line(known.line.size());
+      count.set_batches(known.batches.size());
+      count.set_stall_ms(known.stall / 1ms);
+    }
+  }
+  return strikes;
+}
+
+void Lateness::hear(Incarnation neighbour, const wire::Strikes& strikes) {
+  Neighbour& speaker = this->neighbour(neighbour);
+  speaker.said = strikes;
+  speaker.said_at = context_.now();
+  if (!strikes.counts().empty()) {
+    on_news_();
+  }
+}
+
+std::vector<Lateness::Opinion> Lateness::opinions(const Config& config) const {
+  std::vector<Opinion> found;
+  const wire::Strikes own = own_strikes();
+  const auto has_spoken = [](const auto& entry) { return !entry.second.said.counts().empty(); };
+  const bool is_all_well = own.counts().empty() && std::ranges::none_of(neighbours_, has_spoken);
+  const size_t members = is_all_well ? 0 : config.holder_count();
+  for (size_t place = 0; place < members; ++place) {
+    const Member& member = config.members[place];
+    const bool is_own = member.peer == context_.self;
+    const auto known = neighbours_.find(member.peer.incarnation);
+    const bool is_fresh = known != neighbours_.end() && known->second.said_at &&
+                          context_.now() - *known->second.said_at < stretch(kOpinionLife);
+    if (!member.votes || !(is_own || is_fresh)) {
+      continue;
+    }
+    Opinion& opinion = found.emplace_back(place, false, std::vector<size_t>(members), std::vector<size_t>(members),
+                                          std::vector<Duration>(members));
+    const wire::Strikes& strikes = is_own ? own : known->second.said;
+    opinion.busy = strikes.busy();
+    for (const wire::Strikes::Count& count : strikes.counts()) {
+      if (const std::optional<size_t> late = config.place_of(Incarnation{count.incarnation()});
+          late && *late < members) {
+        opinion.line[*late] = count.line();
+        opinion.batches[*late] = count.batches();
+        opinion.stalls[*late] = count.stall_ms() * 1ms;
+      }
+    }
+  }
+  return found;
+}
+
+std::vector<Duration> Lateness::stalls(const Config& config, const std::vector<Opinion>& judges) {
+  const size_t serving = config.count(Role::serving);
+  std::vector<Duration> stalls;
+  for (const Opinion& judge : judges) {
+    for (size_t other = 0; other < serving && judge.place < serving; ++other) {
+      const auto reverse = std::ranges::find(judges, other, &Opinion::place);
+      if (other != judge.place) {
+        stalls.push_back(std::max(judge.stalls[other], reverse == judges.end() ? 0s : reverse->stalls[judge.place]));
+      }
+    }
+  }
+  stalls.resize(std::max<size_t>(stalls.size(), 1));
+  return stalls;
+}
+
+bool Lateness::all_stall(const Config& config) const { return std::ranges::min(stalls(config, opinions(config))) > 0s; }
+
+Duration Lateness::excused_stall(const Replica& replica, const std::vector<Opinion>& judges) const {
+  auto [least, most] = std::ranges::minmax(stalls(replica.config, judges));
+  for (const Member& member : replica.config.members) {
+    const auto known = neighbours_.find(member.peer.incarnation);
+    most = std::max(most, known == neighbours_.end() ? 0s : known->second.stall);
+  }
+  return is_idle(replica) ? most : least;
+}
+
+Duration Lateness::doubt(const Replica& replica) const {
+  return std::min(kDoubtForStall * excused_stall(replica, opinions(replica.config)), kMostDoubt);
+}
+
+std::vector<size_t> Lateness::slow_holders(const Replica& replica) const {
+  const Config& config = replica.config;
+  const std::vector<Opinion> judges = opinions(config);
+  if (judges.empty() || excused_stall(replica, judges) > 0s) {
+    return {};
+  }
+  // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of each is the true one.
+  const auto on_line = [&](size_t holder) {
+    size_t fewest = kNone;
+    for (const Opinion& judge : judges) {
+      fewest = judge.place == holder ? fewest : std::min(fewest, judge.line[holder]);
+    }
+    return fewest;
+  };
+  // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
+  const auto holds_up_batches = [&](size_t holder, const Opinion& judge) {
+    size_t best = kNone;
+    for (const Opinion& other : judges) {
+      const bool is_third = other.place != holder && other.place != judge.place;
+      best = is_third ? std::min(best, judge.batches[other.place]) : best;
+    }
+    return best != kNone && judge.batches[holder] >= kStrikesOnBatches + (kTimesTheBest * best) &&
+           (judge.place == holder || on_line(judge.place) == 0);
+  };
+
+  std::vector<size_t> slow;
+  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
+    size_t best_pair = kNone;
+    for (const Opinion& one : judges) {
+      for (const Opinion& other : judges) {
+        if (one.place < other.place && one.place != holder && other.place != holder && !one.busy && !other.busy) {
+          best_pair = std::min(best_pair, one.line[other.place] + other.line[one.place]);
+        }
+      }
+    }
+    if (best_pair != kNone && (on_line(holder) >= kStrikesOnLine + (kTimesTheBest * best_pair) ||
+                               (best_pair == 0 && std::ranges::any_of(judges, [&](const Opinion& judge) {
+                                  return holds_up_batches(holder, judge);
+                                })))) {
+      slow.push_back(holder);
+    }
+  }
+  return slow;
+}
+
+Duration Lateness::on_time_for(Incarnation neighbour) const {
+  const auto known = neighbours_.find(neighbour);
+  return known == neighbours_.end() ? 0s : context_.now() - known->second.last_strike;
+}
+
+bool Lateness::is_calm() const {
+  int balance = 0;
+  for (const auto& [run, known] : neighbours_) {
+    if (context_.now() - known.last_used < kOpinionLife) {
+      balance += known.line.size() < kStrikesOnLine ? 1 : -1;
+    }
+  }
+  return balance >= 0;
+}
+
+}  // namespace mosaic::dht
