@@ -95,8 +95,9 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
   const bool may_choose = reading.page == 0;
   uint32_t page = may_choose ? 0 : reading.page - 1;
   Picture picture = decode(file, page);
-  if (may_choose && picture.animated && (page = telling_frame(file, picture)) > 0) {
-    picture = decode(file, page);
+  if (may_choose && picture.animated) {
+    page = telling_frame(file, picture);
+    picture = page == 0 ? picture : decode(file, page);
   }
   std::optional<vision::Features> features = features_of(picture);
   while (!features && may_choose && ++page < picture.pages) {

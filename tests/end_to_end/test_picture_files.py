@@ -65,6 +65,12 @@ def test_removing_a_file_removes_its_former_id(peer, scan, former_id):
     assert listed(peer) == {}
 
 
+def test_removing_two_files_that_now_have_one_id_is_no_failure(peer, scan, former_id):
+    scan.with_name("plain.tif").write_bytes(tiff([tiles(1)], UNSPECIFIED))
+    peer.run("publish", scan.parent)
+    assert peer.ask("remove", scan.parent, "--jobs", 1)["counts"] == {"removed": 1, "duplicate": 1}
+
+
 @pytest.mark.parametrize("options", [[], ["--replace"]])
 def test_a_sync_moves_a_listing_to_the_new_id(peer, scan, former_id, options):
     assert sync(peer, scan, "--dry-run", *options)["former_id"] == former_id

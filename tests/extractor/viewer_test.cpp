@@ -317,6 +317,15 @@ TEST_F(Viewer, AJpegWithDamageInsideIsRefused) {
   }
 }
 
+TEST_F(Viewer, AZeroedBlockInOtherFormatsIsRefused) {
+  for (const char* format : {".png", ".gif[effort=1]", ".tif[compression=lzw]", ".tif[compression=jpeg,Q=95]"}) {
+    SCOPED_TRACE(format);
+    std::string file = saved_as(painting_, format);
+    file.replace(file.size() / 2, 4096, 4096, '\0');
+    expect_refusal(extractor_.extract(file), Kind::unreadable, "damaged");
+  }
+}
+
 TEST_F(Viewer, AJpegsHarmlessFlawsDoNotCount) {
   for (const char* format : {".jpg", ".jpg[interlace]"}) {
     const std::string whole = saved_as(painting_, format);
@@ -329,6 +338,13 @@ TEST_F(Viewer, AJpegsHarmlessFlawsDoNotCount) {
   const std::string progressive = saved_as(painting_, ".jpg[interlace]");
   expect_refusal(extractor_.extract(progressive.substr(0, progressive.rfind("\xFF\xC4"))), Kind::unreadable,
                  "ends too early");
+}
+
+TEST_F(Viewer, AJpegsFlatPartsAreNotTakenForZeroedBlocks) {
+  const VImage mounted = grey_.crop(0, 0, 200, 200).zoom(4, 4).embed(0, 0, 2400, 2400);
+  const std::string file = saved_as(mounted, ".jpg[optimize_coding,strip]");
+  ASSERT_NE(file.find(std::string(1000, '\0')), std::string::npos);
+  EXPECT_EQ(features(file).width, 2400);
 }
 
 TEST_F(Viewer, Jpeg2000OfAnyDepthAndOffsetIsRead) {

@@ -1,6 +1,7 @@
 """The web page in headless Chromium, against real peers. Screenshots go to build/screenshots."""
 
 import base64
+import subprocess
 from urllib.parse import urlencode
 
 import pytest
@@ -133,6 +134,13 @@ def test_it_says_when_nothing_is_found_and_what_is_wrong_with_a_file(page, tmp_p
     page.until_it_says("Nothing was found.")
     page.search(tmp_path / "unknown.svg")
     page.until_it_says("not a JPEG, PNG")
+
+
+def test_it_says_which_page_of_several_was_searched_for(page, tmp_path):
+    sheet = paint(tmp_path / "sheet.png", '<text y="200" font-size="110">Two pages</text>')
+    subprocess.run(["vips", "copy", sheet, f"{tmp_path}/pages.tif[page-height=300]"], check=True)
+    page.search(tmp_path / "pages.tif")
+    page.until_it_says("Only page or frame 1 of this file's 2")
 
 
 def test_what_strangers_write_stays_text(page, network, tmp_path):

@@ -37,8 +37,7 @@ Json remove_at(PeerClient& peer, const std::string& target) {
   return result;
 }
 
-// `if_none` is the failure to report when nothing was listed.
-Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, const std::string& if_none) {
+Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids) {
   Json result{{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
   for (const search::ImageId id : ids) {
     Json part = remove_at(peer, "/v1/images/" + id.text());
@@ -47,16 +46,21 @@ Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, const st
     }
     result.update(part);
   }
-  if (result["removed"] == 0 && !result.contains("at_least")) {
-    const size_t others = result["other_listings"];
-    throw Rejected("not_found", "nothing was removed: " + if_none +
-                                    (others > 0 ? fmt::format(". It has {} that only other publishers can remove",
-                                                              counted(others, "listing"))
-                                                : ""));
-  }
   return result;
 }
 
+Rejected not_listed(const InputFile& file, size_t other_listings) {
+  std::string message = "nothing was removed: you have no listing of this image";
+  if (!id_in_place_of(file)) {
+    message += ". If the file has changed since, remove it by --name";
+  }
+  if (other_listings > 0) {
+    message += fmt::format(". It has {} that only other publishers can remove", counted(other_listings, "listing"));
+  }
+  return {"not_found", message};
+}
+
+// `if_none` is the failure to report when nothing was listed.
 Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
   try {
     return remove_at(peer, with_parameters("/v1/listings", {{"name", as_utf8(name)}}));
@@ -123,14 +127,17 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
         published ? published->find(PublishedFiles::fingerprint(file.path)) : std::vector<search::ImageId>();
     std::set<search::ImageId> ids = possible_ids(file, known, worker.extractors);
     std::unique_lock lock(mutex);
-    std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); });
+    const bool is_shared = std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); }) > 0;
     begun.insert(ids.begin(), ids.end());
     lock.unlock();
-    if (ids.empty()) {
+    Json result = remove_all(worker.peer, ids);
+    if (result["removed"] != 0 || result.contains("at_least")) {
+      return result;
+    }
+    if (is_shared) {
       return Json{{"status", "duplicate"}};
     }
-    const std::string hint = id_in_place_of(file) ? "" : ". If the file has changed since, remove it by --name";
-    return remove_all(worker.peer, ids, "you have no listing of this image" + hint);
+    throw not_listed(file, result["other_listings"]);
   });
   return batch.finish();
 }

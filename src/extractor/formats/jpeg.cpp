@@ -7,7 +7,8 @@
 
 #include <algorithm>
 #include <array>
-#include <vector>
+#include <bit>
+#include <cstring>
 
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
@@ -16,6 +17,11 @@ namespace mosaic::extractor {
 namespace {
 
 using vips::VImage;
+
+bool has_zeroed_block(std::string_view bytes) {
+  constexpr std::array<char, 128> kZeros{};
+  return memmem(bytes.data(), bytes.size(), kZeros.data(), kZeros.size()) != nullptr;
+}
 
 // Throws Refused through libjpeg's frames, which own nothing that the destructor does not free.
 class Decompressor : public jpeg_decompress_struct {
@@ -40,6 +46,10 @@ class Decompressor : public jpeg_decompress_struct {
       const size_t end = position();
       judge_leftover(file_.substr(end, next_marker(end) - end));
     }
+    if (zeros_cannot_be_flat() &&
+        has_zeroed_block(file_.substr(scan_start_, (has_end_marker_ ? position() : file_.size()) - scan_start_))) {
+      throw Refused::damaged();
+    }
     // A file of several scans may have been cut between two of them.
     for (int component = 0; component < num_components && !has_end_marker_; ++component) {
       if (comp_info[component].quant_table == nullptr ||
@@ -51,6 +61,14 @@ class Decompressor : public jpeg_decompress_struct {
 
  private:
   size_t position() const { return reinterpret_cast<const char*>(src->next_input_byte) - file_.data(); }
+
+  // Zeros repeat each table's first symbol. Unless that ends a block, they stand for a pattern that no picture has.
+  bool zeros_cannot_be_flat() const {
+    return progressive_mode == FALSE && arith_code == FALSE &&
+           std::any_of(cur_comp_info, cur_comp_info + comps_in_scan, [this](const jpeg_component_info* component) {
+             return ac_huff_tbl_ptrs[component->ac_tbl_no]->huffval[0] != 0;
+           });
+  }
 
   size_t next_marker(size_t from) const {
     size_t at = file_.find('\xFF', from);
@@ -65,12 +83,11 @@ class Decompressor : public jpeg_decompress_struct {
   void judge_leftover(std::string_view leftover) const {
     constexpr size_t kMostRoundingBytes = 8;
     constexpr ptrdiff_t kMostJunkBytes = 256;
-    constexpr std::array<char, 64> kZeroedBlock{};
     if (leftover.size() <= kMostRoundingBytes) {
       return;
     }
     const std::string_view scan(file_.data() + scan_start_, leftover.data());
-    if (scan.find(std::string_view(kZeroedBlock.data(), kZeroedBlock.size())) != std::string_view::npos ||
+    if (has_zeroed_block(scan) ||
         std::ranges::count_if(leftover, [](char byte) { return byte != '\0' && byte != '\xFF'; }) > kMostJunkBytes) {
       throw Refused::damaged();
     }

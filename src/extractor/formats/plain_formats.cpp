@@ -26,7 +26,11 @@ Picture whole(const VImage& stored) {
 
 Picture read_gif(std::string_view file, uint32_t page) {
   const auto frame = [&](uint32_t number) {
-    return VImage::gifload_source(source_of(file), strictly()->set("page", static_cast<int>(number)));
+    // A broken frame is only a warning.
+    return VImage::gifload_source(source_of(file), VImage::option()
+                                                       ->set("access", VIPS_ACCESS_SEQUENTIAL)
+                                                       ->set("fail_on", VIPS_FAIL_ON_WARNING)
+                                                       ->set("page", static_cast<int>(number)));
   };
   const VImage first = frame(0);
   require_page(page, pages_of(first));

@@ -36,15 +36,17 @@ struct Directory {
   bool is_raw = false;
 };
 
-// The codecs for JPEG and fax make up what is missing, and only warn. libtiff's handler has no context.
+// The codecs for JPEG and fax make up what is missing, and only warn. libvips opens the file, so the handler
+// has no context of ours.
 std::atomic<bool> codec_met_damage = false;
 
-void note_damage(const char* module, const char* format, va_list arguments) {
+void note_damage(thandle_t /*file*/, const char* module, const char* format, va_list arguments) {
   std::array<char, 200> buffer{};
   std::vsnprintf(buffer.data(), buffer.size(), format, arguments);
   const std::string_view words = buffer.data();
-  if (module != nullptr && (std::string_view(module).starts_with("Fax") || words.starts_with("Corrupt JPEG")) &&
-      (words.find("remature") != std::string_view::npos || words.find("bad Huffman") != std::string_view::npos)) {
+  const auto says = [&](std::string_view phrase) { return words.find(phrase) != std::string_view::npos; };
+  const bool is_fax = module != nullptr && std::string_view(module).starts_with("Fax");
+  if (says("Corrupt JPEG data") || (is_fax && says("Premature"))) {
     codec_met_damage = true;
   }
 }
@@ -222,7 +224,7 @@ Picture read_tiff(std::string_view file, uint32_t page) {
   require_readable(tiff);
 
   codec_met_damage = false;
-  TIFFSetWarningHandler(note_damage);
+  TIFFSetWarningHandlerExt(note_damage);
   cv::Mat whole;
   const VImage stored =
       tiff.libvips_can_read()

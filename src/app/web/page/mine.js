@@ -55,15 +55,21 @@ async function list(after) {
 // Goes past files that fail, and names each.
 async function publish(files, words) {
   const failures = [];
+  const notes = [];
   for (const [done, file] of files.entries()) {
     say(notice("", `Publishing ${done + 1} of ${files.length}…`));
     try {
-      await request("POST", "images", { query: { name: file.name, ...words }, body: file });
+      const { page, pages } = await request("POST", "images", { query: { name: file.name, ...words }, body: file });
+      if (pages) {
+        const rest = "The command “mosaic publish” takes every page of a document.";
+        notes.push(notice("", foreignText(file.name), `: Only page or frame ${page} of ${pages} was published. ${rest}`));
+      }
     } catch (error) {
       failures.push(failure(error, file.name));
     }
   }
-  say(notice("", `Published ${files.length - failures.length} of ${count(files.length, "picture")}.`), ...failures);
+  const total = `Published ${files.length - failures.length} of ${count(files.length, "picture")}.`;
+  say(notice("", total), ...failures, ...notes);
   return failures.length === 0;
 }
 

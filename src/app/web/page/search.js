@@ -70,6 +70,9 @@ export async function search(file) {
     const answer = await request("POST", "search", { query: { k: WANTED_RESULTS }, body: file, signal });
     status.replaceChildren(notice("", subject(), summary(answer)));
     if (answer.partial) status.append(partialWarning(answer, retry));
+    if (answer.pages) {
+      status.append(notice("", `Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`));
+    }
     byId("results").replaceChildren(...answer.results.map(resultCard));
   } catch (error) {
     if (signal.aborted) return;
