@@ -203,6 +203,7 @@ TEST_F(Viewer, OnlyATiffsAlphaChannelIsTransparency) {
   expect_shows(tiff_of({{painting_.bandjoin(left_half_.invert()).bandjoin(left_half_),
                          with_extras({EXTRASAMPLE_UNSPECIFIED, EXTRASAMPLE_UNASSALPHA})}}),
                painting_.bandjoin(left_half_));
+  expect_shows(tiff_of({{painting_.bandjoin(left_half_)}}), painting_.bandjoin(left_half_));
   EXPECT_EQ(features(selection, {.version = 1}).descriptors,
             features(saved_as(painting_.bandjoin(left_half_), ".png")).descriptors);
 }

@@ -118,7 +118,8 @@ class Tiff {
   VImage without_other_channels(const VImage& stored) const {
     uint16_t count = 0;
     uint16_t* kinds = nullptr;
-    TIFFGetFieldDefaulted(tiff_.get(), TIFFTAG_EXTRASAMPLES, &count, &kinds);
+    // Where the tag is missing, viewers do as libvips does.
+    TIFFGetField(tiff_.get(), TIFFTAG_EXTRASAMPLES, &count, &kinds);
     const int colours = stored.bands() - count;
     if (count == 0 || colours < 1 || stored.coding() != VIPS_CODING_NONE) {
       return stored;
