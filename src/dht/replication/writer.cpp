@@ -26,6 +26,7 @@ constexpr Duration kStall = 2s;
 constexpr Duration kHurryAfterStall = 1s;
 // So many failures may only mean that news of an epoch is still on its way.
 constexpr int kPassingFailures = 4;
+constexpr Duration kScoutGap = 2s;
 
 PeerInfo first_holder(const std::optional<Route>& route) {
   return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
@@ -150,10 +151,12 @@ Task<> Writer::send_from(QueueId id) {
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
     const bool is_extra = id.retries || (id.background && context_.congestion.delay() > 0s);
     const bool has_lasted = failures++ >= kPassingFailures;
-    if (is_extra && !account.spend(id.retries && !has_lasted ? Odds::good : Odds::poor)) {
+    const bool is_scout = context_.now() >= next_scout_;
+    if (is_extra && !account.spend(id.retries && (!has_lasted || is_scout) ? Odds::good : Odds::poor)) {
       continue;
     }
     if (id.retries && has_lasted) {
+      next_scout_ = is_scout ? context_.now() + kScoutGap : next_scout_;
       context_.directory.refresh_in_background((*queue.waiting.front().batch.begin()).key);
     }
     if (id.holder == Incarnation::unknown) {
@@ -170,6 +173,7 @@ Task<> Writer::send_from(QueueId id) {
     if (co_await send(std::move(merged), id.background) || !id.retries) {
       failures = 0;
       account.earn(id.retries ? 1 : 0);
+      next_scout_ = id.retries ? context_.now() : next_scout_;
     }
   }
   if (--queue.senders == 0) {

@@ -60,6 +60,8 @@ class Writer {
   std::map<QueueId, Queue> queues_;
   // A narrow write has just waited out a new epoch, so the next step of its publish has no time left to be patient.
   Time hurry_until_{};
+  // An outage empties the account. So that its end is noticed, one lasting retry now and then may use the lower half.
+  Time next_scout_{};
   TaskScope senders_;
 };
 

@@ -65,9 +65,19 @@ TEST_F(Retries, InTheBackgroundGrowRareAndNeverGiveUp) {
   const size_t early = tries;
   network.world.run_for(120s);
   EXPECT_GT(tries, early);
-  EXPECT_LT(tries - early, 30);
+  EXPECT_LT(tries - early, 80);
   full_disk().full = false;
   network.world.run_for(60s);
+  EXPECT_EQ(count(saved), 1);
+}
+
+TEST_F(Retries, NoticeTheEndOfAnOutageThatHasEmptiedTheAccount) {
+  start_write(entry("v"), {.background = true});
+  network.world.run_for(30s);
+  full_disk().full = false;
+  while (client.running->rpc.retries().spend(transport::RetryAccount::Odds::good)) {
+  }
+  network.world.run_for(20s);
   EXPECT_EQ(count(saved), 1);
 }
 

@@ -108,7 +108,7 @@ class TidyingWithoutAWord : public testing::Test {
   uint32_t images = 0;
 };
 
-TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndLeavesSilentHoldersInPeace) {
+TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittle) {
   const vision::Features image = next_image();
   ASSERT_FALSE(network.publish(kOurs, image));
   ASSERT_TRUE(is_recorded(image));
@@ -118,18 +118,15 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndLeavesSilentHoldersInPe
     return network.node(finisher).rpc().counters().sent[static_cast<size_t>(transport::Priority::write)].bytes;
   };
   const uint64_t before = forwards();
-  std::vector<Time> sent;
-  world.fabric().set_filter([&](Address from, Address to, std::string_view datagram) {
-    if (from == world.host(finisher).address() && to == world.host(of_word.front()).address() &&
-        datagram.size() > 500) {
-      sent.push_back(world.now());
-    }
+  size_t datagrams = 0;
+  world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
+    datagrams += from == world.host(finisher).address() && to == world.host(of_word.front()).address() ? 1 : 0;
     return true;
   });
   world.run_for(200s);
   world.fabric().set_filter(nullptr);
   EXPECT_LT(forwards() - before, 100 * sizeof(vision::Code) * 3);
-  EXPECT_NE(std::ranges::adjacent_find(sent, [](Time one, Time next) { return next - one > 8s; }), sent.end());
+  EXPECT_LT(datagrams, 2 * 200);
 
   restore_word();
   EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
