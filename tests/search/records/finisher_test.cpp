@@ -114,8 +114,9 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittl
   ASSERT_TRUE(is_recorded(image));
   world.run_for(120s);
 
+  Node& follower = network.node(network.holders_of(id_of(image)).back());
   const auto forwards = [&] {
-    return network.node(finisher).rpc().counters().sent[static_cast<size_t>(transport::Priority::write)].bytes;
+    return follower.rpc().counters().received[static_cast<size_t>(transport::Priority::write)].bytes;
   };
   const uint64_t before = forwards();
   size_t datagrams = 0;
@@ -125,7 +126,7 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittl
   });
   world.run_for(200s);
   world.fabric().set_filter(nullptr);
-  EXPECT_LT(forwards() - before, 100 * sizeof(vision::Code) * 3);
+  EXPECT_LT(forwards() - before, 100 * sizeof(vision::Code));
   EXPECT_LT(datagrams, 2 * 200);
 
   restore_word();

@@ -8,32 +8,47 @@
 namespace mosaic::simulator {
 namespace {
 
-void expect_publish_within_five_seconds(size_t peers, const std::function<void(Peer&)>& harm) {
+void expect_publish_within(Duration limit, size_t peers, const std::function<void(Peer&)>& harm) {
   Simulation simulation(1, {.peers = peers});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
   simulation.run_for(40s);
   Image& image = simulation.users.new_image();
   const dht::Key key = image.picture.id.key;
-  const std::vector<Peer*> running = cluster.running();
-  Peer& writer = **std::ranges::find_if(running, [key](Peer* peer) {
-    return std::ranges::none_of(peer->node->dht().status().ranges,
-                                [key](const dht::RangeStatus& range) { return range.range.contains(key); });
+  // One with no part in the range if there is any, and else a witness.
+  Peer& writer = *std::ranges::min(cluster.running(), {}, [key](Peer* peer) {
+    return std::ranges::count_if(peer->node->dht().status().ranges,
+                                 [key](const dht::RangeStatus& range) { return range.range.contains(key); }) +
+           (peer->answers_for(key) ? 1 : 0);
   });
   for (const transport::Method method :
        {dht::kNewsMethod, dht::kCompareMethod, dht::kFetchMethod, dht::kFindRouteMethod}) {
     simulation.censor.forbid({.method = method, .to = writer.host.address()});
     simulation.censor.forbid({.method = method, .from = writer.host.address()});
   }
-  harm(*cluster.holders_of(key).front());
-  EXPECT_EQ(simulation.world.run(simulation.users.publish(writer, image, "a", 5s)), Answer::complete);
+  Peer& first = *cluster.holders_of(key).front();
+  harm(first);
+  Future<Answer> publish = simulation.users.publish(writer, image, "a", limit);
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.holders_of(key).front() != &first; }, limit));
+  EXPECT_TRUE(simulation.run_until(
+      [&] { return writer.node->dht().directory().route(key)->holders.front().address != first.host.address(); },
+      200ms));
+  EXPECT_EQ(simulation.world.run(std::move(publish)), Answer::complete);
   EXPECT_EQ(simulation.checker.violation(), std::nullopt);
 }
 
 TEST(NewFirstHolder, IsFoundWithoutGossipWhenTheOldOneStops) {
-  for (const size_t peers : {12, 100}) {
+  for (const size_t peers : {6, 12, 100}) {
     SCOPED_TRACE(peers);
-    expect_publish_within_five_seconds(peers, [](Peer& peer) { peer.host.clock().pause(); });
+    expect_publish_within(5s, peers, [](Peer& peer) { peer.host.clock().pause(); });
+  }
+}
+
+// In a quiet network, each team that the publish meets must notice the disk for itself.
+TEST(NewFirstHolder, IsFoundWithoutGossipWhenTheOldOneIsHeardButDoesNotSave) {
+  for (const size_t peers : {6, 12}) {
+    SCOPED_TRACE(peers);
+    expect_publish_within(10s, peers, [](Peer& peer) { peer.host.disk().set_latency(30s, 30s); });
   }
 }
 
