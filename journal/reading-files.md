@@ -39,10 +39,13 @@ CPU time for one picture, in a running extractor, with old and new alternating o
 
 | | 0.4.0 | now |
 | --- | --- | --- |
-| 500 photographs of about 500 pixels | 50.8 ms | 50.1 ms |
-| 12-megapixel JPEG with an sRGB profile | 92.0 ms | 84.5 ms |
-| the same in Display P3, half of them converted for features | 100.7 ms | 103.7 ms |
+| 500 photographs of about 500 pixels | 50.6 ms | 50.8 ms |
+| 8 JPEGs of 12 megapixels with an sRGB profile | 83.6 ms | 82.9 ms |
+| the same in Display P3 | 97.6 ms | 101.6 ms |
 | starting the program and reading one photograph | 100.5 ms | 101.9 ms |
+
+Each row is from one run, and only its two figures can be compared. Display P3 pays for converting the thumbnail: 4%, and
+8% before the picture was reduced first.
 
 A HEIC with a large thumbnail is slower now, since its picture is decoded instead. We did not measure that.
 
@@ -76,7 +79,7 @@ photographs, 1,959 have a profile. We compared the features of some, with and wi
 
 Our first guess was to convert above 5. That gave new ids to 11 of 500 photographs and to half of our Display P3 files,
 though 70% is far more than a match needs. Now features are converted above 16, which is left for linear and other
-unusual profiles, and 8 of the 6,500 get a new id. Thumbnails are always converted, since they are not part of the id.
+unusual profiles, and 8 of the 6,500 get a new id, as do 2 of our 8 Display P3 wallpapers. Thumbnails are always converted, since they are not part of the id.
 
 ## Former ids
 

@@ -142,7 +142,8 @@ std::string profile_of(const VImage& image) {
 std::string make_thumbnail(const Picture& picture) {
   cv::Mat rgba = picture.rgba;
   if (const ColourProfile profile(picture.profile); profile.change_of(rgba).colour > kVisibleColourChange) {
-    rgba = profile.to_srgb(rgba);
+    // Reduced first, so that there is an eighth as much to convert.
+    rgba = profile.to_srgb(to_rgba(view_of(rgba.data, rgba.cols, rgba.rows, 4).thumbnail_image(kThumbnailSide)));
   }
   void* bytes = nullptr;
   size_t size = 0;
