@@ -242,7 +242,7 @@ def overload(trial: Trial, factor: int) -> str:
     try:
         calm = trial.load(CALM_S, everyone)
         peak, times = 0.0, 2.0
-        while (peak := max(peak, trial.load(4, everyone, times).goodput())) > 0.7 * sum(trial.rates) * times:
+        while (peak := max(peak, trial.load(4, everyone, times).goodput())) > sum(trial.rates) * times / 2:
             times *= 1.4
         trial.load(NOTICE_S, everyone)
         flood = trial.load(NOTICE_S, everyone, factor * peak / sum(trial.rates))
