@@ -32,6 +32,9 @@ Storm::Kind draw_storm(simulated::SeededRandom& random, bool last) {
   if (last && random.chance(0.15)) {
     return Storm::Kind::ruin;
   }
+  if (random.chance(0.2)) {
+    return Storm::Kind::slowness;
+  }
   return random.chance(0.25) ? Storm::Kind::deaths : Storm::Kind::restarts;
 }
 
@@ -111,7 +114,7 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
   Storm::Backups backups;
   for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);
-    constexpr std::array kKinds = {"restarts", "deaths", "ruin"};
+    constexpr std::array kKinds = {"restarts", "deaths", "ruin", "slowness"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
     weather_storm(simulation, kind, backups, scale);
   }

@@ -13,6 +13,8 @@ constexpr size_t kSmallestNetwork = 3;
 constexpr size_t kMostDepartures = 2;
 constexpr size_t kMostMoves = 2;
 constexpr double kMostDrift = 0.02;
+constexpr Duration kTimeToNoticeSlowness = 10s;
+constexpr Duration kTimeToPublish = 5s;
 
 std::vector<Address> addresses_of(const std::vector<Peer*>& peers) {
   std::vector<Address> addresses;
@@ -49,6 +51,9 @@ Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
 }
 
 void Storm::rage(Duration length) {
+  if (kind_ == Kind::slowness) {
+    return require_service_despite_slowness(length);
+  }
   const Time end = simulation_.world.now() + length;
   while (simulation_.world.now() < end && !simulation_.failed()) {
     await_moment();
@@ -279,8 +284,7 @@ Slowness Storm::draw_slowness(const Peer& peer) {
   return slowness;
 }
 
-void Storm::slow_down() {
-  Peer& peer = victim();
+std::vector<Peer*> Storm::begin_slow_spell(Peer& peer) {
   Slowness slowness = draw_slowness(peer);
   std::vector<Peer*> victims = {&peer};
   if (random_.chance(0.3)) {
@@ -290,11 +294,44 @@ void Storm::slow_down() {
     victims = cluster_.members();
     std::erase_if(victims, [&](Peer* other) { return &other->host.machine() != &peer.host.machine(); });
   }
-  std::optional<SlowSpell>& spell = slow_spells_.emplace_back(std::in_place, simulation_.world, victims, slowness);
-  later(30s, [this, &peer, &spell] {
+  slow_spells_.emplace_back(std::in_place, simulation_.world, victims, slowness);
+  return victims;
+}
+
+void Storm::slow_down() {
+  Peer& peer = victim();
+  begin_slow_spell(peer);
+  later(30s, [this, &peer, &spell = slow_spells_.back()] {
     note(peer, "is quick again");
     spell.reset();
   });
+}
+
+void Storm::require_service_despite_slowness(Duration length) {
+  const std::vector<Peer*> victims = begin_slow_spell(victim());
+  std::vector<Peer*> healthy = cluster_.members();
+  std::erase_if(healthy, [&](Peer* peer) { return std::ranges::count(victims, peer) > 0; });
+  // With fewer machines, the slow one may have too many of a range's copies or votes to do without.
+  std::set<size_t> machines;
+  for (const Peer* peer : healthy) {
+    machines.insert(cluster_.machine_of(peer->number));
+  }
+  const bool dispensable =
+      victims.size() == 1 ? healthy.size() >= kSmallestNetwork : machines.size() >= kSmallestNetwork;
+  simulation_.run_for(kTimeToNoticeSlowness);
+  for (const Time end = simulation_.world.now() + length; simulation_.world.now() < end && !simulation_.failed();) {
+    if (dispensable) {
+      Users& users = simulation_.users;
+      Image& image = users.new_image();
+      const auto any_healthy = [&]() -> Peer& { return *healthy[random_.below(healthy.size())]; };
+      if (simulation_.world.run(users.publish(any_healthy(), image, "a", kTimeToPublish)) != Answer::complete) {
+        simulation_.checker.report("progress", "a slow peer keeps a publish from being acknowledged");
+      } else if (simulation_.world.run(users.search_for_copy(any_healthy(), image)) != Answer::complete) {
+        simulation_.checker.report("progress", "a slow peer keeps a search from being complete");
+      }
+    }
+    simulation_.run_for(random_.between({}, 2s));
+  }
 }
 
 void Storm::back_up() {

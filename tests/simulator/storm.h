@@ -17,6 +17,8 @@ class Storm {
     deaths,
     // Both at once and without limits on deaths. Answers must stay right, but nothing need recover.
     ruin,
+    // One peer or one machine is slow, and nothing else is wrong. The other peers must serve while that lasts.
+    slowness,
   };
 
   // The states of each peer's disk that may come back.
@@ -36,6 +38,9 @@ class Storm {
   std::vector<Peer*> some_members();
   bool may_forget(const Peer& peer);
   Slowness draw_slowness(const Peer& peer);
+  // The peer, or at times its whole machine. Returns the victims.
+  std::vector<Peer*> begin_slow_spell(Peer& peer);
+  void require_service_despite_slowness(Duration length);
   void stop(Peer& peer);
   void start_soon(Peer& peer);
   void later(Duration longest, std::function<void()> action);

@@ -1,0 +1,92 @@
+# Testing slow peers
+
+One capped machine of 40 took acknowledged publishes from 100% to 0.7%, and no test had noticed. The simulator had no bandwidth,
+its seeds had at most 16 peers, and both it and the promise check asked for progress only after a fault had ended. The first step
+of the cure was to make the failure cheap to repeat. This page has the tools' design, and what they measured of `354bacc`, which is
+0.4.0 with its folders renamed. [docs/simulator.md](../docs/simulator.md#slow-peers-overload-and-partitions) defines the rows.
+
+## Choices
+
+| question | choice | why |
+| --- | --- | --- |
+| What is shared? | A machine's line each way, drive and processor, each one first-come queue | The collapse needs 40 or 60 peers behind one queue. A delay drawn for each link does not grow with the load, so nothing feeds back |
+| What costs processor time? | A datagram, 28 µs of a two-core machine at each end | That gives the fifth of a machine that 60 calm peers used. A clock of real CPU time would not replay |
+| How thin is a thin line? | A share of what the victim used while calm | 512 kbit/s is a different fault at each size and load. It also means that a design cannot pass by needing less |
+| Which peers? | Whole nodes, with images of 300 descriptors and a seeded vocabulary | The loops that multiply are in the records and the index too. With one word, a publish would meet one team |
+| Which checks? | Three cheap ones, and not the random runs' | Those scan every list of every peer at each acknowledgement. The seeds now have the same faults, and keep the full checks |
+| When do requests come? | One at a random moment of each slot | Spells of equal length then have equal loads, and a ratio of 1.2 is not noise |
+
+## 0.4.0 in the simulator
+
+Seed 1. Each cell has the publishes acknowledged within 5 s, and the search p99 and the datagrams over calm. The limits are 99.9%, 1.5
+and 1.2. On 120 peers, 5% are slow, or for `collapse` one machine of 12. Every search was complete, and no answer was wrong.
+
+| row | 6 peers | 12 peers | 120 peers |
+| --- | --- | --- | --- |
+| `collapse` | 14%, 1.02, 1.06 | 16%, 1.15, 1.34 | 43%, 1.81, 1.21 |
+| `thin_uplink` | 12%, 1.06, 1.00 | 14%, 1.15, 1.32 | 47%, 2.02, 1.28 |
+| `loss_20` | 17%, 1.28, 1.19 | 95%, 1.37, 1.14 | 100%, 1.78, 1.04 |
+| `loss_50` | 12%, 1.11, 1.02 | 15%, 1.22, 1.39 | 15%, 2.01, 1.45 |
+| `mtu_1280` | 9%, 1.43, 1.69 | 17%, 1.23, 1.94 | 18%, 1.52, 1.68 |
+| `mtu_600` | 11%, 1.29, 1.26 | 15%, 1.22, 1.66 | 15%, 1.73, 1.63 |
+| `slow_disk` | 52%, 1.00, 1.05 | 81%, 0.96, 1.10 | 95%, 1.03, 1.01 |
+| `stutter_10` | 100%, 1.33, 0.98 | 100%, 1.00, 0.99 | 100%, 1.74, 1.02 |
+| `stutter_75` | 100%, 2.12, 1.02 | 100%, 1.50, 1.04 | 100%, 2.16, 1.07 |
+| `stutter_90` | 100%, 1.06, 1.46 | 100%, 1.01, 1.39 | 100%, 1.68, 1.25 |
+
+A share of about 15% is what begins in the last 5 s of the fault, and is saved after its end.
+
+**The collapse grows with the network.** On 480 peers and 12 machines it is 13%, 2.14, 1.65. It is milder than the 0.7% of 40 real machines:
+the processors' queues hold only datagrams, and the fault lasts 40 s.
+
+| row | 6 peers | 12 peers | 120 peers |
+| --- | --- | --- | --- |
+| `overload_3`: goodput over the peak | 94% | 97% | 90% |
+| `overload_10` | 83%, and 57% over its first 8 s | 57% | **0.4%**; service is back after 26 s |
+| `partition_tenth`: processor work over calm | 0.95 | 1.06 | 1.46 |
+| `partition_half` | 1.18 | 1.94 | **4.66**; traffic is not calm after 30 s |
+
+With `sleepers`, the other three serve nothing. With two of 40 machines lost from 120 peers, the search p99 is 1.02 of calm, and the busiest peer
+has 2.19 times the mean's reads. With `recurring_loss_50` on 12 peers, 82% of publishes are in time.
+
+## 0.4.0 on real peers
+
+`bench/slow_peers.py`, one run each, with the three sizes at once on four cores of a busy machine. Each cell has the publishes within 5 s,
+and the datagrams over calm. Every search was complete and right. The search p99 is left out: with 300 calm searches there, it varied
+from 0.3 to 5 times calm, and needs a quiet machine.
+
+| row | 6 peers | 12 peers | 120 peers |
+| --- | --- | --- | --- |
+| `calm` | 100%, 0.99 | 100%, 0.96 | 100%, 0.94 |
+| `capped` | 11%, 0.93 | 10%, 0.99 | 0%, 1.17 |
+| `thin_uplink` | 0%, 0.96 | 0%, 1.18 | 0%, 1.24 |
+| `loss_20` | 12%, 1.01 | 92%, 0.79 | 100%, 1.01 |
+| `loss_50` | 0%, 0.70 | 0%, 1.20 | 0%, 1.23 |
+| `mtu_1280` | 0%, 1.12 | 0%, 1.37 | 2%, 1.18 |
+| `mtu_600` | 0%, 0.95 | 0%, 1.25 | 0%, 1.34 |
+| `slow_disk` | 54%, 0.89 | 92%, 0.98 | 97%, 0.86 |
+| `stutter_75` | 100%, 1.00 | 100%, 1.03 | 100%, 1.00 |
+| `stutter_90` | 100%, 1.19 | 100%, 1.30 | 100%, 1.25 |
+| `partition_tenth`: CPU over calm | 0.96 | 0.86 | 1.25 |
+| `partition_half` | 1.45 | 1.82 | 2.67 |
+| `overload_10`: requests served a second, on one core | 302 | 270 | 149 |
+
+With `sleepers` nothing is served. The two tools agree on which faults stop publishing. They disagree on overload: 120 real peers
+did not collapse in 10 s. Those three runs had the short ramp that is described below, so we give no share of the peak.
+
+## The promise check
+
+On 0.4.0, `one_replacement_remains` failed in 8 of 8 races, and `omitted_fields_are_kept` in 7 of 12 cases. Beside a machine that
+lost packets of over 600 bytes, 20 publishes in a row were not saved within 120 s. The earlier wait, for five in a row, can be met by luck
+where refusals are quick.
+
+## Mistakes
+
+- **The first calm was not calm.** Ten seconds after the preload, a faultless spell on 120 peers had 0.88 of the "calm" datagrams, which turned
+  a limit of 1.2 into 1.36. We take it for pairs of peers still meeting. After 40 s it is 0.98. The capped machine's need was inflated
+  too: its `collapse` let 94% of publishes through, and now 43%.
+- **The first peak was not the peak.** The rising load stopped once a fifth was refused, but publishes are refused first, and goodput goes on
+  rising. Overload then showed 130% of the "peak". The load now rises until half is refused.
+- **A refusal was charged two datagrams' work.** At ten times capacity that alone took about 30% of the processors, so no design could have reached 80%.
+  Refusals are now free, and only real peers show what they cost.
+- **A p99 near its limit passes by chance.** `stutter_75` on 12 peers gave 1.35 to 1.58 over four seeds. Try several before trusting a row.
