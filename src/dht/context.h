@@ -50,6 +50,7 @@ inline constexpr Method kRollCall{11, Priority::control};
 inline constexpr Method kInquiry{12, Priority::write};
 inline constexpr Method kRelay{13, Priority::write};
 inline constexpr Method kProbe{14, Priority::write};
+inline constexpr Method kRecent{15, Priority::background};
 
 }  // namespace method
 

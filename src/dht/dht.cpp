@@ -73,7 +73,7 @@ struct Dht::Parts {
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
     loads.epoch_changed(replica, earlier);
-    replicator.epoch_changed(replica.config.range);
+    replicator.epoch_changed(replica.config().range);
     detours.epoch_changed();
     filler.epoch_changed(replica, earlier);
     leases.hurry();
@@ -101,25 +101,26 @@ struct Dht::Parts {
   }
 
   bool has_caught_up(const Replica& replica) const {
-    if (!replica.config.seat_of(context.self)) {
+    if (!replica.config().seat_of(context.self)) {
       return true;
     }
-    const bool is_needed = replica.holds() && (replica.is_whole() || replica.config.count(Role::serving) < kMinCopies);
-    return replica.place && !replica.outdated && (!is_needed || replicas.can_answer(replica.config.range.first));
+    const bool is_needed =
+        replica.holds() && (replica.is_whole() || replica.config().count(Role::serving) < kMinCopies);
+    return replica.place() && !replica.outdated() && (!is_needed || replicas.can_answer(replica.config().range.first));
   }
 
   void add_troubles(std::vector<Trouble>& troubles, const Replica& replica) const {
     const Time now = context.now();
-    for (size_t place = 0; place < replica.config.members.size() && !replica.outdated; ++place) {
-      const Member& member = replica.config.members[place];
+    for (size_t place = 0; place < replica.config().members.size() && !replica.outdated(); ++place) {
+      const Member& member = replica.config().members[place];
       if (member.suspended) {
-        add_trouble(troubles, {member.peer, Trouble::Kind::suspended, now - replica.ties[place].known_since});
+        add_trouble(troubles, {member.peer, Trouble::Kind::suspended, now - replica.known_since(place)});
       }
       if (!replica.holds() || !(member.holds() || member.suspended)) {
         continue;
       }
       if (const Duration silence = leases.unanswered_for(member);
-          silence > kLease && (member.votes || member.suspended)) {
+          silence > kLease && (member.suspended ? replica.leads() : member.votes)) {
         add_trouble(troubles, {member.peer, Trouble::Kind::silent, silence});
       } else if (const std::optional<Time> since = leases.full_since(member)) {
         add_trouble(troubles, {member.peer, Trouble::Kind::full, now - *since});
@@ -172,12 +173,12 @@ void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard
 
 std::optional<Epoch> Dht::leads(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
-  return replica != nullptr && replica->leads() ? std::optional(replica->config.epoch) : std::nullopt;
+  return replica != nullptr && replica->leads() ? std::optional(replica->config().epoch) : std::nullopt;
 }
 
 size_t Dht::holder_count(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
-  return replica != nullptr ? replica->config.holder_count() : 0;
+  return replica != nullptr ? replica->config().holder_count() : 0;
 }
 
 Version Dht::next_version(Key key) { return parts_->replicator.next_version(*parts_->replicas.containing(key)); }
@@ -207,7 +208,7 @@ Status Dht::status() const {
   bool caught_up = true;
   const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
   for (const auto& [first, replica] : parts_->replicas.all()) {
-    const Config& config = replica.config;
+    const Config& config = replica.config();
     const std::optional<size_t> mine = config.seat_of(self());
     caught_up &= parts_->has_caught_up(replica);
     if (!mine) {
@@ -216,17 +217,16 @@ Status Dht::status() const {
     const bool short_of_copies = config.count(Role::serving) < possible_holders || config.count(Role::filling) > 0;
     const bool short_of_voters =
         replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_dead_voter(replica);
-    status.repairs_in_progress +=
-        short_of_copies || short_of_voters || !replica.place || replica.holding.damaged ? 1 : 0;
+    status.repairs_in_progress += short_of_copies || short_of_voters || !replica.place() || replica.damaged() ? 1 : 0;
     parts_->add_troubles(status.troubles, replica);
     std::vector<PeerInfo> suspended;
     for (const Member& member : config.members | std::views::filter(&Member::suspended)) {
       suspended.push_back(member.peer);
     }
-    status.ranges.push_back({config.range, config.epoch, replica.place ? role_name(*replica.me()) : "restarted",
+    status.ranges.push_back({config.range, config.epoch, replica.place() ? role_name(*replica.me()) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
                              suspended, parts_->loads.of(replica), parts_->replicas.can_answer(first),
-                             replica.outdated});
+                             replica.outdated()});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring();
   status.ready = parts_->was_ready;

@@ -13,8 +13,6 @@ class Acceptor {
 
  private:
   Task<wire::Vote> vote(wire::Proposal proposal);
-  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out.
-  static Time withhold_leases(Replica& replica, const wire::Successors& value);
 
   Context& context_;
   Replicas& replicas_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "transport/frame.h"
 
@@ -25,6 +26,7 @@ constexpr int kStallFadesBy = 32;
 constexpr int kDoubtForStall = 4;
 constexpr Duration kMostDoubt = 12s;
 constexpr Duration kIdleAfter = 30s;
+constexpr std::string_view kProbeNote = "probe";
 constexpr size_t kNone = std::numeric_limits<size_t>::max();
 
 }  // namespace
@@ -54,12 +56,14 @@ void Lateness::Race::strike_the_rest_after(Duration wait) {
 }
 
 Lateness::Lateness(Context& context, std::function<void()> on_news) : context_(context), on_news_(std::move(on_news)) {
-  context_.rpc.serve(method::kProbe, [](transport::Request request) { request.reply(std::move(request.body)); });
+  context_.rpc.serve(method::kProbe, [this](transport::Request probe) { tasks_.spawn(echo(std::move(probe))); });
 }
 
 Lateness::Neighbour& Lateness::neighbour(Incarnation run) {
   Neighbour& found = neighbours_[run];
-  found.last_used = context_.now();
+  if (const Time now = context_.now(); now - std::exchange(found.last_used, now) > kMemory) {
+    found.on_time_since = now;
+  }
   return found;
 }
 
@@ -78,8 +82,8 @@ void Lateness::tick() {
 
 void Lateness::strike(Incarnation run, std::deque<Time> Neighbour::* kind) {
   Neighbour& late = neighbour(run);
-  late.last_strike = context_.now();
-  (late.*kind).push_back(late.last_strike);
+  late.on_time_since = context_.now();
+  (late.*kind).push_back(context_.now());
   on_news_();
 }
 
@@ -104,24 +108,36 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
 }
 
 bool Lateness::is_idle(const Replica& replica) const {
-  return !replica.holding.written_at || context_.now() - *replica.holding.written_at > kIdleAfter;
+  return !replica.written_at() || context_.now() - *replica.written_at() > kIdleAfter;
 }
 
-void Lateness::probe(const Replica& replica, transport::Contact neighbour) {
-  Neighbour& tried = this->neighbour(neighbour.incarnation);
-  // Until one is on time, a probe goes with each heartbeat.
-  const Duration gap = tried.passed_probe ? (is_idle(replica) ? kIdleProbeInterval : kProbeInterval) : kLate;
+void Lateness::probe(const Replica& replica, const Member& member) {
+  Neighbour& tried = neighbour(member.peer.incarnation);
+  // A first holder that has failed one gets another with each heartbeat, since writes may be waiting for it.
+  const Duration usual = is_idle(replica) ? kIdleProbeInterval : kProbeInterval;
+  const Duration gap = member.suspended ? kProbeInterval : (tried.passed_probe ? usual : kLate);
   if (!tried.probed_at || context_.now() - *tried.probed_at >= gap) {
     tried.probed_at = context_.now();
     tried.passed_probe = false;
-    tasks_.spawn(send_probe(neighbour));
+    tasks_.spawn(send_probe(member.peer.contact(), member.suspended));
   }
 }
 
-Task<> Lateness::send_probe(transport::Contact neighbour) {
+Task<> Lateness::echo(transport::Request probe) {
+  const bool with_sync = probe.body.starts_with('\1');
+  if (with_sync) {
+    context_.store.put_note(kProbeNote, bytes_of(context_.runtime.random()));
+  }
+  if (!with_sync || co_await context_.store.sync()) {
+    probe.reply(std::move(probe.body));
+  }
+}
+
+Task<> Lateness::send_probe(transport::Contact neighbour, bool with_sync) {
   const Time asked_at = context_.now();
-  const auto echo = co_await timed_call(neighbour, method::kProbe, std::string(transport::kFragmentBytes, '\0'));
-  this->neighbour(neighbour.incarnation).passed_probe |= echo && context_.now() - asked_at < stretch(kLate);
+  const auto reply =
+      co_await timed_call(neighbour, method::kProbe, std::string(transport::kFragmentBytes, with_sync ? '\1' : '\0'));
+  this->neighbour(neighbour.incarnation).passed_probe |= reply && context_.now() - asked_at < stretch(kLate);
 }
 
 wire::Strikes Lateness::own_strikes() const {
@@ -197,8 +213,8 @@ std::vector<Duration> Lateness::stalls(const Config& config, const std::vector<O
 bool Lateness::all_stall(const Config& config) const { return std::ranges::min(stalls(config, opinions(config))) > 0s; }
 
 Duration Lateness::excused_stall(const Replica& replica, const std::vector<Opinion>& judges) const {
-  auto [least, most] = std::ranges::minmax(stalls(replica.config, judges));
-  for (const Member& member : replica.config.members) {
+  auto [least, most] = std::ranges::minmax(stalls(replica.config(), judges));
+  for (const Member& member : replica.config().members) {
     const auto known = neighbours_.find(member.peer.incarnation);
     most = std::max(most, known == neighbours_.end() ? 0s : known->second.stall);
   }
@@ -206,11 +222,11 @@ Duration Lateness::excused_stall(const Replica& replica, const std::vector<Opini
 }
 
 Duration Lateness::doubt(const Replica& replica) const {
-  return std::min(kDoubtForStall * excused_stall(replica, opinions(replica.config)), kMostDoubt);
+  return std::min(kDoubtForStall * excused_stall(replica, opinions(replica.config())), kMostDoubt);
 }
 
 std::vector<size_t> Lateness::slow_holders(const Replica& replica) const {
-  const Config& config = replica.config;
+  const Config& config = replica.config();
   const std::vector<Opinion> judges = opinions(config);
   if (judges.empty() || excused_stall(replica, judges) > 0s) {
     return {};
@@ -256,7 +272,7 @@ std::vector<size_t> Lateness::slow_holders(const Replica& replica) const {
 
 Duration Lateness::on_time_for(Incarnation neighbour) const {
   const auto known = neighbours_.find(neighbour);
-  return known == neighbours_.end() ? 0s : context_.now() - known->second.last_strike;
+  return known == neighbours_.end() ? 0s : context_.now() - known->second.on_time_since;
 }
 
 bool Lateness::is_calm() const {

@@ -44,8 +44,8 @@ class Lateness {
   // Calls the neighbour once, and counts a strike if the reply is late, and another if it then comes after all.
   Task<std::optional<transport::Reply>> timed_call(transport::Contact to, transport::Method method, std::string body);
   // Tries, now and then, whether a full datagram gets there and back as a write would. Heartbeats are too small and too
-  // urgent to show that.
-  void probe(const Replica& replica, transport::Contact neighbour);
+  // urgent to show that. A suspended member, which gets no batches, must also sync before it answers.
+  void probe(const Replica& replica, const Member& member);
 
   wire::Strikes own_strikes() const;
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
@@ -56,7 +56,7 @@ class Lateness {
   Duration doubt(const Replica& replica) const;
   // Whether every pair of serving holders has lately seen a stall.
   bool all_stall(const Config& config) const;
-  // How long it has been since this peer's last strike against the neighbour.
+  // How long it has been since this peer's last strike against the neighbour, or since it began to watch it.
   Duration on_time_for(Incarnation neighbour) const;
   // Whether this peer finds most of its neighbours on time.
   bool is_calm() const;
@@ -69,7 +69,7 @@ class Lateness {
     std::deque<Time> line;
     std::deque<Time> batches;
     Duration stall{};
-    Time last_strike{};
+    Time on_time_since{};
     std::optional<Time> probed_at;
     bool passed_probe = false;
     Time last_used{};
@@ -89,7 +89,8 @@ class Lateness {
   bool is_idle(const Replica& replica) const;
   Neighbour& neighbour(Incarnation run);
   void strike(Incarnation run, std::deque<Time> Neighbour::* kind);
-  Task<> send_probe(transport::Contact neighbour);
+  Task<> send_probe(transport::Contact neighbour, bool with_sync);
+  Task<> echo(transport::Request probe);
   std::vector<Opinion> opinions(const Config& config) const;
 
   // The longest that each pair of serving holders has lately seen. Never empty.

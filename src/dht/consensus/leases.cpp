@@ -7,8 +7,6 @@
 namespace mosaic::dht {
 namespace {
 
-// A holder trusts a promise for less long than it binds the voter, which covers clocks that are each 2% off.
-constexpr Duration kTrustedLease = kLease * 95 / 100;
 // Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
 constexpr Duration kLate = 300ms;
 constexpr Duration kFirstRetry = 20ms;
@@ -38,12 +36,12 @@ Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExc
 
 Time Leases::last_heard(const Replica& replica, size_t member) const {
   const Time now = context_.now();
-  if (member == replica.place || now - last_beat_ > 2 * kHeartbeatInterval) {
+  if (member == replica.place() || now - last_beat_ > 2 * kHeartbeatInterval) {
     return now;
   }
-  const auto found = neighbours_.find(replica.config.members[member].peer.incarnation);
+  const auto found = neighbours_.find(replica.config().members[member].peer.incarnation);
   return std::max(
-      {awake_since_, replica.ties[member].known_since, found == neighbours_.end() ? Time{} : found->second.heard});
+      {awake_since_, replica.known_since(member), found == neighbours_.end() ? Time{} : found->second.heard});
 }
 
 Duration Leases::unanswered_for(const Member& member) const {
@@ -81,29 +79,29 @@ void Leases::beat() {
 }
 
 void Leases::add_routine_claims(Round& round, Replica& replica) {
-  const Config& config = replica.config;
+  const Config& config = replica.config();
   const Time now = context_.now();
-  if (replica.holds() && !replica.outdated) {
+  if (replica.holds() && !replica.outdated()) {
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
-      const bool is_mate = member.votes && (member.holds() || member.suspended);
       const bool needs_check =
           member.suspended || unanswered_for(member) > 0s || now - last_heard(replica, i) > kWitnessCheckInterval;
-      if (is_mate || (replica.leads() && !member.holds() && needs_check)) {
+      if (member.holds() ? member.votes : replica.leads() && needs_check) {
         claim(round, replica, member.peer.contact());
       }
       // Batches try the lines of all the other holders.
       if (replica.leads() ? member.suspended : &member == config.first_holder()) {
-        lateness_.probe(replica, member.peer.contact());
+        lateness_.probe(replica, member);
       }
     }
-    if (now - replica.last_contact < kOrphanedAfter) {
+    add_witness_claims(round, replica);
+    if (now - replica.last_contact() < kOrphanedAfter) {
       return;
     }
   }
-  const bool unsure = config.seat_of(context_.self) ? replica.outdated || !replica.place : context_.leaving;
-  if (replica.binds(context_.self) && now - replica.last_contact >= (unsure ? kLease : kOrphanedAfter)) {
-    replica.last_contact = now;
+  const bool unsure = config.seat_of(context_.self) ? replica.outdated() || !replica.place() : context_.leaving;
+  if (replica.binds(context_.self) && now - replica.last_contact() >= (unsure ? kLease : kOrphanedAfter)) {
+    replica.note_contact(now);
     for (const transport::Contact& contact : replicas_.contacts(config)) {
       claim(round, replica, contact);
     }
@@ -114,16 +112,26 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
   }
 }
 
+void Leases::add_witness_claims(Round& round, const Replica& replica) {
+  size_t asked = 0;
+  for (const Member& member : replica.config().members) {
+    if (member.votes && !member.suspended && unanswered_for(member) < kHeartbeatInterval * 3 / 2 &&
+        ++asked <= replica.config().majority()) {
+      claim(round, replica, member.peer.contact());
+    }
+  }
+}
+
 void Leases::claim(Round& round, const Replica& replica, transport::Contact to) {
   Message& message = round.try_emplace(to.address, Message{to, {}}).first->second;
-  if (message.claims.empty() || message.claims.back().range != replica.config.range) {
-    message.claims.push_back({replica.config.range, replica.config.epoch});
+  if (message.claims.empty() || message.claims.back().range != replica.config().range) {
+    message.claims.push_back({replica.config().range, replica.config().epoch});
   }
 }
 
 bool Leases::is_short(const Replica& replica) const {
-  return replica.holds() && !replica.outdated && !replica.resigned &&
-         replica.holding.lease_until <
+  return replica.holds() && !replica.outdated() && !replica.resigned() &&
+         replica.lease_until() <
              std::max(last_beat_, context_.now() - kHeartbeatInterval) + kTrustedLease - (kHeartbeatInterval / 2);
 }
 
@@ -135,7 +143,7 @@ void Leases::hurry() {
 void Leases::renew_short_leases() {
   Round round;
   for (auto& [first, replica] : replicas_.all()) {
-    for (const Member& member : replica.config.members) {
+    for (const Member& member : replica.config().members) {
       if (member.votes && is_short(replica)) {
         claim(round, replica, member.peer.contact());
       }
@@ -196,7 +204,7 @@ Task<> Leases::exchange(Message message) {
     Replica* replica = replicas_.at(message.claims[i].range, message.claims[i].epoch);
     const wire::Verdict verdict = answered.verdicts(static_cast<int>(i));
     if (replica != nullptr && verdict == wire::GRANTED) {
-      count_grant(*replica, reply->from, asked_at);
+      replica->count_grant(reply->from, asked_at);
     } else if (replica != nullptr && verdict == wire::BEHIND) {
       replicas_.teach(message.to, *replica);
     }
@@ -245,46 +253,14 @@ wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& hea
       reply.add_verdicts(replicas_.answer_mismatch(range, claimed.epoch(), *reply.mutable_newer()));
       continue;
     }
-    const bool granted = !heartbeat.deaf() && promise(*replica, from);
+    const bool granted = !heartbeat.deaf() && replica->promise(from, now);
     if (granted && from != context_.self.incarnation) {
-      replica->last_contact = now;
+      replica->note_contact(now);
     }
     reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
   }
   *reply.mutable_load() = loads_.own();
   return reply;
-}
-
-bool Leases::promise(Replica& replica, Incarnation holder) {
-  const Time now = context_.now();
-  const std::optional<size_t> asker = replica.config.place_of(holder);
-  // A restarted voter has no place, and may have forgotten what it accepted.
-  if (!replica.place || replica.accepted || !asker || !replica.config.members[*asker].holds() ||
-      now < replica.ties[*asker].withheld_until) {
-    return false;
-  }
-  replica.ties[*asker].promised_until = now + kLease;
-  return true;
-}
-
-void Leases::count_grant(Replica& replica, Incarnation voter, Time asked_at) {
-  const std::optional<size_t> place = replica.config.place_of(voter);
-  if (!place || !replica.config.members[*place].votes || replica.resigned) {
-    return;
-  }
-  std::optional<Time>& granted_at = replica.ties[*place].granted_at;
-  granted_at = std::max(granted_at.value_or(asked_at), asked_at);
-
-  std::vector<Time> grants;
-  for (const Tie& tie : replica.ties) {
-    if (tie.granted_at) {
-      grants.push_back(*tie.granted_at);
-    }
-  }
-  if (const size_t majority = replica.config.majority(); grants.size() >= majority) {
-    std::ranges::sort(grants, std::greater());
-    replica.holding.lease_until = std::max(replica.holding.lease_until, grants[majority - 1] + kTrustedLease);
-  }
 }
 
 }  // namespace mosaic::dht

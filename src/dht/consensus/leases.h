@@ -57,6 +57,8 @@ class Leases {
   };
 
   void add_routine_claims(Round& round, Replica& replica);
+  // Asks as many witnesses as it takes to make up a majority.
+  void add_witness_claims(Round& round, const Replica& replica);
   void claim(Round& round, const Replica& replica, transport::Contact to);
   void renew_short_leases();
   bool is_short(const Replica& replica) const;
@@ -66,8 +68,6 @@ class Leases {
   // Nothing if no neighbour has answered lately.
   std::optional<Duration> middling_excess() const;
   wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
-  bool promise(Replica& replica, Incarnation holder);
-  void count_grant(Replica& replica, Incarnation voter, Time asked_at);
 
   Context& context_;
   Replicas& replicas_;

@@ -92,7 +92,7 @@ Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> val
   if (replica == nullptr) {
     co_return false;
   }
-  highest_round_ = std::max(highest_round_, replica->promised.round) + 1;
+  highest_round_ = std::max(highest_round_, replica->promised().round) + 1;
   wire::Proposal proposal;
   *proposal.mutable_current() = to_wire(current);
   *proposal.mutable_ballot() = to_wire(Ballot{highest_round_, context_.self.incarnation});

@@ -5,11 +5,16 @@
 #include <vector>
 
 #include "dht/config.h"
+#include "dht/consensus/recent_writes.h"
 
 namespace mosaic::dht {
 
 // How long a voter's promise binds it. A dead holder stalls its ranges' writes for about this long.
 inline constexpr Duration kLease = 3s;
+// A holder trusts a promise for less long than it binds the voter, which covers clocks that are each 2% off.
+inline constexpr Duration kTrustedLease = kLease * 95 / 100;
+// How long a proposer is left undisturbed after each of its steps.
+inline constexpr Duration kProposerGrace = 600ms;
 
 struct Ballot {
   uint64_t round = 0;
@@ -27,71 +32,151 @@ inline wire::Ballot to_wire(Ballot ballot) {
   return out;
 }
 
-// This peer's dealings with one member of a range, in one epoch.
-struct Tie {
-  // When this run first knew of the member in its present role. Silence counts from here at the earliest.
-  Time known_since{};
-  // This peer accepts no proposal that drops the member before then.
-  Time promised_until{};
-  // A proposal to drop the member is waiting, so it gets no new promise before then.
-  Time withheld_until{};
-  // When this peer asked for the last promise that the member gave it.
-  std::optional<Time> granted_at;
-};
+// One peer's part in one range, present or past: the newest configuration that it knows, its votes on the next, the
+// leases that it has given and got, and the state of its copy. It does no I/O. Callers hand it the time, and save its
+// `note` after the steps that say so. Members are named by their place in the configuration.
+class Replica {
+ public:
+  // `earlier` is what this run knew of the range until now.
+  Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier);
+  // As an earlier run left it.
+  Replica(const wire::ReplicaNote& note, Incarnation self, Time now);
+  // After a split: takes one half out, whose own configuration is not known yet, and goes on as the other.
+  Replica split_off(Range half);
+  wire::ReplicaNote note() const;
 
-// The newest that this peer knows of a range in which it has, or once had, a part.
-struct Replica {
-  // Durable.
-  Config config;
-  // The range has split since `config`, and this part's own configuration is not known yet.
-  bool outdated = false;
-  Ballot promised;
-  Ballot accepted_ballot;
-  std::optional<wire::Successors> accepted;
-  // This peer is no member, but has agreed that the next epoch may name it.
-  bool consented = false;
-  // When this peer's copy, if it has one, was last kept up to date, by the calendar and to within minutes.
-  std::optional<std::chrono::sys_seconds> copy_current_at;
+  const Config& config() const { return config_; }
+  // The range has split since `config`, which is cut down to this part.
+  bool outdated() const { return outdated_; }
+  // Of this very run.
+  std::optional<size_t> place() const { return place_; }
+  const Member* me() const { return place_ ? &config_.members[*place_] : nullptr; }
+  bool holds() const { return place_ && me()->holds(); }
+  // Has every write that was acknowledged in this epoch or before.
+  bool is_whole() const { return place_ && me()->role == Role::serving && !holding_.damaged; }
+  bool leads() const { return is_whole() && !outdated_ && config_.first_holder() == me(); }
+  // Whole here, and no holder is coming or going.
+  bool is_settled() const;
+  // Whether the range may miss this peer, which is `self`, if it goes.
+  bool binds(const PeerInfo& self) const { return consented_ || config_.seat_of(self) || config_.lists(self); }
+  // When this run first knew of the member as a holder, or as none. Silence counts from here at the earliest.
+  Time known_since(size_t member) const { return ties_[member].known_since; }
+  Time last_contact() const { return last_contact_; }
+  void note_contact(Time now) { last_contact_ = now; }
 
-  // For this epoch.
-  std::optional<size_t> place;  // Of this run among the members.
-  std::vector<Tie> ties;        // One for each member.
-  Time last_contact{};
-  // Another peer is proposing, so this one holds back until then.
-  Time contested_until{};
-  int votes_syncing = 0;
-  // This holder has given up its lease so that it can be dropped at once.
-  bool resigned = false;
+  // Voting on the next epoch.
 
+  Ballot promised() const { return promised_; }
+  const std::optional<wire::Successors>& accepted() const { return accepted_; }
+  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out.
+  Time withhold_leases(const wire::Successors& value);
+  // Promises the ballot, and accepts the value if there is one. The vote may be granted once the note is synced.
+  // REQUIRES: the ballot is no lower than `promised`, and the time that `withhold_leases` returns has come.
+  void vote(const wire::Proposal& proposal, wire::Vote& vote);
+  // This peer is no member, but agrees that the next epoch may name it. Save the note.
+  void consent() { consented_ = true; }
+  bool consented() const { return consented_; }
+  // Another peer is proposing, so this one holds back.
+  void contest(Time until) { contested_until_ = until; }
+  Time contested_until() const { return contested_until_; }
+
+  // Leases.
+
+  // Whether this voter promises the holder not to drop it for kLease.
+  bool promise(Incarnation holder, Time now);
+  void count_grant(Incarnation voter, Time asked_at);
+  Time lease_until() const { return holding_.lease_until; }
+  // Gives up the lease for the rest of the epoch, so that this holder can be dropped at once.
+  void resign();
+  bool resigned() const { return resigned_; }
+
+  // The copy.
+
+  void note_write(const Batch& batch, Time now);
+  const RecentWrites& recent_writes() const { return recent_; }
+  std::optional<Time> written_at() const { return holding_.written_at; }
+  // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
+  std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }
+  // REQUIRES: the fill is synced.
+  void note_filled() { holding_.filled = true; }
+  bool filled() const { return holding_.filled; }
+  // Some of the copy was lost, or all of it deleted.
+  void note_damage();
+  void note_deletion();
+  bool damaged() const { return holding_.damaged; }
+  // Whether the store refuses the range's writes.
+  void set_unfit(bool unfit) { holding_.unfit = unfit && holds(); }
+  bool unfit() const { return holding_.unfit; }
+  // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten.
+  bool is_stale(std::chrono::sys_seconds calendar) const;
+  // Call it about once a second. Returns whether to save the note.
+  bool tick(Time now, std::chrono::sys_seconds calendar);
+
+  // A write may have reached only some of the holders, and may be too old for `recent_writes`.
+  void note_uneven() { uneven_ = true; }
+  bool uneven() const { return uneven_; }
+  bool may_be_uneven() const { return uneven_ || recent_.overflowed(); }
+  void begin_comparison() { uneven_ = false; }
+  // When to compare the whole copy with the other holders' next.
+  void plan_comparison(Time when) { holding_.compare_at = when; }
+  std::optional<Time> compare_at() const { return holding_.compare_at; }
+
+  void count_read() { ++holding_.reads_since_tick; }
+  // Moves the rate that part of the way to what was counted in the last `seconds`.
+  void average_reads(double seconds, double weight);
+  // This holder's share, if each serving holder gets as many.
+  double reads_per_second() const { return holding_.reads_per_second / sharing_reads(); }
+
+ private:
+  // This peer's dealings with one member, in one epoch.
+  struct Tie {
+    Time known_since{};
+    // This peer accepts no proposal that drops the member before then.
+    Time promised_until{};
+    // A proposal to drop the member is waiting, so it gets no new promise before then.
+    Time withheld_until{};
+    // When this peer asked for the last promise that the member gave it.
+    std::optional<Time> granted_at;
+  };
   // For as long as one admission as a holder lasts.
   struct Holding {
     Time lease_until{};
     bool filled = false;
     bool damaged = false;
-    // The store refused one of the range's writes.
     bool unfit = false;
     std::optional<Time> written_at;
-    uint64_t reads_since_tick = 0;
-    // What all the serving holders would get, if each got as many as this one.
-    double reads_per_second = 0;
-    // When to compare with the other holders next.
     std::optional<Time> compare_at;
-    // It may come back with writes that it never passed on.
-    std::optional<PeerId> lost_first_holder;
-  } holding;
+    uint64_t reads_since_tick = 0;
+    // Of all the serving holders together.
+    double reads_per_second = 0;
+  };
 
-  const Member* me() const { return place ? &config.members[*place] : nullptr; }
-  bool holds() const { return place && me()->holds(); }
-  // Has every write that was acknowledged in this epoch or before.
-  bool is_whole() const { return place && me()->role == Role::serving && !holding.damaged; }
-  // Whether the range may miss this peer, which is `self`, if it goes.
-  bool binds(const PeerInfo& self) const { return consented || config.seat_of(self) || config.lists(self); }
-  // Whole here, and no holder is coming or going.
-  bool is_settled() const {
-    return is_whole() && !outdated && config.count(Role::filling) == 0 && !config.any_suspended() &&
-           std::ranges::none_of(config.members, &Member::retiring);
-  }
-  bool leads() const { return is_whole() && !outdated && config.first_holder() == me(); }
+  double sharing_reads() const { return static_cast<double>(std::max<size_t>(config_.count(Role::serving), 1)); }
+
+  // Durable.
+  Config config_;
+  bool outdated_ = false;
+  Ballot promised_;
+  Ballot accepted_ballot_;
+  std::optional<wire::Successors> accepted_;
+  bool consented_ = false;
+  // When the copy was last kept up to date, by the calendar and to within minutes.
+  std::optional<std::chrono::sys_seconds> copy_current_at_;
+
+  // For this epoch.
+  std::optional<size_t> place_;
+  std::vector<Tie> ties_;
+  Time learned_at_{};
+  Time last_contact_{};
+  Time contested_until_{};
+  bool resigned_ = false;
+
+  Holding holding_;
+
+  // For as long as the copy lasts in this run.
+  RecentWrites recent_;
+  std::optional<Epoch> whole_through_;
+  bool uneven_ = false;
 };
 
 }  // namespace mosaic::dht

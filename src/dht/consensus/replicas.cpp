@@ -12,13 +12,8 @@ namespace {
 constexpr std::string_view kNotePrefix = "seat/";
 // Whoever misses the news gets it with its next heartbeat.
 constexpr Duration kLearnTimeout = 2s;
-constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
 
 std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, static_cast<uint64_t>(first)); }
-
-bool keeps_admission(const Replica& replica, const std::optional<Replica>& earlier) {
-  return earlier && earlier->holds() && replica.holds() && earlier->me()->admitted == replica.me()->admitted;
-}
 
 }  // namespace
 
@@ -29,7 +24,9 @@ Replicas::Replicas(Context& context, std::function<void(Replica&, const std::opt
   context_.store.on_loss([this](Range lost) {
     context_.store_lost_data = true;
     for (auto& [first, replica] : replicas_) {
-      replica.holding.damaged |= replica.holds() && replica.config.range.overlaps(lost);
+      if (replica.config().range.overlaps(lost)) {
+        replica.note_damage();
+      }
     }
   });
 }
@@ -46,23 +43,11 @@ void Replicas::load_notes() {
     return std::tuple(note.config().epoch(), note.config().range().depth(), note.config().range().first());
   });
   for (const wire::ReplicaNote& note : notes) {
-    Config config = from_wire(note.config());
-    carve(config.range);
-    Replica& replica = install(std::move(config), std::nullopt);
-    replica.outdated = note.outdated();
-    replica.consented = note.consented();
-    if (note.copy_current_at() != 0) {
-      replica.copy_current_at = std::chrono::sys_seconds(std::chrono::seconds(note.copy_current_at()));
-    }
-    replica.promised = from_wire(note.promised());
-    replica.accepted_ballot = from_wire(note.accepted_ballot());
-    if (note.has_accepted()) {
-      replica.accepted = note.accepted();
-    }
-    save(replica);
+    carve(from_wire(note.config().range()));
+    save(install(Replica(note, context_.self.incarnation, context_.now())));
   }
-  for (const auto& [first, replica] : replicas_) {
-    if (!replica.outdated) {
+  for (auto& [first, replica] : replicas_) {
+    if (!replica.outdated()) {
       publish_route(replica);
       drop_unneeded_data(replica);
     }
@@ -75,14 +60,15 @@ const Replica* Replicas::containing(Key key) const {
     return nullptr;
   }
   --found;
-  return found->second.config.range.contains(key) ? &found->second : nullptr;
+  return found->second.config().range.contains(key) ? &found->second : nullptr;
 }
 
 Replica* Replicas::containing(Key key) { return const_cast<Replica*>(std::as_const(*this).containing(key)); }
 
 Replica* Replicas::at(Range range, Epoch epoch) {
   Replica* replica = containing(range.first);
-  return replica != nullptr && !replica->outdated && replica->config.range == range && replica->config.epoch == epoch
+  return replica != nullptr && !replica->outdated() && replica->config().range == range &&
+                 replica->config().epoch == epoch
              ? replica
              : nullptr;
 }
@@ -117,90 +103,54 @@ Task<> Replicas::learn(transport::Request request) {
 
 void Replicas::adopt(const Config& config) {
   if (std::ranges::any_of(overlapping(config.range),
-                          [&](const Replica* replica) { return replica->config.epoch >= config.epoch; })) {
+                          [&](const Replica* replica) { return replica->config().epoch >= config.epoch; })) {
     return;
   }
-  const std::optional<Replica> earlier = carve(config.range);
-  Replica& replica = install(config, earlier);
-  if (replica.holds() && !keeps_admission(replica, earlier)) {
+  std::optional<Replica> earlier = carve(config.range);
+  const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
+  const Epoch admitted_before = earlier && earlier->holds() ? earlier->me()->admitted : 0;
+  Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
+  if (replica.holds() && replica.me()->admitted != admitted_before) {
     drop_stale_copy(replica);
   }
   save(replica);
   publish_route(replica);
   drop_unneeded_data(replica);
-  on_change_(replica, earlier ? std::optional(earlier->config) : std::nullopt);
+  on_change_(replica, before);
 }
 
 std::optional<Replica> Replicas::carve(Range range) {
   std::optional<Replica> earlier;
   for (const Replica* replica : overlapping(range)) {
-    const Key first = replica->config.range.first;
+    const Key first = replica->config().range.first;
     earlier = std::move(replicas_.extract(first).mapped());
     if (first != range.first && range.contains(first)) {
       context_.store.put_note(note_name(first), {});
     }
   }
-  if (!earlier) {
-    return earlier;
-  }
-  for (Range rest = earlier->config.range; rest.depth < range.depth;) {
-    const bool in_lower = rest.lower_half().contains(range.first);
-    earlier->holding.reads_per_second /= 2;
-    Replica part = *earlier;
-    part.config.range = in_lower ? rest.upper_half() : rest.lower_half();
-    part.outdated = true;
-    part.accepted.reset();
-    save(part);
-    replicas_.emplace(part.config.range.first, std::move(part));
-    rest = in_lower ? rest.lower_half() : rest.upper_half();
+  while (earlier && earlier->config().range.depth < range.depth) {
+    const Range rest = earlier->config().range;
+    save(install(earlier->split_off(rest.lower_half().contains(range.first) ? rest.upper_half() : rest.lower_half())));
   }
   return earlier;
 }
 
-Replica& Replicas::install(Config config, const std::optional<Replica>& earlier) {
-  const Time now = context_.now();
-  Replica replica{.config = std::move(config), .last_contact = now};
-  replica.place = replica.config.place_of(context_.self.incarnation);
-  for (const Member& member : replica.config.members) {
-    // Starting up, or learning of an epoch, counts as a fresh promise: a lease from before may still be running.
-    Tie tie{.known_since = now, .promised_until = now + kLease};
-    const std::optional<size_t> before = earlier ? earlier->config.place_of(member.peer.incarnation) : std::nullopt;
-    if (before && replica.holds() == earlier->holds() && member.holds() == earlier->config.members[*before].holds()) {
-      tie.known_since = earlier->ties[*before].known_since;
-    }
-    replica.ties.push_back(tie);
-  }
-  replica.copy_current_at = earlier ? earlier->copy_current_at : std::nullopt;
-  if (keeps_admission(replica, earlier)) {
-    replica.holding = earlier->holding;
-  }
-  const Key first = replica.config.range.first;
+Replica& Replicas::install(Replica replica) {
+  const Key first = replica.config().range.first;
   return replicas_.emplace(first, std::move(replica)).first->second;
 }
 
 void Replicas::save(const Replica& replica) {
-  wire::ReplicaNote note;
-  *note.mutable_config() = to_wire(replica.config);
-  note.set_outdated(replica.outdated);
-  note.set_consented(replica.consented);
-  note.set_copy_current_at(replica.copy_current_at.value_or(std::chrono::sys_seconds()).time_since_epoch().count());
-  *note.mutable_promised() = to_wire(replica.promised);
-  *note.mutable_accepted_ballot() = to_wire(replica.accepted_ballot);
-  if (replica.accepted) {
-    *note.mutable_accepted() = *replica.accepted;
-  }
-  context_.store.put_note(note_name(replica.config.range.first), note.SerializeAsString());
+  context_.store.put_note(note_name(replica.config().range.first), replica.note().SerializeAsString());
 }
 
 void Replicas::tick() {
   const std::chrono::sys_seconds calendar = context_.clock().calendar_time();
   for (auto& [first, replica] : replicas_) {
-    if (replica.holds() && context_.now() < replica.holding.lease_until &&
-        (!replica.copy_current_at || abs(calendar - *replica.copy_current_at) >= kCopyDatingInterval)) {
-      replica.copy_current_at = calendar;
+    if (replica.tick(context_.now(), calendar)) {
       save(replica);
     }
-    replica.holding.unfit &= context_.store_is_failing();
+    replica.set_unfit(replica.unfit() && context_.store_is_failing());
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
     if (replica.leads()) {
       publish_route(replica);
@@ -209,7 +159,7 @@ void Replicas::tick() {
 }
 
 void Replicas::publish_route(const Replica& replica) {
-  const Route route = replica.config.route();
+  const Route route = replica.config().route();
   // Epochs that change only fillers or witnesses are no news to readers, and gossip reaches every peer.
   const std::optional<Route> known = context_.directory.route(route.range.first);
   const bool is_news = !known || known->range != route.range ||
@@ -219,33 +169,42 @@ void Replicas::publish_route(const Replica& replica) {
   }
 }
 
-void Replicas::drop_unneeded_data(const Replica& replica) {
-  const Config& config = replica.config;
+void Replicas::drop_unneeded_data(Replica& replica) {
+  const Config& config = replica.config();
   const std::optional<size_t> mine = config.seat_of(context_.self);
   // A witness of a range that is short of holders is likely to be made one again.
   const bool may_hold = mine && (config.members[*mine].holds() || config.members[*mine].suspended ||
                                  config.count(Role::serving) < kHolders);
-  if (!may_hold && !config.lists(context_.self) && context_.store.bytes_in(config.range) > 0) {
-    context_.store.drop(config.range);
+  if (!may_hold) {
+    drop_copy(replica);
   }
 }
 
-void Replicas::drop_stale_copy(const Replica& replica) {
+void Replicas::drop_stale_copy(Replica& replica) {
   // A wrong calendar costs a longer fill or some dead postings, and nothing that recovery needs.
-  if (replica.copy_current_at && context_.clock().calendar_time() - *replica.copy_current_at >= kDeletionsKeptFor &&
-      !replica.config.lists(context_.self) && context_.store.bytes_in(replica.config.range) > 0) {
-    context_.store.drop(replica.config.range);
+  if (replica.is_stale(context_.clock().calendar_time())) {
+    drop_copy(replica);
+  }
+}
+
+void Replicas::drop_copy(Replica& replica) {
+  if (replica.config().lists(context_.self)) {
+    return;
+  }
+  replica.note_deletion();
+  if (context_.store.bytes_in(replica.config().range) > 0) {
+    context_.store.drop(replica.config().range);
   }
 }
 
 wire::Verdict Replicas::answer_mismatch(Range range, Epoch epoch, wire::Configs& newer) const {
   wire::Verdict verdict = wire::BEHIND;
   for (const Replica* replica : overlapping(range)) {
-    if (replica->config.epoch >= epoch) {
+    if (replica->config().epoch >= epoch) {
       verdict = wire::REFUSED;
     }
-    if (replica->config.epoch > epoch && !replica->outdated) {
-      *newer.add_configs() = to_wire(replica->config);
+    if (replica->config().epoch > epoch && !replica->outdated()) {
+      *newer.add_configs() = to_wire(replica->config());
     }
   }
   return verdict;
@@ -266,7 +225,7 @@ void Replicas::announce(const wire::Configs& configs, std::vector<PeerInfo> othe
 
 void Replicas::teach(transport::Contact contact, const Replica& replica) {
   wire::Configs configs;
-  *configs.add_configs() = to_wire(replica.config);
+  *configs.add_configs() = to_wire(replica.config());
   tasks_.spawn(tell(contact, configs.SerializeAsString()));
 }
 
@@ -296,12 +255,12 @@ std::vector<transport::Contact> Replicas::contacts(const Config& config) const {
 
 bool Replicas::can_answer(Key key) const {
   const Replica* replica = containing(key);
-  return replica != nullptr && replica->is_whole() && context_.now() < replica->holding.lease_until;
+  return replica != nullptr && replica->is_whole() && context_.now() < replica->lease_until();
 }
 
 void Replicas::count_read(Key key) {
   if (Replica* replica = containing(key)) {
-    ++replica->holding.reads_since_tick;
+    replica->count_read();
   }
 }
 

@@ -10,11 +10,11 @@
 
 namespace mosaic::dht {
 
-// This peer's seats, which never overlap, and the spreading of decided configurations. A seat is kept for good, so
-// that a former voter can answer an old epoch with a newer one. Do not keep a pointer to a seat across a wait.
+// This peer's replicas, which never overlap, and the spreading of decided configurations. Each is kept for good, so
+// that a former voter can answer an old epoch with a newer one. Do not keep a pointer to one across a wait.
 class Replicas : public ReplicaView {
  public:
-  // Loads the seats that earlier runs left. `on_change` runs after each adoption, with the range's earlier
+  // Loads the replicas that earlier runs left. `on_change` runs after each adoption, with the range's earlier
   // configuration if one was known. It must not adopt anything.
   Replicas(Context& context, std::function<void(Replica&, const std::optional<Config>& earlier)> on_change);
 
@@ -50,15 +50,17 @@ class Replicas : public ReplicaView {
 
  private:
   std::vector<const Replica*> overlapping(Range range) const;
-  // Makes room for `range`, leaving the rest of a wider seat behind as outdated parts.
+  // Makes room for `range`, leaving the rest of a wider replica behind as outdated parts.
   std::optional<Replica> carve(Range range);
-  Replica& install(Config config, const std::optional<Replica>& earlier);
+  Replica& install(Replica replica);
   void load_notes();
   void publish_route(const Replica& replica);
-  void drop_unneeded_data(const Replica& replica);
+  void drop_unneeded_data(Replica& replica);
   // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   // REQUIRES: this peer has acknowledged nothing since its admission.
-  void drop_stale_copy(const Replica& replica);
+  void drop_stale_copy(Replica& replica);
+  // Unless recovery may need it.
+  void drop_copy(Replica& replica);
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
   Task<> tell(transport::Contact contact, std::string configs);

@@ -59,12 +59,12 @@ void Balancer::tick() {
     }
   }
   if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_) {
-    tasks_.spawn(shed(movable[context_.runtime.random.below(movable.size())]->config));
+    tasks_.spawn(shed(movable[context_.runtime.random.below(movable.size())]->config()));
   }
 }
 
 std::optional<Wish> Balancer::reshape(const Replica& replica) const {
-  const Config& config = replica.config;
+  const Config& config = replica.config();
   const size_t peers = context_.directory.peer_count();
   // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
   if (config.range.depth < natural_depth(peers) && context_.runtime.random.below(1 + (peers / kSplitsASecond)) == 0) {
@@ -130,15 +130,15 @@ Task<> Balancer::shed(Config config) {
   for (const Replica* replica : settled()) {
     for (const wire::Offer& offer : offers) {
       const PeerInfo peer = from_wire(offer.peer());
-      const std::optional<size_t> its_seat = replica->config.seat_of(peer);
-      if (offer.settling() || (its_seat && replica->config.members[*its_seat].holds()) ||
-          !has_room_for(offer, loads_.of(*replica)) || !keeps_spread(replica->config, context_.self, peer)) {
+      const std::optional<size_t> its_seat = replica->config().seat_of(peer);
+      if (offer.settling() || (its_seat && replica->config().members[*its_seat].holds()) ||
+          !has_room_for(offer, loads_.of(*replica)) || !keeps_spread(replica->config(), context_.self, peer)) {
         continue;
       }
       if (const double gained = gain(*replica, offer); gained > best_gain) {
         best_gain = gained;
         successor = Candidate{peer};
-        config = replica->config;
+        config = replica->config();
       }
     }
   }

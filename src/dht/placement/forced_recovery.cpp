@@ -58,9 +58,9 @@ Task<std::vector<Range>> force_recovery(Context& context, Replicas& replicas, Su
   std::vector<Range> ranges;
   std::vector<Task<bool>> attempts;
   for (const auto& [first, replica] : replicas.all()) {
-    if (!replica.outdated && replica.config.seat_of(context.self)) {
-      ranges.push_back(replica.config.range);
-      attempts.push_back(force_if_stuck(context, replicas, surveyor, replica.config));
+    if (!replica.outdated() && replica.config().seat_of(context.self)) {
+      ranges.push_back(replica.config().range);
+      attempts.push_back(force_if_stuck(context, replicas, surveyor, replica.config()));
     }
   }
   const std::vector<bool> forced = co_await when_all(context.clock(), std::move(attempts));

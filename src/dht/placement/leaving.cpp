@@ -17,7 +17,7 @@ std::vector<Range> ranges_needing(const PeerInfo& peer, const Replicas& replicas
   std::vector<Range> ranges;
   for (const auto& [first, replica] : replicas.all()) {
     if (replica.binds(peer)) {
-      ranges.push_back(replica.config.range);
+      ranges.push_back(replica.config().range);
     }
   }
   return ranges;
@@ -41,9 +41,9 @@ Task<bool> confirm(Context& context, Replicas& replicas, Config config) {
 Task<bool> confirm_all(Context& context, Replicas& replicas, std::set<Range> ranges) {
   std::vector<Task<bool>> confirmations;
   for (const auto& [first, replica] : replicas.all()) {
-    if (!replica.outdated &&
-        std::ranges::any_of(ranges, [&](Range range) { return range.overlaps(replica.config.range); })) {
-      confirmations.push_back(confirm(context, replicas, replica.config));
+    if (!replica.outdated() &&
+        std::ranges::any_of(ranges, [&](Range range) { return range.overlaps(replica.config().range); })) {
+      confirmations.push_back(confirm(context, replicas, replica.config()));
     }
   }
   const std::vector<bool> confirmed = co_await when_all(context.clock(), std::move(confirmations));

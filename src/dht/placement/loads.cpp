@@ -41,10 +41,6 @@ constexpr size_t kPeersResampled = 24;
 constexpr size_t kAskedForTeamRepair = 18;
 constexpr Duration kRepairOfferLife = 500ms;
 
-double holders_sharing_reads(const Replica& replica) {
-  return static_cast<double>(std::max<size_t>(replica.config.count(Role::serving), 1));
-}
-
 }  // namespace
 
 Loads::Loads(Context& context, Replicas& replicas) : context_(context), replicas_(replicas), last_tick_(context.now()) {
@@ -57,8 +53,7 @@ Loads::Loads(Context& context, Replicas& replicas) : context_(context), replicas
 }
 
 Load Loads::of(const Replica& replica) const {
-  return {static_cast<double>(context_.store.bytes_in(replica.config.range)),
-          replica.holding.reads_per_second / holders_sharing_reads(replica)};
+  return {static_cast<double>(context_.store.bytes_in(replica.config().range)), replica.reads_per_second()};
 }
 
 Share Loads::share(const wire::Load& load) const {
@@ -109,14 +104,11 @@ void Loads::measure_own(Duration elapsed) {
   Load total;
   uint32_t ranges = 0;
   for (auto& [first, replica] : replicas_.all()) {
-    Replica::Holding& holding = replica.holding;
     // A hot range is soon counted, so it also soon shows that it has cooled.
-    const double counting_rate = std::max(typical_reads(), holding.reads_per_second / holders_sharing_reads(replica));
+    const double counting_rate = std::max(typical_reads(), replica.reads_per_second());
     const Seconds memory = std::max(kShortestReadMemory, Seconds(reads_to_average / counting_rate));
     if (replica.holds() && elapsed > 0s) {
-      const double weight = 1 - std::exp(-Seconds(elapsed) / memory);
-      const double rate = static_cast<double>(std::exchange(holding.reads_since_tick, 0)) / Seconds(elapsed).count();
-      holding.reads_per_second += weight * ((rate * holders_sharing_reads(replica)) - holding.reads_per_second);
+      replica.average_reads(Seconds(elapsed).count(), 1 - std::exp(-Seconds(elapsed) / memory));
       total.bytes += of(replica).bytes;
       total.reads_per_second += of(replica).reads_per_second;
       ++ranges;
@@ -170,7 +162,7 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
     return place && (config.members[*place].suspended || config.members[*place].holds());
   };
   const Time now = context_.now();
-  if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config) && now >= unreliable_until_ &&
+  if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config()) && now >= unreliable_until_ &&
       !earlier->members[*earlier->place_of(context_.self.incarnation)].retiring && !context_.store_is_failing()) {
     const bool is_relapse = now - unreliable_until_ < kLongestUnreliable;
     unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s, kLeastUnreliable, kLongestUnreliable);
@@ -189,8 +181,8 @@ void Loads::find_team() {
   }
   std::map<PeerId, std::pair<int, PeerInfo>> shared;
   for (const auto& [first, replica] : replicas_.all()) {
-    for (const Member& member : replica.config.members) {
-      if (replica.holds() && !replica.outdated && member.holds() && !member.retiring &&
+    for (const Member& member : replica.config().members) {
+      if (replica.holds() && !replica.outdated() && member.holds() && !member.retiring &&
           member.peer.id != context_.self.id) {
         auto& [ranges, peer] = shared[member.peer.id];
         ++ranges;
@@ -245,7 +237,7 @@ wire::Offer Loads::offer(bool reserve) {
   uint32_t filling = 0;
   bool suspended = false;
   for (const auto& [first, replica] : replicas_.all()) {
-    suspended |= replica.place && !replica.outdated && replica.me()->suspended;
+    suspended |= replica.place() && !replica.outdated() && replica.me()->suspended;
     ranges += replica.holds() ? 1 : 0;
     filling += replica.holds() && replica.me()->role == Role::filling ? 1 : 0;
   }

@@ -37,7 +37,7 @@ const Replica* heaviest_to_split(std::span<const Replica* const> replicas, const
   const Replica* heaviest = nullptr;
   for (const Replica* replica : replicas) {
     if (const double share = loads.share(*replica).largest();
-        share > least && may_split_for_load(replica->config, peers)) {
+        share > least && may_split_for_load(replica->config(), peers)) {
       heaviest = replica;
       least = share;
     }

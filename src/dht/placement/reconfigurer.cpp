@@ -86,21 +86,20 @@ void Reconfigurer::review() {
   Time next_review = Time::max();
   std::vector<Config> to_attend;
   for (const auto& [first, replica] : replicas_.all()) {
-    if (replica.outdated || !(replica.config.seat_of(context_.self) || must_end_epoch(replica))) {
+    if (replica.outdated() || !(replica.config().seat_of(context_.self) || must_end_epoch(replica))) {
       continue;
     }
-    Efforts& efforts = efforts_[{replica.config.range, replica.config.epoch}];
+    Efforts& efforts = efforts_[{replica.config().range, replica.config().epoch}];
     if (peers_joined) {
       efforts.next_routine = now;
     }
-    const std::optional<Time> wanted =
-        efforts.under_way || replica.votes_syncing > 0 ? std::nullopt : due(replica, efforts);
+    const std::optional<Time> wanted = efforts.under_way ? std::nullopt : due(replica, efforts);
     if (!wanted) {
       continue;
     }
-    const Time when = std::max({*wanted, efforts.rest_until, replica.contested_until});
+    const Time when = std::max({*wanted, efforts.rest_until, replica.contested_until()});
     if (when <= now) {
-      to_attend.push_back(replica.config);
+      to_attend.push_back(replica.config());
     } else {
       next_review = std::min(next_review, when);
     }
@@ -119,13 +118,13 @@ Duration Reconfigurer::silence(const Replica& replica, size_t member) const {
 }
 
 std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {
-  if (replica.accepted || has_own_business(replica)) {
+  if (replica.accepted() || has_own_business(replica)) {
     return Time::min();
   }
   if (!replica.holds()) {
     Time heard = Time::min();
-    for (size_t member = 0; member < replica.config.members.size(); ++member) {
-      if (replica.config.members[member].holds()) {
+    for (size_t member = 0; member < replica.config().members.size(); ++member) {
+      if (replica.config().members[member].holds()) {
         heard = std::max(heard, leases_.last_heard(replica, member));
       }
     }
@@ -136,7 +135,7 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
 }
 
 std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
-  const Config& config = replica.config;
+  const Config& config = replica.config();
   const ConfigDraft draft = draft_of(replica);
   bool has_dead = has_dead_voter(replica);
   for (size_t place = 0; place < config.members.size(); ++place) {
@@ -158,35 +157,35 @@ Time Reconfigurer::due_for_holders(const Replica& replica, Efforts& efforts) con
   const auto is_slow = [&](size_t member) { return std::ranges::count(slow, member) > 0; };
   Duration longest_silence{};
   int turns_before_mine = 0;
-  for (size_t member = 0; member < replica.config.holder_count(); ++member) {
+  for (size_t member = 0; member < replica.config().holder_count(); ++member) {
     longest_silence = std::max(longest_silence, silence(replica, member));
     const bool will_act = silence(replica, member) < 2 * kHeartbeatInterval && !is_slow(member);
-    turns_before_mine += member < *replica.place && will_act ? 1 : 0;
+    turns_before_mine += member < *replica.place() && will_act ? 1 : 0;
   }
   std::optional<Time>& since = efforts.slow_holder_since;
-  since = slow.empty() || is_slow(*replica.place) ? std::nullopt : std::optional(since.value_or(now));
+  since = slow.empty() || is_slow(*replica.place()) ? std::nullopt : std::optional(since.value_or(now));
   return std::min(since.value_or(Time::max()), now - longest_silence + silence_to_suspend(replica)) +
          (turns_before_mine * lateness_.stretch(kTurn));
 }
 
 bool Reconfigurer::has_own_business(const Replica& replica) const {
   const Member* me = replica.me();
-  if (me == nullptr || context_.leaving || replica.holding.damaged || (replica.holds() && replica.holding.unfit)) {
+  if (me == nullptr || context_.leaving || replica.damaged() || (replica.holds() && replica.unfit())) {
     return true;
   }
-  const bool nobody_fills = replica.config.count(Role::filling) == 0;
-  return (me->role == Role::filling && replica.holding.filled) || (me->retiring && nobody_fills);
+  const bool nobody_fills = replica.config().count(Role::filling) == 0;
+  return (me->role == Role::filling && replica.filled()) || (me->retiring && nobody_fills);
 }
 
 // A holder that has resigned serves nothing until the epoch ends. A consent binds until then too, even if its proposal
 // was abandoned, because any voter that accepted that proposal may yet revive it.
 bool Reconfigurer::must_end_epoch(const Replica& replica) const {
-  return replica.resigned || (replica.consented && context_.leaving);
+  return replica.resigned() || (replica.consented() && context_.leaving);
 }
 
 // A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
 bool Reconfigurer::has_dead_voter(const Replica& replica) const {
-  return std::ranges::any_of(replica.config.members, [&](const Member& member) {
+  return std::ranges::any_of(replica.config().members, [&](const Member& member) {
     const Duration silence = member.votes ? leases_.unanswered_for(member) : 0s;
     return silence > kUnseatAfter && silence > silence_to_unseat(replica);
   });
@@ -205,24 +204,24 @@ Duration Reconfigurer::silence_to_replace(Range range) const {
 }
 
 bool Reconfigurer::may_return(const Replica& replica, size_t member) const {
-  const Member& out = replica.config.members[member];
+  const Member& out = replica.config().members[member];
   if (!out.suspended) {
     return false;
   }
   // The peers of one machine return one by one, since it may cope with only some of them.
   const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
                                    Lateness::kMemory * (1 << std::min(out.suspensions - 1, kMostDoublings)));
-  const Duration out_for = context_.now() - replica.ties[member].known_since;
-  const bool is_no_worse = lateness_.all_stall(replica.config) && leases_.unanswered_for(out) == 0s;
+  const Duration out_for = context_.now() - replica.known_since(member);
+  const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;
   return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;
 }
 
 ConfigDraft Reconfigurer::draft_of(const Replica& replica) const {
-  ConfigDraft draft(replica.config);
-  for (size_t member = 0; member < replica.ties.size(); ++member) {
+  ConfigDraft draft(replica.config());
+  for (size_t member = 0; member < replica.config().members.size(); ++member) {
     if (replica.leads() &&
-        context_.now() - replica.ties[member].known_since >=
-            kReplaceSuspendedAfter + silence_to_replace(replica.config.range) - kReplaceSilentAfter) {
+        context_.now() - replica.known_since(member) >=
+            kReplaceSuspendedAfter + silence_to_replace(replica.config().range) - kReplaceSilentAfter) {
       draft.give_up_on(member);
     }
   }
@@ -230,13 +229,13 @@ ConfigDraft Reconfigurer::draft_of(const Replica& replica) const {
 }
 
 void Reconfigurer::suspend(ConfigDraft& draft, const Replica& replica, size_t member) const {
-  draft.suspend(member, context_.now() - replica.ties[member].known_since < kRelapseWithin);
+  draft.suspend(member, context_.now() - replica.known_since(member) < kRelapseWithin);
 }
 
 void Reconfigurer::wish(const Replica& replica, const Wish& wish) {
-  if (!efforts_[{replica.config.range, replica.config.epoch}].under_way && context_.now() >= replica.contested_until &&
-      lateness_.is_calm()) {
-    tasks_.spawn(attend(replica.config, wish));
+  if (!efforts_[{replica.config().range, replica.config().epoch}].under_way &&
+      context_.now() >= replica.contested_until() && lateness_.is_calm()) {
+    tasks_.spawn(attend(replica.config(), wish));
   }
 }
 
@@ -251,7 +250,7 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   std::vector<PeerInfo> dead;
   const std::optional<wire::Successors> value = co_await plan(config, wish, patience * kSurveyGrace, dead);
   const Replica* replica = replicas_.at(config);
-  if (replica != nullptr && (value || replica->accepted) && context_.now() >= replica->contested_until) {
+  if (replica != nullptr && (value || replica->accepted()) && context_.now() >= replica->contested_until()) {
     if (co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
       report(config, *value, dead);
     }
@@ -298,15 +297,15 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     draft.set_extra_holders(wish.extra_holders.value_or(config.extra_holders));
   }
   if (healthy && wish.successor) {
-    draft.retire(*replica->place, true);
+    draft.retire(*replica->place(), true);
     draft.recruit({&*wish.successor, 1});
   }
   if (healthy && !wish.team.empty()) {
     draft.hand_over(wish.team);
   }
-  const bool must_go = replica->holds() && (context_.leaving || replica->holding.unfit);
+  const bool must_go = replica->holds() && (context_.leaving || replica->unfit());
   if (must_go) {
-    draft.retire(*replica->place, true);
+    draft.retire(*replica->place(), true);
   }
   std::vector<Candidate> candidates;
   if (draft.lacks_members() || draft.staying_holders() < kMinCopies + slow.size()) {
@@ -320,12 +319,11 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 
   wire::Successors value;
   if (may_resign(draft, *replica)) {
-    replica->resigned = true;
-    replica->holding.lease_until = {};
+    replica->resign();
     value.set_resigned(static_cast<uint64_t>(context_.self.incarnation));
-    context_.leaving ? draft.dismiss(*replica->place, true) : draft.release(*replica->place);
+    context_.leaving ? draft.dismiss(*replica->place(), true) : draft.release(*replica->place());
   } else if (replica->holds() && !must_go && draft.staying_holders() < draft.wanted_holders()) {
-    draft.retire(*replica->place, false);
+    draft.retire(*replica->place(), false);
   }
   const std::optional<Config> next = draft.finish();
   if (!next && !must_end_epoch(*replica)) {
@@ -338,7 +336,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 
 bool Reconfigurer::apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey,
                                   std::vector<size_t>& slow, std::vector<PeerInfo>& dead) const {
-  const Config& config = replica.config;
+  const Config& config = replica.config();
   bool certain = true;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
@@ -380,7 +378,7 @@ bool Reconfigurer::apply_findings(ConfigDraft& draft, const Replica& replica, co
     }
   }
   // Its own draft may yet have it resign.
-  std::erase(slow, replica.place);
+  std::erase(slow, replica.place());
   return certain;
 }
 
@@ -407,10 +405,10 @@ bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) 
   if (!replica.holds()) {
     return false;
   }
-  const size_t me = *replica.place;
+  const size_t me = *replica.place();
   const bool copies_suffice = draft.serving_besides(me, true) >= kMinCopies;
   // While an unfit holder stays, the range takes no writes.
-  if (replica.holding.unfit) {
+  if (replica.unfit()) {
     return copies_suffice || replica.me()->role == Role::filling;
   }
   const bool replaced = draft.serving_besides(me, false) >= draft.wanted_holders();

@@ -51,10 +51,10 @@ wire::RollCallReply RollCall::answer(const PeerInfo& caller) const {
   *reply.mutable_peer() = to_wire(context_.self);
   for (const auto& [first, replica] : replicas_.all()) {
     // What a former member remembers may be long out of date.
-    if (!replica.outdated && replica.config.seat_of(context_.self) &&
-        (replica.config.seat_of(caller) || replica.config.lists(caller) ||
-         (replica.accepted && may_name(*replica.accepted, caller)))) {
-      *reply.mutable_binding()->add_configs() = to_wire(replica.config);
+    if (!replica.outdated() && replica.config().seat_of(context_.self) &&
+        (replica.config().seat_of(caller) || replica.config().lists(caller) ||
+         (replica.accepted() && may_name(*replica.accepted(), caller)))) {
+      *reply.mutable_binding()->add_configs() = to_wire(replica.config());
     }
   }
   return reply;
@@ -81,7 +81,7 @@ Task<bool> RollCall::recall_replicas() {
       const Config config = from_wire(named);
       replicas_.adopt(config);
       if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
-        replica->consented = true;
+        replica->consent();
       }
     }
   }

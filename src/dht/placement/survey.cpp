@@ -59,8 +59,8 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
-  reply.set_filled(replica->holding.filled);
-  reply.set_damaged(replica->holding.damaged);
+  reply.set_filled(replica->filled());
+  reply.set_damaged(replica->damaged());
   return reply;
 }
 

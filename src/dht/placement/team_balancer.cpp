@@ -83,7 +83,8 @@ std::vector<const Replica*> TeamBalancer::led() const {
 Share TeamBalancer::own_share() const { return loads_.share(Team{{context_.self, loads_.own()}}); }
 
 bool TeamBalancer::is_stray(const Replica& replica) const {
-  return replica.config.extra_holders == 0 && std::ranges::any_of(replica.config.members, [this](const Member& member) {
+  return replica.config().extra_holders == 0 &&
+         std::ranges::any_of(replica.config().members, [this](const Member& member) {
            return member.holds() && !includes(loads_.team(), member.peer);
          });
 }
@@ -114,7 +115,7 @@ bool TeamBalancer::is_spare(const wire::Load& load) const {
 
 std::optional<size_t> TeamBalancer::fitting_extra_holders(const Replica& replica) const {
   const Share share = loads_.share(replica);
-  const size_t extra = replica.config.extra_holders;
+  const size_t extra = replica.config().extra_holders;
   if (extra > 0 && share.reads < kCooledRange) {
     return extra / 2;
   }
@@ -129,7 +130,7 @@ std::optional<size_t> TeamBalancer::fitting_extra_holders(const Replica& replica
 }
 
 std::optional<size_t> TeamBalancer::wanted_extra_holders(const Replica& replica) const {
-  const auto misfit = misfits_.find(replica.config.range);
+  const auto misfit = misfits_.find(replica.config().range);
   return misfit != misfits_.end() && has_lasted(misfit->second) ? fitting_extra_holders(replica) : std::nullopt;
 }
 
@@ -158,14 +159,14 @@ void TeamBalancer::watch() {
   // Repairs go first, and so do those after a loss elsewhere that is large enough to be felt everywhere.
   const auto peers = static_cast<double>(context_.directory.peer_count());
   const bool repairing = std::ranges::any_of(replicas_.all(), [](const auto& entry) {
-    return entry.second.holds() && !entry.second.outdated && entry.second.config.count(Role::serving) < kHolders;
+    return entry.second.holds() && !entry.second.outdated() && entry.second.config().count(Role::serving) < kHolders;
   });
   if (peers < kMassLoss * std::exchange(peers_before_, peers) || repairing) {
     rest_until_ = std::max(rest_until_, now + context_.runtime.random.jitter(kRestAfterLoss));
   }
   const std::map<Range, Spell> before = std::exchange(misfits_, {});
   for (const Replica* replica : replicas) {
-    if (const Range range = replica->config.range; fitting_extra_holders(*replica)) {
+    if (const Range range = replica->config().range; fitting_extra_holders(*replica)) {
       // A cool range only gets cooler, so its rate is of no interest.
       const double reads = loads_.share(*replica).reads > kHotRange ? loads_.of(*replica).reads_per_second : 0;
       misfits_[range] =
@@ -213,12 +214,12 @@ Task<bool> TeamBalancer::reshape_or_move() {
     }
   }
   const std::vector<Team> teams =
-      teams_among(co_await loads_.ask_near({.range = led().front()->config.range}, {}, kCandidatesAsked));
+      teams_among(co_await loads_.ask_near({.range = led().front()->config().range}, {}, kCandidatesAsked));
   Move best;
   for (const Replica* replica : led()) {
     for (const Team& team : teams) {
       if (const double gained = worth(*replica, team); gained > best.worth) {
-        best = {replica->config, team, gained};
+        best = {replica->config(), team, gained};
       }
     }
   }
@@ -262,9 +263,9 @@ std::vector<TeamBalancer::Team> TeamBalancer::teams_among(const std::vector<wire
 }
 
 double TeamBalancer::worth(const Replica& replica, const Team& to) const {
-  const std::vector<PeerInfo> holders = replica.config.peers(Role::serving);
-  const Team filling = newcomers(replica.config, to);
-  if (replica.config.extra_holders > 0 || filling.empty() ||
+  const std::vector<PeerInfo> holders = replica.config().peers(Role::serving);
+  const Team filling = newcomers(replica.config(), to);
+  if (replica.config().extra_holders > 0 || filling.empty() ||
       distinct(peers_of(to), &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
       distinct(peers_of(to), &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
     return 0;

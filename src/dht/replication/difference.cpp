@@ -58,6 +58,11 @@ Difference::Difference(Context& context, Replicas& replicas) : context_(context)
   context_.rpc.answer<wire::DifferenceRequest>(
       method::kDifference, tasks_,
       [this](transport::Contact /*from*/, wire::DifferenceRequest request) { return answer(std::move(request)); });
+  context_.rpc.serve(method::kRecent, [this](const transport::Request& request) {
+    if (wire::RecentRequest asked; asked.ParseFromString(request.body)) {
+      request.reply(answer(asked).SerializeAsString());
+    }
+  });
 }
 
 Difference::Stretch Difference::read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until) {
@@ -111,7 +116,7 @@ Task<Difference::Digest> Difference::describe(Range range, Cursor cursor, size_t
 }
 
 Duration Difference::rest_after_reading(const Replica& replica, size_t bytes) {
-  if (!replica.is_whole() && replica.config.count(Role::serving) < kMinCopies) {
+  if (!replica.is_whole() && replica.config().count(Role::serving) < kMinCopies) {
     return 0s;
   }
   const Time now = context_.now();
@@ -120,9 +125,80 @@ Duration Difference::rest_after_reading(const Replica& replica, size_t bytes) {
   return bytes > 0 ? read_until_ - now : 0s;
 }
 
+Replica* Difference::still_pulling(const Config& config, transport::Contact from, wire::Verdict verdict) {
+  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
+  Replica* replica = replicas_.containing(config.range.first);
+  if (replica->config().range != config.range || !replica->holds() || replica->me()->admitted != admitted) {
+    return nullptr;
+  }
+  if (verdict == wire::BEHIND && !replica->outdated()) {
+    replicas_.teach(from, *replica);
+  }
+  return verdict == wire::GRANTED ? replica : nullptr;
+}
+
+bool Difference::store(Replica& replica, const Batch& entries) {
+  if (!entries.empty() && !context_.store.apply(entries)) {
+    context_.store_failed_at = context_.now();
+    replica.set_unfit(true);
+    return false;
+  }
+  bytes_received_ += entries.bytes().size();
+  return true;
+}
+
+Task<std::optional<Difference::Recent>> Difference::pull_recent(Config config, transport::Contact from, Epoch since) {
+  wire::RecentRequest request;
+  *request.mutable_at() = range_epoch(config);
+  request.set_since(since);
+  while (auto reply = co_await context_.rpc.ask<wire::RecentReply>(from, method::kRecent, request, kPageTimeout)) {
+    Replica* replica = still_pulling(config, from, reply->verdict());
+    const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
+    if (replica == nullptr || !entries || !store(*replica, *entries)) {
+      break;
+    }
+    // A source that has restarted, or has forgotten a batch since the first page, says on the last that it lacks some.
+    if (reply->resume() == 0) {
+      co_return Recent{reply->complete(), reply->uneven()};
+    }
+    request.set_from(reply->resume());
+  }
+  co_return std::nullopt;
+}
+
+wire::RecentReply Difference::answer(const wire::RecentRequest& request) const {
+  wire::RecentReply reply;
+  const Range range = from_wire(request.at().range());
+  const Replica* replica = std::as_const(replicas_).containing(range.first);
+  // As in `may_supply`.
+  if (replica == nullptr || request.at().epoch() > replica->config().epoch) {
+    reply.set_verdict(wire::BEHIND);
+    return reply;
+  }
+  Batch page;
+  for (const RecentWrites::Write& write : replica->recent_writes().all()) {
+    if (write.number < request.from() || write.epoch < request.since() || write.epoch >= request.at().epoch()) {
+      continue;
+    }
+    if (page.bytes().size() >= kPageBytes) {
+      reply.set_resume(write.number);
+      break;
+    }
+    for (const Entry& entry : write.batch) {
+      if (range.contains(entry.key)) {
+        page.add(entry);
+      }
+    }
+  }
+  reply.set_entries(page.bytes());
+  reply.set_verdict(replica->holds() && replica->config().range == range ? wire::GRANTED : wire::REFUSED);
+  reply.set_complete(replica->recent_writes().has_all_after(request.since()));
+  reply.set_uneven(replica->may_be_uneven());
+  return reply;
+}
+
 Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from, Source source,
                                                Cursor& cursor) {
-  const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
   wire::DifferenceRequest request;
   *request.mutable_at() = range_epoch(config);
   request.set_history_since(source == Source::listed_disk ? config.history_since : 0);
@@ -135,29 +211,20 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
     const std::optional<Cursor>& until = held.next;
     auto reply =
         co_await context_.rpc.ask<wire::DifferenceReply>(from.front(), method::kDifference, request, kPageTimeout);
-    Replica* replica = replicas_.containing(config.range.first);
-    if (!reply || replica->config.range != config.range || !replica->holds() || replica->me()->admitted != admitted) {
+    Replica* replica = reply ? still_pulling(config, from.front(), reply->verdict()) : nullptr;
+    if (replica == nullptr) {
       co_return std::nullopt;
-    }
-    if (reply->verdict() == wire::BEHIND && !replica->outdated) {
-      replicas_.teach(from.front(), *replica);
     }
     const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
     const PeerInfo answering = from_wire(reply->source());
-    if (reply->verdict() != wire::GRANTED || !entries || supplier.value_or(answering) != answering) {
+    if (!entries || supplier.value_or(answering) != answering || !store(*replica, *entries)) {
       co_return std::nullopt;
     }
     supplier = answering;
-    if (from.size() > 1 && !can_wait(replica->config, context_.directory)) {
+    if (from.size() > 1 && !can_wait(replica->config(), context_.directory)) {
       std::ranges::rotate(from, from.begin() + 1);
       supplier.reset();
     }
-    if (!entries->empty() && !context_.store.apply(*entries)) {
-      context_.store_failed_at = context_.now();
-      replica->holding.unfit = true;
-      co_return std::nullopt;
-    }
-    bytes_received_ += entries->bytes().size();
     unsynced_bytes += entries->bytes().size();
     const bool agreed = !reply->differs() && entries->empty();
     stretches =
@@ -188,14 +255,14 @@ wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) con
   const Range range = from_wire(request.at().range());
   const Replica* replica = std::as_const(replicas_).containing(range.first);
   // Until it knows the asker's epoch, this peer could still acknowledge a write that the asker never gets.
-  if (replica == nullptr || replica->config.epoch < request.at().epoch()) {
+  if (replica == nullptr || replica->config().epoch < request.at().epoch()) {
     return wire::BEHIND;
   }
   // A disk that a newer history leaves out may have been emptied.
   const bool has_data = request.history_since() == 0 ? replica->is_whole()
-                                                     : replica->config.history_since == request.history_since() &&
-                                                           replica->config.lists(context_.self);
-  return has_data && replica->config.range == range ? wire::GRANTED : wire::REFUSED;
+                                                     : replica->config().history_since == request.history_since() &&
+                                                           replica->config().lists(context_.self);
+  return has_data && replica->config().range == range ? wire::GRANTED : wire::REFUSED;
 }
 
 void Difference::find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
@@ -249,8 +316,8 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   const Replica* replica = replicas_.containing(from_wire(request.at().range()).first);
   // A leaver's ranges keep all their copies meanwhile, so they hurry only for as long as searches do not queue here.
   const bool gently =
-      can_wait(replica->config, context_.directory) ||
-      (replica->config.count(Role::serving) >= kHolders && context_.rpc.queue_delay() > kQueueWorthSparing);
+      can_wait(replica->config(), context_.directory) ||
+      (replica->config().count(Role::serving) >= kHolders && context_.rpc.queue_delay() > kQueueWorthSparing);
   const size_t cost = reply.entries().size() * (gently ? kCostOfMoving : 1);
   const Time now = context_.now();
   const Time send_at = std::max(paid_until_, now);

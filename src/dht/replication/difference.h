@@ -33,6 +33,15 @@ class Difference {
   Task<std::optional<DiskRead>> pull(Config config, std::vector<transport::Contact> from, Source source,
                                      Cursor& cursor);
 
+  // What a holder says of the recent batches that were taken from it.
+  struct Recent {
+    // With them, a copy that was whole in epoch `since` has every write that was acknowledged before `config`'s epoch.
+    bool complete = false;
+    bool may_be_uneven = false;
+  };
+  // Takes the holder's recent batches of epoch `since` and later. What it stores is not synced.
+  Task<std::optional<Recent>> pull_recent(Config config, transport::Contact from, Epoch since);
+
   uint64_t bytes_received() const { return bytes_received_; }
 
  private:
@@ -56,6 +65,10 @@ class Difference {
   // How long to rest after reading that much of this peer's own copy. The source reads as much, so this paces both.
   Duration rest_after_reading(const Replica& replica, size_t bytes);
   Task<wire::DifferenceReply> answer(wire::DifferenceRequest request);
+  wire::RecentReply answer(const wire::RecentRequest& request) const;
+  // The replica, unless this peer's admission in `config` has ended. Teaches a source that is behind.
+  Replica* still_pulling(const Config& config, transport::Contact from, wire::Verdict verdict);
+  bool store(Replica& replica, const Batch& entries);
   wire::Verdict may_supply(const wire::DifferenceRequest& request) const;
   void find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply);
 

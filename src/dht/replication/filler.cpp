@@ -11,6 +11,7 @@ constexpr Duration kLongestRetryPause = 2s;
 constexpr int kTriesWithAllSources = 2;
 // A holder that was suspended takes batches for this long before it serves. Until then it can be dropped at once.
 constexpr Duration kTrial = 3s;
+constexpr Duration kEvenOutAfter = 1s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
 constexpr Duration kComparisonAfterCrash = 30s;
@@ -21,52 +22,99 @@ Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_fi
     : context_(context), replicas_(replicas), on_filled_(std::move(on_filled)), difference_(context, replicas) {}
 
 void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
-  const Range range = replica.config.range;
-  if (replica.holds() && replica.me()->role == Role::filling && !replica.holding.filled &&
+  const Range range = replica.config().range;
+  if (replica.holds() && replica.me()->role == Role::filling && !replica.filled() &&
       fills_.emplace(range, replica.me()->admitted).second) {
     tasks_.spawn(fill(range, replica.me()->admitted));
   }
-  const Member* former = earlier ? earlier->first_holder() : nullptr;
-  const Member* first = replica.config.first_holder();
-  if (replica.is_whole() && former != nullptr && !former->retiring && former->peer != first->peer) {
-    compare_soon(replica);
-    replica.holding.lost_first_holder = former->peer.id;
+  if (!replica.is_whole()) {
+    lost_first_holders_.erase(range.first);
+    return;
   }
-  // It may come back long after that comparison.
-  if (std::optional<PeerId>& lost = replica.holding.lost_first_holder;
-      lost && std::ranges::count(replica.config.peers(Role::serving), *lost, &PeerInfo::id) > 0) {
-    compare_soon(replica);
-    lost.reset();
+  const Config& config = replica.config();
+  const Member* former = earlier ? earlier->first_holder() : nullptr;
+  if (former != nullptr && !former->retiring && former->peer != config.first_holder()->peer) {
+    tasks_.spawn(even_out(config, config.peers(Role::serving)));
+    lost_first_holders_.emplace(range.first, former->peer);
+  }
+  std::erase_if(lost_first_holders_, [&](const auto& lost) {
+    if (lost.first != range.first) {
+      return false;
+    }
+    const std::optional<size_t> place = config.seat_of(lost.second);
+    // It deletes its copy once it has been replaced.
+    if (!place || !config.members[*place].holds()) {
+      return config.count(Role::serving) >= kHolders;
+    }
+    // Only the same run remembers those writes.
+    if (config.members[*place].peer == lost.second) {
+      tasks_.spawn(even_out(config, {lost.second}));
+    } else if (config.members[*place].role == Role::serving) {
+      compare_soon(replica);
+    } else {
+      return false;
+    }
+    return true;
+  });
+}
+
+Task<> Filler::even_out(Config config, std::vector<PeerInfo> holders) {
+  // By then the others have heard of the epoch.
+  co_await Sleep(context_.clock(), context_.runtime.random.jitter(kEvenOutAfter));
+  std::erase(holders, context_.self);
+  bool is_even = true;
+  for (const PeerInfo& holder : holders) {
+    const std::optional<Difference::Recent> recent = co_await difference_.pull_recent(config, holder.contact(), 0);
+    is_even &= recent && !recent->may_be_uneven;
+  }
+  for (auto& [first, replica] : replicas_.all()) {
+    if (replica.is_whole() && replica.config().range.overlaps(config.range) && (!is_even || replica.may_be_uneven())) {
+      compare_soon(replica);
+    }
   }
 }
 
+Task<bool> Filler::catch_up(Config config, Epoch whole_through) {
+  for (const PeerInfo& holder : config.peers(Role::serving)) {
+    const std::optional<Difference::Recent> recent =
+        co_await difference_.pull_recent(config, holder.contact(), whole_through);
+    if (recent && recent->complete) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 void Filler::compare_soon(Replica& replica) {
-  replica.holding.compare_at = context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash);
+  replica.plan_comparison(context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash));
 }
 
 Replica* Filler::filling(Range range, Epoch admitted) {
   Replica* replica = replicas_.containing(range.first);
-  const bool goes_on = replica->config.range == range && !replica->outdated && replica->holds() &&
+  const bool goes_on = replica->config().range == range && !replica->outdated() && replica->holds() &&
                        replica->me()->role == Role::filling && replica->me()->admitted == admitted &&
-                       !replica->holding.damaged;
+                       !replica->damaged();
   return goes_on ? replica : nullptr;
 }
 
 Task<> Filler::fill(Range range, Epoch admitted) {
   const Replica* admitting = filling(range, admitted);
-  const bool is_on_trial =
-      admitting != nullptr && admitting->me()->suspensions > 0 && admitting->config.count(Role::serving) >= kMinCopies;
+  const bool is_on_trial = admitting != nullptr && admitting->me()->suspensions > 0 &&
+                           admitting->config().count(Role::serving) >= kMinCopies;
   co_await Sleep(context_.clock(), is_on_trial ? kTrial : 0s);
+  bool may_catch_up = true;
   Duration pause = kFirstRetryPause;
   Difference::Cursor cursor{range.first, {}};
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
   int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
-    const Config config = replica->config;
+    const Config config = replica->config();
     std::vector<PeerInfo> sources = config.peers(Role::serving);
     bool complete = false;
-    if (sources.empty()) {
+    if (std::exchange(may_catch_up, false) && replica->whole_through() && !sources.empty()) {
+      complete = co_await catch_up(config, *replica->whole_through());
+    } else if (sources.empty()) {
       if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
         disks_read.clear();
       }
@@ -82,7 +130,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
     }
     if (complete && co_await context_.store.sync()) {
       if (Replica* filled = filling(range, admitted)) {
-        filled->holding.filled = true;
+        filled->note_filled();
         on_filled_();
       }
       break;
@@ -134,16 +182,17 @@ Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact
 void Filler::tick() {
   const Time now = context_.now();
   for (auto& [first, replica] : replicas_.all()) {
-    if (!replica.is_whole() || replica.outdated) {
+    if (!replica.is_whole() || replica.outdated()) {
       continue;
     }
-    std::optional<Time>& due = replica.holding.compare_at;
-    const bool is_due = due && *due <= now && !comparing_ && replica.config.count(Role::filling) == 0;
+    const std::optional<Time> due = replica.compare_at();
+    const bool is_due = due && *due <= now && !comparing_ && replica.config().count(Role::filling) == 0;
     if (is_due || !due) {
-      due = now + context_.runtime.random.jitter(kRoutineComparison);
+      replica.plan_comparison(now + context_.runtime.random.jitter(kRoutineComparison));
     }
     if (is_due) {
-      tasks_.spawn(compare_with_holders(replica.config));
+      replica.begin_comparison();
+      tasks_.spawn(compare_with_holders(replica.config()));
     }
   }
 }
@@ -157,7 +206,7 @@ Task<> Filler::compare_with_holders(Config config) {
     }
   }
   for (auto& [first, replica] : replicas_.all()) {
-    if (!complete && replica.is_whole() && replica.config.range.overlaps(config.range)) {
+    if (!complete && replica.is_whole() && replica.config().range.overlaps(config.range)) {
       compare_soon(replica);
     }
   }

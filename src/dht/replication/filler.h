@@ -1,17 +1,18 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "dht/replication/difference.h"
 
 namespace mosaic::dht {
 
-// Decides what to pull and from whom: a new holder's first copy, and now and then a comparison between serving
-// holders, which evens out writes that reached only some of them and were never acknowledged.
+// Decides what to pull and from whom: a new holder's first copy, what a returning one has missed, and writes that
+// reached only some of the holders and were never acknowledged.
 class Filler {
  public:
-  // `on_filled` runs when a seat's `filled` has become true.
+  // `on_filled` runs when a replica's `filled` has become true.
   Filler(Context& context, Replicas& replicas, std::function<void()> on_filled);
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier);
@@ -21,12 +22,16 @@ class Filler {
   uint64_t bytes_received() const { return difference_.bytes_received(); }
 
  private:
-  // The seat, while this peer is still filling it for that admission.
+  // The replica, while this peer is still filling it for that admission.
   Replica* filling(Range range, Epoch admitted);
   Task<> fill(Range range, Epoch admitted);
   // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.
   Task<bool> read_history(Config config, std::vector<DiskRead>& read);
   Task<std::optional<DiskRead>> pull_all(Config config, transport::Contact from, Difference::Source source);
+  // Whether the recent batches of a serving holder have made a returning holder's copy whole.
+  Task<bool> catch_up(Config config, Epoch whole_through);
+  // Takes the recent batches of those holders, or plans a whole comparison if that may not be enough.
+  Task<> even_out(Config config, std::vector<PeerInfo> holders);
   Task<> compare_with_holders(Config config);
   void compare_soon(Replica& replica);
 
@@ -35,6 +40,8 @@ class Filler {
   std::function<void()> on_filled_;
   Difference difference_;
   std::set<std::pair<Range, Epoch>> fills_;
+  // Former first holders, which may come back with writes that they never passed on.
+  std::multimap<Key, PeerInfo> lost_first_holders_;
   bool comparing_ = false;
   TaskScope tasks_;
 };

@@ -56,7 +56,7 @@ Replicator::Replicator(Context& context, Replicas& replicas, Lateness& lateness,
 
 Version Replicator::next_version(const Replica& replica) {
   check(replica.leads(), "only the first holder hands out versions");
-  return Version{(uint64_t{replica.config.epoch} << kTicketBits) | (tickets_ += 2)};
+  return Version{(uint64_t{replica.config().epoch} << kTicketBits) | (tickets_ += 2)};
 }
 
 std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part,
@@ -69,11 +69,11 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
       continue;
     }
     const Replica* replica = replicas_.containing(entry.key);
-    if (only_in_epoch != 0 && replica != nullptr && replica->config.epoch > only_in_epoch) {
+    if (only_in_epoch != 0 && replica != nullptr && replica->config().epoch > only_in_epoch) {
       outcome.set_status(wire::WriteReply::EPOCH_OVER);
       return {};
     }
-    if (replica == nullptr || !replica->leads() || replica->config.epoch < only_in_epoch) {
+    if (replica == nullptr || !replica->leads() || replica->config().epoch < only_in_epoch) {
       excluded.insert(entry.key);
       outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
       continue;
@@ -91,7 +91,7 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
   std::map<Key, Batch> by_range;
   for (const Entry& entry : batch) {
     if (!excluded.contains(entry.key)) {
-      by_range[replicas_.containing(entry.key)->config.range.first].add(entry);
+      by_range[replicas_.containing(entry.key)->config().range.first].add(entry);
     }
   }
   return by_range;
@@ -140,10 +140,10 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
 bool Replicator::apply(Replica& replica, const Batch& batch) {
   if (!context_.store.apply(batch)) {
     context_.store_failed_at = context_.now();
-    replica.holding.unfit = true;
+    replica.set_unfit(true);
     return false;
   }
-  replica.holding.written_at = context_.now();
+  replica.note_write(batch, context_.now());
   bytes_since_flush_ += batch.bytes().size();
   return true;
 }
@@ -151,18 +151,18 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
 Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
-  if (!replica.leads() || replica.config.holder_count() < kMinCopies || bytes_in_flight_ > kMaxBytesInFlight ||
+  if (!replica.leads() || replica.config().holder_count() < kMinCopies || bytes_in_flight_ > kMaxBytesInFlight ||
       !apply(replica, batch)) {
     saved.set(false);
     return saved.future();
   }
   auto open = std::ranges::find_if(gathering_, [&](const std::shared_ptr<Round>& round) {
-    return round->config.range == replica.config.range && round->config.epoch == replica.config.epoch &&
+    return round->config.range == replica.config().range && round->config.epoch == replica.config().epoch &&
            round->entries.bytes().size() < kFullFlushBytes;
   });
   if (open == gathering_.end()) {
     std::erase_if(unfinished_, [](const std::weak_ptr<Round>& round) { return round.expired(); });
-    gathering_.push_back(std::make_shared<Round>(replica.config));
+    gathering_.push_back(std::make_shared<Round>(replica.config()));
     unfinished_.push_back(gathering_.back());
     open = std::prev(gathering_.end());
   }
@@ -189,6 +189,9 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
     if (replica == nullptr) {
       reply.add_verdicts(replicas_.answer_mismatch(range, part.at().epoch(), *reply.mutable_newer()));
       continue;
+    }
+    if (part.uneven()) {
+      replica->note_uneven();
     }
     const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()));
     reply.add_verdicts(replica->holds() && batch && apply(*replica, *batch) ? wire::GRANTED : wire::REFUSED);
@@ -253,7 +256,7 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, replica] : replicas_.all()) {
-      replica.holding.unfit = replica.holds();
+      replica.set_unfit(true);
     }
   }
   for (const std::shared_ptr<Round>& round : rounds) {
@@ -274,6 +277,8 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Laten
       wire::Forward::Part& part = *forward.add_parts();
       *part.mutable_at() = range_epoch(round->config);
       part.set_entries(round->entries.bytes());
+      const Replica* replica = replicas_.at(round->config);
+      part.set_uneven(replica != nullptr && replica->uneven());
     }
     body = forward.SerializeAsString();
   }
@@ -295,10 +300,13 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Laten
   replicas_.adopt(answered.newer());
   for (size_t i = 0; i < rounds.size(); ++i) {
     const wire::Verdict verdict = understood ? answered.verdicts(static_cast<int>(i)) : wire::REFUSED;
-    if (const Replica* replica = replicas_.at(rounds[i]->config); replica != nullptr && verdict == wire::BEHIND) {
+    const bool synced = verdict == wire::GRANTED && reply->from == holder.incarnation;
+    if (Replica* replica = replicas_.at(rounds[i]->config); replica != nullptr && verdict == wire::BEHIND) {
       replicas_.teach(holder.contact(), *replica);
+    } else if (replica != nullptr && !synced) {
+      replica->note_uneven();
     }
-    rounds[i]->count_holder(verdict == wire::GRANTED && reply->from == holder.incarnation);
+    rounds[i]->count_holder(synced);
   }
 }
 

@@ -12,6 +12,13 @@ class CopyRules : public PuppetStage {
     return ask<wire::DifferenceReply>(puppets.back(), method::kDifference, request).verdict();
   }
 
+  wire::RecentReply recent_writes(const Config& in, Epoch since) {
+    wire::RecentRequest request;
+    *request.mutable_at() = range_epoch(in);
+    request.set_since(since);
+    return ask<wire::RecentReply>(puppets.back(), method::kRecent, request);
+  }
+
   static void script_holder(Puppet& holder, wire::Verdict verdict) {
     script<wire::Forward>(holder, method::kForward, [verdict](const wire::Forward&) {
       wire::ForwardReply reply;
@@ -42,6 +49,48 @@ TEST_F(CopyRules, SourceSuppliesOnlyOnceItKnowsTheFillersEpoch) {
   EXPECT_EQ(supplies_fill(config(2, 1)), wire::BEHIND);
   announce(config(2, 1));
   EXPECT_EQ(supplies_fill(config(2, 1)), wire::GRANTED);
+}
+
+TEST_F(CopyRules, RecentWritesComeOnlyFromAHolderThatKnowsTheReturnersEpoch) {
+  announce(config(2, 1));
+  ASSERT_EQ(forward_write(config(2, 1)), wire::GRANTED);
+  EXPECT_EQ(recent_writes(config(3, 1), 1).verdict(), wire::BEHIND);
+  announce(config(3, 1));
+  const wire::RecentReply reply = recent_writes(config(3, 1), 1);
+  EXPECT_EQ(reply.verdict(), wire::GRANTED);
+  EXPECT_TRUE(reply.complete());
+  EXPECT_EQ(reply.entries(), value_at_key().bytes());
+  restart_after_power_cut();
+  EXPECT_EQ(recent_writes(config(3, 1), 1).verdict(), wire::REFUSED);
+}
+
+TEST_F(CopyRules, RecentWritesAreCompleteOnlyFromTheSourcesAdmission) {
+  Config current = config(5, 1);
+  current.members[1].admitted = 3;
+  announce(current);
+  EXPECT_FALSE(recent_writes(current, 1).complete());
+  EXPECT_TRUE(recent_writes(current, 2).complete());
+}
+
+TEST_F(CopyRules, AReturnerAsksFromTheLastEpochInWhichItServedAnUndeletedCopy) {
+  std::vector<Epoch> asked_since;
+  script<wire::RecentRequest>(puppets.front(), method::kRecent, [&](const wire::RecentRequest& request) {
+    asked_since.push_back(request.since());
+    return wire::RecentReply();
+  });
+  const auto readmit = [&](Epoch epoch) {
+    Config filling = config(epoch, 1, 1, 2);
+    filling.members[1].admitted = epoch;
+    announce(filling);
+    world.run_for(1s);
+  };
+  announce(config(1, 1));
+  readmit(3);
+  readmit(5);
+  EXPECT_EQ(asked_since, (std::vector<Epoch>{1, 1}));
+  announce(config(6, kVoters - 1));
+  readmit(7);
+  EXPECT_EQ(asked_since.size(), 2);
 }
 
 TEST_F(CopyRules, RestartedHolderNeitherSuppliesNorAcknowledges) {

@@ -1,3 +1,4 @@
+#include "dht/placement/config_draft.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
 namespace mosaic::dht {
@@ -81,6 +82,19 @@ TEST_F(LeaseRules, DropOfALiveHolderWaitsForTheLastPromiseAndNoLonger) {
   }
   EXPECT_GE(accepted, promised + kLease);
   EXPECT_LE(accepted, promised + kLease + 100ms);
+}
+
+TEST_F(LeaseRules, SuspendingAServingHolderWaitsForItsLeaseButAFillingOneDoesNot) {
+  for (const size_t suspended : {size_t{0}, kHolders - 1}) {
+    const Config current = config(1 + suspended, kAsWitness, kHolders - 1, 1);
+    ConfigDraft draft(current);
+    draft.suspend(suspended, false);
+    announce(current);
+    const Time promised = world.now();
+    ASSERT_TRUE(promises(puppets[suspended], current));
+    ASSERT_TRUE(propose(proposal(current, 1, draft.finish())).granted());
+    EXPECT_EQ(world.now() >= promised + kLease, current.members[suspended].role == Role::serving);
+  }
 }
 
 TEST_F(LeaseRules, TwoLiveHoldersCannotDelayTheirDropByRenewingInTurn) {

@@ -1,0 +1,193 @@
+#include "dht/consensus/replica.h"
+
+#include <utility>
+
+#include "dht/store.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
+
+bool keeps_holding(const wire::Successors& value, Incarnation holder) {
+  return std::ranges::all_of(value.configs(), [&](const wire::Config& successor) {
+    const Config config = from_wire(successor);
+    const std::optional<size_t> place = config.place_of(holder);
+    return place && config.members[*place].holds();
+  });
+}
+
+}  // namespace
+
+Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier)
+    : config_(std::move(config)), place_(config_.place_of(self)), learned_at_(now), last_contact_(now) {
+  for (const Member& member : config_.members) {
+    // Starting up, or learning of an epoch, counts as a fresh promise: a lease from before may still be running.
+    Tie tie{.known_since = now, .promised_until = now + kLease};
+    const std::optional<size_t> before = earlier ? earlier->config_.place_of(member.peer.incarnation) : std::nullopt;
+    if (before && holds() == earlier->holds() && member.holds() == earlier->config_.members[*before].holds()) {
+      tie.known_since = earlier->ties_[*before].known_since;
+    }
+    ties_.push_back(tie);
+  }
+  if (earlier) {
+    copy_current_at_ = earlier->copy_current_at_;
+    whole_through_ = earlier->whole_through();
+    uneven_ = earlier->uneven_;
+    recent_ = std::move(earlier->recent_);
+  }
+  if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
+    holding_ = earlier->holding_;
+  } else if (holds()) {
+    recent_.start_at(me()->admitted);
+  }
+}
+
+Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
+    : Replica(from_wire(note.config()), self, now, std::nullopt) {
+  outdated_ = note.outdated();
+  consented_ = note.consented();
+  if (note.copy_current_at() != 0) {
+    copy_current_at_ = std::chrono::sys_seconds(std::chrono::seconds(note.copy_current_at()));
+  }
+  promised_ = from_wire(note.promised());
+  accepted_ballot_ = from_wire(note.accepted_ballot());
+  if (note.has_accepted()) {
+    accepted_ = note.accepted();
+  }
+}
+
+Replica Replica::split_off(Range half) {
+  holding_.reads_per_second /= 2;
+  outdated_ = true;
+  accepted_.reset();
+  Replica part = *this;
+  part.config_.range = half;
+  config_.range = half == config_.range.lower_half() ? config_.range.upper_half() : config_.range.lower_half();
+  return part;
+}
+
+wire::ReplicaNote Replica::note() const {
+  wire::ReplicaNote note;
+  *note.mutable_config() = to_wire(config_);
+  note.set_outdated(outdated_);
+  note.set_consented(consented_);
+  note.set_copy_current_at(copy_current_at_.value_or(std::chrono::sys_seconds()).time_since_epoch().count());
+  *note.mutable_promised() = to_wire(promised_);
+  *note.mutable_accepted_ballot() = to_wire(accepted_ballot_);
+  if (accepted_) {
+    *note.mutable_accepted() = *accepted_;
+  }
+  return note;
+}
+
+bool Replica::is_settled() const {
+  return is_whole() && !outdated_ && std::ranges::none_of(config_.members, [](const Member& member) {
+           return member.role == Role::filling || member.retiring || member.suspended;
+         });
+}
+
+Time Replica::withhold_leases(const wire::Successors& value) {
+  Time free_at{};
+  std::vector<Tie*> dropped;
+  for (size_t i = 0; i < config_.members.size(); ++i) {
+    const Member& member = config_.members[i];
+    const Incarnation run = member.peer.incarnation;
+    // A filling holder answers nothing, whatever its lease.
+    if (member.role == Role::serving && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
+      dropped.push_back(&ties_[i]);
+      free_at = std::max(free_at, ties_[i].promised_until);
+    }
+  }
+  // All wait for the last of them, or two live holders would renew in turn for ever.
+  for (Tie* tie : dropped) {
+    tie->withheld_until = free_at + kProposerGrace;
+  }
+  return free_at;
+}
+
+void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
+  promised_ = from_wire(proposal.ballot());
+  if (proposal.has_value()) {
+    accepted_ballot_ = promised_;
+    accepted_ = proposal.value();
+  } else if (accepted_) {
+    *vote.mutable_accepted_ballot() = to_wire(accepted_ballot_);
+    *vote.mutable_accepted() = *accepted_;
+  }
+}
+
+bool Replica::promise(Incarnation holder, Time now) {
+  const std::optional<size_t> asker = config_.place_of(holder);
+  // A restarted voter has no place, and may have forgotten what it accepted.
+  if (!place_ || accepted_ || !asker || !config_.members[*asker].holds() || now < ties_[*asker].withheld_until) {
+    return false;
+  }
+  ties_[*asker].promised_until = now + kLease;
+  return true;
+}
+
+void Replica::count_grant(Incarnation voter, Time asked_at) {
+  const std::optional<size_t> place = config_.place_of(voter);
+  if (!place || !config_.members[*place].votes || resigned_) {
+    return;
+  }
+  std::optional<Time>& granted_at = ties_[*place].granted_at;
+  granted_at = std::max(granted_at.value_or(asked_at), asked_at);
+
+  std::vector<Time> grants;
+  for (const Tie& tie : ties_) {
+    if (tie.granted_at) {
+      grants.push_back(*tie.granted_at);
+    }
+  }
+  if (const size_t majority = config_.majority(); grants.size() >= majority) {
+    std::ranges::sort(grants, std::greater());
+    holding_.lease_until = std::max(holding_.lease_until, grants[majority - 1] + kTrustedLease);
+  }
+}
+
+void Replica::resign() {
+  resigned_ = true;
+  holding_.lease_until = {};
+}
+
+void Replica::note_write(const Batch& batch, Time now) {
+  holding_.written_at = now;
+  recent_.add(config_.epoch, now, batch);
+}
+
+void Replica::note_damage() {
+  holding_.damaged |= holds();
+  whole_through_.reset();
+}
+
+void Replica::note_deletion() {
+  whole_through_.reset();
+  recent_.forget_before(Time::max());
+}
+
+bool Replica::is_stale(std::chrono::sys_seconds calendar) const {
+  return copy_current_at_ && calendar - *copy_current_at_ >= kDeletionsKeptFor;
+}
+
+bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
+  if (!holds() || now >= holding_.lease_until) {
+    return false;
+  }
+  if (is_settled() && now - learned_at_ > RecentWrites::kKeptFor) {
+    recent_.forget_before(now - RecentWrites::kKeptFor);
+  }
+  if (copy_current_at_ && abs(calendar - *copy_current_at_) < kCopyDatingInterval) {
+    return false;
+  }
+  copy_current_at_ = calendar;
+  return true;
+}
+
+void Replica::average_reads(double seconds, double weight) {
+  const double rate = static_cast<double>(std::exchange(holding_.reads_since_tick, 0)) / seconds;
+  holding_.reads_per_second += weight * ((rate * sharing_reads()) - holding_.reads_per_second);
+}
+
+}  // namespace mosaic::dht

@@ -1,0 +1,217 @@
+// Holders that are slow, and how they come back. tests/simulator/stress measures the same with whole peers.
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+RangeStatus range_at(const TestPeer& peer) {
+  const std::vector<RangeStatus> ranges = peer.dht().status().ranges;
+  const auto found = std::ranges::find_if(ranges, [](const RangeStatus& one) { return one.range.contains(kKey); });
+  return found == ranges.end() ? RangeStatus{} : *found;
+}
+
+uint64_t sum(TestNetwork& network, uint64_t Status::* counter) {
+  uint64_t total = 0;
+  for (const TestPeer* peer : network.live()) {
+    total += peer->dht().status().*counter;
+  }
+  return total;
+}
+
+void delay(TestNetwork& network, const std::vector<TestPeer*>& slow, Duration by = 800ms) {
+  network.world.fabric().set_links([slow, by](Address from, Address /*to*/) {
+    const bool is_slow = std::ranges::any_of(slow, [&](const TestPeer* peer) { return peer->host.address() == from; });
+    return is_slow ? simulated::Link{.delay = by} : simulated::Link{};
+  });
+}
+
+// Writes new keys of kKey's range, about five a second. Returns the time that the last one took.
+Duration keep_writing(TestNetwork& network, TestPeer& through, Duration length, size_t value_bytes = 8) {
+  Duration took{};
+  for (const Time until = network.world.now() + length; network.world.now() < until;) {
+    network.world.run_for(200ms);
+    const Time began = network.world.now();
+    const Key key{static_cast<uint64_t>(kKey) + network.saved.size() + 1};
+    EXPECT_TRUE(network.put(through, key, std::string(value_bytes, '.'), 20s));
+    took = network.world.now() - began;
+  }
+  return took;
+}
+
+void expect_has_everything(TestNetwork& network, const TestPeer& holder) {
+  ASSERT_EQ(range_at(holder).role, "serving");
+  for (const auto& [key, value] : network.saved) {
+    ASSERT_TRUE(holder.stores(key));
+  }
+}
+
+enum class Fault : uint8_t { late, lossy, slow_disk, narrow };
+
+class OneSlowHolder : public ::testing::TestWithParam<std::tuple<Fault, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(FirstOrLast, OneSlowHolder,
+                         ::testing::Combine(::testing::Values(Fault::late, Fault::lossy, Fault::slow_disk,
+                                                              Fault::narrow),
+                                            ::testing::Values(0, 3)));
+
+TEST_P(OneSlowHolder, IsSuspendedKeepsItsCopyAndReturns) {
+  const auto [fault, place] = GetParam();
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  TestPeer& slow = *network.holders(kKey)[place];
+  const TestPeer& mate = *network.holders(kKey)[1];
+  ASSERT_TRUE(network.put(writer, kKey, "before"));
+  if (fault == Fault::late) {
+    delay(network, {&slow});
+  }
+  slow.host.line().set_quality({.loss = fault == Fault::lossy ? 0.5 : 0, .mtu = fault == Fault::narrow ? 600U : 1500U});
+  slow.running->store.sync_time = [fault] { return fault == Fault::slow_disk ? 2000ms : 1ms; };
+
+  keep_writing(network, writer, 15s, 2000);
+  EXPECT_LT(keep_writing(network, writer, 30s, 2000), 100ms);
+  EXPECT_EQ(range_at(mate).suspended, std::vector{slow.dht().self()});
+  EXPECT_TRUE(slow.stores(kKey));
+  const std::vector<Trouble> troubles = mate.dht().status().troubles;
+  const auto suspension = std::ranges::find(troubles, Trouble::Kind::suspended, &Trouble::kind);
+  ASSERT_NE(suspension, troubles.end());
+  EXPECT_EQ(suspension->peer, slow.dht().self());
+  EXPECT_GT(suspension->lasted, 25s);
+
+  delay(network, {});
+  slow.host.line().set_quality({});
+  slow.running->store.sync_time = [] { return 1ms; };
+  keep_writing(network, writer, 20s);
+  expect_has_everything(network, slow);
+}
+
+TEST(Suspension, TwoSlowHoldersOfOneRangeGiveWayToOneFiller) {
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  delay(network, {holders[0], holders[2]});
+  EXPECT_LT(keep_writing(network, writer, 20s), 100ms);
+  EXPECT_EQ(range_at(*holders[1]).suspended.size(), 2);
+  EXPECT_EQ(range_at(*holders[1]).serving.size(), 3);
+}
+
+TEST(Suspension, LeavesThreeHolders) {
+  for (const size_t peers : {3, 4}) {
+    TestNetwork network(peers);
+    const std::vector<TestPeer*> holders = network.holders(kKey);
+    delay(network, {holders.begin() + 2, holders.end()});
+    keep_writing(network, *holders[0], 30s);
+    EXPECT_EQ(range_at(*holders[0]).serving.size(), 3);
+  }
+}
+
+TEST(Suspension, StrikesNobodyIfEveryLineOrDiskIsSlow) {
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  network.world.run_for(20s);
+  const uint64_t before = sum(network, &Status::epochs_decided);
+  network.world.fabric().set_all_links({.delay = 200ms, .jitter = 400ms});
+  keep_writing(network, writer, 60s);
+  network.world.fabric().set_all_links({});
+  for (TestPeer& peer : network.peers) {
+    peer.running->store.sync_time = [&] { return network.world.random().between(1s, 2s); };
+  }
+  keep_writing(network, writer, 120s);
+  EXPECT_EQ(sum(network, &Status::epochs_decided), before);
+}
+
+TEST(Suspension, AHolderThatStaysSlowIsReplacedAndThenLeftInPeace) {
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  delay(network, {holders[3]});
+  keep_writing(network, writer, 100s);
+  EXPECT_EQ(range_at(*holders[0]).serving.size(), 3);
+  keep_writing(network, writer, 80s);
+  EXPECT_EQ(range_at(*holders[0]).serving.size(), 4);
+  EXPECT_FALSE(holders[3]->stores(network.saved.begin()->first));
+  delay(network, {});
+  keep_writing(network, writer, 30s);
+  EXPECT_NE(range_at(*holders[3]).role, "serving");
+}
+
+TEST(Suspension, AFaultThatComesAndGoesCausesFewerAndFewerEpochs) {
+  TestNetwork network(4);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  std::vector<Epoch> epochs;
+  for (int round = 0; round < 8; ++round) {
+    delay(network, {holders[3]});
+    keep_writing(network, *holders[0], 15s);
+    delay(network, {});
+    keep_writing(network, *holders[0], 25s);
+    epochs.push_back(range_at(*holders[0]).epoch);
+  }
+  EXPECT_GT(epochs[1], epochs[0]);
+  EXPECT_EQ(epochs[7], epochs[3]);
+}
+
+// Comparing its copy would take this holder over a minute.
+class Return : public ::testing::Test {
+ protected:
+  Return() {
+    for (TestPeer* peer : network.live()) {
+      peer->kill();
+      peer->options.repair_bytes_per_second = 100'000;
+      peer->options.balance = false;
+      peer->start();
+    }
+    network.settle();
+    holders = network.holders(kKey);
+    keep_writing(network, *holders[1], 20s, 80'000);
+    keep_writing(network, *holders[1], 20s);
+  }
+
+  void suspend(TestPeer* holder) {
+    delay(network, {holder});
+    keep_writing(network, *holders[1], 10s);
+    ASSERT_EQ(range_at(*holders[1]).suspended, std::vector{holder->dht().self()});
+  }
+
+  TestNetwork network{6};
+  std::vector<TestPeer*> holders;
+};
+
+TEST_F(Return, TakesOnlyTheBatchesThatWereMissed) {
+  suspend(holders[3]);
+  keep_writing(network, *holders[1], 60s);
+  delay(network, {});
+  keep_writing(network, *holders[1], 20s);
+  expect_has_everything(network, *holders[3]);
+}
+
+TEST_F(Return, ComparesTheWholeCopyIfTheOthersHadNoRoomForAllBatches) {
+  suspend(holders[3]);
+  keep_writing(network, *holders[1], 5s, 80'000);
+  delay(network, {});
+  network.settle(300s);
+  expect_has_everything(network, *holders[3]);
+}
+
+TEST_F(Return, ComparesTheWholeCopyAfterDamage) {
+  suspend(holders[3]);
+  holders[3]->running->store.lose(Range::around(kKey, 20));
+  delay(network, {});
+  network.settle(300s);
+  expect_has_everything(network, *holders[3]);
+}
+
+TEST_F(Return, OfAFirstHolderSpreadsWhatItNeverPassedOnWithoutAComparison) {
+  network.world.fabric().isolate(holders[0]->host.address());
+  ASSERT_FALSE(network.put(*holders[0], kKey, "stranded", 1s));
+  network.world.run_for(3s);
+  network.world.fabric().heal();
+  // Its first resend would still get through if the epoch had not ended.
+  ASSERT_FALSE(holders[1]->dht().status().troubles.empty());
+  network.world.run_for(20s);
+  for (const TestPeer* holder : holders) {
+    EXPECT_TRUE(holder->stores(kKey));
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
