@@ -75,9 +75,10 @@ size_t whole_blocks(size_t count) { return (count + kDifferenceBlock - 1) / kDif
 void ListSearch::choose_twigs(const PostingList& list, const Lookup& lookup) {
   list_ = &list;
   lookup_ = &lookup;
-  draw_ = hash64(bytes_of(lookup.code));
-  wanted_leaves_ = std::clamp<size_t>(
-      std::max(lookup.effort * kLeavesPerTwoEfforts / 2, lookup.wanted_hits / kHitsPerLeaf), 1, kMaxChildren);
+  draw_ = lookup.twins.is_on() ? 0 : hash64(bytes_of(lookup.code));
+  const size_t leaves_for_hits = lookup.twins.is_on() ? 0 : lookup.wanted_hits / kHitsPerLeaf;
+  wanted_leaves_ =
+      std::clamp<size_t>(std::max(lookup.effort * kLeavesPerTwoEfforts / 2, leaves_for_hits), 1, kMaxChildren);
   const size_t wanted_twigs = std::min(1 + (wanted_leaves_ / kLeavesPerTwig), kMaxFollowedTwigs);
 
   descents_.clear();
@@ -140,7 +141,8 @@ void ListSearch::locate_cells() {
   size_t kept = 0;
   for (Stretch& stretch : stretches_) {
     stretch.contents = stretch.run->cell(stretch.cell);
-    stretch.sampled = stretch.run->tree()->trained_length() > 0 && repeats_one_code(stretch.contents);
+    stretch.sampled =
+        !lookup_->twins.is_on() && stretch.run->tree()->trained_length() > 0 && repeats_one_code(stretch.contents);
     if (stretch.sampled) {
       const uint32_t start = (draw_ >> 32) % (stretch.contents.count - kSampledSignatures + 1);
       stretch.contents = {stretch.contents.signatures + start, stretch.contents.row_indexes + start,
@@ -241,8 +243,10 @@ void ListSearch::rank_candidates(Nearest& answer) const {
       run.mark_damaged();
     } else if (!run.superseded().contains({RowKind::posting, candidate.row_index})) {
       const auto distance = static_cast<uint16_t>(vision::distance(lookup_->code, row->value.code));
-      add_hit(answer, {row->image, row->version, row->ordinal, distance, row->value.keypoint}, lookup_->wanted_hits,
-              draw_);
+      const Hit hit{row->image, row->version, row->ordinal, distance, row->value.keypoint};
+      if (lookup_->twins.admits(hit)) {
+        add_hit(answer, hit, lookup_->wanted_hits, draw_);
+      }
     }
   }
 }
@@ -250,6 +254,9 @@ void ListSearch::rank_candidates(Nearest& answer) const {
 bool ListSearch::needs_more(const Nearest& answer, size_t examined) const {
   if (candidates_.empty() || examined == compared_) {
     return false;
+  }
+  if (lookup_->twins.is_on()) {
+    return worst_difference_ == 0;
   }
   const bool full = answer.hit_count == lookup_->wanted_hits;
   const bool same_code_may_remain = worst_difference_ == 0 && !(full && answer.hits().back().distance == 0);

@@ -63,7 +63,7 @@ class ListSearch {
   const PostingList* list_ = nullptr;
   const Lookup* lookup_ = nullptr;
   size_t wanted_leaves_ = 0;
-  // Decides ties.
+  // Decides ties. Zero puts them in the order of their images.
   uint64_t draw_ = 0;
   std::vector<Descent> descents_;
   std::vector<Stretch> stretches_;

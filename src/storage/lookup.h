@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstdlib>
 #include <span>
 
 #include "dht/key.h"
@@ -14,6 +15,21 @@ namespace mosaic::storage {
 inline constexpr uint8_t kMaxHits = 255;
 inline constexpr uint8_t kDefaultEffort = 4;
 
+// Narrows a lookup to the postings that have its very code within one place of `ordinal`. All are examined, however
+// many share the code, and the hits are the first from `first_image` on.
+struct TwinFilter {
+  static constexpr uint16_t kOff = UINT16_MAX;
+
+  dht::Key first_image{};
+  uint16_t ordinal = kOff;
+
+  bool is_on() const { return ordinal != kOff; }
+  bool admits(const Hit& hit) const {
+    return !is_on() || (hit.distance == 0 && hit.image >= first_image && std::abs(hit.ordinal - ordinal) <= 1);
+  }
+  bool operator==(const TwinFilter&) const = default;
+};
+
 struct Lookup {
   dht::Key word{};
   vision::Code code{};
@@ -22,6 +38,7 @@ struct Lookup {
   // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
   // it too, or its cell is swamped by hundreds of copies of one code.
   uint8_t effort = kDefaultEffort;
+  TwinFilter twins{};
 
   bool operator==(const Lookup&) const = default;
 };

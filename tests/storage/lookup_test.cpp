@@ -161,6 +161,26 @@ TEST(StoreLookup, ACodeSharedByThousandsOfImagesIsSampled) {
   EXPECT_GT(std::ranges::count_if(others, is_found), 4950);
 }
 
+TEST(StoreLookup, ALookupForTwinsMissesNoneAmongThousandsWithTheSameCode) {
+  StoreRig rig(1, medium_files());
+  const vision::Code code = rig.random_code();
+  rig.save_images(kWord, 500, 10);
+  rig.save(copies_of(code, 1, 20'000));
+  rig.save(copies_of(code, 30'000, 6, 5));
+  rig.settle();
+  const auto images_for = [&](TwinFilter twins) {
+    std::vector<uint64_t> images;
+    for (const Nearest nearest = rig.store->look_up({.word = kWord, .code = code, .twins = twins});
+         const Hit& hit : nearest.hits()) {
+      images.push_back(static_cast<uint64_t>(hit.image));
+    }
+    return images;
+  };
+  EXPECT_EQ(images_for({.ordinal = 5}), (std::vector<uint64_t>{30'000, 30'001, 30'002, 30'003}));
+  EXPECT_EQ(images_for({.first_image = dht::Key{30'004}, .ordinal = 5}), (std::vector<uint64_t>{30'004, 30'005}));
+  EXPECT_TRUE(images_for({.ordinal = 6}).empty());
+}
+
 TEST(StoreLookup, ABatchGivesTheSameAnswersAsSingleLookups) {
   StoreRig rig;
   rig.save_images(dht::Key{0}, 300, 10);

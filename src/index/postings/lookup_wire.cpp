@@ -4,12 +4,29 @@
 
 namespace mosaic::index {
 
+LookupQuestion::LookupQuestion(const storage::Lookup& lookup) {
+  const auto put = [this](std::string_view field) { bytes_.insert(bytes_.end(), field.begin(), field.end()); };
+  put(bytes_of(lookup.code));
+  put(bytes_of(lookup.wanted_hits));
+  put(bytes_of(lookup.effort));
+  if (lookup.twins.is_on()) {
+    put(bytes_of(lookup.twins.first_image));
+    put(bytes_of(lookup.twins.ordinal));
+  }
+}
+
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes) {
-  if (bytes.size() != sizeof(LookupQuestion)) {
+  constexpr size_t kPlainBytes = sizeof(vision::Code) + 2;
+  constexpr size_t kFilterBytes = sizeof(dht::Key) + sizeof(uint16_t);
+  if (bytes.size() != kPlainBytes && bytes.size() != kPlainBytes + kFilterBytes) {
     return std::nullopt;
   }
-  const auto question = ByteReader(bytes).read<LookupQuestion>();
-  return storage::Lookup{word, question.code, question.wanted_hits, question.effort};
+  ByteReader reader(bytes);
+  storage::Lookup lookup{word, reader.read<vision::Code>(), reader.read<uint8_t>(), reader.read<uint8_t>()};
+  if (bytes.size() > kPlainBytes) {
+    lookup.twins = {reader.read<dht::Key>(), reader.read<uint16_t>()};
+  }
+  return lookup;
 }
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,

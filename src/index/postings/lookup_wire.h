@@ -1,6 +1,7 @@
 // A lookup and its answer, packed. See docs/formats/vocabulary.md.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,10 +11,15 @@
 
 namespace mosaic::index {
 
-struct LookupQuestion {
-  vision::Code code{};
-  uint8_t wanted_hits = 0;
-  uint8_t effort = 0;
+// A lookup without its word.
+class LookupQuestion {
+ public:
+  explicit LookupQuestion(const storage::Lookup& lookup);
+
+  std::string_view bytes() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  boost::container::static_vector<char, sizeof(storage::Lookup)> bytes_;
 };
 
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes);

@@ -65,7 +65,7 @@ void Lookups::ask(uint32_t number, dht::Key word) {
   Open& open = open_[number];
   words_.clear();
   vocabulary_.known().words_for(open.lookup.code, word, words_);
-  const LookupQuestion question{open.lookup.code, open.lookup.wanted_hits, open.lookup.effort};
+  const LookupQuestion question(open.lookup);
   for (const Word live : words_) {
     if (open.reads_sent == kMaxReadsPerLookup) {
       open.failed = true;
@@ -73,7 +73,7 @@ void Lookups::ask(uint32_t number, dht::Key word) {
     }
     ++open.reads_sent;
     ++open.reads_waiting;
-    session_.add(kLookupService, live, bytes_of(question), kTagBit | number);
+    session_.add(kLookupService, live, question.bytes(), kTagBit | number);
   }
 }
 

@@ -25,8 +25,6 @@ constexpr size_t kExhaustiveFurtherWordsPercent = 6;
 constexpr size_t kSmallVocabulary = 256;
 constexpr size_t kSecondLookForEachDoubling = 60;
 constexpr size_t kLargestSecondLook = 250;
-// Stop words are asked only to make up this many.
-constexpr size_t kFewestWords = 16;
 // A code this near to one already chosen would bring back the same hits.
 constexpr uint32_t kRepeatDistance = 40;
 
@@ -96,7 +94,7 @@ class Choice {
       take(*guess);
     }
     for (const uint16_t position : stop_words_) {
-      if (chosen_.size() < std::min(budget_.descriptors, kFewestWords)) {
+      if (chosen_.size() < std::min(budget_.descriptors, kCertainDescriptors)) {
         chosen_.push_back({position, {own_word(position)}});
       }
     }
@@ -131,12 +129,12 @@ class Choice {
     } else if (!budget_.exhaustive && guess.striped) {
       place = kRejected;
       stop_words_.push_back(guess.position);
-    } else if (!budget_.exhaustive && chosen_.size() >= kFewestWords &&
+    } else if (!budget_.exhaustive && chosen_.size() >= kCertainDescriptors &&
                vision::nearest(code, chosen_codes_).distance < kRepeatDistance) {
       place = kRejected;
     } else {
       // The likeliest word is not always the code's own.
-      const bool asks_own = budget_.exhaustive || chosen_.size() < kFewestWords;
+      const bool asks_own = budget_.exhaustive || chosen_.size() < kCertainDescriptors;
       add({guess.position, {asks_own ? own_word(guess.position) : guess.word}});
       if (--lookups_left_ > 0 && budget_.further_words > 0) {
         add_further(chosen_.back(), guess.word);

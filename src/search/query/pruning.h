@@ -13,6 +13,10 @@
 
 namespace mosaic::search {
 
+// So many of the likeliest descriptors are always looked up in the word that holds their very code. Stop words
+// are asked only to make up this many.
+inline constexpr size_t kCertainDescriptors = 16;
+
 // For each code, the logarithm of its chance to find an original, give or take a constant. It compares every pair.
 std::vector<float> promises_of(std::span<const vision::Code> codes);
 
@@ -43,7 +47,7 @@ struct PlacedDescriptor {
 
 // The descriptors and words likeliest to find an original from its edited copy, likeliest first. Repeats are left out,
 // and so are stop words if the query has enough others. An unedited descriptor is certain to be found if it is among
-// the first 16, or if the budget is exhaustive.
+// the first kCertainDescriptors, or if the budget is exhaustive.
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, std::span<const float> promises,
                                                  LookupBudget budget, const index::Vocabulary& vocabulary);
 // Extends a choice by the next likeliest lookups, up to `lookups` of them. Descriptors and their words keep their

@@ -46,11 +46,16 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   deadline_ = deadline;
   std::vector<Candidate> candidates;
   Round round = first_round();
+  bool is_first = true;
   // Each round reads new records or widens lookups, and there are only so many hits, so this ends.
   do {
     const bool brings_hits = !round.lookups.empty();
     const Time now = clock_.now();
-    co_await run(std::move(round), brings_hits ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
+    const bool leads_to_reads = brings_hits || round.twins;
+    co_await run(std::move(round), leads_to_reads ? now + ((deadline - now) * kRoundSharePercent / 100) : deadline);
+    if (std::exchange(is_first, false) && TwinSearch::is_needed(query_, findings_)) {
+      twins_.emplace(query_, index_.vocabulary());
+    }
     if (shortlist_.mark_overlays(findings_) || brings_hits) {
       candidates = count_candidates();
     }
@@ -62,6 +67,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
   }
   for (const size_t lookup : round.lookups) {
     asked_[lookup].failed = true;
+  }
+  if (twins_ && !twins_->complete()) {
+    asked_.front().failed = true;
   }
   for (const dht::Key image : round.records) {
     shortlist_.set_standing(image, Standing::unreadable);
@@ -81,7 +89,10 @@ SearchRun::Round SearchRun::first_round() const {
 
 SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
   shortlist_.expect_more_hits(needs_second_look());
-  Round round{.records = shortlist_.worth_reading(candidates, findings_)};
+  Round round = round_for_twins();
+  if (round.records.empty()) {
+    round.records = shortlist_.worth_reading(candidates, findings_);
+  }
   if (round.empty()) {
     round.lookups = shortlist_.worth_widening(findings_);
   }
@@ -92,6 +103,14 @@ SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
     }
   }
   return round;
+}
+
+SearchRun::Round SearchRun::round_for_twins() const {
+  if (!twins_ || !twins_->page().empty()) {
+    return {.twins = twins_.has_value()};
+  }
+  return {.records = shortlist_.unread_among_first(twins_->likeliest_first(),
+                                                   std::min(twins_->equally_likely(), kMaxResults))};
 }
 
 void SearchRun::add_descriptor(const PlacedDescriptor& descriptor, uint8_t effort) {
@@ -130,7 +149,8 @@ std::vector<size_t> SearchRun::begin_second_look() {
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
-  // By the number of the lookup: a descriptor may ask several words.
+  const std::span<const storage::Lookup> twin_lookups = twins_ ? twins_->page() : std::span<const storage::Lookup>();
+  // For each lookup after those: a descriptor may ask several words.
   std::vector<size_t> owners;
   owners.reserve(2 * round.lookups.size());
   std::optional<index::Lookups> lookups;
@@ -143,11 +163,16 @@ Task<> SearchRun::run(Round round, Time deadline) {
     }
   });
   lookups.emplace(index_, session, [&](uint32_t lookup, const storage::Nearest* answer) {
-    if (answer == nullptr) {
-      asked_[owners[lookup]].failed = true;
+    if (lookup < twin_lookups.size()) {
+      twins_->add(lookup, answer);
       return;
     }
-    Findings& found = findings_[owners[lookup]];
+    const size_t owner = owners[lookup - twin_lookups.size()];
+    if (answer == nullptr) {
+      asked_[owner].failed = true;
+      return;
+    }
+    Findings& found = findings_[owner];
     found.add(answer->hits(), answer->background);
     for (const dht::Key image : shortlist_.obvious_after(found)) {
       read_record(session, image);
@@ -166,6 +191,9 @@ Task<> SearchRun::run(Round round, Time deadline) {
   for (const dht::Key image : round.records) {
     read_record(session, image);
   }
+  for (const storage::Lookup& lookup : twin_lookups) {
+    lookups->add(lookup);
+  }
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
     Asked& asked = asked_[i];
@@ -182,6 +210,9 @@ Task<> SearchRun::run(Round round, Time deadline) {
     }
   }
   co_await session.finish();
+  if (twins_) {
+    twins_->turn_page();
+  }
   for (Future<>& comparison : comparisons_) {
     co_await comparison;
   }

@@ -23,6 +23,7 @@
 #include "search/query/preparation.h"
 #include "search/query/query.h"
 #include "search/query/shortlist.h"
+#include "search/query/twins.h"
 #include "search/query/verdicts.h"
 #include "search/query/votes.h"
 
@@ -61,13 +62,16 @@ class SearchRun {
   struct Round {
     std::vector<size_t> lookups;
     std::vector<dht::Key> records;
+    // The next page of `twins_`.
+    bool twins = false;
 
-    bool empty() const { return lookups.empty() && records.empty(); }
+    bool empty() const { return lookups.empty() && records.empty() && !twins; }
   };
 
   std::vector<Candidate> count_candidates() const;
   Round first_round() const;
   Round next_round(std::span<const Candidate> candidates);
+  Round round_for_twins() const;
   void add_descriptor(const PlacedDescriptor& descriptor, uint8_t effort);
   bool needs_second_look() const;
   // Chooses its lookups, and returns their positions.
@@ -98,6 +102,8 @@ class SearchRun {
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;
   Shortlist shortlist_{options_.k, options_.exhaustive};
+  // Only if the first round shows the need.
+  std::optional<TwinSearch> twins_;
   std::map<dht::Key, dht::Version> cleaned_at_;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;

@@ -141,6 +141,19 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   return images;
 }
 
+std::vector<dht::Key> Shortlist::unread_among_first(std::span<const dht::Key> images, size_t at_least) const {
+  size_t places = std::max(wanted_results_ + kSpareCandidates, at_least);
+  std::vector<dht::Key> unread;
+  for (auto image = images.begin(); image != images.end() && places > 0; ++image) {
+    const Standing known = standing(*image);
+    places -= is_withheld(known) ? 0 : 1;
+    if (known == Standing::unread) {
+      unread.push_back(*image);
+    }
+  }
+  return unread;
+}
+
 std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
   if (count(Standing::convincing) >= wanted_results_) {
     return {};

@@ -16,6 +16,9 @@ namespace mosaic::search {
 struct QueryImage {
   ImageId id;
   Body body;
+  // Those that the codes were made from. None if the body is a record's, whose codes are in the order of their
+  // ordinals.
+  std::vector<vision::Descriptor> descriptors;
   // In pixels. Zero if unknown.
   uint32_t width = 0;
   uint32_t height = 0;

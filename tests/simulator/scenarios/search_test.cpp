@@ -144,6 +144,47 @@ INSTANTIATE_TEST_SUITE_P(Of, ManyCopies,
                                          Crowd{"FallingQuality", [](int copy) { return 1 + (copy / 25); }, 0}),
                          [](const auto& test) { return test.param.name; });
 
+struct Sharers {
+  std::string name;
+  int count = 0;
+  size_t own_descriptors = 0;
+  bool with_keypoints = false;
+};
+
+class ALogoInManyImages : public Searching, public testing::WithParamInterface<Sharers> {
+ protected:
+  vision::Features with_more(vision::Features picture, size_t count) {
+    for (const vision::Descriptor& descriptor : fresh(count)) {
+      picture.descriptors.push_back(descriptor);
+      if (GetParam().with_keypoints) {
+        picture.keypoints.push_back({static_cast<uint16_t>(random()), static_cast<uint16_t>(random()), 170, 0});
+      }
+    }
+    return picture;
+  }
+};
+
+TEST_P(ALogoInManyImages, IsFoundByACopyWithOneDescriptorChanged) {
+  const vision::Features logo = with_more({}, 24);
+  for (int i = 0; i < GetParam().count; ++i) {
+    publish(with_more(logo, GetParam().own_descriptors));
+  }
+  const ImageId id = publish(logo);
+  for (size_t changed = 0; changed < logo.descriptors.size(); ++changed) {
+    vision::Features copy = logo;
+    copy.descriptors[changed][changed % 2 == 0 ? 0 : 77] ^= changed % 4 < 2 ? 0x40 : 1;
+    const SearchAnswer answer = *ask({.image = copy});
+    EXPECT_FALSE(answer.partial());
+    EXPECT_EQ(answer.results.at(0).record.id, id) << changed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, ALogoInManyImages,
+                         testing::Values(Sharers{"Eighty", 80, 30}, Sharers{"EightyPictures", 80, 30, true},
+                                         Sharers{"MoreThanALookupScans", 1000, 4},
+                                         Sharers{"SeveralPagesInTheSamePlaces", 400, 1}),
+                         [](const auto& test) { return test.param.name; });
+
 TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
   for (int i = 0; i < 30; ++i) {
     publish(copy_of(original, 1), 0);

@@ -1,0 +1,92 @@
+#include "search/query/twins.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "search/query/pruning.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kLookups = 8;
+// Among so many images that are all but equal to the query, a further one has no better claim to be returned.
+constexpr size_t kMaxTwins = 1024;
+
+// The positions of the query's descriptors, by ordinal.
+std::vector<size_t> sorted_positions(const QueryImage& query) {
+  std::vector<size_t> positions(query.body.codes.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  if (!query.descriptors.empty()) {
+    std::ranges::sort(positions, {}, [&](size_t position) { return bytes_of(query.descriptors[position]); });
+  }
+  return positions;
+}
+
+}  // namespace
+
+// A twin that at least half of the lookups return has the votes to be read.
+bool TwinSearch::is_needed(const QueryImage& query, std::span<const Findings> findings) {
+  const std::span<const Findings> certain = findings.first(std::min(findings.size(), kCertainDescriptors));
+  const auto lacks_the_code = [](const Findings& found) { return found.hits.empty() || found.hits[0].distance > 0; };
+  const auto is_cut_off = [](const Findings& found) { return found.full() && found.hits.back().distance == 0; };
+  return !query.cropped && std::ranges::count_if(certain, lacks_the_code) <= 1 &&
+         2 * std::ranges::count_if(certain, is_cut_off) >= std::ssize(certain);
+}
+
+TwinSearch::TwinSearch(const QueryImage& query, const index::Vocabulary& vocabulary) {
+  const std::vector<size_t> positions = sorted_positions(query);
+  // From the last ordinal, which any further descriptor of an image moves, to the middle one.
+  const size_t step = std::max<size_t>(1, positions.size() / (2 * kLookups));
+  for (size_t back = 0; back < positions.size() && page_.size() < kLookups; back += step) {
+    const auto ordinal = static_cast<uint16_t>(positions.size() - 1 - back);
+    const vision::Code& code = query.body.codes[positions[ordinal]];
+    page_.push_back({.word = vocabulary.quantize(code).word,
+                     .code = code,
+                     .wanted_hits = storage::kMaxHits,
+                     .twins = {.ordinal = ordinal}});
+  }
+}
+
+void TwinSearch::add(size_t position, const storage::Nearest* answer) {
+  if (answer == nullptr) {
+    failed_ = true;
+    return;
+  }
+  for (const storage::Hit& hit : answer->hits()) {
+    Tally& tally = on_page_[hit.image];
+    ++tally.lookups;
+    tally.merit += page_[position].twins.ordinal + 2 - hit.ordinal;
+  }
+  if (answer->hit_count == storage::kMaxHits) {
+    const dht::Key last = answer->hits().back().image;
+    page_end_ = std::min(page_end_.value_or(last), last);
+  }
+}
+
+void TwinSearch::turn_page() {
+  const std::optional<dht::Key> end = std::exchange(page_end_, std::nullopt);
+  for (const auto& [image, tally] : std::exchange(on_page_, {})) {
+    if ((!end || image < *end) && tally.lookups + 1 >= page_.size()) {
+      twins_.emplace(-tally.merit, image);
+    }
+  }
+  if (!end || failed_ || twins_.size() >= kMaxTwins) {
+    page_.clear();
+    return;
+  }
+  for (storage::Lookup& lookup : page_) {
+    lookup.twins.first_image = *end;
+  }
+}
+
+size_t TwinSearch::equally_likely() const {
+  return std::ranges::count_if(twins_, [this](const auto& twin) { return twin.first == twins_.begin()->first; });
+}
+
+std::vector<dht::Key> TwinSearch::likeliest_first() const {
+  std::vector<dht::Key> images(twins_.size());
+  std::ranges::transform(twins_, images.begin(), &std::pair<int, dht::Key>::second);
+  return images;
+}
+
+}  // namespace mosaic::search
