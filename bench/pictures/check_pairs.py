@@ -8,18 +8,23 @@ from pathlib import Path
 
 import numpy as np
 from make_set import Search, read_searches
+from numpy.typing import NDArray
 
 PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/compare_pairs"
 # With fewer close codes than this, a search is unlikely to get the picture on its shortlist.
 FINDABLE = 5
+# The column of compare_pairs at which the signs begin.
+SIGNS_FROM = 6
+
+Pairs = dict[str, list[tuple[str, ...]]]
 
 
-def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tuple[str, ...]]]:
+def pairs_by_kind(searches: list[Search], unrelated: int) -> Pairs:
     by_kind = defaultdict(list)
     for search in searches:
         by_kind[search.kind].append(search)
     queries = {kind: [search.query for search in group] for kind, group in by_kind.items()}
-    pairs: dict[str, list[tuple[str, ...]]] = {}
+    pairs: Pairs = {}
     for kind, group in by_kind.items():
         if kind == "unpublished":
             pairs[kind] = list(islice(permutations(queries[kind], 2), unrelated))
@@ -31,7 +36,17 @@ def pairs_by_kind(searches: list[Search], unrelated: int) -> dict[str, list[tupl
             pairs[kind] = [*permutations(queries[kind], 2), *product(strangers, queries[kind])]
         else:
             pairs[kind] = [(search.query, original) for search in group for original in search.originals]
-    return pairs
+            pairs[f"{kind} rivals"] = [(search.query, rival) for search in group for rival in search.rivals]
+    return {kind: group for kind, group in pairs.items() if group}
+
+
+def compare(program: Path, folder: Path, cache: Path, pairs: Pairs) -> dict[str, NDArray[np.float64]]:
+    """What compare_pairs prints, for each kind."""
+    lines = "".join(f"{query} {stored}\n" for group in pairs.values() for query, stored in group)
+    command = [program, cache.resolve()]
+    output = subprocess.run(command, input=lines, cwd=folder, text=True, stdout=subprocess.PIPE, check=True).stdout
+    rows = iter(output.splitlines())
+    return {kind: np.loadtxt(islice(rows, len(group)), ndmin=2) for kind, group in pairs.items()}
 
 
 def main() -> None:
@@ -43,15 +58,15 @@ def main() -> None:
     args = parser.parse_args()
 
     pairs = pairs_by_kind(read_searches(args.set), args.unrelated)
-    lines = "".join(f"{query} {stored}\n" for group in pairs.values() for query, stored in group)
-    command = [args.program, args.cache.resolve()]
-    output = subprocess.run(command, input=lines, cwd=args.set, text=True, stdout=subprocess.PIPE, check=True).stdout
-    rows = iter(output.splitlines())
-    print(f"{'':22}{'pairs':>7}{'copy':>7}{'copy %':>8}{'findable %':>12}{'inliers':>9}{'spread':>8}{'us':>6}")
+    rows = compare(args.program, args.set, args.cache, pairs)
+    print(f"{'':26}  pairs   copy  copy %  queries with one  findable %  inliers  spread    us")
     for kind, group in pairs.items():
-        copy, _, inliers, spread, close, took = np.loadtxt(islice(rows, len(group)), ndmin=2).T
+        copy, _, inliers, spread, close, took = rows[kind].T[:SIGNS_FROM]
+        queries = np.array([query for query, _ in group])
+        with_one = f"{len(set(queries[copy > 0]))} of {len(set(queries))}"
         print(
-            f"{kind:22}{len(group):7}{copy.sum():7.0f}{100 * copy.mean():8.1f}{100 * np.mean(close >= FINDABLE):12.1f}"
+            f"{kind:26}{len(group):7}{copy.sum():7.0f}{100 * copy.mean():8.1f}{with_one:>18}"
+            f"{100 * np.mean(close >= FINDABLE):12.1f}"
             f"{np.median(inliers):9.0f}{np.median(spread):8.2f}{took.mean():6.0f}"
         )
 

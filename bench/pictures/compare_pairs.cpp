@@ -1,8 +1,9 @@
 // Compares pairs of picture files without a network, to tune extraction and geometry. check_pairs.py drives it.
 //
-// Reads lines "QUERY STORED" and prints "COPY SCORE INLIERS SPREAD CLOSE MICROSECONDS" for each. CLOSE counts the
-// query's codes that have a partner near enough for a large index to return it.
+// Reads lines "QUERY STORED" and prints "COPY SCORE INLIERS SPREAD CLOSE MICROSECONDS SIGNS..." for each. CLOSE
+// counts the query's codes that have a partner near enough for a large index to return it.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <atomic>
@@ -50,25 +51,33 @@ Coded load(app::Extractor& extractor, const std::string& picture, const std::fil
   return coded;
 }
 
+// Calls `job(i)` for each number below `count`.
+template <typename Job>
+void in_parallel(size_t count, Job job) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t i = next++; i < count; i = next++) {
+        job(i);
+      }
+    });
+  }
+}
+
 void load_all(std::map<std::string, Coded>& pictures, const std::filesystem::path& cache) {
   std::vector<std::pair<const std::string, Coded>*> work;
   work.reserve(pictures.size());
   for (auto& picture : pictures) {
     work.push_back(&picture);
   }
-  std::atomic<size_t> next = 0;
-  std::vector<std::jthread> threads(kThreads);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      app::Extractor extractor;
-      for (size_t i = next++; i < work.size(); i = next++) {
-        work[i]->second = load(extractor, work[i]->first, cache);
-      }
-    });
-  }
+  in_parallel(work.size(), [&](size_t i) {
+    thread_local app::Extractor extractor;
+    work[i]->second = load(extractor, work[i]->first, cache);
+  });
 }
 
-void report(const Coded& query, const Coded& stored) {
+std::string report(const Coded& query, const Coded& stored) {
   const auto start = std::chrono::steady_clock::now();
   const vision::Evidence evidence = vision::compare({query.codes, query.keypoints, query.width, query.height},
                                                     {stored.codes, stored.keypoints, stored.width, stored.height});
@@ -78,8 +87,8 @@ void report(const Coded& query, const Coded& stored) {
     vision::distances(code, stored.codes, distances);
     return std::ranges::any_of(distances, [](uint16_t distance) { return distance <= kCloseDistance; });
   });
-  fmt::print("{:d} {:.4f} {} {:.3f} {} {:.0f}\n", evidence.is_copy(), evidence.score(), evidence.inliers,
-             evidence.spread, close, took.count());
+  return fmt::format("{:d} {:.4f} {} {:.3f} {} {:.0f} {:.5g}\n", evidence.is_copy(), evidence.score(), evidence.inliers,
+                     evidence.spread, close, took.count(), fmt::join(evidence.signs, " "));
 }
 
 void run(const std::filesystem::path& cache) {
@@ -90,9 +99,9 @@ void run(const std::filesystem::path& cache) {
     pairs.emplace_back(&pictures[query], &pictures[stored]);
   }
   load_all(pictures, cache);
-  for (const auto& [query, stored] : pairs) {
-    report(*query, *stored);
-  }
+  std::vector<std::string> lines(pairs.size());
+  in_parallel(pairs.size(), [&](size_t i) { lines[i] = report(*pairs[i].first, *pairs[i].second); });
+  fmt::print("{}", fmt::join(lines, ""));
 }
 
 }  // namespace

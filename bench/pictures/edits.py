@@ -123,6 +123,17 @@ def badge(picture: Picture, _: Generator) -> Picture:
     return picture
 
 
+def sticker(picture: Picture, rng: Generator, wide: float = 0.25, high: float = 0.25) -> Picture:
+    """An opaque label anywhere. Its size is in fractions of the picture."""
+    picture = picture.copy()
+    height, width = int(high * picture.shape[0]), int(wide * picture.shape[1])
+    top, left = rng.integers(picture.shape[0] - height + 1), rng.integers(picture.shape[1] - width + 1)
+    label = np.full((height, width, 3), rng.integers(0, 200, 3), np.uint8)
+    write(label, "SALE" if wide < 0.5 else "Prints for sale here", 0.1, 0.65, 0.8, 255, 3)
+    picture[top : top + height, left : left + width] = label
+    return picture
+
+
 def frame(picture: Picture, _: Generator, border: float = 0.125) -> Picture:
     """Always the same carved gilt frame, `border` of the picture wide on each side."""
     carving = np.full((800, 800, 3), (40, 130, 175), np.uint8)
@@ -153,6 +164,20 @@ def on_wall(pictures: Sequence[Picture], rng: Generator) -> Picture:
     light = np.linspace(rng.uniform(0.6, 1.1), rng.uniform(0.6, 1.1), wall.shape[1])[None, :, None]
     photograph = cv2.GaussianBlur(tilt(wall, 0.1, rng), (0, 0), 0.9) * light + rng.normal(0, 3, wall.shape)
     return jpeg(np.clip(photograph, 0, 255).astype(np.uint8), 70)
+
+
+def rescan(picture: Picture, rng: Generator) -> Picture:
+    """A little askew, at another size and brightness, and with noise."""
+    scan = scaled(tilt(picture, 0.02, rng), rng.uniform(0.5, 1)) * rng.uniform(0.8, 1.05)
+    return jpeg(np.clip(scan + rng.normal(0, 4, scan.shape), 0, 255).astype(np.uint8), 75)
+
+
+def through_lens(picture: Picture, rng: Generator) -> Picture:
+    """Rescanned through a lens that moves the corners in or out by up to 2% of their distance from the middle."""
+    height, width = picture.shape[:2]
+    radius = np.hypot(width, height) / 2
+    camera = np.array([[radius, 0, width / 2], [0, radius, height / 2], [0, 0, 1]])
+    return rescan(cv2.undistort(picture, camera, np.array([rng.uniform(-0.02, 0.02), 0, 0, 0])), rng)
 
 
 def from_the_side(picture: Picture, degrees: float) -> Picture:
@@ -188,4 +213,8 @@ EDITS: dict[str, Edit] = {
     "combined": lambda picture, rng: jpeg(recolour(crop(tilt(picture, 0.12, rng), 0.4, rng), rng), 25),
     **OVERLAYS,
     "wall_from_35_degrees": lambda picture, rng: from_the_side(on_wall([picture], rng), 35),
+    "lens": through_lens,
+    "sticker": sticker,
+    "large_sticker": lambda picture, rng: sticker(picture, rng, *rng.uniform(0.28, 0.45, 2)),
+    "banner": lambda picture, rng: sticker(picture, rng, 1, rng.uniform(0.12, 0.25)),
 }

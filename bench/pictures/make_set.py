@@ -5,7 +5,7 @@ Writes OUT/published/*, OUT/queries/* and OUT/searches.json. See docs/matching.m
 
 import argparse
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from itertools import islice
 from multiprocessing import Pool
 from pathlib import Path
@@ -14,7 +14,6 @@ import cv2
 import edits
 import numpy as np
 
-OVERLAID_PICTURES = 40
 COPIES = 200
 MIN_SIDE = 200
 
@@ -27,6 +26,8 @@ class Search:
     # The published pictures that it is a copy of. Any other `copy` is false.
     originals: list[str]
     wanted_results: int = 10
+    # Published pictures that look like it, and are not it.
+    rivals: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,12 @@ class Maker:
         return [Search("unpublished", self.link("queries", photo), [])]
 
 
+def write_searches(folder: Path, groups: list[list[Search]]) -> None:
+    searches = [asdict(search) for group in groups for search in group]
+    (folder / "searches.json").write_text(json.dumps(searches, indent=1))
+    print(f"{len(list((folder / 'published').iterdir()))} pictures to publish, {len(searches)} searches")
+
+
 def read_searches(folder: Path) -> list[Search]:
     return [Search(**search) for search in json.loads((folder / "searches.json").read_text())]
 
@@ -96,6 +103,7 @@ def main() -> None:
     parser.add_argument("out", type=Path)
     parser.add_argument("photos", type=Path, nargs="+", help="folders of JPEGs, all with different names")
     parser.add_argument("--edited", type=int, default=200, help="photographs that get each edit")
+    parser.add_argument("--overlaid", type=int, default=40, help="other photographs that get each overlay")
     parser.add_argument("--unpublished", type=int, default=1000, help="photographs that should match nothing")
     parser.add_argument("--much-copied", type=int, default=3, help="photographs with 200 published copies")
     parser.add_argument("--others", type=int, default=3000, help="at most this many are published as they are")
@@ -114,14 +122,12 @@ def main() -> None:
         groups += pool.starmap(maker.side_by_side, zip(edited, edited[1:] + edited[:1], strict=True))
         groups += pool.map(maker.crop_published, islice(photos, args.edited))
         for kind in edits.OVERLAYS:
-            groups += pool.starmap(maker.overlaid, [(kind, photo) for photo in islice(photos, OVERLAID_PICTURES)])
+            groups += pool.starmap(maker.overlaid, [(kind, photo) for photo in islice(photos, args.overlaid)])
     groups += map(maker.unpublished, islice(photos, args.unpublished))
     groups += map(maker.much_copied, islice(photos, args.much_copied))
     for photo in islice(photos, args.others):
         maker.link("published", photo)
-    searches = [asdict(search) for group in groups for search in group]
-    (args.out / "searches.json").write_text(json.dumps(searches, indent=1))
-    print(f"{len(list((args.out / 'published').iterdir()))} pictures to publish, {len(searches)} searches")
+    write_searches(args.out, groups)
 
 
 if __name__ == "__main__":

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cmath>
 #include <iterator>
 #include <optional>
 #include <vector>
 
 #include "runtime/check.h"
+#include "vision/differences.h"
+#include "vision/doubt.h"
 #include "vision/near_pairs.h"
 #include "vision/placement.h"
 #include "vision/spread.h"
@@ -17,8 +20,16 @@ namespace {
 
 // journal/copy-verdict.md has the evidence for copies and for shared overlays on either side of these.
 constexpr uint32_t kCopyInliers = 8;
-constexpr double kCopySpread = 0.37;
+// Between these two, the signs must speak for a copy all the more.
+constexpr double kLeastSpread = 0.25;
+constexpr double kAmpleSpread = 0.37;
+constexpr double kMostSpareSpread = 0.15;
 constexpr double kInliersForHalfStrength = 5;
+// Enough to put the whole of a picture before a larger one that contains it.
+constexpr double kWeightOfShare = 0.05;
+// Doubt takes up to this share off a score, and half as much at kHalfDoubt.
+constexpr double kWeightOfDoubt = 0.3;
+constexpr double kHalfDoubt = 5;
 
 // Squared distances between codes: to suggest a placement, and to confirm one.
 constexpr uint16_t kMaxSuggestingDistance = 450;
@@ -37,11 +48,15 @@ constexpr float kSlackPerDiameter = 0.25;
 constexpr float kMaxSlack = 0.1;
 // One pair gives only a rough placement, whose error grows with the distance from it.
 constexpr float kSlackPerDistance = 0.25;
+// A pair so alike, and so unlike the rest, that fits only so loosely has moved against the rest of the picture.
+constexpr uint16_t kMaxStrayDistance = 300;
+constexpr uint16_t kMostStrayKin = 4;
+constexpr float kStrayLooseness = 8;
 constexpr float kMaxSizeRatio = 1.45;
 constexpr float kMinCosine = 0.9;
 
 // Few inliers measure spread only roughly, so they need more of it.
-double spread_of_a_copy(uint32_t inliers) { return kCopySpread + (1.0 / inliers); }
+double ample_spread(uint32_t inliers) { return kAmpleSpread + (1.0 / inliers); }
 
 bool arrows_agree(Point a, Point b) {
   const float a_squared = a.squared_length();
@@ -79,7 +94,7 @@ std::vector<SpotPair> largest_consensus(std::span<const SpotPair> pairs) {
   return largest;
 }
 
-Layout layout_of(const CodedPicture& picture) {
+ComparedPicture ready_to_compare(const CodedPicture& picture) {
   Layout layout{.spots = std::vector<Spot>(picture.keypoints.size())};
   std::ranges::transform(picture.keypoints, layout.spots.begin(), Spot::of);
   layout.extent = Box::around(layout.spots);
@@ -87,7 +102,7 @@ Layout layout_of(const CodedPicture& picture) {
     const auto longer = static_cast<float>(std::max(picture.width, picture.height));
     layout.extent = {.low = {0, 0}, .high = {picture.width / longer, picture.height / longer}};
   }
-  return layout;
+  return {.codes = picture.codes, .layout = std::move(layout), .kin = std::vector<uint16_t>(picture.codes.size())};
 }
 
 Area area_of(const Box& box) {
@@ -101,7 +116,7 @@ Area area_of(const Box& box) {
 class Comparison {
  public:
   Comparison(const CodedPicture& query, const CodedPicture& stored)
-      : query_(layout_of(query)), stored_(layout_of(stored)) {
+      : query_(ready_to_compare(query)), stored_(ready_to_compare(stored)) {
     find_likenesses(query.codes, stored.codes);
   }
 
@@ -123,19 +138,13 @@ class Comparison {
   }
 
  private:
-  struct Likeness {
-    uint16_t distance = 0;
-    uint16_t query = 0;
-    uint16_t stored = 0;
-
-    auto operator<=>(const Likeness&) const = default;
-  };
-
   // Keeps each query code's three nearest: in a repeated texture the true partner need not be the first.
   void find_likenesses(std::span<const Code> query, std::span<const Code> stored) {
     constexpr Likeness kNone{.distance = kMaxDistance};
     std::vector<std::array<Likeness, 3>> nearest(query.size(), {kNone, kNone, kNone});
     for_each_near_pair(query, stored, kMaxConfirmingDistance, [&](size_t q, size_t s, uint16_t distance) {
+      ++query_.kin[q];
+      ++stored_.kin[s];
       Likeness& farthest = *std::ranges::max_element(nearest[q]);
       farthest = std::min(farthest, Likeness{distance, static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
     });
@@ -145,67 +154,97 @@ class Comparison {
     std::ranges::sort(likenesses_);
   }
 
-  // The acceptable pairs, most alike first, with each keypoint in at most one.
+  // The acceptable pairs, most alike first, with each keypoint in at most one, and in none of `made`.
   template <typename Accept>
-  std::vector<SpotPair> pair_up(Accept accept) const {
-    std::vector<bool> query_taken(query_.spots.size());
-    std::vector<bool> stored_taken(stored_.spots.size());
-    std::vector<SpotPair> pairs;
+  std::vector<Likeness> pair_up(Accept accept, std::span<const Likeness> made = {}) const {
+    std::bitset<kMaxDescriptors> query_taken;
+    std::bitset<kMaxDescriptors> stored_taken;
+    const auto take = [&](const Likeness& pair) { query_taken[pair.query] = stored_taken[pair.stored] = true; };
+    std::ranges::for_each(made, take);
+    std::vector<Likeness> pairs;
     for (const Likeness& likeness : likenesses_) {
       if (!query_taken[likeness.query] && !stored_taken[likeness.stored] && accept(likeness)) {
-        query_taken[likeness.query] = true;
-        stored_taken[likeness.stored] = true;
-        pairs.push_back({query_.spots[likeness.query], stored_.spots[likeness.stored]});
+        take(pairs.emplace_back(likeness));
       }
     }
     return pairs;
+  }
+
+  std::vector<SpotPair> spots_of(std::span<const Likeness> pairs) const {
+    std::vector<SpotPair> spots(pairs.size());
+    std::ranges::transform(pairs, spots.begin(), [this](const Likeness& pair) {
+      return SpotPair{query_.layout.spots[pair.query], stored_.layout.spots[pair.stored]};
+    });
+    return spots;
   }
 
   std::vector<SpotPair> suggest() const {
-    std::vector<SpotPair> pairs =
+    std::vector<Likeness> pairs =
         pair_up([](const Likeness& likeness) { return likeness.distance <= kMaxSuggestingDistance; });
     pairs.resize(std::min(pairs.size(), kMaxSuggestions));
-    return pairs;
+    return spots_of(pairs);
   }
 
-  std::vector<SpotPair> confirm(const Placement& placement, float looseness) const {
-    return pair_up([&](const Likeness& likeness) {
-      const Spot& query = query_.spots[likeness.query];
-      const Spot& stored = stored_.spots[likeness.stored];
-      const float miss = (placement.apply(query.centre) - stored.centre).squared_length();
-      if (miss > kMaxSlack * kMaxSlack) {
-        return false;
-      }
-      const float diameter = std::sqrt(stored.arrow.squared_length());
-      const float scale = diameter / std::sqrt(query.arrow.squared_length());
-      const float slack = looseness * ((kSlack * std::max(1.0F, scale)) + (kSlackPerDiameter * diameter));
-      return miss < slack * slack && arrows_agree(placement.apply(query).arrow, stored.arrow);
-    });
+  bool fits(const Likeness& pair, const Placement& placement, float looseness) const {
+    const Spot& query = query_.layout.spots[pair.query];
+    const Spot& stored = stored_.layout.spots[pair.stored];
+    const float miss = (placement.apply(query.centre) - stored.centre).squared_length();
+    if (miss > kMaxSlack * kMaxSlack) {
+      return false;
+    }
+    const float diameter = std::sqrt(stored.arrow.squared_length());
+    const float scale = diameter / std::sqrt(query.arrow.squared_length());
+    const float slack = looseness * ((kSlack * std::max(1.0F, scale)) + (kSlackPerDiameter * diameter));
+    return miss < slack * slack && arrows_agree(placement.apply(query).arrow, stored.arrow);
+  }
+
+  Signs signs_of(std::span<const Likeness> inliers, const Placement& placement, float spread) const {
+    const auto has_moved = [&](const Likeness& pair) {
+      return pair.distance < kMaxStrayDistance && query_.kin[pair.query] <= kMostStrayKin &&
+             arrows_agree(placement.apply(query_.layout.spots[pair.query]).arrow,
+                          stored_.layout.spots[pair.stored].arrow);
+    };
+    const std::vector<Likeness> moved = pair_up(has_moved, inliers);
+    const auto is_stray = [&](const Likeness& pair) { return fits(pair, placement, kStrayLooseness); };
+    Signs signs = measure_differences(query_, stored_, inliers, placement);
+    signs[kStrays] = std::sqrt(std::ranges::count_if(moved, is_stray) / (inliers.size() + 10.0F));
+    signs[kMoved] = std::log(3.0F + moved.size());
+    signs[kSpareSpread] = std::min<float>(kMostSpareSpread, spread - ample_spread(inliers.size()));
+    return signs;
   }
 
   // Fits a placement to the pairs, looks for all that it explains, and repeats.
-  Evidence follow_up(std::vector<SpotPair> inliers) const {
+  Evidence follow_up(std::vector<SpotPair> spots) const {
     std::optional<Placement> placement;
+    std::vector<Likeness> inliers;
     for (const float looseness : kLoosenesses) {
-      placement = Placement::fit(inliers);
+      placement = Placement::fit(spots);
       if (!placement) {
         return {};
       }
-      inliers = confirm(*placement, looseness);
+      inliers = pair_up([&](const Likeness& pair) { return fits(pair, *placement, looseness); });
       if (inliers.size() < kMinConsensus) {
         return {};
       }
+      spots = spots_of(inliers);
     }
-    const Overlap overlap = measure_overlap(query_, stored_, inliers, *placement);
-    return {.inliers = static_cast<uint32_t>(inliers.size()),
-            .spread = overlap.spread,
-            .mirrored = placement->mirrored(),
-            .query_area = area_of(overlap.query),
-            .stored_area = area_of(overlap.stored)};
+    const Overlap overlap = measure_overlap(query_.layout, stored_.layout, spots, *placement);
+    Evidence evidence{
+        .inliers = static_cast<uint32_t>(inliers.size()),
+        .share = inliers.size() / std::sqrt(static_cast<double>(query_.codes.size() * stored_.codes.size())),
+        .spread = overlap.spread,
+        .mirrored = placement->mirrored(),
+        .query_area = area_of(overlap.query),
+        .stored_area = area_of(overlap.stored)};
+    if (evidence.may_be_copy()) {
+      evidence.signs = signs_of(inliers, *placement, overlap.spread);
+      evidence.doubt = doubt_from(evidence.signs);
+    }
+    return evidence;
   }
 
-  Layout query_;
-  Layout stored_;
+  ComparedPicture query_;
+  ComparedPicture stored_;
   // Most alike first.
   std::vector<Likeness> likenesses_;
 };
@@ -220,7 +259,7 @@ uint32_t count_consistent(std::span<const Correspondence> correspondences) {
   return static_cast<uint32_t>(largest_consensus(pairs).size());
 }
 
-bool Evidence::is_copy() const { return inliers >= kCopyInliers && spread >= spread_of_a_copy(inliers); }
+bool Evidence::may_be_copy() const { return inliers >= kCopyInliers && spread >= kLeastSpread + (1.0 / inliers); }
 
 double Evidence::score() const {
   if (inliers == 0) {
@@ -228,15 +267,17 @@ double Evidence::score() const {
   }
   const double strength = inliers / (inliers + kInliersForHalfStrength);
   if (is_copy()) {
-    return (1 + (strength * spread)) / 2;
+    return (1 + (strength * spread * std::lerp(1.0, share, kWeightOfShare))) / 2;
   }
   // A near miss scores close to a copy, and a shared overlay far below.
-  return strength * std::min(1.0, spread / spread_of_a_copy(inliers)) / 2;
+  const double trust = 1 - (kWeightOfDoubt * doubt / (doubt + kHalfDoubt));
+  return strength * std::min(trust, spread / ample_spread(inliers)) / 2;
 }
 
 Evidence compare(const CodedPicture& query, const CodedPicture& stored) {
   check(query.codes.size() == query.keypoints.size() && stored.codes.size() == stored.keypoints.size(),
         "each code has a keypoint");
+  check(query.codes.size() <= kMaxDescriptors && stored.codes.size() <= kMaxDescriptors, "images have a bounded size");
   return Comparison(query, stored).best_evidence();
 }
 

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "vision/code.h"
+#include "vision/differences.h"
 #include "vision/features.h"
 
 namespace mosaic::vision {
@@ -45,21 +46,29 @@ struct Area {
 struct Evidence {
   // Pairs of keypoints that look alike and agree on one placement of the query.
   uint32_t inliers = 0;
+  // Of the two pictures' keypoints.
+  double share = 0;
   // From 0 to 1: how much of the part that the pictures share under that placement has inliers, as a whole and in its
   // middle. A common caption, frame, watermark or colour chart has many inliers and little spread.
   double spread = 0;
+  // These two are zero unless `may_be_copy`. The doubt is above zero if they are two pictures all the same: two
+  // documents on one form, two photographs in one surround, or two shots of one scene.
+  Signs signs{};
+  double doubt = 0;
   bool mirrored = false;
   // Where the match lies. Empty without inliers.
   Area query_area;
   Area stored_area;
 
+  // The inliers and their spread suffice.
+  bool may_be_copy() const;
   // The same picture, edited.
-  bool is_copy() const;
+  bool is_copy() const { return may_be_copy() && doubt <= 0; }
   // From 0 to below 1, and at least 0.5 exactly for a copy. It depends on the two pictures alone.
   double score() const;
 };
 
-// REQUIRES: both pictures have one keypoint for each code.
+// REQUIRES: both pictures have one keypoint for each code, and at most kMaxDescriptors.
 Evidence compare(const CodedPicture& query, const CodedPicture& stored);
 
 }  // namespace mosaic::vision

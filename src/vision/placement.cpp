@@ -82,17 +82,19 @@ Placement Placement::from_pair(const SpotPair& pair, bool mirrored) {
   return placement;
 }
 
-std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs) {
+std::optional<Placement> Placement::fit(std::span<const SpotPair> pairs, std::span<const float> weights) {
   LeastSquares equations;
   equations.add({0, 0, 0, 0, 0, 0, 1, 0, 0}, kFlatnessWeight);
   equations.add({0, 0, 0, 0, 0, 0, 0, 1, 0}, kFlatnessWeight);
-  for (const auto& [query, stored] : pairs) {
+  for (size_t i = 0; i < pairs.size(); ++i) {
+    const auto& [query, stored] = pairs[i];
+    const double weight = weights.empty() ? 1 : weights[i];
     const double x = query.centre.x;
     const double y = query.centre.y;
     const double u = stored.centre.x;
     const double v = stored.centre.y;
-    equations.add({x, y, 1, 0, 0, 0, -u * x, -u * y, u});
-    equations.add({0, 0, 0, x, y, 1, -v * x, -v * y, v});
+    equations.add({x, y, 1, 0, 0, 0, -u * x, -u * y, u}, weight);
+    equations.add({0, 0, 0, x, y, 1, -v * x, -v * y, v}, weight);
     // The same two, differentiated along the arrow.
     const auto [dx, dy] = query.arrow;
     const auto [du, dv] = stored.arrow;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <optional>
 #include <span>
 
@@ -13,9 +14,12 @@ struct Point {
   float x = 0;
   float y = 0;
 
+  Point operator+(Point other) const { return {x + other.x, y + other.y}; }
+  Point operator*(float factor) const { return {x * factor, y * factor}; }
   Point operator-(Point other) const { return {x - other.x, y - other.y}; }
   float dot(Point other) const { return (x * other.x) + (y * other.y); }
   float squared_length() const { return dot(*this); }
+  float length() const { return std::sqrt(squared_length()); }
   bool operator==(const Point&) const = default;
 };
 
@@ -43,7 +47,8 @@ class Placement {
   static Placement from_pair(const SpotPair& pair, bool mirrored);
   // By least squares on the centres. The arrows count a little, so that pairs on one line still fix a placement.
   // Nothing if the result is one that no photograph or edit would give, such as a fold or a squashed strip.
-  static std::optional<Placement> fit(std::span<const SpotPair> pairs);
+  // `weights` are those of the centres: one for each pair, or none for 1 each.
+  static std::optional<Placement> fit(std::span<const SpotPair> pairs, std::span<const float> weights = {});
 
   Point apply(Point point) const;
   Spot apply(const Spot& spot) const;

@@ -35,12 +35,6 @@ struct Mark {
   float weight = 0;
 };
 
-// The same keypoint in the two pictures.
-float reliability(const Spot& here, const Spot& there) {
-  const float diameter_squared = std::min(here.arrow.squared_length(), there.arrow.squared_length());
-  return std::min(1.0F, diameter_squared / (kReliableDiameter * kReliableDiameter));
-}
-
 // The overlap as it lies in one of the pictures.
 struct View {
   std::vector<Mark> own;
@@ -171,6 +165,11 @@ bool Box::contains(Point point) const {
 }
 
 float Box::area() const { return std::max(0.0F, size().x) * std::max(0.0F, size().y); }
+
+float reliability(const Spot& here, const Spot& there) {
+  const float diameter_squared = std::min(here.arrow.squared_length(), there.arrow.squared_length());
+  return std::min(1.0F, diameter_squared / (kReliableDiameter * kReliableDiameter));
+}
 
 Overlap measure_overlap(const Layout& query, const Layout& stored, std::span<const SpotPair> inliers,
                         const Placement& placement) {

@@ -34,6 +34,9 @@ struct Overlap {
   Box stored;
 };
 
+// From 0 to 1: how unlikely a keypoint is to be noise, given how it lies in the two pictures.
+float reliability(const Spot& here, const Spot& there);
+
 // `inliers` are pairs of the pictures' spots, and `placement` is where they put the query.
 Overlap measure_overlap(const Layout& query, const Layout& stored, std::span<const SpotPair> inliers,
                         const Placement& placement);

@@ -164,7 +164,7 @@ TEST(Compare, AcceptsDegenerateKeypoints) {
 }
 
 TEST(Evidence, ANearMissOutscoresAnOverlayWithMoreInliers) {
-  const Evidence near_miss{.inliers = 12, .spread = 0.4};
+  const Evidence near_miss{.inliers = 12, .spread = 0.4, .doubt = 3};
   const Evidence overlay{.inliers = 150, .spread = 0.15};
   EXPECT_FALSE(near_miss.is_copy());
   EXPECT_GT(near_miss.score(), 0.3);

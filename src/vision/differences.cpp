@@ -1,0 +1,252 @@
+#include "vision/differences.h"
+
+#include <algorithm>
+#include <bit>
+#include <bitset>
+#include <cmath>
+
+// The loops over all pairs of keypoints take a quarter of the time if their sums may be made in any order.
+#pragma clang fp reassociate(on)
+
+namespace mosaic::vision {
+namespace {
+
+// Noise moves a keypoint by about this share of its diameter, for each unit that it moves the code.
+constexpr float kShiftPerDistance = 0.005;
+// Rounding alone gives two codes this squared distance.
+constexpr float kLeastDistance = 10;
+// A keypoint lies in a gap if this many unmatched ones of the other picture are nearer to it than any inlier.
+constexpr float kLeastGap = 4;
+// A code with more kin than this is a repeated shape.
+constexpr uint16_t kMostUnrepeatedKin = 2;
+// Means count this many more keypoints, of value zero, so that a few say little.
+constexpr float kInlierPrior = 10;
+constexpr float kGapPrior = 5;
+
+// By coordinate, so that loops over them use vector instructions.
+struct Points {
+  std::vector<float> x;
+  std::vector<float> y;
+
+  size_t size() const { return x.size(); }
+  Point operator[](size_t i) const { return {x[i], y[i]}; }
+  void add(Point point) {
+    x.push_back(point.x);
+    y.push_back(point.y);
+  }
+  float squared_distance_to_nearest(Point point) const {
+    // Floats that are not negative are ordered like their bits, and only integers have a vector minimum.
+    auto least = std::bit_cast<int32_t>(INFINITY);
+    for (size_t i = 0; i < size(); ++i) {
+      least = std::min(least, std::bit_cast<int32_t>(((*this)[i] - point).squared_length()));
+    }
+    return std::bit_cast<float>(least);
+  }
+};
+
+float quantile(std::vector<float>& values, float share) {
+  const auto place = values.begin() + std::lround(share * (values.size() - 1));
+  std::ranges::nth_element(values, place);
+  return *place;
+}
+
+// At twice the angle, and the square of the length.
+Point squared(Point point) { return {(point.x * point.x) - (point.y * point.y), 2 * point.x * point.y}; }
+
+// A unit vector that is the same for arrows at right angles to each other.
+Point square_direction(Point arrow) {
+  const float length = arrow.squared_length();
+  return std::isnormal(length) ? squared(squared(arrow) * (1 / length)) : Point{};
+}
+
+// The share of its dimensions that are zero.
+float blankness(const Code& code) {
+  uint8_t zeros = 0;
+  for (const uint8_t pair : code) {
+    zeros += ((pair & 0x0F) == 0 ? 1 : 0) + ((pair & 0xF0) == 0 ? 1 : 0);
+  }
+  return static_cast<float>(zeros) / kDimensions;
+}
+
+class Differences {
+ public:
+  Differences(const ComparedPicture& query, const ComparedPicture& stored, std::span<const Likeness> inliers,
+              const Placement& placement)
+      : query_(query), stored_(stored), inliers_(inliers), placement_(placement), count_(inliers.size()) {
+    for (const Likeness& inlier : inliers) {
+      pairs_.push_back({query.layout.spots[inlier.query], stored.layout.spots[inlier.stored]});
+      places_.add(pairs_.back().stored.centre);
+    }
+  }
+
+  Signs measure() && {
+    signs_[kInliers] = std::log(count_);
+    signs_[kLowDistance] = log_distance(inliers_.size() / 10);
+    signs_[kHighDistance] = log_distance(inliers_.size() * 85 / 100);
+    compare_neighbours(measure_misfits());
+    measure_print();
+    measure_gaps();
+    return signs_;
+  }
+
+ private:
+  // The keypoints of one picture that fall within the other and are no inliers, as they lie in the stored one.
+  struct Unmatched {
+    Points places;
+    std::vector<float> reliabilities;
+    std::vector<const Code*> codes;
+  };
+
+  // As seen from the unmatched keypoints of one picture.
+  struct Gaps {
+    float largest = 0;
+    float largest_sure = 0;
+    float keypoints = 0;
+    float blankness = 0;
+  };
+
+  float log_distance(size_t inlier) const { return std::log(inliers_[inlier].distance + kLeastDistance); }
+
+  // Returns the direction of each inlier's miss, with a length that nears 1 as noise fails to explain it.
+  Points measure_misfits() {
+    const auto miss = [this](const Placement& placement, size_t i) {
+      return placement.apply(pairs_[i].query.centre) - places_[i];
+    };
+    std::vector<float> noise(pairs_.size());
+    std::vector<float> weights(pairs_.size());
+    for (size_t i = 0; i < pairs_.size(); ++i) {
+      noise[i] = kShiftPerDistance * pairs_[i].stored.arrow.length() * std::sqrt(inliers_[i].distance + kLeastDistance);
+      weights[i] = 0.01F / ((noise[i] * noise[i]) + miss(placement_, i).squared_length());
+    }
+    const Placement exact = Placement::fit(pairs_, weights).value_or(placement_);
+    std::vector<float> misfits(pairs_.size());
+    Points directions;
+    Point in_line;
+    for (size_t i = 0; i < pairs_.size(); ++i) {
+      const Point off = miss(exact, i);
+      misfits[i] = off.length() / noise[i];
+      directions.add(off * (1 / (off.length() + (2 * noise[i]))));
+      in_line = in_line + squared(directions[i]);
+    }
+    signs_[kUsualMisfit] = std::log(quantile(misfits, 0.5F) + 0.2F);
+    signs_[kHighMisfit] = std::log(quantile(misfits, 0.9F) + 0.5F);
+    signs_[kMisfitInLine] = in_line.length() / (count_ + kInlierPrior);
+    return directions;
+  }
+
+  // Near inliers count most, but not those that overlap, since they share their noise.
+  void compare_neighbours(const Points& misses) {
+    std::vector<float> squared_radii(pairs_.size());
+    std::vector<float> distances(pairs_.size());
+    float mean_distance = 0;
+    for (size_t i = 0; i < pairs_.size(); ++i) {
+      squared_radii[i] = pairs_[i].stored.arrow.squared_length() / 4;
+      distances[i] = log_distance(i);
+      mean_distance += distances[i] / count_;
+    }
+    for (size_t i = 0; i < pairs_.size(); ++i) {
+      float weights = 0;
+      float drift = 0;
+      float distance = 0;
+      for (size_t j = 0; j < pairs_.size(); ++j) {
+        const float apart = (places_[i] - places_[j]).squared_length();
+        const float counts = apart > std::max(+squared_radii[i], +squared_radii[j]) ? 1 : 0;
+        const float weight = counts / ((apart * apart) + 1e-12F);
+        weights += weight;
+        drift += weight * misses[i].dot(misses[j]);
+        distance += weight * (distances[j] - mean_distance);
+      }
+      if (weights > 0) {
+        signs_[kDrift] += drift / weights / (count_ + kInlierPrior);
+        signs_[kPatchyDistance] += (distances[i] - mean_distance) * distance / weights / (count_ + kInlierPrior);
+      }
+    }
+  }
+
+  void measure_print() {
+    Point square;
+    for (const Likeness& inlier : inliers_) {
+      square = square + square_direction(stored_.layout.spots[inlier.stored].arrow);
+      signs_[kKin] += std::log(static_cast<float>(query_.kin[inlier.query])) / count_;
+      signs_[kUnrepeated] += query_.kin[inlier.query] <= kMostUnrepeatedKin ? 1 / count_ : 0;
+      signs_[kBlankness] +=
+          (blankness(query_.codes[inlier.query]) + blankness(stored_.codes[inlier.stored])) / (2 * count_);
+    }
+    signs_[kSquareness] = square.length() / count_;
+  }
+
+  Unmatched unmatched_in(const ComparedPicture& picture) const {
+    const bool is_query = &picture == &query_;
+    const Placement to_other = is_query ? placement_ : placement_.inverse();
+    const Box& other_extent = (is_query ? stored_ : query_).layout.extent;
+    std::bitset<kMaxDescriptors> matched;
+    for (const Likeness& inlier : inliers_) {
+      matched[is_query ? inlier.query : inlier.stored] = true;
+    }
+    Unmatched unmatched;
+    for (size_t i = 0; i < picture.codes.size(); ++i) {
+      const Spot& spot = picture.layout.spots[i];
+      if (const Spot placed = to_other.apply(spot); !matched[i] && other_extent.contains(placed.centre)) {
+        unmatched.places.add((is_query ? placed : spot).centre);
+        unmatched.reliabilities.push_back(reliability(spot, placed));
+        unmatched.codes.push_back(&picture.codes[i]);
+      }
+    }
+    return unmatched;
+  }
+
+  Gaps gaps_around(const Unmatched& own, const Unmatched& other) const {
+    Gaps gaps;
+    for (size_t i = 0; i < own.places.size(); ++i) {
+      const float reach = places_.squared_distance_to_nearest(own.places[i]);
+      float inside = 0;
+      float sure = 0;
+      for (size_t j = 0; j < other.places.size(); ++j) {
+        const float counts = (other.places[j] - own.places[i]).squared_length() < reach ? 1 : 0;
+        inside += counts;
+        sure += counts * other.reliabilities[j];
+      }
+      gaps.largest = std::max(gaps.largest, inside);
+      gaps.largest_sure = std::max(gaps.largest_sure, sure);
+      if (inside >= kLeastGap) {
+        ++gaps.keypoints;
+        gaps.blankness += blankness(*own.codes[i]) - signs_[kBlankness];
+      }
+    }
+    gaps.blankness /= gaps.keypoints + kGapPrior;
+    return gaps;
+  }
+
+  // REQUIRES: print has been measured.
+  void measure_gaps() {
+    const Unmatched in_query = unmatched_in(query_);
+    const Unmatched in_stored = unmatched_in(stored_);
+    const Gaps a = gaps_around(in_query, in_stored);
+    const Gaps b = gaps_around(in_stored, in_query);
+    const float in_gaps = std::min(a.keypoints, b.keypoints);
+    const float missed_elsewhere = 1 + std::min(in_query.places.size(), in_stored.places.size()) - in_gaps;
+    signs_[kLargestGap] = std::log(kGapPrior + std::min(a.largest, b.largest));
+    signs_[kLargestSureGap] = std::log(2 + std::min(a.largest_sure, b.largest_sure));
+    signs_[kLostInGaps] = std::log(kGapPrior + (in_gaps * std::log(1 + (count_ / missed_elsewhere))));
+    signs_[kGapBlankness] = std::min(a.blankness, b.blankness);
+  }
+
+  const ComparedPicture& query_;
+  const ComparedPicture& stored_;
+  std::span<const Likeness> inliers_;
+  const Placement& placement_;
+  float count_;
+  std::vector<SpotPair> pairs_;
+  // Of the inliers, in the stored picture.
+  Points places_;
+  Signs signs_{};
+};
+
+}  // namespace
+
+Signs measure_differences(const ComparedPicture& query, const ComparedPicture& stored,
+                          std::span<const Likeness> inliers, const Placement& placement) {
+  return Differences(query, stored, inliers, placement).measure();
+}
+
+}  // namespace mosaic::vision

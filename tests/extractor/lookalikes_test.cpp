@@ -1,0 +1,119 @@
+// Different pictures that agree nearly everywhere, from pixels to the verdict.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <opencv2/imgproc.hpp>
+
+#include "tests/extractor/pictures.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using vips::VImage;
+
+cv::Mat grey_of(const VImage& picture) {
+  const VImage grey = picture.colourspace(VIPS_INTERPRETATION_B_W).copy_memory();
+  return cv::Mat(grey.height(), grey.width(), CV_8U, const_cast<void*>(grey.data())).clone();
+}
+
+std::string made_up_word(std::mt19937& draw) {
+  std::string word;
+  for (size_t syllables = 2 + (draw() % 2); syllables > 0; --syllables) {
+    word += {"bdfghklmnprstv"[draw() % 14], "aeiou"[draw() % 5]};
+  }
+  return word;
+}
+
+void write(cv::Mat& page, cv::Point at, const std::string& text, double size = 1) {
+  cv::putText(page, text, at, cv::FONT_HERSHEY_SIMPLEX, size, 0, static_cast<int>(3 * size), cv::LINE_AA);
+}
+
+cv::Mat invoice(uint32_t seed) {
+  cv::Mat page(1400, 800, CV_8U, 255);
+  std::mt19937 form(0);
+  std::mt19937 entries(seed);
+  const auto words = [](std::mt19937& draw) {
+    const std::string first = made_up_word(draw);
+    return first + " " + made_up_word(draw);
+  };
+  write(page, {150, 90}, words(entries), 1.8);
+  for (int y = 250; y < 1350; y += 85) {
+    write(page, {40, y}, words(form) + " total", 1.2);
+    write(page, {600, y}, fmt::format("{:.2f}", entries() % 999'999 / 100.0), 1.2);
+  }
+  return page;
+}
+
+cv::Mat web_page_showing(const cv::Mat& photograph) {
+  cv::Mat screen(1080, 1920, CV_8U, 255);
+  std::mt19937 draw(0);
+  for (int y = 50; y < 1060; y += 55) {
+    for (int x = 20; x < 1800; x += 160) {
+      write(screen, {x, y}, made_up_word(draw));
+    }
+  }
+  photograph.copyTo(screen({{640, 130}, photograph.size()}));
+  return screen;
+}
+
+// The camera has moved to the side, so the near ground at the bottom and a nearer thing shift more than the rest.
+cv::Mat view_after(int paces) {
+  const cv::Mat scene = grey_of(discs(1, 800, 450));
+  cv::Mat view(450, 600, CV_8U);
+  for (int y = 0; y < view.rows; ++y) {
+    scene({paces * (10 + std::max(0, (y - 250) / 6)), y, view.cols, 1}).copyTo(view.row(y));
+  }
+  grey_of(discs(2))({0, 0, 110, 200}).copyTo(view({420 - (35 * paces), 60, 110, 200}));
+  return view;
+}
+
+cv::Mat rescanned(const cv::Mat& picture) {
+  const cv::Mat turn = cv::getRotationMatrix2D({0, 0}, 1.5, 0.6);
+  cv::Mat scan;
+  cv::GaussianBlur(picture, scan, {}, 0.8);
+  cv::warpAffine(scan.clone(), scan, turn, {picture.cols * 6 / 10, picture.rows * 6 / 10}, cv::INTER_LINEAR,
+                 cv::BORDER_REPLICATE);
+  return scan;
+}
+
+class Lookalikes : public testing::Test {
+ protected:
+  vision::Features features(const cv::Mat& grey) {
+    const VImage picture = VImage::new_from_memory(grey.data, grey.total(), grey.cols, grey.rows, 1, VIPS_FORMAT_UCHAR);
+    return features_in(extractor_.extract(saved_as(picture, ".jpg[Q=85]")));
+  }
+
+  void expect_only_a_rescan_to_be_a_copy(const cv::Mat& picture, const cv::Mat& other) {
+    const vision::Features stored = features(picture);
+    const vision::Evidence lookalike = compare_features(features(other), stored);
+    // So much matches that only the differences can tell.
+    EXPECT_GT(lookalike.inliers, 50);
+    EXPECT_GT(lookalike.spread, 0.4);
+    EXPECT_FALSE(lookalike.is_copy()) << lookalike.doubt;
+    EXPECT_GT(lookalike.score(), 0.2);
+    EXPECT_LT(lookalike.score(), 0.5);
+    const vision::Evidence rescan = compare_features(features(rescanned(picture)), stored);
+    EXPECT_TRUE(rescan.is_copy()) << rescan.doubt;
+  }
+
+  app::Extractor extractor_;
+  const cv::Mat photograph_ = grey_of(discs(1));
+};
+
+TEST_F(Lookalikes, TwoInvoicesOnOneFormAreTwo) { expect_only_a_rescan_to_be_a_copy(invoice(1), invoice(2)); }
+
+TEST_F(Lookalikes, TwoPhotographsInOneWebPageAreTwo) {
+  expect_only_a_rescan_to_be_a_copy(web_page_showing(photograph_), web_page_showing(grey_of(discs(2))));
+}
+
+TEST_F(Lookalikes, TwoShotsOfASceneWithDepthAreTwo) { expect_only_a_rescan_to_be_a_copy(view_after(0), view_after(1)); }
+
+TEST_F(Lookalikes, ALabelOnAPhotographLeavesItACopy) {
+  cv::Mat labelled = photograph_.clone();
+  labelled({40, 40, 220, 120}) = 255;
+  write(labelled, {55, 125}, "SALE", 2.4);
+  EXPECT_TRUE(compare_features(features(labelled), features(photograph_)).is_copy());
+}
+
+}  // namespace
+}  // namespace mosaic::extractor
