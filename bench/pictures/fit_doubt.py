@@ -18,6 +18,8 @@ Numbers = NDArray[np.float64]
 
 SOURCE = Path(__file__).resolve().parents[2] / "src/vision"
 SIGNS = re.findall(r"^  k(\w+),", (SOURCE / "differences.h").read_text(), re.MULTILINE)[:-1]
+# As in doubt.cpp.
+LEAST_GAP_SIGN = 2.35
 RIDGE = 0.4
 SHARPNESS = 2
 
@@ -41,10 +43,10 @@ class Samples:
                 return 12
             if kind.endswith("rivals"):
                 return float(
-                    (6 if kind.startswith("document") else 4) * (0.4 if "_" in kind else 1) / rivals[query] ** 0.5
+                    (12 if kind.startswith("document") else 4) * (0.3 if "_" in kind else 1) / rivals[query] ** 0.5
                 )
             if kind.startswith(("document", "page")):
-                return 0.15 if kind.endswith(("combined", "wall")) else 1
+                return 0.3 if kind.endswith(("combined", "wall", "watermark")) else 3
             return {"flat": 15, "combined": 12, "badge": 1.5}.get(kind, 5) * (1 if spare_spread >= 0 else 0.3)
 
         return np.array(list(map(cost, self.kinds, self.queries, self.signs[:, SIGNS.index("SpareSpread")])))
@@ -92,16 +94,19 @@ def refit(ways: list[Way], samples: Samples) -> list[Way]:
     """A logistic fit of the greatest of the ways' sums, by damped Gauss-Newton steps on a soft maximum."""
     differ, costs = samples.differ, samples.weights()
     inputs = [np.c_[samples.signs[:, way.columns], np.ones(len(costs))] for way in ways]
+    no_gap = samples.signs[:, SIGNS.index("LargestGap")] < LEAST_GAP_SIGN
+    barred = np.array([no_gap & way.name.startswith("gap_") for way in ways])
     ridge = RIDGE * np.hstack(inputs).var(0) + 1e-6
     weights, ends = np.concatenate([way.weights for way in ways]), np.cumsum([len(way.weights) for way in ways])[:-1]
-    for _ in range(100):
+    for _ in range(150):
         sums = SHARPNESS * np.array([x @ part for x, part in zip(inputs, np.split(weights, ends), strict=True)])
+        sums[barred] = -np.inf
         greatest = np.logaddexp.reduce(sums)
         chance = np.exp(-np.logaddexp(0, -greatest / SHARPNESS))
         slopes = np.hstack([x * share[:, None] for x, share in zip(inputs, np.exp(sums - greatest), strict=True)])
         gradient = slopes.T @ (costs * (chance - differ)) + ridge * weights
         curvature = slopes.T @ (slopes * (costs * chance * (1 - chance))[:, None]) + np.diag(ridge)
-        weights = weights - 0.2 * np.linalg.solve(curvature, gradient)
+        weights = weights - 0.1 * np.linalg.solve(curvature, gradient)
     return [Way(way.name, way.columns, part) for way, part in zip(ways, np.split(weights, ends), strict=True)]
 
 

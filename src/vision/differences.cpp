@@ -93,6 +93,7 @@ class Differences {
   // The keypoints of one picture that fall within the other and are no inliers, as they lie in the stored one.
   struct Unmatched {
     Points places;
+    std::vector<Point> arrows;
     std::vector<float> reliabilities;
     std::vector<const Code*> codes;
   };
@@ -102,6 +103,7 @@ class Differences {
     float largest = 0;
     float largest_sure = 0;
     float keypoints = 0;
+    float squareness = 0;
     float blankness = 0;
   };
 
@@ -188,6 +190,7 @@ class Differences {
       const Spot& spot = picture.layout.spots[i];
       if (const Spot placed = to_other.apply(spot); !matched[i] && other_extent.contains(placed.centre)) {
         unmatched.places.add((is_query ? placed : spot).centre);
+        unmatched.arrows.push_back((is_query ? placed : spot).arrow);
         unmatched.reliabilities.push_back(reliability(spot, placed));
         unmatched.codes.push_back(&picture.codes[i]);
       }
@@ -197,6 +200,7 @@ class Differences {
 
   Gaps gaps_around(const Unmatched& own, const Unmatched& other) const {
     Gaps gaps;
+    Point square;
     for (size_t i = 0; i < own.places.size(); ++i) {
       const float reach = places_.squared_distance_to_nearest(own.places[i]);
       float inside = 0;
@@ -210,9 +214,11 @@ class Differences {
       gaps.largest_sure = std::max(gaps.largest_sure, sure);
       if (inside >= kLeastGap) {
         ++gaps.keypoints;
+        square = square + square_direction(own.arrows[i]);
         gaps.blankness += blankness(*own.codes[i]) - signs_[kBlankness];
       }
     }
+    gaps.squareness = square.length() / (gaps.keypoints + kGapPrior);
     gaps.blankness /= gaps.keypoints + kGapPrior;
     return gaps;
   }
@@ -229,6 +235,8 @@ class Differences {
     signs_[kLargestSureGap] = std::log(2 + std::min(a.largest_sure, b.largest_sure));
     signs_[kLostInGaps] = std::log(kGapPrior + (in_gaps * std::log(1 + (count_ / missed_elsewhere))));
     signs_[kGapBlankness] = std::min(a.blankness, b.blankness);
+    signs_[kMostGapBlankness] = std::max(a.blankness, b.blankness);
+    signs_[kMostGapSquareness] = std::max(a.squareness, b.squareness);
   }
 
   const ComparedPicture& query_;

@@ -63,8 +63,10 @@ enum Sign : uint8_t {
   kLargestSureGap,
   // and the inliers that all gaps should have had.
   kLostInGaps,
-  // Whether the gaps hold print, such as a stamp, or a photograph.
+  // Whether the gaps hold print, such as a stamp, or a photograph: in both pictures, and in either.
   kGapBlankness,
+  kMostGapBlankness,
+  kMostGapSquareness,
 
   kSignCount,
 };

@@ -4,6 +4,12 @@
 #include <initializer_list>
 
 namespace mosaic::vision {
+namespace {
+
+// That of six keypoints. However much a picture looks like print, it is no other picture for that alone.
+constexpr float kLeastGapSign = 2.35;
+
+}  // namespace
 
 // Each line is one way to be another picture, as the logarithm of its odds. bench/pictures/fit_doubt.py prints them,
 // and journal/copy-verdict.md says from which pictures.
@@ -18,64 +24,67 @@ float doubt_from(const Signs& signs) {
     }
     return sum;
   };
-  const float another_shot = odds(-20.04, {{kLargestSureGap, 6.26},
-                                           {kDrift, 39.46},
-                                           {kStrays, 7.41},
-                                           {kLowDistance, 0.63},
-                                           {kKin, -1.37},
-                                           {kHighMisfit, 2.25},
-                                           {kSquareness, 8.26},
-                                           {kMisfitInLine, 19.70},
-                                           {kInliers, -1.14},
-                                           {kBlankness, -12.21}});
-  const float moved_thing = odds(-10.23, {{kMoved, 10.73}, {kLargestGap, 3.75}, {kKin, -1.15}, {kInliers, -5.34}});
-  const float another_inset = odds(-41.09, {{kLargestGap, 3.71},
-                                            {kSquareness, 15.94},
-                                            {kHighMisfit, 0.28},
-                                            {kLowDistance, 4.22},
-                                            {kPatchyDistance, 7.11},
-                                            {kBlankness, -5.49},
-                                            {kUsualMisfit, -4.56},
-                                            {kGapBlankness, -4.93},
-                                            {kKin, 1.37},
-                                            {kUnrepeated, 5.93},
-                                            {kLostInGaps, 0.45},
-                                            {kHighDistance, -1.67}});
-  const float inset_in_print = odds(-34.01, {{kLargestGap, 11.78},
-                                             {kKin, -2.07},
-                                             {kGapBlankness, 17.91},
-                                             {kLowDistance, 3.52},
-                                             {kUnrepeated, -11.61},
-                                             {kInliers, 1.02},
-                                             {kLostInGaps, -5.64}});
-  const float another_print = odds(-105.01, {{kUsualMisfit, 4.58},
-                                             {kSquareness, 28.90},
-                                             {kUnrepeated, -16.18},
-                                             {kBlankness, -22.24},
-                                             {kInliers, 7.91},
-                                             {kHighDistance, 4.79},
-                                             {kDrift, 47.43},
-                                             {kLowDistance, 2.90},
-                                             {kKin, 3.27},
-                                             {kLostInGaps, 2.24}});
-  const float other_entries =
-      odds(-64.15, {{kLostInGaps, 5.37}, {kSquareness, 30.14}, {kKin, 1.53}, {kLargestGap, 4.36}});
-  const float shared_overlay = odds(-13.43, {{kSpareSpread, -57.20},
-                                             {kUnrepeated, -15.35},
-                                             {kInliers, 2.79},
-                                             {kLowDistance, 3.98},
-                                             {kLostInGaps, -2.18},
-                                             {kHighDistance, 0.09},
-                                             {kGapBlankness, 4.16},
-                                             {kHighMisfit, -1.53},
-                                             {kPatchyDistance, 12.02},
-                                             {kLargestSureGap, 0.88},
-                                             {kSquareness, 5.26},
-                                             {kKin, -2.58},
-                                             {kDrift, 24.94},
-                                             {kBlankness, -5.74}});
-  return std::max(
-      {another_shot, moved_thing, another_inset, inset_in_print, another_print, other_entries, shared_overlay});
+  const float another_shot = odds(-13.67, {{kLargestSureGap, 5.46},
+                                           {kDrift, 35.91},
+                                           {kStrays, 10.06},
+                                           {kKin, -0.78},
+                                           {kHighMisfit, 2.24},
+                                           {kSquareness, 6.64},
+                                           {kMisfitInLine, 22.33},
+                                           {kInliers, -1.42},
+                                           {kBlankness, -18.27}});
+  const float moved_thing = odds(-9.78, {{kMoved, 10.78}, {kLargestGap, 3.66}, {kKin, -1.10}, {kInliers, -5.44}});
+  const float gap_with_inset = odds(-11.35, {{kLargestGap, 3.43},
+                                             {kSquareness, 16.86},
+                                             {kLowDistance, -5.19},
+                                             {kPatchyDistance, 6.69},
+                                             {kBlankness, -11.57},
+                                             {kUsualMisfit, -3.95},
+                                             {kKin, 2.11},
+                                             {kUnrepeated, 7.11},
+                                             {kHighDistance, -1.96},
+                                             {kMostGapBlankness, -12.20},
+                                             {kMostGapSquareness, -3.37},
+                                             {kSpareSpread, -10.94}});
+  const float gap_in_page = odds(-31.20, {{kLargestGap, 10.50},
+                                          {kKin, -4.27},
+                                          {kLowDistance, 3.90},
+                                          {kUnrepeated, -14.24},
+                                          {kLostInGaps, -4.95},
+                                          {kMostGapSquareness, 8.53},
+                                          {kLargestSureGap, 1.00}});
+  const float another_print = odds(-114.78, {{kUsualMisfit, 4.89},
+                                             {kSquareness, 25.12},
+                                             {kUnrepeated, -17.93},
+                                             {kBlankness, -28.30},
+                                             {kInliers, 8.99},
+                                             {kHighDistance, 6.35},
+                                             {kDrift, 54.52},
+                                             {kLowDistance, 3.49},
+                                             {kKin, 3.42},
+                                             {kLostInGaps, 1.42}});
+  const float gap_with_entries = odds(-78.66, {{kSquareness, 12.22},
+                                               {kKin, 2.52},
+                                               {kLargestGap, 6.24},
+                                               {kLowDistance, 5.70},
+                                               {kPatchyDistance, 17.15},
+                                               {kInliers, 3.16},
+                                               {kLostInGaps, 1.34}});
+  const float shared_overlay = odds(-24.15, {{kSpareSpread, -57.40},
+                                             {kUnrepeated, -7.87},
+                                             {kInliers, 2.89},
+                                             {kLowDistance, 4.66},
+                                             {kLostInGaps, -2.59},
+                                             {kGapBlankness, 15.79},
+                                             {kHighMisfit, -2.46},
+                                             {kPatchyDistance, 14.68},
+                                             {kLargestSureGap, 1.05},
+                                             {kSquareness, 5.74},
+                                             {kKin, 1.02},
+                                             {kDrift, 29.26}});
+  const float anywhere = std::max({another_shot, moved_thing, another_print, shared_overlay});
+  const bool has_gap = signs[kLargestGap] >= kLeastGapSign;
+  return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries}) : anywhere;
 }
 
 }  // namespace mosaic::vision
