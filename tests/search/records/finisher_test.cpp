@@ -133,6 +133,24 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittl
   EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
 }
 
+TEST_F(TidyingWithoutAWord, AHolderThatComesAndGoesSendsTheRecordOnlyOnce) {
+  const vision::Features image = next_image();
+  ASSERT_FALSE(network.publish(kOurs, image));
+  size_t arrivals = 0;
+  network.node(finisher).dht().add_write_guard([&](const dht::Entry& entry) {
+    arrivals += entry.name.starts_with(layout::kBodyKind) ? 1 : 0;
+    return std::optional<std::string>();
+  });
+  simulated::HostClock& clock = world.host(network.holders_of(id_of(image)).back()).clock();
+  for (int absence = 0; absence < 2; ++absence) {
+    clock.pause();
+    world.run_for(6s);
+    clock.resume();
+    world.run_for(2 * RecordNetwork::kTidyTime);
+  }
+  EXPECT_EQ(arrivals, 1);
+}
+
 TEST_F(TidyingWithoutAWord, RefusesNewPublishesWhileSeveralAreStuck) {
   for (int publish = 0; publish < 4; ++publish) {
     const vision::Features image = next_image();

@@ -8,7 +8,7 @@
 namespace mosaic::simulator {
 namespace {
 
-void expect_publish_within(Duration limit, size_t peers, const std::function<void(Peer&)>& harm) {
+void expect_publish_within_five_seconds(size_t peers, const std::function<void(Peer&)>& harm) {
   Simulation simulation(1, {.peers = peers});
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
@@ -28,8 +28,8 @@ void expect_publish_within(Duration limit, size_t peers, const std::function<voi
   }
   Peer& first = *cluster.holders_of(key).front();
   harm(first);
-  Future<Answer> publish = simulation.users.publish(writer, image, "a", limit);
-  ASSERT_TRUE(simulation.run_until([&] { return cluster.holders_of(key).front() != &first; }, limit));
+  Future<Answer> publish = simulation.users.publish(writer, image, "a", 5s);
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.holders_of(key).front() != &first; }, 5s));
   EXPECT_TRUE(simulation.run_until(
       [&] { return writer.node->dht().directory().route(key)->holders.front().address != first.host.address(); },
       200ms));
@@ -40,16 +40,16 @@ void expect_publish_within(Duration limit, size_t peers, const std::function<voi
 TEST(NewFirstHolder, IsFoundWithoutGossipWhenTheOldOneStops) {
   for (const size_t peers : {6, 12, 100}) {
     SCOPED_TRACE(peers);
-    expect_publish_within(5s, peers, [](Peer& peer) { peer.host.clock().pause(); });
+    expect_publish_within_five_seconds(peers, [](Peer& peer) { peer.host.clock().pause(); });
   }
 }
 
-// In a quiet network, each team that the publish meets must notice the disk for itself.
-TEST(NewFirstHolder, IsFoundWithoutGossipWhenTheOldOneIsHeardButDoesNotSave) {
-  for (const size_t peers : {6, 12}) {
-    SCOPED_TRACE(peers);
-    expect_publish_within(10s, peers, [](Peer& peer) { peer.host.disk().set_latency(30s, 30s); });
-  }
+// Its receipt tells the writer that it is at work.
+TEST(NewFirstHolder, IsFoundWithoutGossipWhenTheOldOneStopsHalfwayThroughTheWrite) {
+  expect_publish_within_five_seconds(100, [](Peer& peer) {
+    peer.host.disk().set_latency(30s, 30s);
+    peer.host.clock().schedule(peer.host.clock().now() + 500ms, [&peer] { peer.host.clock().pause(); });
+  });
 }
 
 }  // namespace
