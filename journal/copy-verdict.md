@@ -38,11 +38,68 @@ paintings on a wall (92.5% against 96%).
 Of rule 6's misses, 70 have an opaque badge over the middle and 23 a watermark tiled all over. "Everything matches but the
 middle" describes both a badge on a copy and two paintings in one wide frame. We chose against false copies: the badged
 picture is then `similar`, and its score still puts it first. The strangers' tail crosses the threshold of 0.37, while
-the true copies' median is about 0.8. Comparing a few hundred grey levels under the placement would see blank areas
-properly, and is the next thing to try.
+the true copies' median is about 0.8. [Doubt](#doubt) has since replaced that threshold.
 
 What did not help: weighing a cell by the keypoints that both pictures have there (a sky against a texture then says
 nothing: 83 false copies against 1); a finer grid when inliers are many; subtracting a coarse grid's blur.
+
+## Doubt
+
+**Problem.** Spread asks whether there are inliers everywhere, and look-alikes have them. Half of all real receipts had
+another receipt as a `copy`, and so did half the screenshots of one page and the shots of one scene.
+
+**Data.** All was split in two before we looked: receipts by shop, screenshots by page, shots by scene, and photographs
+by file. Two receipts are one document if shop, date and total agree. Tuning had 363 receipts, 258 pages, and 134 shots:
+Herz-Jesus and entry from `openMVG/SfM_quality_evaluation`, `alicevision/dataset_monstree`, Berlin from `mapillary/OpenSfM`,
+kitchen and fern from `facebookresearch/vggt`, ET from `snavely/bundler_sfm`, the Freiburg frames in
+`magicleap/SuperGluePretrainedNetwork` and a Middlebury pair. To these we added drawn invoices, pages of dense text, scenes
+with pasted things that move, and flat drawings, whose generators were not kept. Held out were castle, fountain, Lund, flower, room, Kermit and the
+tourists' photographs from the same sources, `openMVG/ImageDataset_SceauxCastle`, the tower in `naver/mast3r` and another
+Middlebury pair. The Oxford affine scenes stand for real photographs of flat things, four in each half. The held-out half was run once.
+
+| option | result |
+| --- | --- |
+| compare thumbnails under the placement | not built. Some listings have none, a publisher chooses its own, the peer would decode strangers' JPEGs, and the receipts that are hardest to tell apart differ in digits that 160 pixels cannot show |
+| one threshold on one measure | none separates. Inliers miss their place by a median of 0.2 pixels in copies and 2 in other shots, but by 0.65 after heavy edits, and the tails overlap |
+| boosted trees on 40 measures, cross-validated | 44 of 363 tuning receipts kept a false copy, and 28 of 4,029 true copies of photographs were lost |
+| a network with 24 hidden units, on 25, cross-validated | 42 receipts, and 33 of 8,633 |
+| the greatest of four weighted sums of the same 25, not cross-validated | 22 receipts, and 20 of 8,633 |
+| the same, with misses measured after a weighted refit and against each keypoint's noise, and with blankness | 12 receipts, and 10 of 8,633 |
+| **seven sums of 21 measures, one of which replaces the threshold on spread** | below |
+
+Each sum is one way to be another picture, so a failure can be traced to a line of `doubt.cpp`. The weights within a line
+are a fit to correlated measures, and their signs need not make sense one by one. The floor on spread fell from 0.37 to
+0.25, with the last sum deciding in between. That wins back more copies than the other six lose.
+
+| held out, pair by pair | spread alone | with doubt |
+| --- | --- | --- |
+| receipts with a false copy, of 263 | 140 | 0 |
+| screenshots with one, of 956 | 522 | 67 |
+| shots with one, of 147 | 83 | 9 |
+| false pairs: receipts, screenshots, shots | 1.7%, 45%, 13% | 0, 4.2%, 0.3% |
+| false copies among 170,040 pairs with a shared overlay | 0 | 0 |
+| true copies of photographs found, of 6,900 in 22 edits | 6,678 | 6,794 |
+| of those, with a badge over the middle, of 300 | 194 | 263 |
+| the worst change for any of the 22 edits | | 1 of 300 lost |
+| crops of two photographs against each other, of 804 | 803 | 791 |
+| opaque marks on otherwise equal pixels, of 1,200 | 1,159 | 1,112 |
+| Oxford scenes, of 20 | 18 | 18 |
+| edited receipts, of 275 | 273 | 255 |
+| edited screenshots, of 956 | 945 | 930 |
+| microseconds to compare an easy copy: medians of three runs on a busy machine | 218 to 288 | 294 to 392 |
+
+Pairs that lack the spread cost what they did. We aimed for under 2% of queries with a false copy in each kind, and reached
+that only for receipts. Shots reach it by pairs, and screenshots by neither count.
+
+**Wrong guesses.**
+
+- An earlier fit left only 6 of 1,032 tuning screenshots with a false copy, and lost 2 of 509 stickers. It had learned that our
+  rival screenshots were equal pixel for pixel outside the photograph, while our stickers had been through JPEG once
+  more. A drawn test exposed it: with stickers on equal pixels it lost 251 of 334. Once both were in the set, 57
+  screenshots had a false copy. Most failures that we looked at in tuning were pages made of pictures, where a small pasted photograph *is* a sticker.
+- Real screenshots alone did not teach it pages of dense text, nor real shots a single thing that has moved far.
+- A sum extrapolates. One doubted an all but identical image because its keypoints all pointed one way, as print's do.
+  The three sums about gaps now count only if there is a gap.
 
 ## Placement
 

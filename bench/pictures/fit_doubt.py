@@ -61,7 +61,8 @@ def read_samples(folders: list[Path], caches: Path) -> Samples:
             for (query, stored), signs in zip(pairs[kind], rows[:, SIGNS_FROM:], strict=True):
                 if query != stored and signs.any():
                     found.append((kind, query, signs))
-    return Samples(*map(np.array, zip(*found, strict=True)))
+    kinds, queries, all_signs = zip(*found, strict=True)
+    return Samples(np.array(kinds), np.array(queries), np.array(all_signs))
 
 
 @dataclass(frozen=True)
