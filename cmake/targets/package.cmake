@@ -1,7 +1,7 @@
 # `cmake --install` and the Debian package. mosaic finds its extractor in its own folder.
 install(TARGETS mosaic mosaic-extract DESTINATION bin)
 install(FILES packaging/mosaic.service DESTINATION lib/systemd/system)
-install(FILES README.md CHANGELOG.md packaging/peer.conf DESTINATION share/doc/mosaic)
+install(FILES README.md CHANGELOG.md packaging/peer.conf packaging/alerts.yml DESTINATION share/doc/mosaic)
 install(DIRECTORY docs DESTINATION share/doc/mosaic)
 
 # Debian's Python looks in lib/python3 below /usr only, and elsewhere in a folder with its version.

@@ -13,6 +13,7 @@
 #include "app/cluster/commands.h"
 #include "app/load/commands.h"
 #include "app/peer/commands.h"
+#include "app/version.h"
 #include "runtime/check.h"
 
 namespace {
@@ -33,7 +34,7 @@ std::vector<std::string> arguments_of(std::span<char*> given) {
 int run(int argc, char** argv) {
   mosaic::check(sodium_init() >= 0, "libsodium starts");
   CLI::App program("Search by image on a network of peers.", "mosaic");
-  program.set_version_flag("--version", MOSAIC_VERSION);
+  program.set_version_flag("--version", std::string(mosaic::app::exact_version()));
   program.require_subcommand(1);
   mosaic::app::client::add_client_commands(program);
   mosaic::app::add_init_command(program);

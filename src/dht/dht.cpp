@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "dht/consensus/acceptor.h"
+#include "dht/consensus/self_check.h"
 #include "dht/gossip/gossip.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/forced_recovery.h"
@@ -58,6 +59,7 @@ struct Dht::Parts {
         leases(context, replicas, lateness,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
+        self_check(context, replicas, leases, lateness),
         acceptor(context, replicas),
         surveyor(context, replicas, leases, lateness),
         roll_call(context, replicas),
@@ -90,6 +92,7 @@ struct Dht::Parts {
       replicas.tick();
       loads.tick();
       lateness.tick();
+      self_check.tick();
       leases.beat();
       reads.set_congestion(context.congestion.delay());
       gossip.set_extra_rest(context.congestion.gap_between_efforts());
@@ -137,6 +140,7 @@ struct Dht::Parts {
   Loads loads;
   Lateness lateness;
   Leases leases;
+  SelfCheck self_check;
   Acceptor acceptor;
   Surveyor surveyor;
   RollCall roll_call;
@@ -204,7 +208,8 @@ Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
 
 Status Dht::status() const {
   Status status{.epochs_decided = parts_->reconfigurer.epochs_decided(),
-                .repair_bytes_received = parts_->filler.bytes_received()};
+                .repair_bytes_received = parts_->filler.bytes_received(),
+                .stalled = parts_->self_check.is_stalled()};
   bool caught_up = true;
   const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
   for (const auto& [first, replica] : parts_->replicas.all()) {

@@ -126,6 +126,8 @@ struct Status {
   uint64_t epochs_decided = 0;
   uint64_t repair_bytes_received = 0;
   std::vector<RangeStatus> ranges;
+  // One of its ranges has for some seconds been unable to take writes.
+  bool stalled = false;
   // At most one of each kind for a peer.
   std::vector<Trouble> troubles;
 };

@@ -59,7 +59,7 @@ class Machine:
     def status(self):
         """Empty until the peer listens."""
         done = self.mosaic("status", "--json")
-        return json.loads(done.stdout) if done.returncode == 0 else {}
+        return json.loads(done.stdout) if done.returncode != 1 else {}
 
     def wait_until_ready(self):
         wait_for(lambda: self.status().get("ready"), f"{self.folder.name} to be ready")

@@ -135,9 +135,9 @@ def test_the_flag_beats_the_environment_in_every_command(network, peer, folder, 
             assert (
                 f"no answer from {nowhere}" in mosaic(*command, "--peer", nowhere, token=peer.token, check=False).stderr
             )
-        assert peer.address in mosaic("status").stdout
+        assert peer.address in mosaic("status", check=False).stdout
         monkeypatch.setenv("MOSAIC_PEER", nowhere)
-        assert peer.address in peer.run("status").stdout
+        assert peer.address in peer.run("status", check=False).stdout
     monkeypatch.delenv("MOSAIC_PEER")
 
 
@@ -252,8 +252,8 @@ def test_searches_a_folder_of_pictures(network, peer, tmp_path):
 def test_reports_on_the_network(peer, folder):
     peer.run("publish", folder)
     assert "60 postings, each on at least 4 peers" in peer.run("audit", folder / "a.npy").stdout
-    assert "5 peers" in peer.run("status").stdout
-    assert "serving: 127.0.0.1:" in peer.run("status", "--ranges").stdout
+    assert "5 peers" in peer.run("status", check=False).stdout
+    assert "serving: 127.0.0.1:" in peer.run("status", "--ranges", check=False).stdout
     assert "according to 5 of 5 peers" in peer.run("words").stdout
     assert len(peer.run("invite").stdout.split()) == 1
     peer.run("words", "--export", folder / "words")

@@ -172,7 +172,7 @@ def test_the_operators_routes(api, openapi):
     assert api.call("POST", "/v1/invite")["invite"].startswith("mosaic1-")
     assert api.call("POST", "/v1/recover") == {"ranges": []}
     for line in api.call("GET", "/metrics").decode().splitlines():
-        assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{class="\w+"\})? [\d.e+-]+', line)
+        assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{\w+="[^"]+"(,\w+="[^"]+")*\})? [\d.e+-]+', line)
 
 
 def test_each_route_takes_exactly_the_documented_parameters(api, openapi):

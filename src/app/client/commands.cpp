@@ -107,9 +107,9 @@ class Commands {
   }
 
   void add_network_commands() {
-    add("status", "Show how a peer is doing", [](const Arguments& given) {
-      show_status(given.peer, given.with_ranges);
-    }).add_flag("--ranges", arguments_->with_ranges, "With each range that it holds or votes on");
+    add("status", "Show the network's health and a peer's figures; exits with 2 if degraded, 3 if unavailable",
+        [](const Arguments& given) { show_status(given.peer, given.with_ranges); })
+        .add_flag("--ranges", arguments_->with_ranges, "With each range that it holds or votes on");
 
     WordsOptions& options = arguments_->words;
     CLI::App& words = add("words", "Show the largest and busiest words, or copy the vocabulary",

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <CLI/Error.hpp>
 #include <fstream>
 #include <sstream>
 
@@ -13,6 +14,9 @@ namespace {
 
 // A little over what a peer allows itself.
 constexpr auto kOperationTimeout = 11min;
+// Any command exits with 1 if it gets no answer.
+constexpr int kExitDegraded = 2;
+constexpr int kExitUnavailable = 3;
 
 ClientRequest operation(const char* target) {
   return {.method = "POST", .target = target, .timeout = kOperationTimeout};
@@ -35,6 +39,10 @@ std::string describe_status(Json status) {
   };
   Json& words = status["vocabulary"];
   Json& stored = status["stored"];
+  line("health", shown(status["health"]["state"]));
+  for (const Json& reason : status["health"]["reasons"]) {
+    line("", shown(reason));
+  }
   line("state", shown(status["state"]));
   line("peer", fmt::format("{} at {}, on machine {}{}", shown(status["id"]), shown(status["address"]),
                            shown(status["machine"]), status["client_only"] == true ? ", client only" : ""));
@@ -50,6 +58,7 @@ std::string describe_status(Json status) {
   line("served here", fmt::format("{}, {} scanned", counted(status["served"]["lookups"], "lookup"),
                                   counted(status["served"]["postings_scanned"], "posting")));
   line("publisher", shown(status["publisher"]));
+  line("version", shown(status["version"]));
   for (const Json& range : status["ranges"]) {
     line("range", fmt::format("{} epoch {}, {}; serving: {}{}", shown(range["range"]), shown(range["epoch"]),
                               shown(range["role"]), joined(range["serving"]),
@@ -84,6 +93,9 @@ std::string describe_words(const Json& report) {
 void show_status(const PeerOptions& peer, bool with_ranges) {
   const Json status = PeerClient(peer).get(with_ranges ? "/v1/status?detail=true" : "/v1/status");
   print_answer(peer, status, describe_status(status));
+  if (const std::string health = status.value("/health/state"_json_pointer, "healthy"); health != "healthy") {
+    throw CLI::RuntimeError(health == "degraded" ? kExitDegraded : kExitUnavailable);
+  }
 }
 
 void show_words(const PeerOptions& peer, const WordsOptions& options) {

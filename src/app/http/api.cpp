@@ -81,6 +81,12 @@ constexpr std::array kRoutes = {
           .time_limit = kWriteTime,
           .needs_token = true},
     Route{.method = "GET", .path = "/v1/status", .handler = get_status, .parameters = "detail", .needs_network = false},
+    Route{.method = "GET",
+          .path = "/v1/token",
+          .handler = check_token,
+          .parameters = "",
+          .needs_token = true,
+          .needs_network = false},
     Route{.method = "GET", .path = "/metrics", .handler = get_metrics, .parameters = "", .needs_network = false},
     Route{.method = "GET",
           .path = "/v1/peers",
@@ -190,8 +196,12 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
     co_return HttpResponse{
         .media_type = asset->content_type, .body = std::string(asset->bytes), .headers = kPageHeaders};
   }
-  Outcome<HttpResponse> response = co_await dispatch(std::move(request));
-  co_return response ? std::move(*response) : HttpResponse::of(response.failure());
+  const Route& route = **find_route(request);
+  const Time arrived = site_.runtime.clock.now() - request.waited;
+  Outcome<HttpResponse> outcome = co_await dispatch(std::move(request));
+  HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
+  site_.request_times[{route.method, route.path}].add(response.status, site_.runtime.clock.now() - arrived);
+  co_return response;
 }
 
 Reply Api::dispatch(HttpRequest request) {

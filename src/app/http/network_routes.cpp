@@ -24,14 +24,20 @@ std::optional<dht::PeerId> parse_peer_id(std::string_view text) {
 }
 
 Task<Json> describe_peer(Site* site, dht::Directory::ListedPeer peer) {
+  const dht::PeerRow* row = site->node.dht().directory().peers().find(peer.info.id);
+  const dht::Condition condition = row != nullptr ? row->condition : dht::Condition();
   Json object = {{"id", hex_number(peer.info.id)},
                  {"address", peer.info.address.text()},
                  {"self", peer.info.id == site->node.dht().self().id},
-                 {"gone", peer.gone}};
+                 {"gone", peer.gone},
+                 {"left", bool{condition.leaving}},
+                 {"slow", !peer.gone && condition.slow},
+                 {"full", !peer.gone && condition.full}};
   const std::optional<wire::PeerReport> report = peer.gone ? std::nullopt : co_await site->probes.report_of(peer.info);
   object["answered"] = report.has_value();
   if (report) {
-    object.update({{"machine", report->machine()},
+    object.update({{"version", report->version()},
+                   {"machine", report->machine()},
                    {"region", report->region()},
                    {"ready", report->ready()},
                    {"ranges", report->ranges()},
@@ -44,13 +50,13 @@ Task<Json> describe_peer(Site* site, dht::Directory::ListedPeer peer) {
   co_return object;
 }
 
-Json describe(const std::vector<index::WordReport>& words) {
+Json describe(const std::vector<index::WordReport>& words, const dht::CopyCounter& copies) {
   Json described = Json::array();
   for (const index::WordReport& word : words) {
     Json object = {{"word", hex_number(word.word)},
                    {"postings", word.postings},
                    {"lookups_per_second", word.lookups_per_second},
-                   {"holders", addresses_of(word.holders)}};
+                   {"holders", addresses_of(copies.live_among(word.holders))}};
     if (word.handover) {
       object["handover"] = {
           {"rule", word.handover->rule}, {"cause", word.handover->cause}, {"progress", word.handover->progress}};
@@ -91,13 +97,14 @@ Reply list_words(Call call) {
     co_return *call.parameters.failure();
   }
   const index::WordsReport report = co_await call.site.node.index().report_words(limit, call.deadline());
+  const dht::CopyCounter& copies = call.site.health.copy_counter();
   co_return json_response({{"words", call.site.node.index().status().words},
                            {"postings", report.postings},
                            {"peers_asked", report.peers_asked},
                            {"peers_answered", report.peers_answered},
-                           {"largest", describe(report.largest)},
-                           {"busiest", describe(report.busiest)},
-                           {"handovers", describe(report.handovers)}});
+                           {"largest", describe(report.largest, copies)},
+                           {"busiest", describe(report.busiest, copies)},
+                           {"handovers", describe(report.handovers, copies)}});
 }
 
 Reply export_words(Call call) {

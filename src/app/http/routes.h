@@ -6,6 +6,8 @@
 
 #include "app/http/image_reader.h"
 #include "app/http/parameters.h"
+#include "app/http/request_times.h"
+#include "app/peer/health.h"
 #include "app/peer/probes.h"
 #include "search/node.h"
 
@@ -16,6 +18,7 @@ struct Site {
   Runtime& runtime;
   search::Node& node;
   Probes& probes;
+  HealthWatch& health;
   ImageReader& images;
   search::NodeOptions options;
   // Whether publishes through this peer keep their thumbnails.
@@ -24,6 +27,7 @@ struct Site {
   std::function<void()> stop;
   // Notes on disk that the peer has left, so that a restart does not undo it.
   std::function<void()> note_leaving;
+  RequestTimes request_times{};
 };
 
 // One request, with all that its route has in common with others already read and checked.
@@ -66,6 +70,7 @@ Reply force_recovery(Call call);
 
 // status_routes.cpp
 Reply get_status(Call call);
+Reply check_token(Call call);
 Reply get_metrics(Call call);
 
 }  // namespace mosaic::app

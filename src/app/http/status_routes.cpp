@@ -7,6 +7,7 @@
 
 #include "app/http/json.h"
 #include "app/http/routes.h"
+#include "app/version.h"
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
 #include "search/hex.h"
@@ -42,19 +43,19 @@ transport::Traffic total(const std::array<transport::Traffic, transport::kPriori
   return sum;
 }
 
-std::string explain_state(Site& site, const dht::Status& status) {
-  const dht::Directory& directory = site.node.dht().directory();
-  if (status.ready) {
-    return "ready";
-  }
-  if (directory.has_routes()) {
-    return "catching up with the network";
-  }
-  if (site.options.dht.founding_peers > 0) {
-    return fmt::format("founding the network once {} peers have joined; {} so far", site.options.dht.founding_peers,
-                       directory.peer_count());
-  }
-  return "looking for the network. If it was never founded, run `mosaic init` again and restart the first peer";
+Json first_addresses_of(std::vector<dht::PeerInfo> peers) {
+  constexpr size_t kMostListed = 100;
+  peers.resize(std::min(peers.size(), kMostListed));
+  return addresses_of(peers);
+}
+
+Json describe(const Health& health) {
+  return {{"state", health.state_name()},
+          {"reasons", health.reasons},
+          {"copies", health.copies ? Json(*health.copies) : Json()},
+          {"slow", first_addresses_of(health.slow)},
+          {"full", first_addresses_of(health.full)},
+          {"gone", first_addresses_of(health.gone)}};
 }
 
 Json describe(const transport::Traffic& traffic) {
@@ -85,20 +86,72 @@ class Metrics {
   void add_by_class(std::string_view name, std::string_view help, ValueOf value_of) {
     declare(name, help);
     for (size_t i = 0; i < kClassNames.size(); ++i) {
-      text_ += fmt::format("{}{{class=\"{}\"}} {}\n", name, kClassNames.at(i), value_of(i));
+      add_sample(name, fmt::format(R"(class="{}")", kClassNames.at(i)), value_of(i));
     }
+  }
+
+  void declare(std::string_view name, std::string_view help) {
+    declare(name, help, name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  void declare(std::string_view name, std::string_view help, std::string_view type) {
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
+  }
+
+  // Of the metric that was declared last. The labels' values must need no escaping.
+  template <typename Number>
+  void add_sample(std::string_view name, std::string_view labels, Number value) {
+    text_ += fmt::format("{}{{{}}} {}\n", name, labels, value);
   }
 
   const std::string& text() const { return text_; }
 
  private:
-  void declare(std::string_view name, std::string_view help) {
-    text_ +=
-        fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, name.ends_with("_total") ? "counter" : "gauge");
-  }
-
   std::string text_;
 };
+
+double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+void add_health_metrics(Metrics& metrics, const Health& health) {
+  metrics.declare("mosaic_health", "1 for the network's state, as far as this peer can tell.");
+  for (const std::string_view state : Health::kStateNames) {
+    metrics.add_sample("mosaic_health", fmt::format(R"(state="{}")", state), state == health.state_name() ? 1 : 0);
+  }
+  if (!health.copies) {
+    return;
+  }
+  metrics.add("mosaic_fewest_copies", "Live copies of the range that has the fewest.", *health.copies);
+  metrics.add("mosaic_ranges_short_of_copies", "In the whole network.", health.ranges_short_of_copies);
+  metrics.add("mosaic_peers_slow", "Peers that writes no longer wait for, or that hold them up.", health.slow.size());
+  metrics.add("mosaic_peers_full", "Peers that have no room left.", health.full.size());
+  metrics.add("mosaic_peers_gone", "Lost peers whose copies are still lacking.", health.gone.size());
+}
+
+void add_request_metrics(Metrics& metrics, const RequestTimes& requests) {
+  const auto labels_of = [](const RequestTimes::key_type& route) {
+    return fmt::format(R"(method="{}",route="{}")", route.first, route.second);
+  };
+  metrics.declare("mosaic_http_requests_total", "Requests that reached a route.");
+  for (const auto& [route, times] : requests) {
+    for (const auto& [status, count] : times.by_status) {
+      metrics.add_sample("mosaic_http_requests_total", fmt::format(R"({},code="{}")", labels_of(route), status), count);
+    }
+  }
+  metrics.declare("mosaic_http_request_duration_seconds", "From a request's last byte to its answer.", "histogram");
+  for (const auto& [route, times] : requests) {
+    const std::string labels = labels_of(route);
+    uint64_t count = 0;
+    for (size_t i = 0; i < times.by_bound.size(); ++i) {
+      count += times.by_bound.at(i);
+      const std::string bound =
+          i < RouteTimes::kBounds.size() ? fmt::to_string(seconds(RouteTimes::kBounds.at(i))) : "+Inf";
+      metrics.add_sample("mosaic_http_request_duration_seconds_bucket", fmt::format(R"({},le="{}")", labels, bound),
+                         count);
+    }
+    metrics.add_sample("mosaic_http_request_duration_seconds_sum", labels, seconds(times.sum));
+    metrics.add_sample("mosaic_http_request_duration_seconds_count", labels, count);
+  }
+}
 
 void add_network_metrics(Metrics& metrics, search::Node& node) {
   const dht::Status status = node.dht().status();
@@ -194,8 +247,9 @@ Reply get_status(Call call) {
                    {"room_bytes", node.store().room_bytes()}}},
                  {"served", {{"lookups", store.lookups}, {"postings_scanned", store.postings_scanned}}},
                  {"repairs_in_progress", status.repairs_in_progress},
-                 {"state", explain_state(site, status)},
-                 {"version", MOSAIC_VERSION},
+                 {"health", describe(site.health.assess())},
+                 {"state", site.health.why_not_ready(status).value_or("ready")},
+                 {"version", exact_version()},
                  {"id", hex_number(node.dht().self().id)},
                  {"address", site.options.address.text()},
                  {"machine", site.options.dht.machine},
@@ -222,12 +276,19 @@ Reply get_status(Call call) {
   co_return json_response(answer);
 }
 
+// The table of routes has checked it.
+Reply check_token(Call /*call*/) { co_return json_response({{"valid", true}}); }
+
 Reply get_metrics(Call call) {
   Metrics metrics;
   const ProcessUsage usage = ProcessUsage::now();
   metrics.add("process_cpu_seconds_total", "User and system time, without the extractor's.", usage.cpu_seconds);
   metrics.add("process_resident_memory_bytes", "Including mapped files.", usage.resident_bytes);
   metrics.add("mosaic_private_memory_bytes", "Resident memory without mapped files.", usage.private_bytes);
+  metrics.declare("mosaic_build_info", "This peer's exact version.");
+  metrics.add_sample("mosaic_build_info", fmt::format(R"(version="{}")", exact_version()), 1);
+  add_health_metrics(metrics, call.site.health.assess());
+  add_request_metrics(metrics, call.site.request_times);
   add_network_metrics(metrics, call.site.node);
   add_index_metrics(metrics, call.site.node);
   co_return HttpResponse{.media_type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics.text()};

@@ -13,6 +13,7 @@
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/secret_files.h"
+#include "app/version.h"
 #include "dht/directory/directory.h"
 #include "runtime/hash.h"
 
@@ -234,6 +235,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   search::Node node(runtime, options);
   Probes probes(runtime, node, options.dht);
+  HealthWatch health(runtime, node, options.dht);
   const AddressWatch address_watch(runtime, process.io(), node, options, process.address(), [&](Place found) {
     runtime.log.warn(fmt::format("the others no longer reach this peer at {}, so it starts again on {}, known as {}",
                                  options.address.text(), found.listen.text(), found.advertise.text()));
@@ -248,12 +250,14 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
       runtime.log.warn(fmt::format("{}. Delete the data folder, or a restart will join again", error.what()));
     }
   };
-  Api api({runtime, node, probes, images, options, !settings.no_thumbnails, end, note_leaving}, std::move(access));
+  Api api({runtime, node, probes, health, images, options, !settings.no_thumbnails, end, note_leaving},
+          std::move(access));
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
   tasks.spawn(watch_joining(&runtime, &node, &saver));
-  runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}", options.address.text(),
-                               server.address().text(), settings.token_file.string()));
+  runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
+                               options.address.text(), server.address().text(), settings.token_file.string(),
+                               exact_version()));
   runtime.log.info("options, which later starts keep:" + describe(settings.kept));
   if (!is_loopback(http_address)) {
     runtime.log.warn("HTTP is open to other machines, unencrypted; anyone who reaches it can search");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "app/version.h"
 #include "dht/directory/directory.h"
 
 namespace mosaic::app {
@@ -31,6 +32,7 @@ wire::PeerReport Probes::own_report() const {
   const dht::Status status = node_.dht().status();
   const storage::StoreTotals totals = node_.store().totals();
   wire::PeerReport report;
+  report.set_version(std::string(exact_version()));
   report.set_machine(options_.machine);
   report.set_region(options_.region);
   report.set_ready(status.ready);

@@ -118,6 +118,7 @@ bool Directory::is_gone(PeerId id) const {
 
 void Directory::report_gone(const PeerInfo& peer) { parts_->peers.report_gone(peer); }
 void Directory::report_staying() { parts_->peers.report_staying(); }
+void Directory::declare(const Condition& condition) { parts_->peers.declare(condition); }
 size_t Directory::peer_count() const { return peers().count(); }
 std::vector<PeerInfo> Directory::peers_near(Key key, size_t count) const { return peers().near(key, count); }
 std::vector<PeerInfo> Directory::random_peers(size_t count) const { return peers().sample(count); }

@@ -13,6 +13,7 @@
 
 namespace mosaic::dht {
 
+struct Condition;
 class Gossip;
 class PeerTable;
 class RouteTable;
@@ -58,6 +59,8 @@ class Directory {
   void report_gone(const PeerInfo& peer);
   // Takes back this peer's report of itself.
   void report_staying();
+  // Spreads this peer's condition if it has changed.
+  void declare(const Condition& condition);
 
   // These leave out peers that are gone, are only clients or were only seen in a route, and include this one otherwise.
   size_t peer_count() const;

@@ -16,6 +16,14 @@ constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
 constexpr RingOrder kRingEnd{std::numeric_limits<uint64_t>::max(), 1};
 
+enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16 };
+
+uint8_t flags_of(const PeerRow& row) {
+  const Condition& is = row.condition;
+  return (row.gone() ? kGone : 0) | (is.slow ? kSlow : 0) | (is.full ? kFull : 0) | (is.stalled ? kStalled : 0) |
+         (is.leaving ? kLeaving : 0);
+}
+
 std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   ByteReader reader(fact);
   PeerRow row;
@@ -26,12 +34,15 @@ std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   row.info.machine = reader.read<uint32_t>();
   row.info.region = reader.read<uint32_t>();
   row.stamp = reader.read<uint32_t>();
-  row.gone_at = reader.read<uint8_t>() != 0 ? age_seconds + 1 : 0;
+  const auto has = [flags = reader.read<uint8_t>()](Flag flag) { return (flags & flag) != 0; };
+  row.gone_at = has(kGone) ? age_seconds + 1 : 0;
+  row.condition = {has(kSlow), has(kFull), has(kStalled), has(kLeaving)};
   return reader.ok() && reader.done() ? std::optional(row) : std::nullopt;
 }
 
 auto rank(const PeerRow& row) {
-  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone());
+  return std::tuple(row.stamp, row.info.incarnation, row.info.address, row.info.machine, row.info.region, row.gone(),
+                    flags_of(row));
 }
 
 Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)}; }
@@ -48,7 +59,7 @@ std::string PeerRow::fact() const {
   append(out, info.machine);
   append(out, info.region);
   append(out, stamp);
-  append(out, static_cast<uint8_t>(gone()));
+  append(out, flags_of(*this));
   return out;
 }
 
@@ -91,7 +102,9 @@ void PeerTable::answer_claim_about_self(PeerRow claim) {
     claim.gone_at = age_seconds() + 1;
     store(claim);
   } else {
-    store({self_, claim.stamp + 1, find(self_.id)->gone_at});
+    PeerRow own = *find(self_.id);
+    own.stamp = claim.stamp + 1;
+    store(own);
   }
 }
 
@@ -182,13 +195,19 @@ void PeerTable::mention(const PeerInfo& peer) {
 
 void PeerTable::report_gone(const PeerInfo& peer) {
   if (const PeerRow* row = find(peer.id); row != nullptr && !row->gone() && row->info.incarnation == peer.incarnation) {
-    store({row->info, row->stamp, age_seconds() + 1});
+    store({row->info, row->stamp, age_seconds() + 1, {.leaving = peer.id == self_.id}});
   }
 }
 
 void PeerTable::report_staying() {
   if (const PeerRow* row = find(self_.id); !client_only_ && row->gone()) {
     store({.info = self_, .stamp = row->stamp + 1});
+  }
+}
+
+void PeerTable::declare(Condition condition) {
+  if (const PeerRow* row = find(self_.id); !client_only_ && !row->gone() && row->condition != condition) {
+    store({.info = self_, .stamp = row->stamp + 1, .condition = condition});
   }
 }
 

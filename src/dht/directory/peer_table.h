@@ -16,6 +16,18 @@
 
 namespace mosaic::dht {
 
+// What a peer says of itself, for operators to see. No decision of the network rests on it.
+struct Condition {
+  bool slow : 1 = false;
+  bool full : 1 = false;
+  // One of its ranges has for some seconds been unable to take writes.
+  bool stalled : 1 = false;
+  // It is listed as gone by its own wish, and serves until others have taken over.
+  bool leaving : 1 = false;
+
+  bool operator==(const Condition&) const = default;
+};
+
 struct PeerRow {
   PeerInfo info;
   // Orders the claims about one peer. Only the peer itself raises it, to contradict one that is out of date, so it
@@ -23,6 +35,7 @@ struct PeerRow {
   uint32_t stamp = 0;
   // Zero unless the peer is gone. Otherwise one more than the table's age, in seconds, when it heard.
   uint32_t gone_at = 0;
+  Condition condition{};
 
   bool gone() const { return gone_at != 0; }
   // By its own word. Hearsay may come from a configuration that lay on a disk for months, so it only gives an address.
@@ -46,11 +59,16 @@ class PeerTable : public Topic {
   void mention(const PeerInfo& peer);
   void report_gone(const PeerInfo& peer);
   void report_staying();
+  // Spreads this peer's condition if it has changed.
+  void declare(Condition condition);
   void forget_long_gone();
 
   const PeerInfo& self() const { return self_; }
   const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
   const RingTable<PeerRow>& rows() const { return rows_; }
+
+  // Zero if it is not gone.
+  Duration gone_for(const PeerRow& row) const { return row.gone() ? 1s * (age_seconds() + 1 - row.gone_at) : 0s; }
 
   // These leave out peers that are not alive.
   size_t count() const { return alive_; }

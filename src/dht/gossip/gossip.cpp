@@ -53,6 +53,7 @@ class Gossip::Engine {
 
   FactStore& facts() { return facts_; }
   bool caught_up() const { return caught_up_; }
+  Duration unanswered_for() const { return now() - unanswered_since_.value_or(now()); }
 
   void set_extra_rest(Duration rest) { extra_rest_ = rest; }
 
@@ -175,6 +176,7 @@ class Gossip::Engine {
     }
     news.set_heard_run(static_cast<uint64_t>(link.contact.incarnation));
     link.last_called = now();
+    unanswered_since_ = unanswered_since_.value_or(now());
     ++facts_.counters().calls;
     link.call.emplace(
         rpc_.start(link.contact, kNewsMethod, encode(news), {kCallTimeout, !link.is_long_shot()},
@@ -185,6 +187,7 @@ class Gossip::Engine {
   void on_reply(Link& link, const std::optional<transport::Reply>& reply) {
     link.call.reset();
     if (wire::News news; reply && news.ParseFromString(reply->body)) {
+      unanswered_since_.reset();
       link.meet(reply->from);
       link.feed.resume(news);
       hear(link, news);
@@ -289,6 +292,8 @@ class Gossip::Engine {
   // An exchange ends by calling `advance`, so the news that it brings needs no wake-up.
   bool in_exchange_ = false;
 
+  std::optional<Time> unanswered_since_;
+
   bool pulling_ = false;
   bool caught_up_ = false;
   Address last_source_;
@@ -320,6 +325,7 @@ void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->fa
 void Gossip::set_extra_rest(Duration rest) { engine_->set_extra_rest(rest); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
+Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }
 const Gossip::Counters& Gossip::counters() const { return engine_->facts().counters(); }
 
 }  // namespace mosaic::dht

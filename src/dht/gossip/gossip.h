@@ -62,6 +62,8 @@ class Gossip {
   void start(Partners& partners);
   // Whether this run has, at least once, fetched all that another peer knew.
   bool caught_up() const;
+  // How long this peer has been calling others without any reply.
+  Duration unanswered_for() const;
   const Counters& counters() const;
 
  private:

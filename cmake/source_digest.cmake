@@ -1,0 +1,15 @@
+# `cmake -P cmake/source_digest.cmake` prints the digest that ends the version of a `mosaic` built from this tree.
+# It needs no history, and differs once a source is edited. With -DOUTPUT=FILE it writes a string literal instead.
+get_filename_component(root ${CMAKE_CURRENT_LIST_DIR} DIRECTORY)
+file(GLOB_RECURSE sources RELATIVE ${root} ${root}/src/* ${root}/cmake/*)
+foreach(source CMakeLists.txt ${sources})
+  file(SHA256 ${root}/${source} digest)
+  string(APPEND digests "${digest} ${source}\n")
+endforeach()
+string(SHA256 digest "${digests}")
+string(SUBSTRING ${digest} 0 12 digest)
+if(OUTPUT)
+  file(WRITE ${OUTPUT} "\"${digest}\"\n")
+else()
+  execute_process(COMMAND ${CMAKE_COMMAND} -E echo ${digest})
+endif()

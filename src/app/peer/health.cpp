@@ -1,0 +1,237 @@
+#include "app/peer/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "dht/config.h"
+#include "dht/directory/directory.h"
+#include "dht/gossip/gossip.h"
+#include "dht/reads/reads.h"
+
+namespace mosaic::app {
+
+namespace {
+
+using State = Health::State;
+
+constexpr Duration kLookInterval = 1s;
+constexpr size_t kLooksAtTheDoor = 8;
+// Every peer calls another at least every 4 s, and tries new ones once two calls of 2 s each have failed.
+constexpr Duration kCutOffAfter = 8s;
+// A peer's ranges may be counted short somewhat before or after it is listed as gone.
+constexpr Duration kGoneBeforeShort = 15s;
+// A large network always has some range under repair, which says nothing of a peer that went long ago.
+constexpr Duration kLongestRepair = 10min;
+// A change of state is logged at once, and other news at most this often.
+constexpr Duration kLogInterval = 10s;
+constexpr size_t kMostPeersNamed = 5;
+
+// Such as "The peers at A and B are", for `one` "is" and `many` "are".
+std::string the_peers(const std::vector<dht::PeerInfo>& peers, std::string_view one, std::string_view many) {
+  std::vector<std::string> names;
+  for (size_t i = 0; i < std::min(peers.size(), kMostPeersNamed); ++i) {
+    names.push_back(peers[i].address.text());
+  }
+  if (peers.size() > names.size()) {
+    names.push_back(fmt::format("{} more", peers.size() - names.size()));
+  }
+  return names.size() == 1 ? fmt::format("The peer at {} {}", names[0], one)
+                           : fmt::format("The peers at {} and {} {}", fmt::join(names.begin(), names.end() - 1, ", "),
+                                         names.back(), many);
+}
+
+std::string_view it_or_them(const std::vector<dht::PeerInfo>& peers) { return peers.size() == 1 ? "it" : "them"; }
+
+std::string ranges_have(size_t number, const dht::CopyCounter::Count& count) {
+  return fmt::format("{} of {} ranges {}", number, count.ranges, number == 1 ? "has" : "have");
+}
+
+std::vector<dht::PeerInfo> by_address(std::vector<dht::PeerInfo> peers) {
+  std::ranges::sort(peers, {}, &dht::PeerInfo::address);
+  return peers;
+}
+
+// New peers cannot stand in for lost ones without a quorum to admit them.
+void name_peers(Health& health, bool may_lack_quorum) {
+  if (!health.gone.empty()) {
+    health.add(
+        State::degraded,
+        fmt::format("{} gone. Start {} again{}.", the_peers(health.gone, "is", "are"), it_or_them(health.gone),
+                    may_lack_quorum ? ". If that is impossible, see \"When a range has lost its quorum\" in the manual"
+                                    : ", or add peers instead"));
+  }
+  if (!health.full.empty()) {
+    health.add(State::degraded, fmt::format("{} full. Free disk space there, raise --max-disk, or add peers.",
+                                            the_peers(health.full, "is", "are")));
+  }
+  if (!health.slow.empty()) {
+    health.add(State::degraded,
+               fmt::format("{} slow. Check the line, disk and processor there, or take {} out with `mosaic leave`.",
+                           the_peers(health.slow, "is", "are"), it_or_them(health.slow)));
+  }
+}
+
+}  // namespace
+
+void Health::add(State at_least, std::string reason) {
+  state = std::max(state, at_least);
+  reasons.push_back(std::move(reason));
+}
+
+HealthWatch::HealthWatch(Runtime& runtime, search::Node& node, dht::Options options)
+    : runtime_(runtime),
+      node_(node),
+      options_(std::move(options)),
+      counter_(node.dht().directory().peers(), node.dht().directory().routes()),
+      whole_at_(runtime.clock.now()),
+      door_counts_{door_count()} {
+  tasks_.spawn(keep_watching());
+}
+
+std::optional<std::string> HealthWatch::why_not_ready(const dht::Status& status) const {
+  const dht::Directory& directory = node_.dht().directory();
+  if (status.ready) {
+    return std::nullopt;
+  }
+  if (directory.has_routes()) {
+    return "catching up with the network";
+  }
+  if (options_.founding_peers > 0) {
+    return fmt::format("founding the network once {} peers have joined; {} so far", options_.founding_peers,
+                       directory.peer_count());
+  }
+  return "looking for the network. If it was never founded, run `mosaic init` again and restart the first peer";
+}
+
+Health HealthWatch::assess() {
+  Health health;
+  const dht::Status status = node_.dht().status();
+  std::vector<dht::PeerInfo> silent;
+  for (const dht::Trouble& trouble : status.troubles) {
+    if (trouble.kind == dht::Trouble::Kind::silent) {
+      silent.push_back(trouble.peer);
+    }
+  }
+  const std::optional<dht::CopyCounter::Count>& count = counter_.advance(silent);
+  if (!node_.dht().directory().covers_ring()) {
+    health.add(State::unavailable, fmt::format("This peer is {}.", why_not_ready(status).value_or("starting")));
+    return health;
+  }
+  if (node_.dht().gossip().unanswered_for() > kCutOffAfter) {
+    health.add(State::unavailable,
+               "This peer is cut off: no other peer answers it. Check its connection and firewall, and that the "
+               "others are running.");
+    return health;
+  }
+  if (count) {
+    judge_copies(health, *count, status);
+  }
+  judge_overload(health);
+  if (const std::optional<std::string> reason = why_not_ready(status)) {
+    health.add(State::degraded,
+               fmt::format("This peer is {}. Wait until it is ready before you stop another.", *reason));
+  }
+  return health;
+}
+
+std::vector<dht::PeerInfo> HealthWatch::gone_that_matter(const dht::CopyCounter::Count& count) {
+  const Time now = runtime_.clock.now();
+  if (count.short_ranges == 0) {
+    whole_at_ = now;
+  }
+  const bool has_replacements = node_.dht().directory().peer_count() >= dht::kHolders + count.full.size();
+  const Duration lately = std::min(now - whole_at_ + kGoneBeforeShort, kLongestRepair);
+  std::vector<dht::PeerInfo> gone;
+  for (const dht::CopyCounter::Lost& lost : count.lost) {
+    if (lost.is_missed || !count.stalled.empty() ||
+        (count.short_ranges > 0 && (lost.ago < lately || !has_replacements))) {
+      gone.push_back(lost.peer);
+    }
+  }
+  return gone;
+}
+
+void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status) {
+  health.copies = count.fewest_copies;
+  health.ranges_short_of_copies = count.short_ranges;
+  health.slow = by_address(count.slow);
+  health.full = by_address(count.full);
+  health.gone = by_address(gone_that_matter(count));
+
+  std::vector<dht::PeerInfo> stalled = by_address(count.stalled);
+  if (stalled.empty() && status.stalled) {
+    stalled.push_back(node_.dht().self());
+  }
+  if (count.broken_ranges > 0) {
+    health.add(State::unavailable, fmt::format("{} fewer than {} live copies, so publishes fail, and searches may too. "
+                                               "Bring the missing peers back, or check the connection to them.",
+                                               ranges_have(count.broken_ranges, count), dht::kMinCopies));
+  } else if (count.full_ranges > 0) {
+    health.add(State::unavailable, fmt::format("{} fewer than {} holders with room, so publishes fail. Make room.",
+                                               ranges_have(count.full_ranges, count), dht::kMinCopies));
+  } else if (!stalled.empty()) {
+    health.add(
+        State::unavailable,
+        fmt::format("{} too few others, so publishes fail, and searches may too. Bring the missing peers back, or "
+                    "check the connection to them.",
+                    the_peers(stalled, "reaches", "reach")));
+  }
+  name_peers(health, count.broken_ranges > 0 || !stalled.empty());
+  if (count.short_ranges > 0 && health.state != State::unavailable) {
+    const size_t peers = node_.dht().directory().peer_count();
+    health.add(
+        State::degraded,
+        fmt::format("{} fewer than {} live copies. {}", ranges_have(count.short_ranges, count), count.wanted_copies,
+                    peers < count.wanted_copies + count.full.size()
+                        ? "No other peer can take a copy, so add one."
+                        : "Stop no peer while the network repairs them. If this lasts, add peers with room."));
+  }
+}
+
+HealthWatch::DoorCount HealthWatch::door_count() const {
+  const auto& door = node_.dht().reads().counters();
+  return {door.searches_admitted, door.searches_refused};
+}
+
+// A search that is turned away now and then succeeds when it is repeated.
+void HealthWatch::judge_overload(Health& health) const {
+  const DoorCount now = door_count();
+  const uint64_t refused = now.refused - door_counts_.front().refused;
+  if (refused > 0) {
+    const bool is_most = refused > now.admitted - door_counts_.front().admitted;
+    health.add(is_most ? State::unavailable : State::degraded,
+               fmt::format("This peer turns {} searches away, because it or the network is overloaded. Send fewer, or "
+                           "add peers.",
+                           is_most ? "most" : "some"));
+  }
+}
+
+Task<> HealthWatch::keep_watching() {
+  std::optional<Health> logged;
+  Time logged_at;
+  for (;;) {
+    co_await Sleep(runtime_.clock, kLookInterval);
+    door_counts_.push_back(door_count());
+    if (door_counts_.size() > kLooksAtTheDoor) {
+      door_counts_.pop_front();
+    }
+    Health health = assess();
+    const Time now = runtime_.clock.now();
+    // A large network is never without news of this kind.
+    const bool is_small = node_.dht().directory().peer_count() < dht::kLeastPeersForTeams;
+    if (logged && health.state == logged->state &&
+        (health.reasons == logged->reasons || now - logged_at < (is_small ? kLogInterval : kLongestRepair))) {
+      continue;
+    }
+    if (health.state == State::healthy) {
+      runtime_.log.info("health: healthy");
+    } else {
+      runtime_.log.warn(fmt::format("health: {}. {}", health.state_name(), fmt::join(health.reasons, " ")));
+    }
+    logged = std::move(health);
+    logged_at = now;
+  }
+}
+
+}  // namespace mosaic::app

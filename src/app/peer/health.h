@@ -1,0 +1,68 @@
+// Whether the network works and its data is safe, as far as this peer can tell. See docs/monitoring.md.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dht/directory/copy_counter.h"
+#include "search/node.h"
+
+namespace mosaic::app {
+
+struct Health {
+  enum class State : uint8_t { healthy, degraded, unavailable };
+  static constexpr std::array<std::string_view, 3> kStateNames = {"healthy", "degraded", "unavailable"};
+
+  std::string_view state_name() const { return kStateNames.at(static_cast<size_t>(state)); }
+  // The gravest state is the one that counts, so add the gravest reasons first.
+  void add(State at_least, std::string reason);
+
+  State state = State::healthy;
+  // Sentences that say what to do.
+  std::vector<std::string> reasons;
+  // The live copies of the range that has the fewest. Nothing if this peer cannot tell.
+  std::optional<size_t> copies;
+  size_t ranges_short_of_copies = 0;
+  std::vector<dht::PeerInfo> slow;
+  std::vector<dht::PeerInfo> full;
+  // Only those whose copies are still lacking.
+  std::vector<dht::PeerInfo> gone;
+};
+
+// Judges from what the peer knows anyway, and logs each change.
+class HealthWatch {
+ public:
+  HealthWatch(Runtime& runtime, search::Node& node, dht::Options options);
+
+  // Nothing once the peer is ready. Until then, what it is doing.
+  std::optional<std::string> why_not_ready(const dht::Status& status) const;
+  Health assess();
+  const dht::CopyCounter& copy_counter() const { return counter_; }
+
+ private:
+  struct DoorCount {
+    uint64_t admitted = 0;
+    uint64_t refused = 0;
+  };
+
+  Task<> keep_watching();
+  DoorCount door_count() const;
+  std::vector<dht::PeerInfo> gone_that_matter(const dht::CopyCounter::Count& count);
+  void judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status);
+  void judge_overload(Health& health) const;
+
+  Runtime& runtime_;
+  search::Node& node_;
+  dht::Options options_;
+  dht::CopyCounter counter_;
+  // When no range was last seen to lack a copy.
+  Time whole_at_;
+  // One for each recent look, oldest first.
+  std::deque<DoorCount> door_counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace mosaic::app

@@ -1,0 +1,104 @@
+#include "dht/directory/copy_counter.h"
+
+#include <algorithm>
+
+#include "dht/config.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr size_t kRoutesAtOnce = 65'536;
+
+}  // namespace
+
+const std::optional<CopyCounter::Count>& CopyCounter::advance(std::span<const PeerInfo> silent) {
+  if (!next_row_) {
+    begin(silent);
+  }
+  size_t counted = 0;
+  const bool is_done = routes_.rows().ascend(*next_row_, [&](const RouteRow& route) {
+    if (counted++ == kRoutesAtOnce) {
+      next_row_ = route.order();
+      return false;
+    }
+    count(route);
+    return true;
+  });
+  if (is_done) {
+    for (Lost& lost : counting_.lost) {
+      lost.is_missed = missed_.contains(lost.peer.id);
+    }
+    last_ = std::move(counting_);
+    next_row_.reset();
+  }
+  return last_;
+}
+
+std::vector<PeerInfo> CopyCounter::live_among(std::vector<PeerInfo> holders) const {
+  std::erase_if(holders, [this](const PeerInfo& holder) { return dead_.contains(holder.id); });
+  return holders;
+}
+
+void CopyCounter::begin(std::span<const PeerInfo> silent) {
+  next_row_ = RingOrder{};
+  counting_ = {};
+  dead_.clear();
+  full_.clear();
+  missed_.clear();
+  peers_.rows().ascend({}, [&](const PeerRow& row) {
+    if (row.condition.leaving) {
+      return true;
+    }
+    if (!row.alive() || std::ranges::find(silent, row.info) != silent.end()) {
+      dead_.insert(row.info.id);
+      counting_.lost.push_back({row.info, peers_.gone_for(row)});
+      return true;
+    }
+    if (row.condition.slow) {
+      counting_.slow.push_back(row.info);
+    }
+    if (row.condition.full) {
+      counting_.full.push_back(row.info);
+      full_.insert(row.info.id);
+    }
+    if (row.condition.stalled) {
+      counting_.stalled.push_back(row.info);
+    }
+    return true;
+  });
+  // A peer that starts again on an empty folder has a new id.
+  if (peers_.count() < kLeastPeersForTeams) {
+    std::erase_if(counting_.lost, [this](const Lost& lost) {
+      const std::optional<PeerInfo> successor = peers_.at_address(lost.peer.address);
+      return successor && successor->id != lost.peer.id;
+    });
+  }
+  counting_.wanted_copies = peers_.count() < kHolders && counting_.lost.empty() ? kMinCopies : kHolders;
+}
+
+void CopyCounter::count(const RouteRow& route) {
+  // A newcomer never hears of peers that went before it came. In a large network the search would cost too much, and
+  // an unknown holder is more likely one whose news is late.
+  const bool doubts_strangers = peers_.count() < kLeastPeersForTeams;
+  size_t dead = 0;
+  size_t full = 0;
+  for (const PeerId holder : routes_.holders(route)) {
+    if (dead_.contains(holder) || (doubts_strangers && peers_.find(holder) == nullptr)) {
+      missed_.insert(holder);
+      ++dead;
+    } else if (full_.contains(holder)) {
+      ++full;
+    }
+  }
+  const size_t copies = route.holder_count - dead;
+  counting_.fewest_copies = counting_.ranges++ == 0 ? copies : std::min(counting_.fewest_copies, copies);
+  counting_.short_ranges += copies < counting_.wanted_copies ? 1 : 0;
+  // A route leaves out the holders that are filling, and those take writes too.
+  if (copies < kMinCopies && (dead > 0 || peers_.count() < kMinCopies)) {
+    ++counting_.broken_ranges;
+  } else if (copies - full < kMinCopies && (full > 0 || peers_.count() < full_.size() + kMinCopies)) {
+    ++counting_.full_ranges;
+  }
+}
+
+}  // namespace mosaic::dht

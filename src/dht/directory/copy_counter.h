@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dht/directory/peer_table.h"
+#include "dht/directory/route_table.h"
+
+namespace mosaic::dht {
+
+// Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. A large
+// directory is counted a part at a time, so that no search waits long behind it.
+class CopyCounter {
+ public:
+  // A peer that has gone without leaving.
+  struct Lost {
+    PeerInfo peer;
+    Duration ago{};
+    // A route still lists it.
+    bool is_missed = false;
+  };
+
+  struct Count {
+    size_t ranges = 0;
+    size_t fewest_copies = 0;
+    // Three if no fourth peer is alive or lost.
+    size_t wanted_copies = 0;
+    size_t short_ranges = 0;
+    // They have lost holders, and have too few left to take a write.
+    size_t broken_ranges = 0;
+    // They have too few holders with room to take a write.
+    size_t full_ranges = 0;
+    std::vector<PeerInfo> slow;
+    std::vector<PeerInfo> full;
+    std::vector<PeerInfo> stalled;
+    std::vector<Lost> lost;
+  };
+
+  CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
+
+  // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
+  const std::optional<Count>& advance(std::span<const PeerInfo> silent);
+  // Leaves out those that the latest count takes for lost.
+  std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
+
+ private:
+  void begin(std::span<const PeerInfo> silent);
+  void count(const RouteRow& route);
+
+  const PeerTable& peers_;
+  const RouteTable& routes_;
+  std::optional<Count> last_;
+
+  // The count that is under way, if there is a next row.
+  std::optional<RingOrder> next_row_;
+  Count counting_;
+  boost::unordered_flat_set<PeerId> dead_;
+  boost::unordered_flat_set<PeerId> full_;
+  boost::unordered_flat_set<PeerId> missed_;
+};
+
+}  // namespace mosaic::dht

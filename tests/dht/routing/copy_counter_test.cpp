@@ -1,0 +1,85 @@
+#include "dht/directory/copy_counter.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/dht/routing/routing_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+CopyCounter::Count count_at(RoutingPeer& peer) {
+  return CopyCounter(peer.directory.peers(), peer.directory.routes()).advance({}).value();
+}
+
+TEST(CopyCounter, SparesAndClientsOfALargeNetworkHearOfAConditionAndOfItsEnd) {
+  RoutingNetwork network(1);
+  ASSERT_TRUE(network.grow(120));
+  network.add({.client_only = true});
+  network.assign(Range{}, 1, {0, 1, 2, 3});
+  network.world().run_for(60s);
+
+  network[1].directory.declare({.slow = true});
+  network[2].directory.declare({.full = true});
+  const auto names_both = [&](RoutingPeer& peer) {
+    const CopyCounter::Count count = count_at(peer);
+    return count.slow == std::vector{network.info(1)} && count.full == std::vector{network.info(2)};
+  };
+  EXPECT_TRUE(network.await_all(names_both, 5s));
+
+  // A condition that lasts is no news, and it outlives a false report.
+  const std::string fact = network[1].directory.peers().find(network.info(1).id)->fact();
+  network[1].directory.declare({.slow = true});
+  EXPECT_EQ(network[1].directory.peers().find(network.info(1).id)->fact(), fact);
+  network[5].directory.report_gone(network.info(1));
+  network.world().run_for(10s);
+  EXPECT_TRUE(network.await_all(names_both, 0s));
+
+  network[1].directory.declare({});
+  EXPECT_TRUE(network.await_all([](RoutingPeer& peer) { return count_at(peer).slow.empty(); }, 5s));
+}
+
+TEST(CopyCounter, CountsOnlyLiveHolders) {
+  RoutingNetwork network(2);
+  ASSERT_TRUE(network.grow(6));
+  network.assign(Range{}.lower_half(), 1, {0, 1, 2, 3});
+  network.assign(Range{}.upper_half(), 1, {0, 3, 4, 5});
+  network[3].directory.report_gone(network.info(3));
+  network.world().run_for(1s);
+  EXPECT_EQ(count_at(network[0]).fewest_copies, 4) << "a peer that is leaving still serves";
+
+  network[3].directory.report_staying();
+  network.crash(4);
+  network.crash(5);
+  network.world().run_for(60s);
+  const size_t newcomer = network.add({.client_only = true});
+  network.world().run_for(10s);
+  for (const size_t at : {size_t{0}, newcomer}) {
+    const CopyCounter::Count count = count_at(network[at]);
+    EXPECT_EQ(count.fewest_copies, 2);
+    EXPECT_EQ(count.broken_ranges, 1);
+  }
+}
+
+TEST(CopyCounter, CountsALargeDirectoryInParts) {
+  constexpr uint8_t kDepth = 17;
+  constexpr uint64_t kRanges = uint64_t{1} << kDepth;
+  RoutingNetwork network(3);
+  ASSERT_TRUE(network.grow(4));
+  Directory& directory = network[0].directory;
+  for (uint64_t index = 0; index < kRanges; ++index) {
+    Route route{{Key{index << (64 - kDepth)}, kDepth}, 1, {network.info(0), network.info(1), network.info(2)}};
+    if (index % 2 == 0) {
+      route.holders.push_back(network.info(3));
+    }
+    directory.learn(route);
+  }
+  CopyCounter counter(directory.peers(), directory.routes());
+  EXPECT_FALSE(counter.advance({}));
+  const std::optional<CopyCounter::Count> count = counter.advance({});
+  ASSERT_TRUE(count);
+  EXPECT_EQ(count->ranges, kRanges);
+  EXPECT_EQ(count->short_ranges, kRanges / 2);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
