@@ -1,20 +1,26 @@
 """The web page in headless Chromium, against real peers. Screenshots go to build/screenshots."""
 
 import base64
+import os
+import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
+import numpy as np
 import pytest
 from paintings import mirrored, on_wall, paint, village
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 from selenium.webdriver.support.wait import WebDriverWait
 
 from local_network import REPOSITORY, running_network
 
-DESKTOP, PHONE = (1100, 900), (360, 740)
+DESKTOP, PHONE = (1100, 900), (390, 740)
 
 
 class Page:
@@ -23,6 +29,10 @@ class Page:
         self.resize(DESKTOP)
         browser.get(peer.url)
         browser.execute_script("sessionStorage.clear()")
+        browser.refresh()
+        # Browsers from before 2023 lack it.
+        browser.execute_script("delete URL.canParse")
+        self.peer = peer
 
     def all(self, selector):
         return self.browser.find_elements(By.CSS_SELECTOR, selector)
@@ -41,6 +51,23 @@ class Page:
 
     def press(self, *keys):
         self.browser.switch_to.active_element.send_keys(*keys)
+
+    def click(self, label):
+        self.browser.find_element(By.XPATH, f'//button[.="{label}"]').click()
+
+    def open(self, view):
+        self.one(f'nav a[href="#{view}"]').click()
+        self.until(self.one(f"#{view}-view").is_displayed)
+
+    def enter_token(self):
+        self.open("mine")
+        self.one("#token").send_keys(self.peer.token, Keys.ENTER)
+        self.until(self.one("#publish").is_displayed)
+
+    def texts(self, selector):
+        return self.browser.execute_script(
+            "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)", selector
+        )
 
     def search(self, path):
         self.one("#search-file").send_keys(str(path))
@@ -133,7 +160,13 @@ def test_it_says_when_nothing_is_found_and_what_is_wrong_with_a_file(page, tmp_p
     page.search(paint(tmp_path / "unknown.png", '<text y="300" font-size="110">Not published</text>'))
     page.until_it_says("Nothing was found.")
     page.search(tmp_path / "unknown.svg")
-    page.until_it_says("not a JPEG, PNG")
+    page.until_it_says("This is not a kind of picture that Mosaic reads. Save it as JPEG or PNG")
+    (tmp_path / "empty.jpg").touch()
+    page.search(tmp_path / "empty.jpg")
+    page.until_it_says("empty.jpg: This file is empty.")
+    (tmp_path / "cut.png").write_bytes((tmp_path / "unknown.png").read_bytes()[:200])
+    page.search(tmp_path / "cut.png")
+    page.until_it_says("cut.png: This picture cannot be read, and may be damaged. Save it again")
 
 
 def test_it_says_which_page_of_several_was_searched_for(page, tmp_path):
@@ -174,6 +207,7 @@ def test_a_partial_answer_is_called_so_and_only_web_addresses_are_links(page, ne
     )
     page.search(path)
     page.until_it_says("partial: only 75% of the lookups were answered, and 2 candidates could not be checked")
+    assert page.one("#search-status").text.startswith("This answer is partial")
     assert "javascript:alert(1)" in page.one(".listing").text
     assert page.all(".listing a") == []
 
@@ -182,11 +216,12 @@ def test_publishing_listing_and_removing_by_keyboard(page, network, tmp_path):
     page.press(Keys.TAB, Keys.TAB, Keys.ENTER)
     page.until_it_says("need this peer's token")
     page.press(Keys.TAB, Keys.TAB, network.peers[1].token, Keys.ENTER)
+    page.until(page.one("#publish").is_displayed)
     mine = paint(tmp_path / "Åsa & Bo's 村 +1.jpg", village(6))
     page.press(f"{mine}\n{mine.with_suffix('.svg')}")
     page.one("#publish-title").send_keys("Summer", Keys.ENTER)
     page.until_it_says("Published 1 of 2 pictures.")
-    page.until_it_says("+1.svg: This is not a JPEG")
+    page.until_it_says("+1.svg: This is not a kind of picture")
     page.until_it_says(mine.name)
     page.photograph("mine")
     [result] = network.peers[2].request("POST", "/v1/search?k=1", mine.read_bytes(), "image/jpeg").json()["results"]
@@ -214,16 +249,156 @@ def test_a_wrong_token_is_asked_for_again(page, tmp_path):
     page.one('nav a[href="#mine"]').click()
     page.until_it_says("need this peer's token")
     page.one("#token").send_keys("wrong", Keys.ENTER)
+    page.until_it_says("not this peer's token")
+    assert page.one("#token").is_displayed() and not page.one("#publish").is_displayed()
+
+    page.enter_token()
+    page.browser.execute_script("sessionStorage['mosaic-token'] = 'since replaced'")
     page.one("#publish-files").send_keys(str(paint(tmp_path / "picture.jpg", village(7))))
     page.one("#publish").click()
     page.until_it_says("not this peer's token")
+    page.until_it_says("Stopped with 1 to go")
     assert page.one("#token").is_displayed()
+
+
+def test_a_collection_is_counted_filtered_sorted_and_edited(page, network):
+    def publish_plate(number):
+        label = urlencode({"name": f"plate-{number}.tif", "title": f"Étude {200 - number}"})
+        body = np.random.default_rng(number).integers(0, 120, (5, 128), np.uint8).tobytes()
+        return network.peers[0].request("POST", f"/v1/images?{label}", body, "application/x-descriptors").status
+
+    with ThreadPoolExecutor(8) as pool:
+        assert set(pool.map(publish_plate, range(130))) == {200}
+    # The page must follow the catalogue's cursor.
+    page.browser.execute_script("""
+        const realFetch = fetch;
+        window.fetch = (url, options) => realFetch(url.replace("listings?", "listings?limit=50&"), options);""")
+    page.enter_token()
+    total = len(network.peers[0].request("GET", "/v1/listings").json()["listings"])
+    page.until(lambda: page.one("#listing-count").text == f"{total} pictures")
+
+    page.one("#filter").send_keys("ETUDE plate")
+    assert page.texts("#listings .quiet") == [f"plate-{number}.tif" for number in range(60)]
+    page.browser.execute_script("for (let i = 0; i < 3; ++i) document.getElementById('more-listings').click()")
+    assert page.texts("#listings .quiet") == [f"plate-{number}.tif" for number in range(130)]
+
+    remove = page.one('button[aria-label="Remove plate-70.tif"]')
+    page.browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", remove)
+    position = page.browser.execute_script("return scrollY")
+    remove.click()
+    page.browser.switch_to.alert.accept()
+    page.until_it_says("Removed plate-70.tif.")
+    assert page.browser.execute_script("return scrollY") == pytest.approx(position, abs=30) and position > 1000
+    assert (
+        0 < page.browser.execute_script("return document.getElementById('mine-status').getBoundingClientRect().y") < 900
+    )
+
+    Select(page.one("#order")).select_by_visible_text("Title")
+    assert page.texts("#listings .quiet")[0] == "plate-129.tif"
+    page.one("#filter").send_keys("-129")
+    assert page.one("#listing-count").text == f"1 of {total - 1} pictures"
+    page.one('button[aria-label="Edit plate-129.tif"]').click()
+    page.one('#editor [name="rights"]').send_keys("Public domain")
+    page.photograph("edit")
+    page.click("Save")
+    page.until_it_says("Saved plate-129.tif.")
+    assert "Public domain" in page.one("#listings").text
+    [saved] = network.peers[2].request("GET", "/v1/listings?name=plate-129.tif").json()["listings"]
+    assert (saved["title"], saved["rights"]) == ("Étude 71", "Public domain")
+
+
+def test_a_batch_is_stopped_continued_and_retried(page, network, tmp_path):
+    paths = [paint(tmp_path / f"batch-{number}.jpg", village(20 + number)) for number in range(4)]
+    # The first file is answered busy once, and the third hangs once.
+    page.browser.execute_script("""
+        const realFetch = fetch;
+        window.sent = [];
+        window.fetch = async (url, options) => {
+          if (options.method !== "POST") return realFetch(url, options);
+          sent.push(options.body.name[6]);
+          if (sent.length === 1) return Response.json({error: "busy"}, {status: 503});
+          if (sent.length === 3) await new Promise((resolve) => options.signal.addEventListener("abort", resolve));
+          return realFetch(url, options);
+        };""")
+
+    def warns_of_leaving():
+        return not page.browser.execute_script("return dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+
+    page.enter_token()
+    page.one("#publish-files").send_keys("\n".join(map(str, paths)))
+    page.one("#publish").click()
+    page.until(lambda: page.browser.execute_script("return sent.length") == 3)
+    assert warns_of_leaving()
+    page.click("Stop")
+    page.until_it_says("Published 1 of 4 pictures. Stopped with 2 to go.")
+    assert not warns_of_leaving()
+
+    page.open("search")
+    page.open("mine")
+    page.until_it_says("batch-0.jpg: The network is busy.")
+    page.photograph("batch")
+    paths[3].unlink()
+    page.click("Continue")
+    page.until_it_says("batch-3.jpg: Your browser cannot open this.")
+    page.click("Retry the 2 that failed")
+    page.until_it_says("Published 3 of 4 pictures.")
+    assert "".join(page.browser.execute_script("return sent")) == "01220"
+
+
+def test_a_marked_part_is_searched_by(page, network, tmp_path):
+    for seed in (30, 31):
+        publish(network, paint(tmp_path / f"half-{seed}.jpg", village(seed)))
+    halves = (
+        f'<svg width="800" height="600">{village(30)}</svg><svg x="800" width="800" height="600">{village(31)}</svg>'
+    )
+    page.search(paint(tmp_path / "both.jpg", halves, "0 0 1600 600"))
+    page.until_it_says("both.jpg: Found 2 copies")
+
+    def copies():
+        return page.texts(".result:has(.verdict.copy) strong")
+
+    page.click("Mark a part to search by")
+    page.until(lambda: page.one(".marker img").get_property("complete"))
+    frame = page.one(".marker")
+    width, height = frame.rect["width"], frame.rect["height"]
+    drag = ActionChains(page.browser).move_to_element_with_offset(frame, 10, 5 - height / 2).click_and_hold()
+    drag.move_by_offset(width / 2, height - 10).release().perform()
+    page.photograph("marking")
+    page.click("Search by this part")
+    page.until_it_says("Part of both.jpg: Found 1 copy")
+    assert copies() == ["half-31.jpg"]
+
+    page.click("Mark another part")
+    page.press(Keys.LEFT * 11, Keys.TAB, Keys.ENTER)
+    page.until(lambda: copies() == ["half-30.jpg"])
+
+
+def test_results_past_the_first_30_and_many_listings(page, network, tmp_path):
+    art = village(40)
+    for number in range(35):
+        publish(network, paint(tmp_path / f"print-{number}.jpg", art, f"{number} 0 700 600"))
+    for number in range(5):
+        publish(network, tmp_path / "print-0.jpg", name=f"reprint-{number}.jpg")
+    page.search(tmp_path / "print-0.jpg")
+    page.until_it_says("Found 30 copies or more")
+    assert page.one(".pair").rect["y"] == pytest.approx(page.one(".verdict").rect["y"], abs=20)
+    assert page.one(".pair").rect["height"] < page.one(".result").rect["height"] / 1.5
+    page.click("Show more results")
+    page.until_it_says("Found 35 copies")
+    assert len(set(page.texts(".result .listing:first-of-type strong"))) == len(page.all(".result")) >= 35
+
+
+def test_the_name_stands_clear_of_the_tabs_on_a_phone(page):
+    page.resize(PHONE)
+    name, tab = page.one(".brand").rect, page.one("nav a").rect
+    assert tab["x"] - name["x"] - name["width"] >= 16 or tab["y"] >= name["y"] + name["height"]
 
 
 def test_the_network_view_shows_peers_and_splits(page, network):
     page.one('nav a[href="#network"]').click()
     page.until_it_says("(this one)")
     assert len(page.all("#peers tbody tr")) == 5
+    page.until(lambda: page.one("#health").text.startswith("Healthy"))
     network.load("preload", "--images", 200)
     page.until_it_says(" split.")
     page.photograph("network")
@@ -240,3 +415,15 @@ def test_it_says_when_the_network_is_busy(browser, tmp_path):
         page.until_it_says("The network is busy")
         assert "Nothing was found" not in page.one("main").text
         assert page.one("#search-status button").text == "Try again"
+
+        page.open("network")
+        page.until_it_says("Unavailable.")
+        page.photograph("unavailable")
+        # A peer that hangs leaves its connections open.
+        os.kill(broken.peers[0].pid, signal.SIGSTOP)
+        try:
+            page.until_it_says("These figures are out of date")
+            page.until_it_says("This peer took too long to answer.")
+        finally:
+            os.kill(broken.peers[0].pid, signal.SIGCONT)
+        page.until(lambda: not page.one("#status-warning").text)

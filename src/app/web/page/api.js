@@ -1,14 +1,19 @@
 // Requests to the peer that served this page. Paths are relative, so the page also works behind a proxy's prefix.
 
 export class ApiError extends Error {
-  // `code` is the peer's error code, or "unreachable".
-  constructor(code, message) {
-    super(message);
+  // `code` is the peer's error code, or one of the page's own. errors.js has a sentence for each.
+  constructor(code) {
+    super(code);
     this.code = code;
   }
 }
 
 const TOKEN_KEY = "mosaic-token";
+// A peer gives itself 10 s for a write. A file also needs time to be read, and to cross a slow line.
+const PATIENCE_MS = 15_000;
+const FILE_PATIENCE_MS = 60_000;
+const SLOW_LINE_BYTES_A_MS = 50;
+const MAX_FILE_BYTES = 256 * 1024 * 1024;
 
 export const token = {
   get: () => sessionStorage.getItem(TOKEN_KEY),
@@ -16,22 +21,57 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
-export async function request(method, path, { query = {}, body, signal } = {}) {
-  const headers = {};
-  if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
-  // The peer judges a file by its content, which is better than the browser's guess from its name.
-  if (body) headers["Content-Type"] = "application/octet-stream";
-  const parameters = Object.entries(query).map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
+// To `fetch`, a file that cannot be read looks just like a peer that is down.
+async function checkFile(file) {
+  try {
+    // A file that has gone may give its size as 0, and a slice of it would then not be read at all.
+    await (file.size > 0 ? file.slice(0, 1) : file).arrayBuffer();
+  } catch {
+    throw new ApiError("unreadable_file");
+  }
+  if (file.size === 0) throw new ApiError("empty_file");
+  if (file.size > MAX_FILE_BYTES) throw new ApiError("large_file");
+}
 
+// Throws nothing but an ApiError, whose code is "stopped" if `signal` ended the request.
+export async function request(method, path, { query = {}, file, signal, secret = token.get() } = {}) {
+  const headers = {};
+  if (secret) headers.Authorization = `Bearer ${secret}`;
+  if (file) {
+    await checkFile(file);
+    // The peer judges a file by its content, which is better than the browser's guess from its name.
+    headers["Content-Type"] = "application/octet-stream";
+  }
+  if (signal?.aborted) throw new ApiError("stopped");
+
+  const ending = new AbortController();
+  const end = () => ending.abort();
+  const timer = setTimeout(end, file ? FILE_PATIENCE_MS + file.size / SLOW_LINE_BYTES_A_MS : PATIENCE_MS);
+  signal?.addEventListener("abort", end);
   let response, answer;
   try {
-    response = await fetch(`v1/${path}?${parameters.join("&")}`, { method, headers, body, signal });
+    response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, body: file, signal: ending.signal });
     answer = await response.json();
   } catch {
-    throw new ApiError("unreachable", "This peer did not answer. Check that it is running.");
+    if (ending.signal.aborted) throw new ApiError(signal?.aborted ? "stopped" : "timeout");
+    if (file) await checkFile(file);
+    // A proxy's errors are not JSON.
+    throw new ApiError(response?.status === 413 ? "large_file" : "unreachable");
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
   }
-  if (!response.ok) throw new ApiError(answer.error, answer.message);
-  return answer;
+  if (signal?.aborted) throw new ApiError("stopped");
+  if (response.ok) return answer;
+  throw new ApiError(file ? await causeWithFile(answer) : answer.error);
+}
+
+// The peer uses the same codes for other causes too.
+async function causeWithFile({ error, message }) {
+  if (error === "bad_request") return "damaged_file";
+  if (error === "too_large" && !message.includes("listings")) return "large_file";
+  if (error !== "unsupported_type") return error;
+  return (await request("GET", "status")).reads_pictures ? error : "reads_no_pictures";
 }
 
 // With a listing, its own thumbnail and no other publisher's.

@@ -1,9 +1,10 @@
 // Chooses the view, and hands dropped and pasted files to it.
 
-import { chooseToPublish, showMine } from "./mine.js";
+import { loadCollection } from "./mine.js";
 import { watchNetwork } from "./network.js";
 import { byId } from "./parts.js";
-import { search } from "./search.js";
+import { chooseToPublish } from "./publish.js";
+import { searchBy } from "./search.js";
 
 const VIEWS = ["search", "mine", "network"];
 
@@ -13,10 +14,10 @@ function showView() {
   const current = currentView();
   for (const view of VIEWS) {
     byId(`${view}-view`).hidden = view !== current;
-    document.querySelector(`nav a[href="#${view}"]`).ariaCurrent = view === current ? "page" : null;
+    document.querySelector(`nav a[href="#${view}"]`).setAttribute("aria-current", view === current ? "page" : "false");
   }
   watchNetwork(current === "network" && !document.hidden);
-  if (current === "mine") showMine();
+  if (current === "mine") loadCollection();
 }
 
 function takeFiles(event, files) {
@@ -26,7 +27,7 @@ function takeFiles(event, files) {
     chooseToPublish(files);
   } else {
     location.hash = "#search";
-    search(files[0]);
+    searchBy(files[0]);
   }
 }
 

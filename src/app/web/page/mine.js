@@ -1,116 +1,162 @@
-// Publishing, listing and removing this publisher's pictures.
+// This publisher's listings: filtering, sorting, editing and removing.
 
+import { access, askAgainIfRefused } from "./access.js";
 import { request, thumbnailUrl, token } from "./api.js";
-import { button, byId, count, describeError, element, foreignText, listing, notice, picture } from "./parts.js";
+import { describeError } from "./errors.js";
+import { FIELDS, fieldsToSend, limitText } from "./label.js";
+import { button, byId, count, element, foreignText, listing, notice, number, picture } from "./parts.js";
+
+const CARDS_AT_A_TIME = 60;
+
+const collator = new Intl.Collator(undefined, { numeric: true });
+const byName = (a, b) => collator.compare(a.name, b.name);
+const ORDERS = {
+  name: byName,
+  "name-reversed": (a, b) => byName(b, a),
+  title: (a, b) => collator.compare(a.title || a.name, b.title || b.name),
+};
+
+// The catalogue comes in no useful order, so all of it is fetched. Only the cards that are shown are made.
+let collection = [];
+let isWhole = false;
+let loading = new AbortController();
+let cardsWanted = CARDS_AT_A_TIME;
 
 const say = (...notices) => byId("mine-status").replaceChildren(...notices);
+const nameOf = (own) => own.name || own.title || "this picture";
+const pathOf = (own) => `images/${encodeURIComponent(own.id)}`;
+const keyOf = (own) => `${own.id} ${own.name}`;
+// Without case or accents.
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
-function showForms() {
-  byId("token-form").hidden = Boolean(token.get());
-  byId("publish-form").hidden = !token.get();
+function matching() {
+  const wanted = plain(byId("filter").value).split(/\s+/).filter(Boolean);
+  const matches = (own) => {
+    own.searchText ??= plain([own.name, ...FIELDS.map((field) => own[field])].join(" "));
+    return wanted.every((word) => own.searchText.includes(word));
+  };
+  return collection.filter(matches).sort(ORDERS[byId("order").value]);
 }
 
-function failure(error, name) {
-  if (error.code === "unauthorized") {
-    token.forget();
-    showForms();
+// Cards that stay are left in place, and so are the focus and the scroll position.
+function show() {
+  const found = matching();
+  const cards = found.slice(0, cardsWanted).map((own) => (own.card ??= ownCard(own)));
+  const gallery = byId("listings");
+  const staying = new Set(cards);
+  [...gallery.children].filter((card) => !staying.has(card)).forEach((card) => card.remove());
+  let next = gallery.firstChild;
+  for (const card of cards) {
+    if (card === next) next = next.nextSibling;
+    else gallery.insertBefore(card, next);
   }
-  return notice("error", name && [foreignText(name), ": "], describeError(error));
+  byId("more-listings").hidden = found.length <= cardsWanted;
+  const total = `${count(collection.length, "picture")}${isWhole ? "" : " so far"}`;
+  byId("listing-count").textContent =
+    isWhole && collection.length === 0 ? "You have published nothing yet."
+    : found.length < collection.length ? `${number(found.length)} of ${total}` : total;
 }
 
-async function remove(own, card) {
-  const name = own.name || own.title || "this picture";
-  if (!confirm(`Remove ${name} from the network?`)) return;
+// Keeps showing what was known until the new list is longer or whole.
+export async function loadCollection() {
+  loading.abort();
+  loading = new AbortController();
+  const { signal } = loading;
+  if (!token.get()) return;
+  const known = new Map(collection.map((own) => [keyOf(own), own]));
+  const loaded = [];
   try {
-    const answer = await request("DELETE", `images/${encodeURIComponent(own.id)}`, { query: { name: own.name } });
-    const others = answer.other_listings > 0 && ` It can still be found by ${count(answer.other_listings, "other listing")}.`;
-    say(notice("", "Removed ", foreignText(name), ".", others));
-    card.remove();
+    let after = "";
+    do {
+      const page = await request("GET", "listings", { query: after ? { after } : {}, signal });
+      for (const item of page.listings) {
+        const old = known.get(keyOf(item));
+        const isSame = old && FIELDS.every((field) => old[field] === item[field]);
+        loaded.push(isSame ? old : { ...item, publisher: page.publisher });
+      }
+      after = page.next;
+      if (!after || loaded.length > collection.length) {
+        [collection, isWhole] = [[...loaded], !after];
+        show();
+      }
+    } while (after);
+    say();
   } catch (error) {
-    say(failure(error, name));
+    if (signal.aborted) return;
+    say(notice("warning", "This list may be incomplete or out of date. ", describeError(error), button("Try again", loadCollection)));
+  } finally {
+    if (loading.signal === signal) loading.abort();
   }
-  byId("mine-status").focus();
+}
+
+// Puts `changed` in the place of `own`, or nothing.
+function replace(own, changed) {
+  collection = collection.flatMap((each) => (keyOf(each) === keyOf(own) ? changed ?? [] : each));
+  show();
+  // A list that is on its way may be older than this change.
+  if (!loading.signal.aborted) loadCollection();
+}
+
+async function remove(own) {
+  if (!confirm(`Remove ${nameOf(own)} from the network?`)) return;
+  try {
+    const answer = await request("DELETE", pathOf(own), { query: { name: own.name } });
+    const others = answer.other_listings > 0 && ` It can still be found by ${count(answer.other_listings, "other listing")}.`;
+    const neighbour = own.card.nextSibling ?? own.card.previousSibling;
+    replace(own);
+    (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });
+    say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
+  } catch (error) {
+    askAgainIfRefused(error);
+    say(notice("error", foreignText(nameOf(own)), ": ", describeError(error)));
+  }
+}
+
+function edit(own) {
+  const form = byId("edit-form");
+  form.reset();
+  byId("edit-name").replaceChildren(foreignText(nameOf(own)));
+  byId("edit-status").replaceChildren();
+  for (const field of FIELDS) form.elements[field].value = own[field];
+  // A field drops line breaks, so one that was left alone is not sent.
+  const before = fieldsToSend(form, () => true);
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const query = { name: own.name, ...fieldsToSend(form, (text, field) => text !== before[field]) };
+    try {
+      const changed = { ...(await request("PATCH", pathOf(own), { query })), publisher: own.publisher };
+      byId("editor").close();
+      replace(own, changed);
+      changed.card?.querySelector("button").focus({ preventScroll: true });
+      say(notice("", "Saved ", foreignText(nameOf(own)), "."));
+    } catch (error) {
+      askAgainIfRefused(error);
+      byId("edit-status").replaceChildren(notice("error", describeError(error)));
+    }
+  };
+  byId("editor").showModal();
 }
 
 function ownCard(own) {
-  const card = element("li", { className: "card" }, picture(thumbnailUrl(own.id, own), ""), listing(own));
-  card.appendChild(button("Remove", () => remove(own, card))).ariaLabel = `Remove ${own.name}`;
-  return card;
+  const action = (label, act) => {
+    const control = button(label, () => act(own));
+    control.setAttribute("aria-label", `${label} ${nameOf(own)}`);
+    return control;
+  };
+  const actions = element("div", { className: "actions" }, action("Edit", edit), action("Remove", remove));
+  return element("li", { className: "card" }, picture(thumbnailUrl(own.id, own), ""), listing(own), actions);
 }
 
-// From the start, or on from the cursor of the last page.
-async function list(after) {
-  try {
-    const page = await request("GET", "listings", { query: after ? { after } : {} });
-    byId("listings")[after ? "append" : "replaceChildren"](...page.listings.map((own) => ownCard({ ...own, publisher: page.publisher })));
-    Object.assign(byId("more-listings"), { hidden: !page.next, onclick: () => list(page.next) });
-    if (!page.next && !byId("listings").hasChildNodes()) {
-      byId("mine-status").append(notice("", "You have published nothing yet."));
-    }
-  } catch (error) {
-    byId("mine-status").append(failure(error));
-  }
+function showFromTheStart() {
+  cardsWanted = CARDS_AT_A_TIME;
+  show();
 }
 
-// Goes past files that fail, and names each.
-async function publish(files, words) {
-  const failures = [];
-  const notes = [];
-  for (const [done, file] of files.entries()) {
-    say(notice("", `Publishing ${done + 1} of ${files.length}…`));
-    try {
-      const { page, pages } = await request("POST", "images", { query: { name: file.name, ...words }, body: file });
-      if (pages) {
-        const rest = "The command “mosaic publish” takes every page of a document.";
-        notes.push(notice("", foreignText(file.name), `: Only page or frame ${page} of ${pages} was published. ${rest}`));
-      }
-    } catch (error) {
-      failures.push(failure(error, file.name));
-    }
-  }
-  const total = `Published ${files.length - failures.length} of ${count(files.length, "picture")}.`;
-  say(notice("", total), ...failures, ...notes);
-  return failures.length === 0;
-}
-
-export function showMine() {
-  showForms();
-  say();
-  if (token.get()) list();
-}
-
-export function chooseToPublish(files) {
-  byId("publish-files").files = files;
-  byId(token.get() ? "publish-title" : "token").focus();
-}
-
-byId("token-form").onsubmit = (event) => {
-  event.preventDefault();
-  token.set(byId("token").value.replace(/[^!-~]/g, ""));
-  event.target.reset();
-  showMine();
-  byId("publish-files").focus();
+byId("filter").oninput = byId("order").onchange = showFromTheStart;
+byId("more-listings").onclick = () => {
+  cardsWanted += CARDS_AT_A_TIME;
+  show();
 };
-
-byId("forget-token").onclick = () => {
-  token.forget();
-  byId("listings").replaceChildren();
-  byId("more-listings").hidden = true;
-  showMine();
-  byId("token").focus();
-};
-
-byId("publish-form").onsubmit = async (event) => {
-  event.preventDefault();
-  // A field that is not sent keeps its value, and an empty one is cleared.
-  const words = Object.fromEntries(
-    ["title", "url", "rights"]
-      .map((field) => [field, byId(`publish-${field}`).value])
-      .filter(([, text]) => text || byId("publish-clear").checked),
-  );
-  byId("publish").disabled = true;
-  if (await publish([...byId("publish-files").files], words)) event.target.reset();
-  byId("publish").disabled = false;
-  byId("mine-status").focus();
-  if (token.get()) await list();
-};
+byId("cancel-edit").onclick = () => byId("editor").close();
+limitText(byId("edit-form"));
+access.addEventListener("change", loadCollection);

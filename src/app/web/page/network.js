@@ -1,13 +1,21 @@
 // The network view. It asks again every few seconds, only while it is on the screen.
 
 import { request } from "./api.js";
-import { byId, count, describeError, element, foreignText, notice, number, percent } from "./parts.js";
+import { describeError } from "./errors.js";
+import { byId, count, element, foreignText, notice, number, percent } from "./parts.js";
 
 const REFRESH_MS = 3000;
+const STALE_MS = 10_000;
 const MAX_EVENTS = 6;
+const HEALTH = {
+  healthy: ["good", "Healthy. Searching and publishing work, and every copy is in place."],
+  degraded: ["warning", "Degraded. Searching and publishing work, but the network needs attention."],
+  unavailable: ["error", "Unavailable. Searches or publishes may fail."],
+};
 const HANDOVERS = { split: "splitting", merge: "merging", stripe: "being striped" };
 
 let watching = new AbortController();
+const latest = {};
 let lastVocabulary = null;
 // Newest first.
 const events = [];
@@ -27,18 +35,20 @@ function gauge(items, field) {
   };
 }
 
-function showFigures(status, words) {
+function showFigures() {
+  const { status, words } = latest;
+  if (!status) return;
   const { vocabulary } = status;
   const figures = {
-    Peers: status.peers,
-    "Details indexed": words.postings,
+    "Peers known": status.peers,
+    "Live copies": status.health.copies,
+    "Details indexed": words?.postings,
     Words: vocabulary.words,
     Splits: vocabulary.splits,
     Merges: vocabulary.merges,
-    "Repairs here": status.repairs_in_progress,
   };
   const card = ([name, value]) =>
-    element("div", { className: "card" }, element("dt", { className: "quiet" }, name), element("dd", {}, number(value)));
+    element("div", { className: "card" }, element("dt", { className: "quiet" }, name), element("dd", {}, Number.isFinite(value) ? number(value) : "unknown"));
   byId("figures").replaceChildren(...Object.entries(figures).map(card));
 }
 
@@ -47,11 +57,12 @@ function showPeers({ peers, total }) {
   const reads = gauge(peers, "reads_per_second");
   const cells = (peer) => {
     const address = [peer.address, peer.self && " (this one)"].filter(Boolean);
-    if (!peer.answered) return [address, "", peer.gone ? "gone" : "no answer", ""];
-    return [address, foreignText(peer.machine), postings(peer), peer.ready ? reads(peer) : "catching up"];
+    const state = [peer.slow && "slow", peer.full && "full"].filter(Boolean).join(", ");
+    if (!peer.answered) return [address, peer.left ? "left" : peer.gone ? "gone" : state || "no answer", "", "", ""];
+    return [address, state || (peer.ready ? "up" : "catching up"), foreignText(peer.machine), postings(peer), reads(peer)];
   };
   peers.sort((a, b) => a.address.localeCompare(b.address, "en", { numeric: true }));
-  byId("peers").replaceChildren(table(["Address", "Machine", "Details held", "Reads a second"], peers.map(cells)));
+  byId("peers").replaceChildren(table(["Address", "State", "Machine", "Details held", "Reads a second"], peers.map(cells)));
   if (total > peers.length) {
     byId("peers").append(element("p", { className: "quiet" }, `${number(peers.length)} of ${count(total, "peer")}.`));
   }
@@ -77,38 +88,73 @@ function showWords({ handovers, largest }) {
   const postings = gauge(largest, "postings");
   const lookups = gauge(largest, "lookups_per_second");
   const cells = (word) => [element("code", {}, word.word.slice(0, 8)), postings(word), lookups(word), number(word.holders.length)];
-  byId("words").replaceChildren(table(["Word", "Details", "Lookups a second", "Copies"], largest.map(cells)));
+  byId("words").replaceChildren(table(["Word", "Details", "Lookups a second", "Live copies"], largest.map(cells)));
 }
 
-function warning(status, words) {
-  if (!status.ready) return `This peer is not ready: ${status.state}.`;
-  const silent = words.peers_asked - words.peers_answered;
-  return silent > 0 ? `${count(silent, "peer")} did not answer, so these figures may be low.` : "";
+function showHealth({ state, reasons }) {
+  const [tone, heading] = HEALTH[state];
+  const list = reasons.length > 0 && element("ul", {}, reasons.map((reason) => element("li", {}, reason)));
+  tell("health", element("div", { className: `notice ${tone}` }, element("strong", {}, heading), list));
 }
 
-// Leaves an unchanged warning alone, so that a screen reader does not repeat it.
-function warn(text) {
-  const place = byId("network-status");
-  if (place.textContent !== text) place.replaceChildren(text && notice("warning", text));
+// Leaves unchanged words alone, so that a screen reader does not repeat them.
+function tell(id, content) {
+  if (byId(id).textContent !== (content?.textContent ?? "")) byId(id).replaceChildren(content ?? "");
 }
 
-async function refresh(signal) {
+// Each is asked for by itself, so that one which waits for silent peers holds up no other.
+const SOURCES = {
+  status: {
+    parts: ["health", "figures"],
+    show(status) {
+      latest.status = status;
+      noteChanges(status.vocabulary);
+      showHealth(status.health);
+      showFigures();
+    },
+  },
+  peers: { parts: ["peers"], show: showPeers },
+  words: {
+    parts: ["word-events", "words"],
+    show(words) {
+      latest.words = words;
+      showWords(words);
+      showFigures();
+      const silent = words.peers_asked - words.peers_answered;
+      return silent > 0 ? `${count(silent, "peer")} did not answer, so these lists and the details indexed may be too low.` : "";
+    },
+  },
+};
+
+function markStale(path, why) {
+  const { parts, shownAt } = SOURCES[path];
+  const age = shownAt ? `These figures are out of date: they are from ${shownAt.toLocaleTimeString()}.` : "";
+  for (const part of parts) byId(part).classList.add("stale");
+  tell(`${path}-warning`, age || why ? notice("warning", [age, why].filter(Boolean).join(" ")) : null);
+}
+
+async function refresh(path, signal) {
   if (signal.aborted) return;
+  const source = SOURCES[path];
+  if (new Date() - source.shownAt > STALE_MS && !source.hasFailed) markStale(path);
+  const overdue = setTimeout(() => source.hasFailed || markStale(path), STALE_MS - REFRESH_MS);
   try {
-    const [status, peers, words] = await Promise.all(["status", "peers", "words"].map((path) => request("GET", path, { signal })));
-    noteChanges(status.vocabulary);
-    showFigures(status, words);
-    showPeers(peers);
-    showWords(words);
-    warn(warning(status, words));
+    const warning = source.show(await request("GET", path, { signal }));
+    Object.assign(source, { shownAt: new Date(), hasFailed: false });
+    for (const part of source.parts) byId(part).classList.remove("stale");
+    tell(`${path}-warning`, warning ? notice("warning", warning) : null);
   } catch (error) {
-    if (!signal.aborted) warn(describeError(error));
+    if (signal.aborted) return;
+    source.hasFailed = true;
+    markStale(path, error.code === "busy" ? "The network is busy." : describeError(error));
+  } finally {
+    clearTimeout(overdue);
   }
-  setTimeout(refresh, REFRESH_MS, signal);
+  setTimeout(refresh, REFRESH_MS, path, signal);
 }
 
 export function watchNetwork(on) {
   watching.abort();
   watching = new AbortController();
-  if (on) refresh(watching.signal);
+  if (on) Object.keys(SOURCES).forEach((path) => refresh(path, watching.signal));
 }

@@ -20,32 +20,32 @@ export const notice = (tone, ...content) => element("p", { className: `notice ${
 
 export const button = (label, onclick) => element("button", { type: "button", className: "plain", onclick }, label);
 
-export function describeError(error) {
-  if (error.code === "busy") return `The network is busy, so there is no answer yet (${error.message}).`;
-  return error.message.charAt(0).toUpperCase() + error.message.slice(1);
+// `area` is in fractions of the picture.
+export function place(outline, { x, y, width, height }) {
+  Object.assign(outline.style, { left: percent(x), top: percent(y), width: percent(width), height: percent(height) });
 }
 
-// `area` is in fractions of the picture, and is outlined.
+// `area` is outlined.
 export function picture(source, description, area) {
   const image = element("img", { src: source, alt: description, loading: "lazy" });
   const holder = element("span", { className: "picture" }, image);
   image.onload = () => holder.style.setProperty("--aspect", image.naturalWidth / image.naturalHeight);
   image.onerror = () => holder.replaceChildren(element("span", { className: "missing" }, "No preview"));
-  if (area) {
-    const outline = holder.appendChild(element("span", { className: "area" }));
-    Object.assign(outline.style, {
-      left: percent(area.x),
-      top: percent(area.y),
-      width: percent(area.width),
-      height: percent(area.height),
-    });
-  }
+  if (area) place(holder.appendChild(element("span", { className: "area" })), area);
   return holder;
+}
+
+function parsed(address) {
+  try {
+    return new URL(address);
+  } catch {
+    return null;
+  }
 }
 
 // Only web addresses become links.
 function link(address) {
-  const url = URL.canParse(address) && new URL(address);
+  const url = parsed(address);
   if (!url || !["http:", "https:"].includes(url.protocol)) return foreignText(address);
   const label = foreignText(url.host + (url.pathname === "/" ? "" : url.pathname));
   return element("a", { href: url.href, target: "_blank", rel: "noopener noreferrer nofollow" }, label);

@@ -1,9 +1,12 @@
 // The search view.
 
 import { request, thumbnailUrl } from "./api.js";
-import { button, byId, count, describeError, element, foreignText, listing, notice, picture } from "./parts.js";
+import { describeError, isPassing } from "./errors.js";
+import { marker } from "./marker.js";
+import { button, byId, count, element, foreignText, listing, notice, picture } from "./parts.js";
 
-const WANTED_RESULTS = 30;
+const FIRST_RESULTS = 30;
+const MOST_RESULTS = 200;
 const VERDICTS = {
   identical: ["Identical", "The very same picture."],
   copy: ["Copy", "The same picture, edited."],
@@ -33,12 +36,12 @@ function resultCard(result) {
   return element("li", { className: "card result" }, pair, words);
 }
 
-function summary(answer) {
+function summary(answer, isCut) {
   const similar = answer.results.filter((result) => result.match === "similar").length;
   const copies = answer.results.length - similar;
   const others = count(similar, "similar picture");
   if (copies > 0) {
-    const more = copies === WANTED_RESULTS ? " or more" : "";
+    const more = isCut && similar === 0 ? " or more" : "";
     return `Found ${count(copies, "copy", "copies")}${more}${similar > 0 ? ` and ${others}` : ""}.`;
   }
   const where = answer.partial ? " in the part of the network that answered" : "";
@@ -54,35 +57,78 @@ function partialWarning(answer, retry) {
   return notice("warning", `This answer is partial: ${cause}. Copies may be missing.`, retry);
 }
 
-export async function search(file) {
+// In thousandths, which keeps the far edges inside the picture.
+const regionText = ({ x, y, width, height }) => [x, y, width, height].map((part) => Math.floor(part * 1000 + 1e-6) / 1000).join(",");
+
+function showControls(file, region) {
+  const controls = byId("search-part");
+  const startMarking = () => {
+    const [frame, marked] = marker(preview, region);
+    controls.replaceChildren(
+      frame,
+      element("p", { className: "quiet" }, "Drag over the part to search by. Or move the frame with the arrow keys, and size it with Shift held."),
+      element(
+        "p",
+        { className: "actions" },
+        element("button", { type: "button", onclick: () => search(file, marked()) }, "Search by this part"),
+        button("Cancel", () => showControls(file, region)),
+      ),
+    );
+    frame.focus();
+  };
+  const mark = button(region ? "Mark another part" : "Mark a part to search by", startMarking);
+  const hadFocus = controls.contains(document.activeElement);
+  // A format that the browser cannot draw cannot be marked.
+  Object.assign(new Image(), { src: preview, onerror: () => mark.remove() });
+  controls.replaceChildren(element("p", { className: "actions" }, mark, region && button("Search by the whole picture", () => search(file))));
+  if (hadFocus) mark.focus();
+}
+
+// Asking for more results keeps the present ones until the longer answer has come.
+async function search(file, region, wanted = FIRST_RESULTS) {
   running.abort();
   running = new AbortController();
   const { signal } = running;
-  URL.revokeObjectURL(preview);
-  preview = URL.createObjectURL(file);
-
-  const status = byId("search-status");
-  const retry = button("Try again", () => search(file));
-  const subject = () => [foreignText(file.name), ": "];
-  byId("results").replaceChildren();
-  status.replaceChildren(notice("", subject(), "Searching…"));
+  const isFirst = wanted === FIRST_RESULTS;
+  const [status, results, more] = ["search-status", "results", "more-results"].map(byId);
+  const progress = isFirst ? status : more;
+  const retry = () => button("Try again", () => search(file, region, wanted));
+  const subject = () => [region && "Part of ", foreignText(file.name), ": "];
+  if (isFirst) {
+    results.replaceChildren();
+    more.replaceChildren();
+    showControls(file, region);
+  }
+  progress.replaceChildren(notice("", subject(), "Searching…"));
   try {
-    const answer = await request("POST", "search", { query: { k: WANTED_RESULTS }, body: file, signal });
-    status.replaceChildren(notice("", subject(), summary(answer)));
-    if (answer.partial) status.append(partialWarning(answer, retry));
-    if (answer.pages) {
-      status.append(notice("", `Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`));
-    }
-    byId("results").replaceChildren(...answer.results.map(resultCard));
+    const query = { k: wanted, ...(region && { region: regionText(region) }) };
+    const answer = await request("POST", "search", { query, file, signal });
+    const isCut = answer.results.length === wanted;
+    const paging = answer.pages && ` Only page or frame ${answer.page} of this file's ${answer.pages} was searched for.`;
+    status.replaceChildren(answer.partial ? partialWarning(answer, retry()) : "", notice("", subject(), summary(answer, isCut), paging));
+    const { scrollY } = window;
+    results.replaceChildren(...answer.results.map(resultCard));
+    more.replaceChildren(
+      !isCut ? ""
+      : wanted < MOST_RESULTS ? button("Show more results", () => search(file, region, Math.min(3 * wanted, MOST_RESULTS)))
+      : notice("", `These are the best ${MOST_RESULTS}. Mark a part of the picture to narrow them down.`),
+    );
+    scrollTo(0, scrollY);
   } catch (error) {
     if (signal.aborted) return;
-    const passing = error.code === "busy" || error.code === "unreachable";
-    status.replaceChildren(notice(passing ? "warning" : "error", subject(), describeError(error), passing && retry));
+    const passing = isPassing(error);
+    progress.replaceChildren(notice(passing ? "warning" : "error", subject(), describeError(error), passing && retry()));
   }
 }
 
+export function searchBy(file) {
+  URL.revokeObjectURL(preview);
+  preview = URL.createObjectURL(file);
+  search(file);
+}
+
 byId("search-file").onchange = ({ target }) => {
-  if (target.files.length > 0) search(target.files[0]);
+  if (target.files.length > 0) searchBy(target.files[0]);
   // So that choosing the same file again searches again.
   target.value = "";
 };
