@@ -86,3 +86,5 @@ in six, and a peer of 0.3.0 would answer only half of the merged question.
 
 - A writer meets most peers only once, so in a large network it pays for finding a detour nearly every time. Detours could be remembered by machine.
 - A path that loses most datagrams, but not all, is not avoided.
+
+The two questions have since become one inquiry: see [how writes are retried](write-retries.md).

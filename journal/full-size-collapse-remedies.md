@@ -70,3 +70,5 @@ reaches 300 teams. It was the smallest change that ended the third loop. Its lim
   of publishes acknowledged from the start. Its cost to the tail is not measured. With the slow machine it left more publishes unfinished, 1,330 against 1,087.
 - **Move ranges off a swamped machine,** or refuse publishes while there is one. No remedy kept more than 8% of them going to the end of the full load.
   The door above flatters, since a peer of the model sees five times as many publishes as one at full size.
+
+The finisher's pause has since been replaced by [one retry layer and a bound on debt](write-retries.md).
