@@ -25,12 +25,20 @@ Refusing only a missing key was not enough: a second peer with an empty folder w
 path, and the first would take it. So the folder knows its publisher, and takes another only while the old key is still at
 hand. `key import --force` keeps the replaced key, which both marks the change as meant and makes it reversible.
 
+An emptied folder knows nothing, and emptying it is the usual cure for a bad disk. With the key gone too, the peer became
+another publisher, and a sync listed the whole collection a second time. So an empty file beside the key says that one was
+in use. Where that is lost as well, the start cannot be told from a newcomer's. Asking every newcomer for `--new-publisher`
+would put it in every script, where it would switch off the check.
+
 ## Removed files
 
 The local cache could say "published before, and gone now", but it may be deleted, knows nothing of other machines, and
 cannot tell two networks apart. The catalogue already keeps each removal under its name for good, so a sync asks it. That costs
 one more read for each file that is not listed yet. A file given alone is published all the same, since that is how
 one says "this one, again".
+
+A withdrawn thumbnail had the same fault: a sync that only corrected a title sent it again, as did the first sync after an
+upgrade. The command now asks whether the listing that it continues has one. That is one more read for each changed file.
 
 ## The "Name" column
 
@@ -41,5 +49,7 @@ one says "this one, again".
 | compare the pictures before replacing | A rescan may be of a restored work, or of its other side |
 
 So the manual's `name`, in lower case, still counts, with `listing name` as the plain way to say it, and "Name" does not.
-Behind that, values under `name` must differ, and `--replace` refuses a manifest's name that several images have. What
-remains is a lower-case `name` that holds kinds of object, one row of a kind at a time. A dry run shows that removal.
+Behind that, values under `name` must differ, and `--replace` refuses a manifest's name that several images have. That
+still let a lower-case `name` with kinds of object, one row of a kind at a time, replace an unrelated work. Nothing in
+the data tells that from a rescan, since titles such as "Untitled" repeat too. So `name` names listings but never removes
+one: a row that would is refused, and the message asks for the heading `listing name`.

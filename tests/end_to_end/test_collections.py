@@ -103,9 +103,22 @@ def test_a_catalogues_name_column_lets_no_work_replace_another(peer, folder, new
 
     for file in ("a.npy", "prints/b.npy"):
         peer.run("publish", folder / file, "--name", "painting")
-    manifest.write_text("name;file\npainting;c.npy\n")
-    assert "unrelated works" in peer.run("publish", folder, "--manifest", manifest, "--replace", check=False).stderr
-    assert names(peer).count("painting") == 2
+    for heading in ("name", "listing name"):
+        manifest.write_text(f"{heading};file\npainting;c.npy\n")
+        assert "unrelated works" in peer.run("publish", folder, "--manifest", manifest, "--replace", check=False).stderr
+        assert names(peer).count("painting") == 2
+
+
+def test_only_a_column_called_listing_name_lets_one_file_replace_another(peer, folder):
+    manifest = folder / "list.csv"
+    manifest.write_text("name,title,file\npainting,First,a.npy\n")
+    peer.run("publish", folder, "--manifest", manifest, "--replace")
+    manifest.write_text("name,title,file\npainting,Second,b.npy\n")
+    assert "listing name" in peer.run("publish", folder, "--manifest", manifest, "--replace", check=False).stderr
+    assert texts(peer) == [("First", "", "")]
+    manifest.write_text("listing name,title,file\npainting,Second,b.npy\n")
+    peer.run("publish", folder, "--manifest", manifest, "--replace")
+    assert texts(peer) == [("Second", "", "")]
 
 
 def test_a_dry_run_shows_what_would_be_removed_and_changes_nothing(peer, folder, new_descriptors):

@@ -81,6 +81,29 @@ def test_a_sync_moves_a_listing_to_the_new_id(peer, scan, former_id, options):
     assert sync(peer, scan, *options)["status"] == "unchanged"
 
 
+def test_a_file_under_two_names_moves_both_listings(peer, scan, former_id):
+    misread = tiff([tiles(1)], ALPHA, np.where(np.arange(SIDE) < SIDE // 2, 255, 0))
+    peer.request("POST", "/v1/images?name=again&title=Too", misread, "image/tiff")
+    new_id = sync(peer, scan)["id"]
+    peer.run("publish", scan, "--name", "again")
+    found = {(listing["id"], listing["title"]) for listing in peer.ask("list")["listings"]}
+    assert found == {(new_id, "Kept"), (new_id, "Too")}
+
+
+def test_a_withdrawn_thumbnail_returns_only_by_force(peer, scan, former_id):
+    def has_thumbnail(*options):
+        return peer.request("GET", f"/v1/images/{sync(peer, scan, *options)['id']}/thumbnail").status == 200
+
+    peer.request("PATCH", f"/v1/images/{former_id}?name={scan.name}&thumbnail=false")
+    assert not has_thumbnail()
+    assert not has_thumbnail("--title", "New")
+    scan.write_bytes(tiff([tiles(6)]))
+    assert not has_thumbnail("--replace")
+    assert has_thumbnail("--force")
+    scan.write_bytes(tiff([tiles(7)]))
+    assert has_thumbnail("--replace")
+
+
 def test_a_file_removed_under_its_former_id_stays_removed(peer, scan, former_id):
     peer.run("remove", former_id)
     assert sync(peer, scan)["status"] == "skipped"

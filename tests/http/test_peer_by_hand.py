@@ -271,6 +271,19 @@ def test_a_lost_or_swapped_publisher_key_stops_the_start(operator, tmp_path):
     assert mosaic("key", "show", "--publisher-key", f"{key}.{second[:16]}").stdout.strip() == second
 
 
+def test_a_missing_key_is_noticed_though_the_data_folder_is_new(operator, tmp_path):
+    operator.init("a")
+    operator.start("a")
+    operator.stop("a")
+    key = tmp_path / "mosaic/publisher.key"
+    key.unlink()
+    operator.init("b")
+    assert "is missing" in refusal("peer", *operator.place("b"))
+    assert not key.exists()
+    operator.start("b", "--new-publisher")
+    assert key.exists()
+
+
 def test_the_key_commands_take_the_peers_key_or_refuse(operator, tmp_path):
     operator.init("a")
     peer = operator.start("a", "--publisher-key", tmp_path / "own.key")

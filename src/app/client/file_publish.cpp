@@ -24,14 +24,20 @@ class FilePublish {
         ids_(published.find(fingerprint_)),
         is_known_(!ids_.empty()) {}
 
-  Json run(bool is_sync, bool has_chosen_name) {
+  Json run(bool is_sync, NameSource name_source) {
     if (!is_known_ || options_.force) {
       read();
     }
     const std::string id = ids_.front().text();
     sort_listings();
     const bool replaces = options_.replace && !others_.empty();
-    if (replaces && has_chosen_name && others_.size() > 1) {
+    if (replaces && name_source == NameSource::name_column) {
+      throw Rejected("bad_request",
+                     fmt::format("another image is named \"{}\", and a column called \"name\" may give that to "
+                                 "unrelated works. If each name stands for one work, call it \"listing name\"",
+                                 label_.name));
+    }
+    if (replaces && name_source == NameSource::listing_name_column && others_.size() > 1) {
       throw Rejected("bad_request",
                      fmt::format("{} other images are named \"{}\", and may be unrelated works. If they are all to "
                                  "go, first run `mosaic remove --name`",
@@ -72,12 +78,15 @@ class FilePublish {
     return id == *former_id_;
   }
 
-  // A known file has no former listing, since it is remembered only once that is gone.
   void sort_listings() {
-    for (const Json& listing : worker_.peer.listings(label_.name)) {
+    const auto listings = worker_.peer.listings(label_.name);
+    // A file is remembered once its former listing is gone, but that may have been under another name or network.
+    const bool has_moved =
+        is_known_ && std::ranges::any_of(listings, [&](const Json& listing) { return is_own(listing["id"]); });
+    for (const Json& listing : listings) {
       if (is_own(listing["id"])) {
         own_[listing["id"]] = listing;
-      } else if (!is_known_ && is_former(listing["id"])) {
+      } else if (!has_moved && is_former(listing["id"])) {
         former_ = listing;
       } else {
         others_.push_back(listing);
@@ -111,20 +120,34 @@ class FilePublish {
       worker_.peer.fetch({.target = with_parameters("/v1/images/" + id + "/thumbnail",
                                                     {{"publisher", worker_.peer.publisher()}, {"name", label_.name}})});
       return true;
-    } catch (const Rejected&) {
+    } catch (const Rejected& rejected) {
+      if (rejected.code != "not_found") {
+        throw;
+      }
       return false;
     }
   }
 
-  // What the listing said that this one continues.
-  std::string earlier_text(const char* key) const {
+  // The listing that an image's own continues, or null.
+  const Json* earlier_listing(const std::string& id) const {
     if (!own_.empty()) {
-      return own_.begin()->second.value(key, "");
+      return own_.contains(id) ? &own_.at(id) : &own_.begin()->second;
     }
     if (!former_.is_null()) {
-      return former_.value(key, "");
+      return &former_;
     }
-    return options_.replace && !others_.empty() ? others_.front().value(key, "") : "";
+    return options_.replace && !others_.empty() ? &others_.front() : nullptr;
+  }
+
+  std::string earlier_text(const char* key) const {
+    const Json* earlier = earlier_listing(ids_.front().text());
+    return earlier == nullptr ? "" : earlier->value(key, "");
+  }
+
+  // A thumbnail may have been held back for legal reasons, so a new title or scan does not bring one.
+  bool stays_without_thumbnail(const std::string& id) const {
+    const Json* earlier = earlier_listing(id);
+    return !options_.force && earlier != nullptr && !has_thumbnail(earlier->value("id", ""));
   }
 
   Json outcome() const {
@@ -165,7 +188,7 @@ class FilePublish {
     size_t replaced = 0;
     for (size_t page = 0; page < pages_.size(); ++page) {
       if (const std::string id = ids_[page].text(); !removed_.contains(id)) {
-        replaced += post(pages_[page], own_.contains(id), peer_replaces).value("replaced", 0);
+        replaced += post(pages_[page], id, peer_replaces).value("replaced", 0);
       }
     }
     if (!peer_replaces && !former_.is_null()) {
@@ -178,8 +201,9 @@ class FilePublish {
     return options_.replace ? Json{{"replaced", replaced}} : Json::object();
   }
 
-  Json post(vision::Features page, bool is_listed, bool peer_replaces) {
-    if (options_.no_thumbnails) {
+  Json post(vision::Features page, const std::string& id, bool peer_replaces) {
+    const bool is_listed = own_.contains(id);
+    if (options_.no_thumbnails || (!page.thumbnail.empty() && stays_without_thumbnail(id))) {
       page.thumbnail.clear();
     }
     LabelChange label = label_;
@@ -230,7 +254,7 @@ class FilePublish {
 
 Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
                   PublishedFiles& published, PublishContext context) {
-  return FilePublish(worker, file, label, options, published).run(context.is_sync, context.has_chosen_name);
+  return FilePublish(worker, file, label, options, published).run(context.is_sync, context.name_source);
 }
 
 }  // namespace mosaic::app::client

@@ -7,11 +7,18 @@
 
 namespace mosaic::app::client {
 
+enum class NameSource : uint8_t {
+  file_or_option,
+  // A manifest may give one name to unrelated works.
+  listing_name_column,
+  // This one may not be meant for listings at all, and hold kinds of object.
+  name_column,
+};
+
 struct PublishContext {
   // A sync does not bring back what was removed.
   bool is_sync = false;
-  // By a manifest, which may give it to unrelated works.
-  bool has_chosen_name = false;
+  NameSource name_source = NameSource::file_or_option;
 };
 
 // Returns the file's result for the batch. A dry run takes the same steps, up to the requests that write. Throws

@@ -233,7 +233,8 @@ Manifest parse_manifest(std::string_view utf8) {
   if (manifest.rows.empty()) {
     throw std::runtime_error("there is no row below the headings, and only files with a row are published");
   }
-  if (std::ranges::count(header.cells, kShortNameHeading) > 0) {
+  manifest.has_short_name_heading = std::ranges::count(header.cells, kShortNameHeading) > 0;
+  if (manifest.has_short_name_heading) {
     require_distinct_names(manifest.rows);
   }
   return manifest;

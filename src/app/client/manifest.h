@@ -22,6 +22,8 @@ struct Manifest {
   std::vector<ManifestRow> rows;
   // Headings that mean nothing to us.
   std::vector<std::string> unused_columns;
+  // Whether the names stand under "name", which a catalogue may use for something else.
+  bool has_short_name_heading = false;
   // Of the file that it was read from.
   std::string encoding = "UTF-8";
 };

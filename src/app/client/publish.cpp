@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "app/client/file_publish.h"
 #include "app/client/image_commands.h"
@@ -18,7 +18,7 @@ struct Plan {
   std::vector<InputFile> files;
   std::vector<LabelChange> labels;
   // The names that a manifest chose.
-  std::set<std::string> chosen_names;
+  std::map<std::string, NameSource> chosen_names;
 };
 
 std::string describe(const Json& result) {
@@ -93,7 +93,8 @@ Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& op
       plan.files.emplace_back(file).optional = false;
       plan.labels.push_back(label_of(file, row, options));
       if (!row->label.name.empty()) {
-        plan.chosen_names.insert(plan.labels.back().name);
+        plan.chosen_names[plan.labels.back().name] =
+            manifest.has_short_name_heading ? NameSource::name_column : NameSource::listing_name_column;
       }
     } else if (!file.optional) {
       batch.add({{"file", as_utf8(file.path.string())},
@@ -160,8 +161,11 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   PublishedFiles published;
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];
-    return publish_file(worker, plan.files[position], label, options, published,
-                        {.is_sync = is_sync, .has_chosen_name = plan.chosen_names.contains(label.name)});
+    const auto chosen = plan.chosen_names.find(label.name);
+    return publish_file(
+        worker, plan.files[position], label, options, published,
+        {.is_sync = is_sync,
+         .name_source = chosen == plan.chosen_names.end() ? NameSource::file_or_option : chosen->second});
   });
   return batch.finish();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <stdexcept>
 
 #include "app/peer/secret_files.h"
@@ -21,12 +22,17 @@ bool holds(const fs::path& file, const std::string& publisher) {
   }
 }
 
+// Says that a key was in use here, to a peer whose data folder is new. It is empty, so a full disk still takes it.
+fs::path use_mark_of(const fs::path& file) { return file.string() + ".in-use"; }
+
 void require_earlier_key(const fs::path& file, const Membership& membership) {
   const std::optional<KnownPublisher>& known = membership.publisher;
+  // Looked at first, since a peer that starts beside this one makes the key and then the mark.
+  const bool had_key = membership.joined || fs::exists(use_mark_of(file));
   const std::string found = publisher_in(file);
-  // Folders of 0.4.0 do not say which key they had.
+  // New folders, and those of 0.4.0, do not say which key they had.
   const bool is_safe =
-      !known ? !found.empty() || !membership.joined
+      !known ? !found.empty() || !had_key
              : found == known->id || (!found.empty() && (holds(known->key_file, known->id) ||
                                                          holds(replaced_key_file(file, known->id), known->id)));
   if (!is_safe) {
@@ -77,6 +83,8 @@ search::PublisherSeed choose_publisher_key(const fs::path& given, bool may_chang
         file.string()));
   }
   const search::PublisherSeed seed = read_publisher_key(file).value();
+  // A key in a read-only folder goes unmarked, but no new one can be made there either.
+  std::ofstream(use_mark_of(file), std::ios::app).close();
   membership.publisher = {publisher_of(seed), file};
   if (known && known->id != membership.publisher->id) {
     log.warn(
