@@ -20,7 +20,7 @@ holder retries what is unsaved. One inquiry replaces the two questions and the s
 
 | choice | why |
 | --- | --- |
-| First tries do not wait behind one batch in flight | A holder gathers for 40 to 750 ms, so a second publish would wait for the first one's flush. Reasoned, not built. They queue only beyond 64 messages. |
+| First tries do not wait behind one batch in flight | A holder gathers for 40 to 750 ms, so a second publish would wait for the first one's flush. With one in flight, the calm p99 among 12 simulated peers was 210 and 237 ms, against 166 with 8 or 64. It did keep more goodput at ten times capacity, 76% of the peak against 69% in one run. |
 | Failed parcels have a queue of their own | Otherwise one range in trouble would pause the healthy ranges of its first holder. |
 | Merged parcels stay separate parts of the message | A guard's refusal covers all of a write's entries under a key, and must not hit another write's. |
 | A request for a version is a write that stores nothing | It had its own retry loop, method and messages. |
