@@ -7,6 +7,7 @@ add_model_test(voting_3 holds voting)
 add_model_test(voting_4 holds voting -DVOTERS=4 -DFORGETFUL=2)
 add_model_test(leases holds leases)
 add_model_test(filling holds filling -DEPOCHS=3)
+add_model_test(returning holds filling -DEPOCHS=3 -DRETURNS=1)
 
 add_model_test(without_RECOVERY_QUORUM breaks voting -DBROKEN=RECOVERY_QUORUM)
 foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_A_PROMISE STARTING_IS_A_PROMISE
@@ -15,4 +16,9 @@ foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_
 endforeach()
 foreach(rule READ_SEVERAL_DISKS LIST_EVERY_SET LISTED_KEEP_DATA DISTRUST_RESTARTS ONE_EPOCH SOURCE_KNOWS_EPOCH)
   add_model_test(without_${rule} breaks filling -DBROKEN=${rule})
+endforeach()
+# SOURCE_HELD_THROUGHOUT needs four epochs and two minutes, and is left to be run by hand.
+foreach(rule RETURN_AS_FILLING SAME_RUN_RETURNS RETURNER_HAS_SERVED RETURNER_KEPT_COPY SOURCE_FORGOT_NOTHING
+             RECENT_SOURCE_KNOWS_EPOCH)
+  add_model_test(without_${rule} breaks filling -DEPOCHS=3 -DRETURNS=1 -DBROKEN=${rule})
 endforeach()

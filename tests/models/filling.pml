@@ -2,13 +2,22 @@
  * Claim: once it is acknowledged, every holder that may answer in the newest epoch has it.
  *
  * Epochs are decided in one step (voting.pml), and a dropped holder answers nothing (leases.pml). The sizes are scaled
- * down: a write needs 2 holders rather than 3, and so one disk rather than two may be old. */
+ * down: a write needs 2 holders rather than 3, and so one disk rather than two may be old.
+ *
+ * With -DRETURNS a dropped holder may keep its copy, as a suspended one does, and later take only the recent writes
+ * that it missed. There would be too many states, so recovery from listed disks is then left out, and there
+ * is one restart at most. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, READ_SEVERAL_DISKS, LIST_EVERY_SET, FILL_COUNTS_ONCE, LISTED_KEEP_DATA,
-         DISTRUST_RESTARTS, ONE_EPOCH, SOURCE_KNOWS_EPOCH};
+         DISTRUST_RESTARTS, ONE_EPOCH, SOURCE_KNOWS_EPOCH, RETURN_AS_FILLING, SAME_RUN_RETURNS, RETURNER_HAS_SERVED,
+         RETURNER_KEPT_COPY, SOURCE_FORGOT_NOTHING, SOURCE_HELD_THROUGHOUT, RECENT_SOURCE_KNOWS_EPOCH};
 #ifndef BROKEN
 #define BROKEN NONE
+#endif
+
+#ifndef RETURNS
+#define RETURNS 0
 #endif
 
 #define PEERS 3
@@ -30,6 +39,11 @@ byte admitted[PEERS];
 byte known[PEERS], named_since[PEERS], filled_for[PEERS] = NEVER;
 bool has[PEERS];
 byte old_disks;
+
+/* Only with RETURNS. The peers that each epoch admitted; the last epoch in which a peer's present run served; and its
+ * recent writes, which are complete from an epoch on. */
+byte newcomers[EPOCHS + 1], whole_through[PEERS] = NEVER, complete_from[PEERS];
+bool in_recent[PEERS], has_restarted;
 
 /* One filler at a time reads listed disks. */
 byte reader = NEVER, reading_in, disks_read, sets_vouched_for;
@@ -69,7 +83,12 @@ inline change_members() {
   :: !(holders[newest] & BIT(peer)) || named_since[peer] == NEVER ->
      decide(holders[newest] | BIT(peer), serving[newest] & ~BIT(peer));
      admitted[peer] = newest;
+     newcomers[newest] = (RETURNS -> BIT(peer) : 0);
      named_since[peer] = (named_since[peer] == NEVER -> newest : named_since[peer])
+  :: BROKEN == RETURN_AS_FILLING && !(holders[newest] & BIT(peer)) && NAMED(peer, newest) &&
+     (has[peer] || !acknowledged) ->
+     /* It has caught up while suspended, and serves at once. */
+     decide(holders[newest] | BIT(peer), serving[newest] | BIT(peer)); admitted[peer] = newest
   :: (holders[newest] & ~serving[newest] & BIT(peer)) &&
      filled_for[peer] != NEVER && (filled_for[peer] >= admitted[peer] || BROKEN == FILL_COUNTS_ONCE) ->
      decide(holders[newest], serving[newest] | BIT(peer))
@@ -78,9 +97,19 @@ inline change_members() {
 
 inline learn() {
   select (other : known[peer] + 1 .. newest);
-  known[peer] = other;
+  do
+  :: known[peer] < other ->
+     known[peer]++;
+     complete_from[peer] = ((newcomers[known[peer]] & BIT(peer)) && BROKEN != SOURCE_HELD_THROUGHOUT ->
+                            known[peer] : complete_from[peer])
+  :: else -> break
+  od;
   if
-  :: !(holders[other] & BIT(peer)) && (!LISTED(peer, other) || BROKEN == LISTED_KEEP_DATA) -> has[peer] = false
+  :: !(holders[other] & BIT(peer)) && (!LISTED(peer, other) || BROKEN == LISTED_KEEP_DATA) ->
+     has[peer] = false; in_recent[peer] = false;
+     whole_through[peer] = (BROKEN == RETURNER_KEPT_COPY -> whole_through[peer] : NEVER)
+  :: RETURNS && !(holders[other] & BIT(peer))
+  :: RETURNS && (WHOLE(peer) || (FILLING(peer) && BROKEN == RETURNER_HAS_SERVED)) -> whole_through[peer] = other
   :: else
   fi
 }
@@ -88,6 +117,8 @@ inline learn() {
 inline restart() {
   named_since[peer] = (BROKEN == DISTRUST_RESTARTS -> named_since[peer] : NEVER);
   filled_for[peer] = NEVER;
+  in_recent[peer] = false;
+  whole_through[peer] = (BROKEN == SAME_RUN_RETURNS -> whole_through[peer] : NEVER);
   if
   :: reader == peer -> reader = NEVER; disks_read = 0; sets_vouched_for = 0; reading_in = 0
   :: else
@@ -107,7 +138,8 @@ inline store() {
   if
   :: write_epoch != NEVER && NAMED(peer, write_epoch) && (holders[write_epoch] & BIT(peer)) &&
      (known[peer] == write_epoch || BROKEN == ONE_EPOCH) ->
-     has[peer] = true; stored_by = stored_by | BIT(peer); acknowledged = stored_by == holders[write_epoch]
+     has[peer] = true; in_recent[peer] = RETURNS;
+     stored_by = stored_by | BIT(peer); acknowledged = stored_by == holders[write_epoch]
   :: else
   fi
 }
@@ -128,7 +160,12 @@ inline fill() {
   if
   :: WHOLE(other) && other != peer && (known[other] >= known[peer] || BROKEN == SOURCE_KNOWS_EPOCH) ->
      has[peer] = has[peer] || has[other]; filled_for[peer] = known[peer]
-  :: serving[known[peer]] == 0 && (reader != peer || reading_in != known[peer]) ->
+  :: whole_through[peer] != NEVER && other != peer && (WHOLE(other) || FILLING(other)) &&
+     (known[other] >= known[peer] || BROKEN == RECENT_SOURCE_KNOWS_EPOCH) &&
+     complete_from[other] <= whole_through[peer] + 1 ->
+     has[peer] = has[peer] || (in_recent[other] && write_epoch >= whole_through[peer] && write_epoch < known[peer]);
+     filled_for[peer] = known[peer]
+  :: !RETURNS && serving[known[peer]] == 0 && (reader != peer || reading_in != known[peer]) ->
      reader = peer; reading_in = known[peer]; disks_read = 0; sets_vouched_for = 0; read_disk(peer)
   :: reader == peer && known[other] >= reading_in && history_since[known[other]] == history_since[reading_in] &&
      LISTED(other, known[other]) && reading_in == known[peer] ->
@@ -139,18 +176,31 @@ inline fill() {
   fi
 }
 
+inline forget_recent() {
+  in_recent[peer] = false;
+  complete_from[peer] = (complete_from[peer] <= write_epoch && BROKEN != SOURCE_FORGOT_NOTHING ->
+                         write_epoch + 1 : complete_from[peer])
+}
+
 init {
   byte peer, other;
-  holders[0] = 3; serving[0] = 3; history[0] = 1 << 3;
+  if
+  :: holders[0] = 3
+  :: RETURNS -> holders[0] = 7
+  fi;
+  serving[0] = holders[0]; history[0] = 1 << holders[0];
+  for (peer : 0 .. PEERS - 1) { whole_through[peer] = (RETURNS && WHOLE(peer) -> 0 : NEVER) };
   do
   :: atomic {
        select (peer : 0 .. PEERS - 1);
        if
        :: newest < EPOCHS -> change_members()
        :: known[peer] < newest -> learn()
-       :: restart()
+       :: !has_restarted -> restart(); has_restarted = RETURNS
        :: !acknowledged -> store()
        :: FILLING(peer) -> fill()
+       :: in_recent[peer] -> forget_recent()
+       :: else
        fi;
        for (peer : 0 .. PEERS - 1) {
          assert(!(acknowledged && (serving[newest] & BIT(peer)) && WHOLE(peer) && known[peer] >= admitted[peer]) ||
