@@ -221,7 +221,7 @@ Status Dht::status() const {
     }
     const bool short_of_copies = config.count(Role::serving) < possible_holders || config.count(Role::filling) > 0;
     const bool short_of_voters =
-        replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_dead_voter(replica);
+        replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_silent_voter(replica);
     status.repairs_in_progress += short_of_copies || short_of_voters || !replica.place() || replica.damaged() ? 1 : 0;
     parts_->add_troubles(status.troubles, replica);
     std::vector<PeerInfo> suspended;

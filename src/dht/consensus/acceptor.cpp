@@ -25,6 +25,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
   const bool is_rival = ballot.incarnation != context_.self.incarnation;
   replicas_.adopt(current);
 
+  const Time not_before = context_.now() + std::min<Duration>(proposal.wait_ms() * 1ms, kLease);
   Replica* replica = nullptr;
   while (true) {
     replica = replicas_.at(current);
@@ -37,7 +38,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
       co_return vote;
     }
     const Time now = context_.now();
-    const Time free_at = proposal.has_value() ? std::max(now, replica->withhold_leases(proposal.value())) : now;
+    const Time free_at = proposal.has_value() ? replica->withhold_leases(proposal.value(), std::max(now, not_before)) : now;
     if (is_rival) {
       replica->contest(free_at + context_.runtime.random.jitter(kProposerGrace));
     }

@@ -87,10 +87,10 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   co_return votes;
 }
 
-Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> value, Duration patience) {
+Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value, Duration patience) {
   const Replica* replica = replicas_.at(current);
   if (replica == nullptr) {
-    co_return false;
+    co_return std::nullopt;
   }
   highest_round_ = std::max(highest_round_, replica->promised().round) + 1;
   wire::Proposal proposal;
@@ -100,17 +100,20 @@ Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> val
   const std::vector<PeerInfo> recruits = recruits_of(current, value.value_or(wire::Successors()));
   const auto promises = co_await run_phase(current, proposal, recruits, patience);
   if (!promises) {
-    co_return false;
+    co_return std::nullopt;
   }
   const wire::Vote& latest = *std::ranges::max_element(
       *promises, {}, [](const wire::Vote& vote) { return from_wire(vote.accepted_ballot()); });
   const bool is_own = !latest.has_accepted();
   if (is_own && !(value && all_consented(recruits, *promises))) {
-    co_return false;
+    co_return std::nullopt;
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
+  if (Replica* own = replicas_.at(current)) {
+    proposal.set_wait_ms((own->withhold_leases(proposal.value(), context_.now()) - context_.now()) / 1ms);
+  }
   if (!co_await run_phase(current, proposal, {}, kLease + patience)) {
-    co_return false;
+    co_return std::nullopt;
   }
 
   ++epochs_decided_;
@@ -122,7 +125,7 @@ Task<bool> Proposer::propose(Config current, std::optional<wire::Successors> val
     std::ranges::copy(set, std::back_inserter(former));
   }
   replicas_.announce(decided, std::move(former));
-  co_return is_own;
+  co_return proposal.value();
 }
 
 }  // namespace mosaic::dht

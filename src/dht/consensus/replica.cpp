@@ -87,8 +87,8 @@ bool Replica::is_settled() const {
          });
 }
 
-Time Replica::withhold_leases(const wire::Successors& value) {
-  Time free_at{};
+Time Replica::withhold_leases(const wire::Successors& value, Time earliest) {
+  Time free_at = earliest;
   std::vector<Tie*> dropped;
   for (size_t i = 0; i < config_.members.size(); ++i) {
     const Member& member = config_.members[i];

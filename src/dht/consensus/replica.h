@@ -68,8 +68,9 @@ class Replica {
 
   Ballot promised() const { return promised_; }
   const std::optional<wire::Successors>& accepted() const { return accepted_; }
-  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out.
-  Time withhold_leases(const wire::Successors& value);
+  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out, or
+  // `earliest` if that is later.
+  Time withhold_leases(const wire::Successors& value, Time earliest);
   // Promises the ballot, and accepts the value if there is one. The vote may be granted once the note is synced.
   // REQUIRES: the ballot is no lower than `promised`, and the time that `withhold_leases` returns has come.
   void vote(const wire::Proposal& proposal, wire::Vote& vote);

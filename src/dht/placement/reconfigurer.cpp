@@ -137,13 +137,15 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
 std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
   const Config& config = replica.config();
   const ConfigDraft draft = draft_of(replica);
-  bool has_dead = has_dead_voter(replica);
+  bool has_dead = false;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
     if (may_return(replica, place) && draft.staying_holders() < draft.wanted_holders()) {
       return Time::min();
     }
-    has_dead |= member.suspended && leases_.unanswered_for(member) > silence_to_replace(config.range);
+    if (const Duration silence = leases_.unanswered_for(member); silence > kUnseatAfter && !member.holds()) {
+      has_dead |= silence > (member.votes ? silence_to_unseat(replica) : silence_to_replace(config.range));
+    }
   }
   if (has_dead) {
     return std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
@@ -184,10 +186,9 @@ bool Reconfigurer::must_end_epoch(const Replica& replica) const {
 }
 
 // A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
-bool Reconfigurer::has_dead_voter(const Replica& replica) const {
-  return std::ranges::any_of(replica.config().members, [&](const Member& member) {
-    const Duration silence = member.votes ? leases_.unanswered_for(member) : 0s;
-    return silence > kUnseatAfter && silence > silence_to_unseat(replica);
+bool Reconfigurer::has_silent_voter(const Replica& replica) const {
+  return std::ranges::any_of(replica.config().members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
   });
 }
 
@@ -196,7 +197,11 @@ Duration Reconfigurer::silence_to_suspend(const Replica& replica) const {
 }
 
 Duration Reconfigurer::silence_to_unseat(const Replica& replica) const {
-  return lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica);
+  // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
+  const auto silent = std::ranges::count_if(replica.config().members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) > kLease;
+  });
+  return silent > 1 ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica) : silence_to_replace(replica.config().range);
 }
 
 Duration Reconfigurer::silence_to_replace(Range range) const {
@@ -251,8 +256,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   const std::optional<wire::Successors> value = co_await plan(config, wish, patience * kSurveyGrace, dead);
   const Replica* replica = replicas_.at(config);
   if (replica != nullptr && (value || replica->accepted()) && context_.now() >= replica->contested_until()) {
-    if (co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
-      report(config, *value, dead);
+    if (const auto decided = co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
+      report(config, *decided, dead);
     }
   } else if (!value) {
     const bool could_gain_voter = config.voter_count() < std::min(kVoters, context_.directory.peer_count());
@@ -348,13 +353,14 @@ bool Reconfigurer::apply_findings(ConfigDraft& draft, const Replica& replica, co
       if (has_stopped) {
         suspend(draft, replica, place);
         std::erase(slow, place);
+        dead.push_back(member.peer);
       }
       certain &= has_stopped || !member.holds() || std::ranges::count(slow, place) > 0;
       // Only the first holder listens for witnesses.
       const Duration silent_for = has_stopped ? silence(replica, place) : leases_.unanswered_for(member);
       if ((has_stopped || (replica.leads() && !member.holds())) && silent_for > silence_to_unseat(replica)) {
         draft.dismiss(place, silent_for > silence_to_replace(config.range));
-        if (has_stopped || member.suspended) {
+        if (member.suspended) {
           dead.push_back(member.peer);
         }
       }

@@ -34,7 +34,7 @@ class Reconfigurer {
   void wish(const Replica& replica, const Wish& wish);
 
   // Only the first holder can tell.
-  bool has_dead_voter(const Replica& replica) const;
+  bool has_silent_voter(const Replica& replica) const;
   uint64_t epochs_decided() const { return proposer_.epochs_decided(); }
 
  private:
