@@ -21,13 +21,18 @@ struct Context {
   std::optional<Time> store_failed_at = std::nullopt;
 
   bool store_lost_data = false;
+  bool had_teams = false;
   // Heartbeats are observed only where there are teams. A smaller network has too few repairs to swamp itself.
   Congestion congestion = Congestion(runtime.clock);
 
   bool store_is_intact() const { return !store_lost_data && !store_failed_at; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
-  bool has_teams() const { return directory.peer_count() >= kLeastPeersForTeams; }
+  // Teams outlast the loss of a third of the peers, so that an outage does not also rearrange the network.
+  bool has_teams() {
+    had_teams = directory.peer_count() >= kLeastPeersForTeams * (had_teams ? 2 : 3) / 3;
+    return had_teams;
+  }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }
 };

@@ -66,7 +66,7 @@ struct Dht::Parts {
         reconfigurer(context, replicas, leases, lateness, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
-        detours(context),
+        detours(context, [this] { lateness.note_demand(); }),
         replicator(context, replicas, lateness, detours),
         writer(context, detours) {
     tasks.spawn(tick_forever());

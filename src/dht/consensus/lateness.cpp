@@ -13,7 +13,6 @@ constexpr Duration kLate = 500ms;
 // A reply this late renews no lease, but it tells a slow neighbour from a dead one.
 constexpr Duration kReplyTimeout = 8s;
 constexpr Duration kProbeInterval = 4s;
-constexpr Duration kIdleProbeInterval = 1min;
 constexpr Duration kOpinionLife = 2500ms;
 constexpr Duration kForgetNeighbourAfter = 5min;
 // One lost heartbeat or one slow sync is no sign of anything.
@@ -26,6 +25,9 @@ constexpr int kStallFadesBy = 32;
 constexpr int kDoubtForStall = 4;
 constexpr Duration kMostDoubt = 12s;
 constexpr Duration kIdleAfter = 30s;
+// A founding saturates machines before anyone has seen them stall.
+constexpr Duration kNewFor = 1min;
+constexpr Duration kStallWhileNew = 1s;
 constexpr std::string_view kProbeNote = "probe";
 constexpr size_t kNone = std::numeric_limits<size_t>::max();
 
@@ -55,7 +57,8 @@ void Lateness::Race::strike_the_rest_after(Duration wait) {
   });
 }
 
-Lateness::Lateness(Context& context, std::function<void()> on_news) : context_(context), on_news_(std::move(on_news)) {
+Lateness::Lateness(Context& context, std::function<void()> on_news)
+    : context_(context), on_news_(std::move(on_news)), new_until_(context.now() + kNewFor) {
   context_.rpc.serve(method::kProbe, [this](transport::Request probe) { tasks_.spawn(echo(std::move(probe))); });
 }
 
@@ -107,16 +110,23 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   co_return reply;
 }
 
-bool Lateness::is_idle(const Replica& replica) const {
-  return !replica.written_at() || context_.now() - *replica.written_at() > kIdleAfter;
+void Lateness::note_demand() {
+  if (context_.now() >= std::exchange(idle_from_, context_.now() + kIdleAfter)) {
+    on_news_();
+  }
 }
 
-void Lateness::probe(const Replica& replica, const Member& member) {
+void Lateness::probe(const Member& member) {
   Neighbour& tried = neighbour(member.peer.incarnation);
   // A first holder that has failed one gets another with each heartbeat, since writes may be waiting for it.
-  const Duration usual = is_idle(replica) ? kIdleProbeInterval : kProbeInterval;
-  const Duration gap = member.suspended ? kProbeInterval : (tried.passed_probe ? usual : kLate);
-  if (!tried.probed_at || context_.now() - *tried.probed_at >= gap) {
+  const Duration gap = member.suspended || tried.passed_probe ? kProbeInterval : kLate;
+  // A first holder that gets no large write looks idle to all but the one that a writer has asked about it.
+  const auto accuses = [&](const auto& entry) {
+    const auto run = static_cast<uint64_t>(member.peer.incarnation);
+    return std::ranges::count(entry.second.said.counts(), run, &wire::Strikes::Count::incarnation) > 0;
+  };
+  if ((member.suspended || !is_idle() || std::ranges::any_of(neighbours_, accuses)) &&
+      (!tried.probed_at || context_.now() - *tried.probed_at >= gap)) {
     tried.probed_at = context_.now();
     tried.passed_probe = false;
     tasks_.spawn(send_probe(member.peer.contact(), member.suspended));
@@ -195,40 +205,33 @@ std::vector<Lateness::Opinion> Lateness::opinions(const Config& config) const {
   return found;
 }
 
-std::vector<Duration> Lateness::stalls(const Config& config, const std::vector<Opinion>& judges) {
+Duration Lateness::common_stall(const Config& config, const std::vector<Opinion>& judges) {
   const size_t serving = config.count(Role::serving);
-  std::vector<Duration> stalls;
+  std::optional<Duration> least;
   for (const Opinion& judge : judges) {
     for (size_t other = 0; other < serving && judge.place < serving; ++other) {
       const auto reverse = std::ranges::find(judges, other, &Opinion::place);
-      if (other != judge.place) {
-        stalls.push_back(std::max(judge.stalls[other], reverse == judges.end() ? 0s : reverse->stalls[judge.place]));
-      }
+      const Duration stall = std::max(judge.stalls[other], reverse == judges.end() ? 0s : reverse->stalls[judge.place]);
+      least = other == judge.place ? least : std::min(least.value_or(stall), stall);
     }
   }
-  stalls.resize(std::max<size_t>(stalls.size(), 1));
-  return stalls;
+  return least.value_or(0s);
 }
 
-bool Lateness::all_stall(const Config& config) const { return std::ranges::min(stalls(config, opinions(config))) > 0s; }
-
-Duration Lateness::excused_stall(const Replica& replica, const std::vector<Opinion>& judges) const {
-  auto [least, most] = std::ranges::minmax(stalls(replica.config(), judges));
-  for (const Member& member : replica.config().members) {
-    const auto known = neighbours_.find(member.peer.incarnation);
-    most = std::max(most, known == neighbours_.end() ? 0s : known->second.stall);
+Duration Lateness::doubt(const Config& config) const {
+  Duration stall = common_stall(config, opinions(config));
+  if (is_idle()) {
+    stall = std::max(stall, context_.now() < new_until_ ? kStallWhileNew : 0s);
+    for (const auto& [run, known] : neighbours_) {
+      stall = std::max(stall, known.stall);
+    }
   }
-  return is_idle(replica) ? most : least;
+  return std::min(kDoubtForStall * stall, kMostDoubt);
 }
 
-Duration Lateness::doubt(const Replica& replica) const {
-  return std::min(kDoubtForStall * excused_stall(replica, opinions(replica.config())), kMostDoubt);
-}
-
-std::vector<size_t> Lateness::slow_holders(const Replica& replica) const {
-  const Config& config = replica.config();
+std::vector<size_t> Lateness::slow_holders(const Config& config) const {
   const std::vector<Opinion> judges = opinions(config);
-  if (judges.empty() || excused_stall(replica, judges) > 0s) {
+  if (is_idle() || judges.empty() || common_stall(config, judges) > 0s) {
     return {};
   }
   // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of each is the true one.

@@ -6,7 +6,6 @@
 #include <set>
 #include <vector>
 
-#include "dht/consensus/replica.h"
 #include "dht/context.h"
 
 namespace mosaic::dht {
@@ -39,23 +38,27 @@ class Lateness {
   // `on_news` runs when a verdict may have changed.
   Lateness(Context& context, std::function<void()> on_news);
 
+  // Writes are coming in, or are waiting for a neighbour. Without any, a slow holder does no harm.
+  void note_demand();
   // Call it once for each round of heartbeats.
   void tick();
   // Calls the neighbour once, and counts a strike if the reply is late, and another if it then comes after all.
   Task<std::optional<transport::Reply>> timed_call(transport::Contact to, transport::Method method, std::string body);
   // Tries, now and then, whether a full datagram gets there and back as a write would. Heartbeats are too small and too
   // urgent to show that. A suspended member, which gets no batches, must also sync before it answers.
-  void probe(const Replica& replica, const Member& member);
+  void probe(const Member& member);
 
   wire::Strikes own_strikes() const;
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
 
-  // By their places. None unless two other holders are on time with each other and are not overloaded.
-  std::vector<size_t> slow_holders(const Replica& replica) const;
-  // How much longer than usual a member must be silent to count as dead. Zero unless stalls are excused.
-  Duration doubt(const Replica& replica) const;
+  // By their places. None unless there are writes, and two other holders are on time with each other and are not
+  // overloaded.
+  std::vector<size_t> slow_holders(const Config& config) const;
+  // How much longer than usual a member must be silent to count as dead. Zero unless all the holders keep stalling, or
+  // no write is waiting and a stall is likely.
+  Duration doubt(const Config& config) const;
   // Whether every pair of serving holders has lately seen a stall.
-  bool all_stall(const Config& config) const;
+  bool all_stall(const Config& config) const { return common_stall(config, opinions(config)) > 0s; }
   // How long it has been since this peer's last strike against the neighbour, or since it began to watch it.
   Duration on_time_for(Incarnation neighbour) const;
   // Whether this peer finds most of its neighbours on time.
@@ -86,17 +89,15 @@ class Lateness {
     std::vector<Duration> stalls;
   };
 
-  bool is_idle(const Replica& replica) const;
+  bool is_idle() const { return context_.now() >= idle_from_; }
   Neighbour& neighbour(Incarnation run);
   void strike(Incarnation run, std::deque<Time> Neighbour::* kind);
   Task<> send_probe(transport::Contact neighbour, bool with_sync);
   Task<> echo(transport::Request probe);
   std::vector<Opinion> opinions(const Config& config) const;
 
-  // The longest that each pair of serving holders has lately seen. Never empty.
-  static std::vector<Duration> stalls(const Config& config, const std::vector<Opinion>& judges);
-  // Stalls are excused if all the holders have them, or if no writes are there to be held up.
-  Duration excused_stall(const Replica& replica, const std::vector<Opinion>& judges) const;
+  // The stall that every pair of serving holders has lately seen.
+  static Duration common_stall(const Config& config, const std::vector<Opinion>& judges);
 
   Context& context_;
   std::function<void()> on_news_;
@@ -105,6 +106,8 @@ class Lateness {
   Duration round_trip_{};
   std::optional<Duration> quickest_;
   Time busy_until_{};
+  Time idle_from_{};
+  Time new_until_;
   TaskScope tasks_;
 };
 

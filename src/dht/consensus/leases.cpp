@@ -90,8 +90,8 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
         claim(round, replica, member.peer.contact());
       }
       // Batches try the lines of all the other holders.
-      if (replica.leads() ? member.suspended : &member == config.first_holder()) {
-        lateness_.probe(replica, member);
+      if ((replica.leads() ? member.suspended : &member == config.first_holder()) && unanswered_for(member) < kLease) {
+        lateness_.probe(member);
       }
     }
     add_witness_claims(round, replica);
@@ -153,7 +153,7 @@ void Leases::renew_short_leases() {
     return;
   }
   last_hurried_ = context_.now();
-  retry_after_ = std::min<Duration>(retry_after_ * 2, 2 * kLate);
+  retry_after_ = std::min<Duration>(retry_after_ * 2, kHeartbeatInterval);
   retry_.set(last_hurried_ + lateness_.stretch(retry_after_), [this] { renew_short_leases(); });
   // Asking a slow voter again would only make it slower.
   std::erase_if(round, [this](const auto& entry) {

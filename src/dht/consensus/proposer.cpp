@@ -87,7 +87,8 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   co_return votes;
 }
 
-Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value, Duration patience) {
+Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value,
+                                                        Duration patience) {
   const Replica* replica = replicas_.at(current);
   if (replica == nullptr) {
     co_return std::nullopt;

@@ -16,7 +16,8 @@ class Proposer {
   // Tries once to decide the epoch after `current`, and announces the decision. That is `value` unless a voter has
   // accepted something else. Without a value it only finishes another's proposal. Returns what was decided.
   // `value` goes to the vote only with the consent of every peer that it adds. Each phase waits `patience` for votes.
-  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value, Duration patience);
+  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value,
+                                                Duration patience);
 
   // Whether the peer was lately asked for its consent in vain, so that naming it again would hold a range up.
   bool is_unwilling(PeerId peer) const;

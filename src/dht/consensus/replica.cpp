@@ -152,11 +152,6 @@ void Replica::resign() {
   holding_.lease_until = {};
 }
 
-void Replica::note_write(const Batch& batch, Time now) {
-  holding_.written_at = now;
-  recent_.add(config_.epoch, now, batch);
-}
-
 void Replica::note_damage() {
   holding_.damaged |= holds();
   whole_through_.reset();

@@ -93,9 +93,8 @@ class Replica {
 
   // The copy.
 
-  void note_write(const Batch& batch, Time now);
+  void note_write(const Batch& batch, Time now) { recent_.add(config_.epoch, now, batch); }
   const RecentWrites& recent_writes() const { return recent_; }
-  std::optional<Time> written_at() const { return holding_.written_at; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
   std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }
   // REQUIRES: the fill is synced.
@@ -145,7 +144,6 @@ class Replica {
     bool filled = false;
     bool damaged = false;
     bool unfit = false;
-    std::optional<Time> written_at;
     std::optional<Time> compare_at;
     uint64_t reads_since_tick = 0;
     // Of all the serving holders together.

@@ -39,7 +39,7 @@ bool SelfCheck::is_slow_in(const Replica& replica) const {
     return false;
   }
   return replica.me()->suspended ||
-         (replica.holds() && std::ranges::count(lateness_.slow_holders(replica), *replica.place()) > 0);
+         (replica.holds() && std::ranges::count(lateness_.slow_holders(replica.config()), *replica.place()) > 0);
 }
 
 bool SelfCheck::takes_no_writes(const Replica& replica) const {

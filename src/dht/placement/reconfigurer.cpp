@@ -5,13 +5,10 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
-#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
 
-// Holders notice a death at the same moment, so each waits this long for the one before it.
-constexpr Duration kTurn = 500ms;
 constexpr Duration kRest = 150ms;
 constexpr Duration kRestWhenStuck = 700ms;
 // Efforts that keep failing slow down, because their usual cause is an overload that they add to.
@@ -21,13 +18,6 @@ constexpr Duration kLongestRest = 5s;
 constexpr int kMostPatience = 4;
 constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
-// Witnesses are checked every ten seconds, and these count from the first check that gets no answer.
-constexpr Duration kUnseatAfter = 5s;
-// Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
-constexpr Duration kReplaceSilentAfter = 20s;
-constexpr Duration kReplaceSuspendedAfter = 120s;
-constexpr Duration kRelapseWithin = 10min;
-constexpr uint32_t kMostDoublings = 4;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
 constexpr double kIdleEnough = 0.8;
@@ -50,11 +40,6 @@ wire::Successors halves_of(Config config, bool keep_first_holder) {
   return halves;
 }
 
-// From 0 to 1, and always the same for one value.
-double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000; }
-
-Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
-
 }  // namespace
 
 Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Leases& leases, Lateness& lateness, Loads& loads,
@@ -63,6 +48,7 @@ Reconfigurer::Reconfigurer(Context& context, Replicas& replicas, Leases& leases,
       replicas_(replicas),
       leases_(leases),
       lateness_(lateness),
+      attendance_(context, leases, lateness),
       loads_(loads),
       surveyor_(surveyor),
       proposer_(context, replicas),
@@ -113,10 +99,6 @@ void Reconfigurer::review() {
   }
 }
 
-Duration Reconfigurer::silence(const Replica& replica, size_t member) const {
-  return context_.now() - leases_.last_heard(replica, member);
-}
-
 std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {
   if (replica.accepted() || has_own_business(replica)) {
     return Time::min();
@@ -131,43 +113,22 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
     return heard + kHoldersLostAfter;
   }
   const std::optional<Time> as_first = replica.leads() ? due_as_first_holder(replica, efforts) : std::nullopt;
-  return replica.me()->votes ? std::min(as_first.value_or(Time::max()), due_for_holders(replica, efforts)) : as_first;
+  return replica.me()->votes
+             ? std::min(as_first.value_or(Time::max()), attendance_.turn_to_suspend(replica, efforts.slow_holder_since))
+             : as_first;
 }
 
 std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
-  const Config& config = replica.config();
-  const ConfigDraft draft = draft_of(replica);
-  bool has_dead = false;
-  for (size_t place = 0; place < config.members.size(); ++place) {
-    const Member& member = config.members[place];
-    if (may_return(replica, place) && draft.staying_holders() < draft.wanted_holders()) {
+  const ConfigDraft draft = attendance_.draft_of(replica);
+  for (size_t member = 0; member < replica.config().members.size(); ++member) {
+    if (attendance_.may_return(replica, member) && draft.staying_holders() < draft.wanted_holders()) {
       return Time::min();
     }
-    if (const Duration silence = leases_.unanswered_for(member); silence > kUnseatAfter && !member.holds()) {
-      has_dead |= silence > (member.votes ? silence_to_unseat(replica) : silence_to_replace(config.range));
-    }
   }
-  if (has_dead) {
+  if (attendance_.has_member_to_dismiss(replica)) {
     return std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
   }
   return draft.lacks_members() || draft.has_surplus() ? std::optional(efforts.next_routine) : std::nullopt;
-}
-
-Time Reconfigurer::due_for_holders(const Replica& replica, Efforts& efforts) const {
-  const Time now = context_.now();
-  const std::vector<size_t> slow = lateness_.slow_holders(replica);
-  const auto is_slow = [&](size_t member) { return std::ranges::count(slow, member) > 0; };
-  Duration longest_silence{};
-  int turns_before_mine = 0;
-  for (size_t member = 0; member < replica.config().holder_count(); ++member) {
-    longest_silence = std::max(longest_silence, silence(replica, member));
-    const bool will_act = silence(replica, member) < 2 * kHeartbeatInterval && !is_slow(member);
-    turns_before_mine += member < *replica.place() && will_act ? 1 : 0;
-  }
-  std::optional<Time>& since = efforts.slow_holder_since;
-  since = slow.empty() || is_slow(*replica.place()) ? std::nullopt : std::optional(since.value_or(now));
-  return std::min(since.value_or(Time::max()), now - longest_silence + silence_to_suspend(replica)) +
-         (turns_before_mine * lateness_.stretch(kTurn));
 }
 
 bool Reconfigurer::has_own_business(const Replica& replica) const {
@@ -183,58 +144,6 @@ bool Reconfigurer::has_own_business(const Replica& replica) const {
 // was abandoned, because any voter that accepted that proposal may yet revive it.
 bool Reconfigurer::must_end_epoch(const Replica& replica) const {
   return replica.resigned() || (replica.consented() && context_.leaving);
-}
-
-// A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
-bool Reconfigurer::has_silent_voter(const Replica& replica) const {
-  return std::ranges::any_of(replica.config().members, [this](const Member& member) {
-    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
-  });
-}
-
-Duration Reconfigurer::silence_to_suspend(const Replica& replica) const {
-  return lateness_.stretch(kLease) + lateness_.doubt(replica);
-}
-
-Duration Reconfigurer::silence_to_unseat(const Replica& replica) const {
-  // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
-  const auto silent = std::ranges::count_if(replica.config().members, [this](const Member& member) {
-    return member.votes && leases_.unanswered_for(member) > kLease;
-  });
-  return silent > 1 ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica) : silence_to_replace(replica.config().range);
-}
-
-Duration Reconfigurer::silence_to_replace(Range range) const {
-  return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), kReplaceSilentAfter));
-}
-
-bool Reconfigurer::may_return(const Replica& replica, size_t member) const {
-  const Member& out = replica.config().members[member];
-  if (!out.suspended) {
-    return false;
-  }
-  // The peers of one machine return one by one, since it may cope with only some of them.
-  const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
-                                   Lateness::kMemory * (1 << std::min(out.suspensions - 1, kMostDoublings)));
-  const Duration out_for = context_.now() - replica.known_since(member);
-  const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;
-  return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;
-}
-
-ConfigDraft Reconfigurer::draft_of(const Replica& replica) const {
-  ConfigDraft draft(replica.config());
-  for (size_t member = 0; member < replica.config().members.size(); ++member) {
-    if (replica.leads() &&
-        context_.now() - replica.known_since(member) >=
-            kReplaceSuspendedAfter + silence_to_replace(replica.config().range) - kReplaceSilentAfter) {
-      draft.give_up_on(member);
-    }
-  }
-  return draft;
-}
-
-void Reconfigurer::suspend(ConfigDraft& draft, const Replica& replica, size_t member) const {
-  draft.suspend(member, context_.now() - replica.known_since(member) < kRelapseWithin);
 }
 
 void Reconfigurer::wish(const Replica& replica, const Wish& wish) {
@@ -280,11 +189,13 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   if (replica == nullptr || !config.is_quorum(survey.answered())) {
     co_return std::nullopt;
   }
-  ConfigDraft draft = draft_of(*replica);
-  std::vector<size_t> slow = lateness_.slow_holders(*replica);
+  ConfigDraft draft = attendance_.draft_of(*replica);
+  const Attendance::Findings findings = attendance_.apply(survey, *replica, draft);
+  const std::vector<size_t>& slow = findings.slow;
+  dead = findings.dead;
   // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
   // stall writes for a second lease.
-  if (!apply_findings(draft, *replica, survey, slow, dead)) {
+  if (!findings.certain) {
     std::optional<Time>& since = efforts_[{config.range, config.epoch}].waiting_for_holder_since;
     since = since.value_or(context_.now());
     if (context_.now() - *since < kLease + kHeartbeatInterval) {
@@ -320,7 +231,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
       co_return std::nullopt;
     }
   }
-  staff(draft, *replica, survey, slow, candidates);
+  attendance_.staff(draft, *replica, survey, slow, candidates);
 
   wire::Successors value;
   if (may_resign(draft, *replica)) {
@@ -337,74 +248,6 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   *value.add_configs() = to_wire(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
   co_return value;
-}
-
-bool Reconfigurer::apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey,
-                                  std::vector<size_t>& slow, std::vector<PeerInfo>& dead) const {
-  const Config& config = replica.config();
-  bool certain = true;
-  for (size_t place = 0; place < config.members.size(); ++place) {
-    const Member& member = config.members[place];
-    const std::optional<wire::SurveyReply>& reply = survey.replies[place];
-    if (!reply) {
-      const bool has_stopped =
-          member.holds() && survey.finds_dead(config, place) &&
-          (lateness_.doubt(replica) == 0s || silence(replica, place) >= silence_to_suspend(replica));
-      if (has_stopped) {
-        suspend(draft, replica, place);
-        std::erase(slow, place);
-        dead.push_back(member.peer);
-      }
-      certain &= has_stopped || !member.holds() || std::ranges::count(slow, place) > 0;
-      // Only the first holder listens for witnesses.
-      const Duration silent_for = has_stopped ? silence(replica, place) : leases_.unanswered_for(member);
-      if ((has_stopped || (replica.leads() && !member.holds())) && silent_for > silence_to_unseat(replica)) {
-        draft.dismiss(place, silent_for > silence_to_replace(config.range));
-        if (member.suspended) {
-          dead.push_back(member.peer);
-        }
-      }
-      continue;
-    }
-    draft.note_present(place);
-    const PeerInfo run = from_wire(reply->peer());
-    if (run != member.peer) {
-      draft.readmit(place, run);
-      std::erase(slow, place);
-    } else if (reply->damaged()) {
-      draft.refill(place);
-    } else if (reply->filled()) {
-      draft.promote(place);
-    } else if (replica.leads() && may_return(replica, place)) {
-      draft.take_back(place);
-    }
-    if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
-      draft.dismiss(place, true);
-      std::erase(slow, place);
-    }
-  }
-  // Its own draft may yet have it resign.
-  std::erase(slow, replica.place());
-  return certain;
-}
-
-void Reconfigurer::staff(ConfigDraft& draft, const Replica& replica, const Survey& survey,
-                         const std::vector<size_t>& slow, const std::vector<Candidate>& candidates) const {
-  draft.recruit(candidates);
-  // A slow holder is better than no writes at all.
-  for (size_t member = 0; member < survey.replies.size(); ++member) {
-    if (survey.replies[member] && draft.staying_holders() < kMinCopies) {
-      draft.take_back(member);
-    }
-  }
-  for (const size_t member : slow) {
-    ConfigDraft without = draft;
-    suspend(without, replica, member);
-    without.recruit(candidates);
-    if (without.is_writable()) {
-      draft = std::move(without);
-    }
-  }
 }
 
 bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) const {

@@ -5,9 +5,8 @@
 #include <vector>
 
 #include "dht/consensus/proposer.h"
-#include "dht/placement/config_draft.h"
+#include "dht/placement/attendance.h"
 #include "dht/placement/loads.h"
-#include "dht/placement/survey.h"
 
 namespace mosaic::dht {
 
@@ -34,7 +33,7 @@ class Reconfigurer {
   void wish(const Replica& replica, const Wish& wish);
 
   // Only the first holder can tell.
-  bool has_silent_voter(const Replica& replica) const;
+  bool has_silent_voter(const Replica& replica) const { return attendance_.has_silent_voter(replica); }
   uint64_t epochs_decided() const { return proposer_.epochs_decided(); }
 
  private:
@@ -56,30 +55,12 @@ class Reconfigurer {
   std::optional<Time> due(const Replica& replica, Efforts& efforts) const;
   // The same for what only the first holder watches: witnesses, suspended members and the range's shape.
   std::optional<Time> due_as_first_holder(const Replica& replica, const Efforts& efforts) const;
-  // The same for holders that are slow or silent.
-  Time due_for_holders(const Replica& replica, Efforts& efforts) const;
   bool has_own_business(const Replica& replica) const;
   // Even if nothing changes.
   bool must_end_epoch(const Replica& replica) const;
-  // A silence after which a holder is suspended, and one after which any member loses its vote.
-  Duration silence_to_suspend(const Replica& replica) const;
-  Duration silence_to_unseat(const Replica& replica) const;
-  // A silence after which a member is replaced.
-  Duration silence_to_replace(Range range) const;
-  bool may_return(const Replica& replica, size_t member) const;
-  // The current configuration, with no place kept for those that have been suspended for too long.
-  ConfigDraft draft_of(const Replica& replica) const;
-  void suspend(ConfigDraft& draft, const Replica& replica, size_t member) const;
-  Duration silence(const Replica& replica, size_t member) const;
 
   Task<> attend(Config config, Wish wish);
   Task<std::optional<wire::Successors>> plan(Config config, Wish wish, Duration grace, std::vector<PeerInfo>& dead);
-  // False if a holder is silent but not yet known to be dead or `slow`.
-  bool apply_findings(ConfigDraft& draft, const Replica& replica, const Survey& survey, std::vector<size_t>& slow,
-                      std::vector<PeerInfo>& dead) const;
-  // Recruits what the draft lacks, and suspends as many of the slow holders as leave the range writable.
-  void staff(ConfigDraft& draft, const Replica& replica, const Survey& survey, const std::vector<size_t>& slow,
-             const std::vector<Candidate>& candidates) const;
   bool may_resign(const ConfigDraft& draft, const Replica& replica) const;
   Task<std::vector<Candidate>> find_candidates(Config config, Survey survey);
   void report(const Config& before, const wire::Successors& decided, const std::vector<PeerInfo>& dead);
@@ -88,6 +69,7 @@ class Reconfigurer {
   Replicas& replicas_;
   Leases& leases_;
   Lateness& lateness_;
+  Attendance attendance_;
   Loads& loads_;
   Surveyor& surveyor_;
   Proposer proposer_;

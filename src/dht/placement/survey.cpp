@@ -66,7 +66,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
 
 Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   const Replica& replica = *replicas_.at(config);
-  const std::vector<size_t> slow = lateness_.slow_holders(replica);
+  const std::vector<size_t> slow = lateness_.slow_holders(config);
   std::vector<bool> awaited;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];

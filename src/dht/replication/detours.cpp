@@ -55,8 +55,9 @@ struct Detours::Trip {
   bool is_unheard() const { return !direct.was_heard() && !(go_between && relayed.was_heard()); }
 };
 
-Detours::Detours(Context& context) : context_(context) {
-  context_.rpc.serve(method::kInquiry, [this](transport::Request request) {
+Detours::Detours(Context& context, std::function<void()> on_inquiry) : context_(context) {
+  context_.rpc.serve(method::kInquiry, [this, on_inquiry = std::move(on_inquiry)](transport::Request request) {
+    on_inquiry();
     if (wire::Inquiry inquiry; inquiry.ParseFromString(request.body)) {
       tasks_.spawn(take_inquiry({std::move(inquiry), context_.now() + kInquiryTime, std::move(request.reply)}));
     }

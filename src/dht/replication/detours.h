@@ -34,7 +34,8 @@ class Detours {
     std::vector<Key> led_keys;
   };
 
-  explicit Detours(Context& context);
+  // `on_inquiry` runs when a writer says that it is waiting for a holder.
+  Detours(Context& context, std::function<void()> on_inquiry);
 
   // As Rpc::call. A detour is taken only if the holder answers another peer while this one hears nothing from it, so a
   // dead holder is sent no second copy.

@@ -143,6 +143,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
     replica.set_unfit(true);
     return false;
   }
+  lateness_.note_demand();
   replica.note_write(batch, context_.now());
   bytes_since_flush_ += batch.bytes().size();
   return true;

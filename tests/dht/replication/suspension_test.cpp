@@ -62,6 +62,8 @@ TEST_P(OneSlowHolder, IsSuspendedKeepsItsCopyAndReturns) {
   TestPeer& slow = *network.holders(kKey)[place];
   const TestPeer& mate = *network.holders(kKey)[1];
   ASSERT_TRUE(network.put(writer, kKey, "before"));
+  // Nobody is watched closely in an idle network, so the first writes must bring that about.
+  network.world.run_for(40s);
   if (fault == Fault::late) {
     delay(network, {&slow});
   }

@@ -478,8 +478,8 @@ TEST(Teams, ANewNetworkOnMachinesThatStallForSecondsDecidesFewEpochs) {
   }
   network.settle(120s);
   network.world.run_for(90s);
-  // The first stalls cannot be told from deaths. Suspending one peer and taking it back takes about 24 epochs.
-  EXPECT_LE(epochs_decided(network), 4 * 24);
+  // The first stalls cannot be told from deaths. Replacing one peer takes about 16 epochs.
+  EXPECT_LE(epochs_decided(network), 4 * 16);
   EXPECT_EQ(count_scattered(network), 0);
 }
 

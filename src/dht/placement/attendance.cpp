@@ -1,0 +1,189 @@
+#include "dht/placement/attendance.h"
+
+#include <algorithm>
+
+#include "dht/common_wire.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+// Holders notice a death at the same moment, so each waits this long for the one before it.
+constexpr Duration kTurn = 500ms;
+// Witnesses are checked every ten seconds, and these count from the first check that gets no answer.
+constexpr Duration kUnseatAfter = 5s;
+// Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
+constexpr Duration kReplaceSilentAfter = 20s;
+constexpr Duration kReplaceSuspendedAfter = 120s;
+constexpr Duration kRelapseWithin = 10min;
+constexpr uint32_t kMostDoublings = 4;
+
+// From 0 to 1, and always the same for one value.
+double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000; }
+
+Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
+
+}  // namespace
+
+Duration Attendance::silence(const Replica& replica, size_t member) const {
+  return context_.now() - leases_.last_heard(replica, member);
+}
+
+// A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
+bool Attendance::has_silent_voter(const Replica& replica) const {
+  return std::ranges::any_of(replica.config().members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
+  });
+}
+
+Duration Attendance::silence_to_suspend(const Replica& replica) const {
+  return lateness_.stretch(kLease) + lateness_.doubt(replica.config());
+}
+
+Duration Attendance::silence_to_unseat(const Replica& replica) const {
+  // One silent voter is no danger, and a lossy one would otherwise lose and regain its seat all the time.
+  const auto silent = std::ranges::count_if(replica.config().members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
+  });
+  return silent > 1 ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica.config())
+                    : silence_to_replace(replica.config().range);
+}
+
+Duration Attendance::silence_to_replace(Range range) const {
+  return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), kReplaceSilentAfter));
+}
+
+bool Attendance::may_return(const Replica& replica, size_t member) const {
+  const Member& out = replica.config().members[member];
+  if (!out.suspended) {
+    return false;
+  }
+  // The peers of one machine return one by one, since it may cope with only some of them.
+  const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
+                                   Lateness::kMemory * (1 << std::min(out.suspensions - 1, kMostDoublings)));
+  const Duration out_for = context_.now() - replica.known_since(member);
+  const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;
+  return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;
+}
+
+ConfigDraft Attendance::draft_of(const Replica& replica) const {
+  ConfigDraft draft(replica.config());
+  for (size_t member = 0; member < replica.config().members.size(); ++member) {
+    if (replica.leads() &&
+        context_.now() - replica.known_since(member) >=
+            kReplaceSuspendedAfter + silence_to_replace(replica.config().range) - kReplaceSilentAfter) {
+      draft.give_up_on(member);
+    }
+  }
+  return draft;
+}
+
+void Attendance::suspend(ConfigDraft& draft, const Replica& replica, size_t member) const {
+  draft.suspend(member, context_.now() - replica.known_since(member) < kRelapseWithin);
+}
+
+bool Attendance::has_member_to_dismiss(const Replica& replica) const {
+  return std::ranges::any_of(replica.config().members, [&](const Member& member) {
+    const Duration silence = member.holds() ? 0s : leases_.unanswered_for(member);
+    return silence > kUnseatAfter &&
+           silence > (member.votes ? silence_to_unseat(replica) : silence_to_replace(replica.config().range));
+  });
+}
+
+Time Attendance::turn_to_suspend(const Replica& replica, std::optional<Time>& slow_since) const {
+  const Config& config = replica.config();
+  const Time now = context_.now();
+  const std::vector<size_t> slow = lateness_.slow_holders(config);
+  const auto is_slow = [&](size_t member) { return std::ranges::count(slow, member) > 0; };
+  slow_since = slow.empty() || is_slow(*replica.place()) ? std::nullopt : std::optional(slow_since.value_or(now));
+  // On the small side of a partition, surveys would only be sent in vain.
+  const size_t unreachable = std::ranges::count_if(config.members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
+  });
+  if (config.voter_count() - unreachable < config.majority()) {
+    return Time::max();
+  }
+  Duration longest_silence{};
+  int turns_before_mine = 0;
+  for (size_t member = 0; member < config.holder_count(); ++member) {
+    longest_silence = std::max(longest_silence, silence(replica, member));
+    const bool will_act = silence(replica, member) < 2 * kHeartbeatInterval && !is_slow(member);
+    turns_before_mine += member < *replica.place() && will_act ? 1 : 0;
+  }
+  return std::min(slow_since.value_or(Time::max()), now - longest_silence + silence_to_suspend(replica)) +
+         (turns_before_mine * lateness_.stretch(kTurn));
+}
+
+Attendance::Findings Attendance::apply(const Survey& survey, const Replica& replica, ConfigDraft& draft) const {
+  const Config& config = replica.config();
+  Findings findings{.slow = lateness_.slow_holders(config)};
+  std::erase(findings.slow, replica.place());
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const Member& member = config.members[place];
+    const std::optional<wire::SurveyReply>& reply = survey.replies[place];
+    if (!reply) {
+      note_absence(survey, replica, place, draft, findings);
+      continue;
+    }
+    draft.note_present(place);
+    const PeerInfo run = from_wire(reply->peer());
+    if (run != member.peer) {
+      draft.readmit(place, run);
+      std::erase(findings.slow, place);
+    } else if (reply->damaged()) {
+      draft.refill(place);
+    } else if (reply->filled()) {
+      draft.promote(place);
+    } else if (replica.leads() && may_return(replica, place)) {
+      draft.take_back(place);
+    }
+    if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
+      draft.dismiss(place, true);
+      std::erase(findings.slow, place);
+    }
+  }
+  return findings;
+}
+
+void Attendance::note_absence(const Survey& survey, const Replica& replica, size_t place, ConfigDraft& draft,
+                              Findings& findings) const {
+  const Config& config = replica.config();
+  const Member& member = config.members[place];
+  const Duration silent_for = member.holds() ? silence(replica, place) : leases_.unanswered_for(member);
+  const bool has_stopped = member.holds() && survey.finds_dead(config, place) &&
+                           (lateness_.doubt(config) == 0s || silent_for >= silence_to_suspend(replica));
+  if (has_stopped) {
+    suspend(draft, replica, place);
+    std::erase(findings.slow, place);
+  }
+  findings.certain &= has_stopped || !member.holds() || std::ranges::count(findings.slow, place) > 0;
+  // Only the first holder listens for witnesses.
+  const bool loses_vote = (member.holds() ? has_stopped : replica.leads()) && silent_for > silence_to_unseat(replica);
+  if (loses_vote) {
+    draft.dismiss(place, silent_for > silence_to_replace(config.range));
+  }
+  if (has_stopped || (loses_vote && member.suspended)) {
+    findings.dead.push_back(member.peer);
+  }
+}
+
+void Attendance::staff(ConfigDraft& draft, const Replica& replica, const Survey& survey,
+                       const std::vector<size_t>& slow, const std::vector<Candidate>& candidates) const {
+  draft.recruit(candidates);
+  // A slow holder is better than no writes at all.
+  for (size_t member = 0; member < survey.replies.size(); ++member) {
+    if (survey.replies[member] && draft.staying_holders() < kMinCopies) {
+      draft.take_back(member);
+    }
+  }
+  for (const size_t member : slow) {
+    ConfigDraft without = draft;
+    suspend(without, replica, member);
+    without.recruit(candidates);
+    if (without.is_writable()) {
+      draft = std::move(without);
+    }
+  }
+}
+
+}  // namespace mosaic::dht
