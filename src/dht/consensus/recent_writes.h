@@ -6,11 +6,12 @@
 
 #include "dht/entry.h"
 #include "runtime/clock.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 
-// The last batches that a holder stored for one range. Another holder that has missed only those takes them from here,
-// and need not compare its whole copy.
+// The last batches that a holder passed on or was passed for one range. Another holder that has missed only those takes
+// them from here, and need not compare its whole copy.
 class RecentWrites {
  public:
   // A batch that is older has reached all the holders, or has failed to.
@@ -24,6 +25,8 @@ class RecentWrites {
     Epoch epoch = 0;
     Time stored_at;
     Batch batch;
+
+    uint64_t hash() const { return hash64(batch.bytes()); }
   };
 
   // The holder was admitted in this epoch, so it took no part in the writes just before.

@@ -93,7 +93,8 @@ class Replica {
 
   // The copy.
 
-  void note_write(const Batch& batch, Time now) { recent_.add(config_.epoch, now, batch); }
+  // Call it before the batch can be acknowledged.
+  void note_batch(Epoch epoch, const Batch& batch, Time now) { recent_.add(epoch, now, batch); }
   const RecentWrites& recent_writes() const { return recent_; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
   std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }

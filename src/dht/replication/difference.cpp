@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kStretchEntries = 1024;
 constexpr size_t kStretchBytes = size_t{512} * 1024;
 constexpr size_t kPageBytes = size_t{64} * 1024;
+constexpr int kMaxBatchesNamed = 2048;
 constexpr size_t kMaxStretches = 64;
 // Nothing waits for a comparison between serving holders, so it reads in short bursts.
 constexpr size_t kStretchesOfAComparison = 2;
@@ -151,6 +152,12 @@ Task<std::optional<Difference::Recent>> Difference::pull_recent(Config config, t
   wire::RecentRequest request;
   *request.mutable_at() = range_epoch(config);
   request.set_since(since);
+  for (const RecentWrites::Write& write : replicas_.containing(config.range.first)->recent_writes().all()) {
+    if (write.epoch >= since && write.epoch < config.epoch && request.held_size() < kMaxBatchesNamed) {
+      request.add_held(write.hash());
+    }
+  }
+  std::ranges::sort(*request.mutable_held());
   while (auto reply = co_await context_.rpc.ask<wire::RecentReply>(from, method::kRecent, request, kPageTimeout)) {
     Replica* replica = still_pulling(config, from, reply->verdict());
     const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
@@ -177,7 +184,8 @@ wire::RecentReply Difference::answer(const wire::RecentRequest& request) const {
   }
   Batch page;
   for (const RecentWrites::Write& write : replica->recent_writes().all()) {
-    if (write.number < request.from() || write.epoch < request.since() || write.epoch >= request.at().epoch()) {
+    if (write.number < request.from() || write.epoch < request.since() || write.epoch >= request.at().epoch() ||
+        std::ranges::binary_search(request.held(), write.hash())) {
       continue;
     }
     if (page.bytes().size() >= kPageBytes) {

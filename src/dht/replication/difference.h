@@ -39,7 +39,7 @@ class Difference {
     bool complete = false;
     bool may_be_uneven = false;
   };
-  // Takes the holder's recent batches of epoch `since` and later. What it stores is not synced.
+  // Takes the holder's recent batches of epoch `since` and later that this peer lacks. What it stores is not synced.
   Task<std::optional<Recent>> pull_recent(Config config, transport::Contact from, Epoch since);
 
   uint64_t bytes_received() const { return bytes_received_; }

@@ -144,7 +144,6 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
     return false;
   }
   lateness_.note_demand();
-  replica.note_write(batch, context_.now());
   bytes_since_flush_ += batch.bytes().size();
   return true;
 }
@@ -195,7 +194,11 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
       replica->note_uneven();
     }
     const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()));
-    reply.add_verdicts(replica->holds() && batch && apply(*replica, *batch) ? wire::GRANTED : wire::REFUSED);
+    const bool stored = replica->holds() && batch && apply(*replica, *batch);
+    if (stored) {
+      replica->note_batch(part.at().epoch(), *batch, context_.now());
+    }
+    reply.add_verdicts(stored ? wire::GRANTED : wire::REFUSED);
   }
   if (std::ranges::count(reply.verdicts(), wire::GRANTED) > 0) {
     const Promise<bool> synced(context_.clock());
@@ -229,6 +232,7 @@ void Replicator::flush() {
   const auto race = std::make_shared<Lateness::Race>(lateness_);
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
+    replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
     round->holders_waiting = round->config.holder_count();
     const size_t bytes = round->entries.bytes().size();
     for (const Member& member : round->config.members) {

@@ -10,10 +10,10 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
   EXPECT_TRUE(report.passed()) << report.text();
 }
 
-TEST(SixPeers, DISABLED_OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
+TEST(SixPeers, OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
 TEST(SixPeers, OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
 TEST(SixPeers, DISABLED_OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
-TEST(SixPeers, DISABLED_OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
+TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
 TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
