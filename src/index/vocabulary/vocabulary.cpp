@@ -8,9 +8,6 @@
 namespace mosaic::index {
 namespace {
 
-// Ids derive from their predecessors' ids, so retirements form no cycle. This bound only keeps a peer running if it is
-// ever handed one.
-constexpr size_t kMaxSteps = 100'000;
 // A code keeps this many of its nearest borders, since the nearest may have vanished in a merge.
 constexpr size_t kBordersKept = 3;
 constexpr double kMarginUnitsPerStep = 16;
@@ -44,11 +41,6 @@ bool Vocabulary::add(Plan retirement) {
 const Plan* Vocabulary::retirement_of(Word word) const {
   const Plan* plan = unchecked_retirement_of(word);
   return plan != nullptr && plan->intact() ? plan : nullptr;
-}
-
-const Plan* Vocabulary::unchecked_retirement_of(Word word) const {
-  const auto found = by_word_.find(word);
-  return found == by_word_.end() ? nullptr : found->second;
 }
 
 Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) const {

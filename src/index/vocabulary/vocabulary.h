@@ -17,10 +17,19 @@ namespace mosaic::index {
 // code leads to a word whose holders either have its postings or know where those went.
 class Vocabulary {
  public:
+  // Ids derive from their predecessors' ids, so retirements form no cycle. This bound only keeps a peer running if it
+  // is ever handed one.
+  static constexpr size_t kMaxSteps = 100'000;
+
   // False if the word's retirement was known already. It still replaces one that is no longer intact.
   bool add(Plan retirement);
   // Null unless the word is known to have retired, by a plan that is intact. Valid as long as the vocabulary.
   const Plan* retirement_of(Word word) const;
+  // The same without asking whether the plan is intact, which matters only to those who use its centres.
+  const Plan* unchecked_retirement_of(Word word) const {
+    const auto found = by_word_.find(word);
+    return found == by_word_.end() ? nullptr : found->second;
+  }
   // In the order of learning. Ask whether one is intact before using its centres.
   const std::deque<Plan>& retirements() const { return retirements_; }
   // See Plan::leave_centres_to. `index` is among `retirements`.
@@ -61,8 +70,6 @@ class Vocabulary {
     Word beyond{};
   };
 
-  // Like `retirement_of`, for those who read no centres.
-  const Plan* unchecked_retirement_of(Word word) const;
   // Whether every successor of a split or stripe has merged into their pool.
   bool has_reunited(const Plan& division) const;
   // Follows the code from `from` to a live word, or to a word whose stripes are still apart.

@@ -60,10 +60,8 @@ Task<std::optional<Outcome<PreparedQuery>>> prepare_query(Runtime& runtime, cons
     }
     PreparedQuery query{.image = std::move(*image)};
     const Body& body = query.image.body;
-    query.promises = promises_of(body.codes);
-    query.second_look = second_look_budget(body, options, words);
     loan.read([&](const index::Vocabulary& vocabulary) {
-      query.chosen = choose_descriptors(body.codes, query.promises, budget_for(body, options, words), vocabulary);
+      query.chosen = choose_descriptors(body.codes, budget_for(body, options, words), vocabulary);
     });
     return query;
   };

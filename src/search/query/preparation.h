@@ -13,10 +13,7 @@ namespace mosaic::search {
 
 struct PreparedQuery {
   QueryImage image;
-  std::vector<float> promises;
   std::vector<PlacedDescriptor> chosen;
-  // In lookups.
-  size_t second_look = 0;
 };
 
 // Describes the features, crops to the options' region and chooses the lookups, on a spare core if that helps.

@@ -1,223 +1,196 @@
 #include "search/query/pruning.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <functional>
 #include <utility>
 
-#include "search/query/word_guesses.h"
-#include "vision/centres.h"
-#include "vision/near_pairs.h"
+#include "index/vocabulary/word_guesses.h"
+#include "search/query/prospects.h"
 
 namespace mosaic::search {
 namespace {
 
-constexpr size_t kWordBudget = 80;
+constexpr size_t kBreadth = 80;
 // A picture may show the original in a small part, beside a wall, a frame or a caption.
-constexpr size_t kWordBudgetWithKeypoints = 192;
+constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
-// Further words for every hundred descriptors, and for each doubling of the vocabulary.
-constexpr size_t kFurtherWordsPercent = 2;
-constexpr size_t kExhaustiveFurtherWordsPercent = 6;
-// Borders and near strangers both hide originals, and the vocabulary grows with both: with the network, and with a
-// collection whose lists have reached their limit. See journal/second-look.md.
-constexpr size_t kSmallVocabulary = 256;
-constexpr size_t kSecondLookForEachDoubling = 60;
-constexpr size_t kLargestSecondLook = 250;
-// A code this near to one already chosen would bring back the same hits.
-constexpr uint32_t kRepeatDistance = 40;
+// With the usual breadth, a search asks 128 teams.
+constexpr size_t kTeamsBeyondBreadth = 48;
+// What the word policy leaves in a large network.
+constexpr double kWordsOfTeam = 1.8;
+// Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
+constexpr double kLeastLookups = 1.1;
+constexpr double kMostLookups = 3.2;
+constexpr double kLookupsForEachDoubling = 0.7;
+constexpr double kSmallVocabulary = 64;
 
-// The weights of a descriptor's promise are a logistic fit to whether descriptors of heavy edits voted for their
-// originals. See journal/pruning.md.
-constexpr float kInnerLevelWeight = 0.028F;
-constexpr float kOuterLevelWeight = -0.0075F;
-constexpr float kBlankPatchWeight = -0.75F;
-// A patch whose levels add up to less is blank.
-constexpr int kLeastDetail = 6;
-// Codes this near show the same kind of detail, and tend to share their fate. So that no texture takes the whole
-// budget, a code loses promise for each such one that has more.
-constexpr uint16_t kKindredDistance = 700;
-constexpr float kKindredWeight = -0.3F;
-constexpr uint16_t kMostKindred = 12;
+// These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
+// count towards the ranks of words.
+constexpr double kWeighedForEachLookup = 1.5;
+constexpr size_t kContendersForEachLookup = 3;
+// The mean descriptor's paths are followed down to this chance, and a likelier one's further.
+constexpr float kLeastChance = 1.0F / 8;
 
-// SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
-// patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
-// backdrop, which many pictures share and edits add.
-float promise_of(const vision::Code& code) {
-  constexpr uint16_t kInnerPatches = 0b0000'0110'0110'0000;
-  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
-  // Eight bytes hold one patch in their low halves, and another in their high halves.
-  const auto patch_pairs = std::bit_cast<std::array<uint64_t, 8>>(code);
-  int inner = 0;
-  int outer = 0;
-  int blank = 0;
-#pragma unroll
-  for (size_t patch = 0; patch < 2 * patch_pairs.size(); ++patch) {
-    const uint64_t levels = (patch_pairs[patch % 8] >> (patch / 8 * 4)) & (0x0f * kEachByte);
-    const auto sum = static_cast<int>((levels * kEachByte) >> 56);
-    (((kInnerPatches >> patch) & 1U) != 0 ? inner : outer) += sum;
-    blank += sum < kLeastDetail ? 1 : 0;
-  }
-  return (kInnerLevelWeight * static_cast<float>(inner)) + (kOuterLevelWeight * static_cast<float>(outer)) +
-         (kBlankPatchWeight * static_cast<float>(blank));
-}
-
-// Spends a budget on guesses, which come likeliest first.
-class Choice {
- public:
-  Choice(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary)
-      : codes_(codes), budget_(budget), vocabulary_(vocabulary), places_(codes.size(), kOpen) {
-    budget_.descriptors = std::min(budget.descriptors, codes.size());
-    budget_.further_words += budget.descriptors - budget_.descriptors;
-    chosen_.reserve(budget_.descriptors);
-    chosen_codes_.reserve(budget_.descriptors);
-  }
-
-  // Goes on from `earlier`, and lets new descriptors and further words compete for `lookups`.
-  Choice(std::span<const vision::Code> codes, std::vector<PlacedDescriptor> earlier, size_t lookups,
-         const index::Vocabulary& vocabulary)
-      : Choice(codes, {.descriptors = codes.size(), .further_words = lookups}, vocabulary) {
-    lookups_left_ = lookups;
-    for (PlacedDescriptor& descriptor : earlier) {
-      add(std::move(descriptor));
-    }
-  }
-
-  std::vector<PlacedDescriptor> make(std::span<const float> promises) && {
-    WordGuesses guesses(vocabulary_, codes_, promises);
-    while (!is_complete()) {
-      const auto guess = guesses.next([this](uint16_t position) { return wants(position); });
-      if (!guess) {
-        break;
-      }
-      take(*guess);
-    }
-    for (const uint16_t position : stop_words_) {
-      if (chosen_.size() < std::min(budget_.descriptors, kCertainDescriptors)) {
-        chosen_.push_back({position, {own_word(position)}});
-      }
-    }
-    return std::move(chosen_);
-  }
-
- private:
-  static constexpr uint16_t kOpen = UINT16_MAX;
-  static constexpr uint16_t kRejected = kOpen - 1;
-
-  bool is_complete() const {
-    return lookups_left_ == 0 || (chosen_.size() == budget_.descriptors && budget_.further_words == 0);
-  }
-
-  bool wants(uint16_t position) const {
-    const uint16_t place = places_[position];
-    if (place == kOpen) {
-      return chosen_.size() < budget_.descriptors;
-    }
-    return place != kRejected && budget_.further_words > 0 &&
-           chosen_[place].words.size() < PlacedDescriptor::Words::capacity();
-  }
-
-  // REQUIRES: it `wants` the guess.
-  void take(const WordGuesses::Guess& guess) {
-    uint16_t& place = places_[guess.position];
-    const vision::Code& code = codes_[guess.position];
-    if (place != kOpen) {
-      if (!guess.striped) {
-        add_further(chosen_[place], guess.word);
-      }
-    } else if (!budget_.exhaustive && guess.striped) {
-      place = kRejected;
-      stop_words_.push_back(guess.position);
-    } else if (!budget_.exhaustive && chosen_.size() >= kCertainDescriptors &&
-               vision::nearest(code, chosen_codes_).distance < kRepeatDistance) {
-      place = kRejected;
-    } else {
-      // The likeliest word is not always the code's own.
-      const bool asks_own = budget_.exhaustive || chosen_.size() < kCertainDescriptors;
-      add({guess.position, {asks_own ? own_word(guess.position) : guess.word}});
-      if (--lookups_left_ > 0 && budget_.further_words > 0) {
-        add_further(chosen_.back(), guess.word);
-      }
-    }
-  }
-
-  void add(PlacedDescriptor descriptor) {
-    places_[descriptor.position] = static_cast<uint16_t>(chosen_.size());
-    chosen_codes_.push_back(codes_[descriptor.position]);
-    chosen_.push_back(std::move(descriptor));
-  }
-
-  index::Word own_word(uint16_t position) const { return vocabulary_.quantize(codes_[position]).word; }
-
-  void add_further(PlacedDescriptor& descriptor, index::Word word) {
-    if (std::ranges::find(descriptor.words, word) == descriptor.words.end()) {
-      descriptor.words.push_back(word);
-      --budget_.further_words;
-      --lookups_left_;
-    }
-  }
-
-  std::span<const vision::Code> codes_;
-  LookupBudget budget_;
-  size_t lookups_left_ = SIZE_MAX;
-  const index::Vocabulary& vocabulary_;
-  // For each code: its place in `chosen_`, kOpen or kRejected.
-  std::vector<uint16_t> places_;
-  std::vector<PlacedDescriptor> chosen_;
-  std::vector<vision::Code> chosen_codes_;
-  std::vector<uint16_t> stop_words_;
+struct Lookup {
+  index::Word word{};
+  // Its chance to find an original, give or take a factor.
+  float worth = 0;
+  uint16_t position = 0;
 };
 
-size_t default_word_budget(const Body& query) {
-  return std::max(query.keypoints.empty() ? kWordBudget : kWordBudgetWithKeypoints,
-                  query.codes.size() / kLeastShareAsked);
+// The lookups that a search might make.
+struct Choices {
+  std::vector<Lookup> certain;
+  std::vector<Lookup> others;
+};
+
+index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<const vision::Code> all_codes,
+                               const index::Vocabulary& vocabulary) {
+  float mean_chance = 0;
+  for (const Prospect& prospect : prospects) {
+    mean_chance += prospect.chance / static_cast<float>(prospects.size());
+  }
+  std::vector<vision::Code> codes(prospects.size());
+  std::vector<float> least_chances(prospects.size());
+  for (size_t i = 0; i < prospects.size(); ++i) {
+    codes[i] = all_codes[prospects[i].position];
+    least_chances[i] = kLeastChance * mean_chance / prospects[i].chance;
+  }
+  return {vocabulary, codes, least_chances};
+}
+
+// Weighs the words of the likeliest descriptors, and goes on to others where those are repeats or stop words.
+Choices list_choices(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
+  const std::vector<Prospect> prospects = prospects_of(codes);
+  const size_t certain = budget.exhaustive ? codes.size() : std::min(kCertainDescriptors, budget.descriptors);
+  size_t wanted = std::max(certain, static_cast<size_t>(kWeighedForEachLookup * static_cast<double>(budget.lookups)));
+
+  Choices choices;
+  choices.others.reserve(4 * std::min(wanted, codes.size()));
+  std::vector<Lookup> stop_words;
+  for (std::span<const Prospect> rest = prospects; !rest.empty() && wanted > 0;) {
+    const std::span<const Prospect> batch = rest.first(std::min(wanted, rest.size()));
+    rest = rest.subspan(batch.size());
+    const index::WordGuesses guesses = guess_words(batch, codes, vocabulary);
+    for (size_t i = 0; i < batch.size(); ++i) {
+      const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess) {
+        return Lookup{guess.word, prospect.chance * guess.weight, prospect.position};
+      };
+      const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
+      const bool is_certain = choices.certain.size() < certain;
+      if (own.striped && !budget.exhaustive) {
+        stop_words.push_back(lookup_of(own));
+      } else if (is_certain || !batch[i].repeat) {
+        --wanted;
+        for (const index::WordGuess& guess : guesses.of(i)) {
+          if (is_certain && guess.own) {
+            choices.certain.push_back(lookup_of(guess));
+          } else if (!guess.striped) {
+            choices.others.push_back(lookup_of(guess));
+          }
+        }
+      }
+    }
+  }
+  stop_words.resize(std::min(stop_words.size(), certain - choices.certain.size()));
+  choices.certain.insert(choices.certain.end(), stop_words.begin(), stop_words.end());
+  return choices;
+}
+
+// Keeps the `count` worthiest, in order.
+void keep_worthiest(std::vector<Lookup>& lookups, size_t count) {
+  if (count < lookups.size()) {
+    std::ranges::nth_element(lookups, lookups.begin() + static_cast<ptrdiff_t>(count), std::greater(), &Lookup::worth);
+    lookups.resize(count);
+  }
+  std::ranges::sort(lookups, std::greater(), &Lookup::worth);
+}
+
+// Leaves of the `others`, which must be in order, only those that the `count` worthiest words have room for.
+void keep_worthiest_words(Choices& choices, size_t count) {
+  struct Visit {
+    float worth = 0;
+    uint32_t lookups = 0;
+  };
+  boost::unordered_flat_map<index::Word, Visit, std::hash<index::Word>> visits(choices.others.size());
+  for (const Lookup& lookup : choices.certain) {
+    Visit& visit = visits[lookup.word];
+    visit = {INFINITY, visit.lookups + 1};
+  }
+  std::erase_if(choices.others, [&](const Lookup& lookup) {
+    Visit& visit = visits[lookup.word];
+    const bool is_full = ++visit.lookups > kLookupsInDatagram;
+    visit.worth += is_full ? 0 : lookup.worth;
+    return is_full;
+  });
+  if (visits.size() > count) {
+    std::vector<float> worths(visits.size());
+    std::ranges::transform(visits, worths.begin(), [](const auto& visit) { return visit.second.worth; });
+    const auto first_left_out = worths.begin() + static_cast<ptrdiff_t>(count);
+    std::ranges::nth_element(worths, first_left_out, std::greater());
+    std::erase_if(choices.others, [&](const Lookup& lookup) { return visits[lookup.word].worth <= *first_left_out; });
+  }
+}
+
+// How many words can be expected to lie at so many teams. Nothing if the whole vocabulary can.
+std::optional<size_t> words_at(size_t teams, size_t vocabulary_words) {
+  const double all_teams = static_cast<double>(vocabulary_words) / kWordsOfTeam;
+  const double share = static_cast<double>(teams) / all_teams;
+  return share < 1 ? std::optional(static_cast<size_t>(-all_teams * std::log1p(-share))) : std::nullopt;
 }
 
 }  // namespace
 
-std::vector<float> promises_of(std::span<const vision::Code> codes) {
-  std::vector<float> promises(codes.size());
-  std::ranges::transform(codes, promises.begin(), promise_of);
-  std::vector<uint16_t> better_kindred(codes.size());
-  vision::for_each_near_pair<vision::Pairs::later_with_earlier>(
-      codes, codes, kKindredDistance, [&](size_t later, size_t earlier, uint16_t /*distance*/) {
-        ++better_kindred[promises[later] > promises[earlier] ? earlier : later];
-      });
-  for (size_t i = 0; i < codes.size(); ++i) {
-    promises[i] += kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred));
-  }
-  return promises;
+size_t breadth_of(const Body& query, const SearchOptions& options) {
+  return options.max_words.value_or(
+      std::max(query.keypoints.empty() ? kBreadth : kBreadthWithKeypoints, query.codes.size() / kLeastShareAsked));
 }
 
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
-  const size_t descriptors =
-      options.exhaustive ? query.codes.size() : options.max_words.value_or(default_word_budget(query));
-  const size_t percent =
-      (options.exhaustive ? kExhaustiveFurtherWordsPercent : kFurtherWordsPercent) * std::bit_width(vocabulary_words);
-  return {.descriptors = descriptors, .further_words = descriptors * percent / 100, .exhaustive = options.exhaustive};
-}
-
-size_t second_look_budget(const Body& query, const SearchOptions& options, size_t vocabulary_words) {
-  if (options.exhaustive || options.max_words) {
-    return 0;
+  const size_t breadth = breadth_of(query, options);
+  const double doublings = std::log2(static_cast<double>(vocabulary_words) / kSmallVocabulary);
+  const double ratio = std::clamp(kLeastLookups + (kLookupsForEachDoubling * doublings), kLeastLookups, kMostLookups);
+  const auto lookups = static_cast<size_t>(ratio * static_cast<double>(breadth));
+  if (options.exhaustive) {
+    return {.lookups = query.codes.size() + (2 * lookups), .exhaustive = true};
   }
-  // A small query runs out of useful words, and must not ask more than an exhaustive search would.
-  const size_t first = budget_for(query, options, vocabulary_words).lookups();
-  const size_t most = budget_for(query, {.exhaustive = true}, vocabulary_words).lookups();
-  return std::min({kSecondLookForEachDoubling * std::bit_width(vocabulary_words / kSmallVocabulary), kLargestSecondLook,
-                   most - std::min(first, most)});
+  return {.lookups = lookups,
+          .descriptors = options.max_words.value_or(SIZE_MAX),
+          .words = words_at(breadth + kTeamsBeyondBreadth, vocabulary_words)};
 }
 
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, std::span<const float> promises,
-                                                 LookupBudget budget, const index::Vocabulary& vocabulary) {
-  return Choice(codes, budget, vocabulary).make(promises);
-}
+std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
+                                                 const index::Vocabulary& vocabulary) {
+  Choices choices = list_choices(codes, budget, vocabulary);
+  keep_worthiest(choices.others, budget.lookups * (budget.words ? kContendersForEachLookup : 1));
+  if (budget.words) {
+    keep_worthiest_words(choices, *budget.words);
+  }
 
-std::vector<PlacedDescriptor> choose_more(std::span<const vision::Code> codes, std::span<const float> promises,
-                                          std::vector<PlacedDescriptor> chosen, size_t lookups,
-                                          const index::Vocabulary& vocabulary) {
-  return Choice(codes, std::move(chosen), lookups, vocabulary).make(promises);
+  constexpr uint16_t kNowhere = UINT16_MAX;
+  std::vector<uint16_t> places(codes.size(), kNowhere);
+  std::vector<PlacedDescriptor> chosen;
+  chosen.reserve(std::min(codes.size(), budget.lookups));
+  size_t lookups = 0;
+  const auto take = [&](const Lookup& lookup) {
+    uint16_t& place = places[lookup.position];
+    if (place == kNowhere) {
+      place = static_cast<uint16_t>(chosen.size());
+      chosen.push_back({.position = lookup.position});
+    }
+    chosen[place].words.push_back(lookup.word);
+    ++lookups;
+  };
+  std::ranges::for_each(choices.certain, take);
+  for (const Lookup& lookup : choices.others) {
+    if (lookups < budget.lookups && (places[lookup.position] != kNowhere || chosen.size() < budget.descriptors)) {
+      take(lookup);
+    }
+  }
+  return chosen;
 }
 
 }  // namespace mosaic::search

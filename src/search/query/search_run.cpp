@@ -14,9 +14,9 @@ namespace {
 constexpr int kRoundSharePercent = 70;
 
 constexpr uint8_t kFirstHits = 4;
-// For each quarter of the descriptors, likeliest first: a deeper scan pays where there is most to find.
-constexpr std::array<uint8_t, 4> kEfforts{12, 8, 6, 6};
-constexpr uint8_t kSecondLookEffort = 6;
+// For each quarter of a search's breadth, likeliest first: a deeper scan pays where there is most to find. Further
+// descriptors get the last.
+constexpr std::array<uint8_t, 3> kEfforts{12, 8, 6};
 constexpr uint8_t kExhaustiveEffort = 12;
 // Of a record with the query, for a few hundred descriptors each.
 constexpr Duration kComparisonTime = 100us;
@@ -30,16 +30,16 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
       reads_(reads),
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
-      options_(options),
-      promises_(std::move(query.promises)),
-      second_look_(query.second_look) {
+      options_(options) {
   findings_.reserve(query.chosen.size());
   asked_.reserve(query.chosen.size());
-  for (size_t i = 0; i < query.chosen.size(); ++i) {
-    add_descriptor(query.chosen[i],
-                   options_.exhaustive ? kExhaustiveEffort : kEfforts[i * kEfforts.size() / query.chosen.size()]);
+  const size_t breadth = std::min(query.chosen.size(), breadth_of(query_.body, options_));
+  for (PlacedDescriptor& descriptor : query.chosen) {
+    const uint8_t effort = kEfforts[std::min(4 * asked_.size() / breadth, kEfforts.size() - 1)];
+    findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
+    asked_.push_back(
+        {.words = std::move(descriptor.words), .effort = options_.exhaustive ? kExhaustiveEffort : effort});
   }
-  shortlist_.expect_more_hits(second_look_ > 0);
 }
 
 Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
@@ -62,9 +62,6 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     round = next_round(candidates);
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
-  if (needs_second_look()) {
-    std::ranges::copy(begin_second_look(), std::back_inserter(round.lookups));
-  }
   for (const size_t lookup : round.lookups) {
     asked_[lookup].failed = true;
   }
@@ -87,20 +84,13 @@ SearchRun::Round SearchRun::first_round() const {
   return round;
 }
 
-SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
-  shortlist_.expect_more_hits(needs_second_look());
+SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) const {
   Round round = round_for_twins();
   if (round.records.empty()) {
     round.records = shortlist_.worth_reading(candidates, findings_);
   }
   if (round.empty()) {
     round.lookups = shortlist_.worth_widening(findings_);
-  }
-  if (round.empty() && needs_second_look()) {
-    round.lookups = begin_second_look();
-    if (round.empty()) {
-      round.records = shortlist_.worth_reading(candidates, findings_);
-    }
   }
   return round;
 }
@@ -111,41 +101,6 @@ SearchRun::Round SearchRun::round_for_twins() const {
   }
   return {.records = shortlist_.unread_among_first(twins_->likeliest_first(),
                                                    std::min(twins_->equally_likely(), kMaxResults))};
-}
-
-void SearchRun::add_descriptor(const PlacedDescriptor& descriptor, uint8_t effort) {
-  findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
-  asked_.push_back({.words = descriptor.words, .effort = effort});
-}
-
-// The query's own image is no reason to stop: whoever searches by a published picture wants its copies. A search whose
-// lookups have all failed is `busy`.
-bool SearchRun::needs_second_look() const {
-  const size_t found = shortlist_.count(Standing::convincing);
-  const size_t identical = shortlist_.standing(query_.id.key) == Standing::convincing ? 1 : 0;
-  return second_look_ > 0 && found == identical && found < options_.k && !std::ranges::all_of(asked_, &Asked::failed);
-}
-
-std::vector<size_t> SearchRun::begin_second_look() {
-  std::vector<PlacedDescriptor> chosen;
-  for (size_t i = 0; i < asked_.size(); ++i) {
-    chosen.push_back({findings_[i].descriptor, asked_[i].words});
-  }
-  chosen =
-      choose_more(query_.body.codes, promises_, std::move(chosen), std::exchange(second_look_, 0), index_.vocabulary());
-  shortlist_.expect_more_hits(false);
-
-  std::vector<size_t> lookups;
-  for (size_t i = 0; i < chosen.size(); ++i) {
-    if (i == asked_.size()) {
-      add_descriptor(chosen[i], kSecondLookEffort);
-    }
-    asked_[i].words = chosen[i].words;
-    if (asked_[i].words.size() > asked_[i].words_sent) {
-      lookups.push_back(i);
-    }
-  }
-  return lookups;
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -197,13 +152,12 @@ Task<> SearchRun::run(Round round, Time deadline) {
   for (const size_t i : round.lookups) {
     Findings& found = findings_[i];
     Asked& asked = asked_[i];
-    if (asked.words_sent == asked.words.size()) {
+    if (std::exchange(asked.sent, true)) {
       found.wanted_hits = shortlist_.widened_hits(found);
-      asked.words_sent = 0;
     }
-    for (; asked.words_sent < asked.words.size(); ++asked.words_sent) {
+    for (const index::Word word : asked.words) {
       owners.push_back(i);
-      lookups->add({.word = asked.words[asked.words_sent],
+      lookups->add({.word = word,
                     .code = query_.body.codes[found.descriptor],
                     .wanted_hits = found.wanted_hits,
                     .effort = asked.effort});

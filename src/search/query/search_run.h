@@ -4,9 +4,6 @@
 // and ask for more hits where copies or removed images filled a lookup's answer. A candidate that is obvious early is
 // read at once, so that a slow lookup and the read overlap. In a large network so are all that look worth reading when
 // only a few lookups are left.
-//
-// If all that finds no copy, a second look sends the next likeliest lookups. Only a copy that has been read and
-// compared spares it, so load and failures never shorten a search unseen.
 #pragma once
 
 #include <cstdint>
@@ -52,13 +49,13 @@ class SearchRun {
   // One for each element of `findings_`.
   struct Asked {
     PlacedDescriptor::Words words;
-    size_t words_sent = 0;
     uint8_t effort = 0;
+    bool sent = false;
     bool failed = false;
   };
 
-  // The reads that a round begins with. `lookups` are positions in `findings_`. Each is sent to its new words, or if it
-  // has none, to all of them again for more hits.
+  // The reads that a round begins with. `lookups` are positions in `findings_`. Those that were sent before ask for
+  // more hits.
   struct Round {
     std::vector<size_t> lookups;
     std::vector<dht::Key> records;
@@ -70,12 +67,8 @@ class SearchRun {
 
   std::vector<Candidate> count_candidates() const;
   Round first_round() const;
-  Round next_round(std::span<const Candidate> candidates);
+  Round next_round(std::span<const Candidate> candidates) const;
   Round round_for_twins() const;
-  void add_descriptor(const PlacedDescriptor& descriptor, uint8_t effort);
-  bool needs_second_look() const;
-  // Chooses its lookups, and returns their positions.
-  std::vector<size_t> begin_second_look();
 
   Task<> run(Round round, Time deadline);
   void read_record(dht::ReadSession& session, dht::Key image);
@@ -96,9 +89,6 @@ class SearchRun {
   // Of the whole search, and not of a round.
   Time deadline_;
 
-  const std::vector<float> promises_;
-  // In lookups. Zero once it has begun.
-  size_t second_look_;
   std::vector<Findings> findings_;
   std::vector<Asked> asked_;
   Shortlist shortlist_{options_.k, options_.exhaustive};

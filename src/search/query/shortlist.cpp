@@ -110,7 +110,7 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   }
   if (exhaustive_) {
     reach.places += kExhaustiveWeakPlaces;
-  } else if (copies_may_abound || (!has_likely && !expects_more_hits_)) {
+  } else if (copies_may_abound || !has_likely) {
     reach.places += kWeakPlaces;
   }
   return reach;

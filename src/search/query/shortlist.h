@@ -24,9 +24,6 @@ class Shortlist {
   void set_standing(dht::Key image, Standing standing) { images_[image].standing = standing; }
   size_t count(Standing standing) const;
 
-  // While more hits are to come, weak candidates wait for them: chance raises most, and each costs a round trip.
-  void expect_more_hits(bool expected) { expects_more_hits_ = expected; }
-
   // Takes one lookup's answer, and returns the images that it makes obvious enough to read before the others answer.
   std::vector<dht::Key> obvious_after(const Findings& found);
   // Marks the lookups that an overlay explains, and returns whether any is new.
@@ -59,7 +56,6 @@ class Shortlist {
 
   size_t wanted_results_;
   bool exhaustive_;
-  bool expects_more_hits_ = false;
   boost::unordered_flat_map<dht::Key, Image, std::hash<dht::Key>> images_;
   size_t obvious_ = 0;
 };

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
+#include "index/postings/lookup_wire.h"
 #include "tests/vision/made_up_descriptors.h"
+#include "transport/frame.h"
 
 namespace mosaic::search {
 namespace {
@@ -20,13 +23,10 @@ class PruningTest : public testing::Test {
   index::Vocabulary vocabulary;
 
   std::vector<PlacedDescriptor> choose(LookupBudget budget) const {
-    return choose_descriptors(query.codes, promises_of(query.codes), budget, vocabulary);
-  }
-  std::vector<PlacedDescriptor> more_than(std::vector<PlacedDescriptor> chosen, size_t lookups) const {
-    return choose_more(query.codes, promises_of(query.codes), std::move(chosen), lookups, vocabulary);
+    return choose_descriptors(query.codes, budget, vocabulary);
   }
   ptrdiff_t chosen_below(uint16_t position, size_t budget) const {
-    return std::ranges::count_if(choose({budget}),
+    return std::ranges::count_if(choose({.lookups = budget}),
                                  [&](const PlacedDescriptor& one) { return one.position < position; });
   }
 
@@ -61,51 +61,54 @@ size_t count_lookups(const std::vector<PlacedDescriptor>& chosen) {
   return lookups.size();
 }
 
-TEST_F(PruningTest, TheBudgetGrowsWithTheVocabulary) {
-  const LookupBudget small = budget_for(query, {}, 4096);
-  const LookupBudget large = budget_for(query, {}, 250'000);
-  EXPECT_EQ(budget_for(query, {}, 1).descriptors, small.descriptors);
-  EXPECT_EQ(large.descriptors, small.descriptors);
-  EXPECT_GT(large.further_words * small.descriptors, small.further_words * large.descriptors);
-}
-
-TEST_F(PruningTest, TheSecondLookGrowsWithTheVocabularyUpToALimit) {
-  EXPECT_EQ(second_look_budget(query, {}, 255), 0);
-  EXPECT_GT(second_look_budget(query, {}, 256), 0);
-  EXPECT_GT(second_look_budget(query, {}, 4096), second_look_budget(query, {}, 512));
-  EXPECT_EQ(second_look_budget(query, {}, 250'000), second_look_budget(query, {}, 25'000'000));
-}
-
-TEST_F(PruningTest, OptionsThatSetTheBudgetLeaveNoSecondLook) {
-  EXPECT_EQ(second_look_budget(query, {.max_words = 80}, 250'000), 0);
-  EXPECT_EQ(second_look_budget(query, {.exhaustive = true}, 250'000), 0);
-}
-
-TEST_F(PruningTest, ASmallQuerysTwoLooksAskNoMoreThanAnExhaustiveSearch) {
-  query.codes.resize(100);
-  EXPECT_EQ(budget_for(query, {}, 250'000).lookups() + second_look_budget(query, {}, 250'000),
-            budget_for(query, {.exhaustive = true}, 250'000).lookups());
-  query.codes.resize(5);
-  EXPECT_EQ(second_look_budget(query, {}, 250'000), 0);
-}
-
-TEST_F(PruningTest, ChoosingMoreKeepsWhatWasChosenAndAddsOnlyNewLookups) {
-  grow(index::kFirstWord, 3);
-  const std::vector<PlacedDescriptor> first = choose({80, 30});
-  for (const size_t lookups : {0, 1, 2, 250}) {
-    const std::vector<PlacedDescriptor> both = more_than(first, lookups);
-    EXPECT_EQ(count_lookups(both), 110 + lookups);
-    for (size_t i = 0; i < first.size(); ++i) {
-      EXPECT_EQ(both.at(i).position, first[i].position);
-      EXPECT_EQ(std::ranges::mismatch(first[i].words, both[i].words).in1, first[i].words.end());
+std::map<index::Word, size_t> lookups_by_word(const std::vector<PlacedDescriptor>& chosen) {
+  std::map<index::Word, size_t> lookups;
+  for (const PlacedDescriptor& descriptor : chosen) {
+    for (const index::Word word : descriptor.words) {
+      ++lookups[word];
     }
   }
+  return lookups;
 }
 
-TEST_F(PruningTest, ChoosingMoreEndsWhenNothingIsLeft) { EXPECT_EQ(count_lookups(more_than(choose({80}), 1000)), 300); }
+TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
+  EXPECT_EQ(budget_for(query, {}, 1).lookups, 88);
+  EXPECT_EQ(budget_for(query, {}, 64).lookups, 88);
+  EXPECT_GT(budget_for(query, {}, 256).lookups, 150);
+  EXPECT_EQ(budget_for(query, {}, 4096).lookups, budget_for(query, {}, 25'000'000).lookups);
+}
+
+TEST_F(PruningTest, WordsAreLimitedOnlyWhereTheyHaveTeamsOfTheirOwn) {
+  EXPECT_FALSE(budget_for(query, {}, 200).words);
+  EXPECT_GT(budget_for(query, {}, 1000).words, budget_for(query, {}, 40'000).words);
+  EXPECT_EQ(budget_for(query, {}, 40'000).words, budget_for(query, {}, 4'000'000).words);
+  EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).words);
+}
+
+TEST_F(PruningTest, ALimitOnWordsIsSpentAndSharedAmongDescriptors) {
+  grow(index::kFirstWord, 3);
+  const std::vector<PlacedDescriptor> chosen = choose({.lookups = 256, .words = 64});
+  EXPECT_EQ(lookups_by_word(chosen).size(), 64);
+  EXPECT_GT(count_lookups(chosen), 2 * 64);
+}
+
+TEST_F(PruningTest, AWordsLookupsAndTheirAnswersFitOneDatagram) {
+  grow(index::kFirstWord, 1);
+  const auto by_word = lookups_by_word(choose({.lookups = 256, .words = 64}));
+  EXPECT_EQ(std::ranges::max_element(by_word, {}, [](const auto& word) { return word.second; })->second,
+            kLookupsInDatagram);
+
+  constexpr size_t kMostFraming = 11;
+  std::string answer;
+  storage::Nearest four{};
+  four.hit_count = 4;
+  index::append_answer(answer, four, {}, std::nullopt);
+  EXPECT_LE(kLookupsInDatagram * (kMostFraming + index::LookupQuestion({}).bytes().size()), transport::kFragmentBytes);
+  EXPECT_LE(kLookupsInDatagram * (kMostFraming + answer.size()), transport::kFragmentBytes);
+}
 
 TEST_F(PruningTest, OneKindOfDetailDoesNotUseUpTheBudget) {
-  const vision::Descriptors texture(150, descriptors[choose({1})[0].position]);
+  const vision::Descriptors texture(150, descriptors[choose({.lookups = 1})[0].position]);
   std::ranges::copy(vision::codes_of(vision::edited(texture, 15, 0, random)), query.codes.begin());
   // They are too far apart to be repeats, so a budget for all takes them all.
   ASSERT_EQ(chosen_below(150, 300), 150);
@@ -115,11 +118,11 @@ TEST_F(PruningTest, OneKindOfDetailDoesNotUseUpTheBudget) {
 
 TEST_F(PruningTest, SpendsTheBudgetOrTakesAll) {
   grow(index::kFirstWord, 3);
-  EXPECT_EQ(choose({1}).size(), 1);
-  EXPECT_EQ(choose({80, 30}).size(), 80);
-  EXPECT_EQ(count_lookups(choose({80, 30})), 110);
-  EXPECT_EQ(choose({400}).size(), 300);
-  EXPECT_EQ(count_lookups(choose({400})), 400);
+  EXPECT_EQ(choose({.lookups = 1, .descriptors = 1}).size(), 1);
+  EXPECT_EQ(choose({.lookups = 250, .descriptors = 80}).size(), 80);
+  EXPECT_EQ(count_lookups(choose({.lookups = 110})), 110);
+  EXPECT_EQ(count_lookups(choose({.lookups = 400})), 400);
+  EXPECT_EQ(choose({.lookups = 100'000}).size(), 300);
 }
 
 TEST_F(PruningTest, LeavesOutDescriptorsWithBlankPatches) {
@@ -138,7 +141,10 @@ TEST_F(PruningTest, PrefersDescriptorsFarFromBorders) {
     }
     split(plan.successor(i), around);
   }
-  EXPECT_LT(chosen_below(30, 20), 3);
+  const std::vector<PlacedDescriptor> chosen = choose({.lookups = kCertainDescriptors + 12});
+  ASSERT_GT(chosen.size(), kCertainDescriptors + 8);
+  const auto is_near_borders = [](const PlacedDescriptor& one) { return one.position < 30; };
+  EXPECT_LT(std::ranges::count_if(std::span(chosen).subspan(kCertainDescriptors), is_near_borders), 2);
 }
 
 TEST_F(PruningTest, FurtherWordsFindOriginalsBeyondBorders) {
@@ -147,16 +153,16 @@ TEST_F(PruningTest, FurtherWordsFindOriginalsBeyondBorders) {
   const auto found = [&](LookupBudget budget) {
     return std::ranges::count_if(choose(budget), [&](const auto& one) { return asks(one, originals[one.position]); });
   };
-  EXPECT_GT(found({300, 150}), found({300, 0}) * 6 / 5);
+  EXPECT_GT(found({.lookups = 450, .exhaustive = true}), found({.lookups = 300, .exhaustive = true}) * 6 / 5);
 }
 
 TEST_F(PruningTest, UneditedDescriptorsAreAskedInTheirOwnWords) {
   grow(index::kFirstWord, 4);
   const auto asks_own = [&](const PlacedDescriptor& one) { return asks(one, query.codes[one.position]); };
-  EXPECT_EQ(std::ranges::count_if(choose({.descriptors = 300, .exhaustive = true}), asks_own), 300);
+  EXPECT_EQ(std::ranges::count_if(choose({.lookups = 300, .exhaustive = true}), asks_own), 300);
   for (const std::vector<vision::Code> all = query.codes; const size_t first : {0, 50, 100, 150, 200, 250}) {
     query.codes.assign(all.begin() + first, all.begin() + first + 16);
-    EXPECT_EQ(std::ranges::count_if(choose({16}), asks_own), 16);
+    EXPECT_EQ(std::ranges::count_if(choose({.lookups = 16}), asks_own), 16);
   }
 }
 
@@ -165,7 +171,7 @@ TEST_F(PruningTest, WordsThatHaveMergedAreAskedOnce) {
   for (size_t i = 0; i < plan.fanout(); ++i) {
     vocabulary.add(Plan::merge(plan.successor(i), plan.pool(), Cause::shrunk));
   }
-  EXPECT_EQ(count_lookups(choose({80, 30})), 80);
+  EXPECT_EQ(count_lookups(choose({.lookups = 1000})), 300);
 }
 
 TEST_F(PruningTest, AsksStopWordsOnlyWhenLittleElseIsLeft) {
@@ -178,14 +184,14 @@ TEST_F(PruningTest, AsksStopWordsOnlyWhenLittleElseIsLeft) {
   stripe(0, 40);
   EXPECT_EQ(chosen_below(40, 30), 0);
   stripe(40, 60);
-  EXPECT_EQ(choose({30}).size(), 16);
-  EXPECT_EQ(choose({.descriptors = 60, .exhaustive = true}).size(), 60);
+  EXPECT_EQ(choose({.lookups = 30}).size(), 16);
+  EXPECT_EQ(choose({.lookups = 60, .exhaustive = true}).size(), 60);
 }
 
 TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
-  std::fill_n(query.codes.begin(), 200, query.codes[choose({1})[0].position]);
+  std::fill_n(query.codes.begin(), 200, query.codes[choose({.lookups = 1})[0].position]);
   EXPECT_LE(chosen_below(200, 80), 16);
-  EXPECT_EQ(choose({80}).size(), 80);
+  EXPECT_EQ(choose({.lookups = 80}).size(), 80);
 }
 
 }  // namespace

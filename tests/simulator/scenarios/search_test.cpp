@@ -330,67 +330,51 @@ TEST_F(SearchingWithHoldersDown, FailedLookupsLowerCoverageAndAllOfThemMeanBusy)
   EXPECT_EQ(ask(lost, {}, via).failure().kind, Kind::busy);
 }
 
-class SecondLook : public SearchingWithHoldersDown {
+class SearchingManyWords : public SearchingWithHoldersDown {
  protected:
-  SecondLook() : SearchingWithHoldersDown(30) {
+  SearchingManyWords() : SearchingWithHoldersDown(20) {
     simulation.require_settling();
-    EXPECT_GT(search::second_look_budget(body, {}, vocabulary().rough_word_count()), 0);
+    EXPECT_TRUE(budget().words);
   }
 
   const index::Vocabulary& vocabulary() { return node(2).index().vocabulary(); }
-  std::vector<search::PlacedDescriptor> likeliest(size_t count) {
-    return search::choose_descriptors(body.codes, search::promises_of(body.codes), {count}, vocabulary());
-  }
-
-  // Publishes an image that shares with the query only what the first look leaves out.
-  ImageId publish_hidden_copy() {
-    std::vector<bool> asked(query.size());
-    const search::LookupBudget budget = search::budget_for(body, {}, vocabulary().rough_word_count());
-    // With a margin, since publishing splits words and so moves the choice a little.
-    for (const auto& one : likeliest(budget.descriptors + 30)) {
-      asked[one.position] = true;
-    }
-    Descriptors rest;
-    for (size_t i = 0; i < query.size(); ++i) {
-      if (!asked[i]) {
-        rest.push_back(query[i]);
-      }
-    }
-    const ImageId id = publish(rest);
-    simulation.require_settling();
-    return id;
+  search::LookupBudget budget() { return search::budget_for(body, {}, vocabulary().rough_word_count()); }
+  std::vector<search::PlacedDescriptor> chosen() {
+    return search::choose_descriptors(body.codes, budget(), vocabulary());
   }
 
   Descriptors query = fresh(300);
   search::Body body{.codes = vision::codes_of(query)};
 };
 
-TEST_F(SecondLook, FindsACopyThatTheFirstMissed) {
-  const ImageId hidden = publish_hidden_copy();
-  ASSERT_TRUE(ids_for(query, {.max_words = 80}).empty());
-  EXPECT_EQ(ids_for(query), std::vector{hidden});
+TEST_F(SearchingManyWords, OneCopyHidesNoOther) {
+  const ImageId plain = publish(copy_of(query));
+  simulation.require_settling();
+  // It has only descriptors that are far down the search's list.
+  const std::vector<search::PlacedDescriptor> asked = chosen();
+  ASSERT_GT(asked.size(), 140);
+  Descriptors late;
+  for (const search::PlacedDescriptor& one : std::span(asked).subspan(100)) {
+    late.push_back(query[one.position]);
+  }
+  const ImageId faint = publish(late);
+  simulation.require_settling();
+
+  const std::vector<ImageId> found = ids_for(query);
+  EXPECT_EQ(std::set(found.begin(), found.end()), (std::set{plain, faint}));
 }
 
-TEST_F(SecondLook, IsSparedByACopyButNotByTheImageItself) {
-  const ImageId itself = publish(query);
-  EXPECT_GT(ask(query)->words.answered, 80);
-  EXPECT_EQ(ask(query, {.k = 1})->words.answered, 80);
-
-  const SearchAnswer for_copy = *ask(copy_of(query));
-  EXPECT_EQ(for_copy.results.at(0).record.id, itself);
-  EXPECT_EQ(for_copy.words.answered, 80);
-  EXPECT_FALSE(for_copy.partial());
+TEST_F(SearchingManyWords, AsksTheSameWhateverItFinds) {
+  publish(copy_of(query));
+  simulation.require_settling();
+  for (const size_t k : {1, 10}) {
+    const SearchAnswer answer = *ask(query, {.k = k});
+    EXPECT_EQ(answer.results.size(), 1);
+    EXPECT_EQ(answer.words.answered, chosen().size());
+  }
 }
 
-TEST_F(SecondLook, IsNotSparedByARemovedCopy) {
-  const ImageId removed = publish(copy_of(query));
-  ASSERT_TRUE(simulation.world.run(node().publisher().remove(removed, std::nullopt, soon())));
-  const SearchAnswer answer = *ask(query);
-  EXPECT_TRUE(answer.results.empty());
-  EXPECT_GT(answer.words.answered, 80);
-}
-
-TEST_F(SecondLook, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
+TEST_F(SearchingManyWords, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
   const uint32_t pruned = ask(query)->words.pruned;
   size_t cut_short = 0;
   for (Duration limit = 100us; limit < 200ms; limit = limit * 5 / 4) {
@@ -402,9 +386,9 @@ TEST_F(SecondLook, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
   EXPECT_GT(cut_short, 0);
 }
 
-TEST_F(SecondLook, PrunesTheSameWithHoldersDown) {
+TEST_F(SearchingManyWords, PrunesTheSameWithHoldersDown) {
   const uint32_t pruned = ask(query)->words.pruned;
-  const index::Word word = likeliest(1)[0].words[0];
+  const index::Word word = chosen()[0].words[0];
   const SearchAnswer answer = *ask(query, {}, crash_holders_of(word));
   EXPECT_GT(answer.words.failed, 0);
   EXPECT_EQ(answer.words.pruned, pruned);

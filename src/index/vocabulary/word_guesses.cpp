@@ -1,0 +1,233 @@
+#include "index/vocabulary/word_guesses.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <numbers>
+#include <numeric>
+
+#include "vision/kernels.h"
+
+namespace mosaic::index {
+namespace {
+
+// The odds that a copy lies beyond a border fall by a factor of e with each such distance from it, in steps of a code's
+// level.
+constexpr float kTypicalDrift = 1.3F;
+// A border is never crossed at lower odds than these.
+constexpr float kLeastOdds = 0.03F;
+// The borders on a path say less about a word than the distance to its own centre does. A word weighs the chance of its
+// path to this power, and less by a factor of e for each such squared distance.
+constexpr float kPathPower = 0.3F;
+constexpr float kTypicalDistance = 45.0F;
+// Words that weigh less than this share of their code's heaviest are left out.
+constexpr float kLeastShare = 0.02F;
+// So many paths ahead, centres are fetched.
+constexpr size_t kPathsAhead = 6;
+
+constexpr size_t kLanes = 4;
+using Floats = float __attribute__((vector_size(kLanes * sizeof(float))));
+using Integers = int32_t __attribute__((vector_size(sizeof(Floats))));
+using Distances = uint16_t __attribute__((vector_size(kLanes * sizeof(uint16_t))));
+
+// A float's bits are nearly linear in its logarithm. The error of up to 6% is far below the model's own.
+constexpr float kBitsForEachE = (1 << 23) / std::numbers::ln2_v<float>;
+constexpr auto kBitsOfOne = static_cast<float>(std::bit_cast<int32_t>(1.0F));
+
+float rough_log(float value) {
+  return (static_cast<float>(std::bit_cast<int32_t>(value)) - kBitsOfOne) / kBitsForEachE;
+}
+
+// These two take powers of at most zero.
+float rough_exp(float power) {
+  return std::bit_cast<float>(static_cast<int32_t>(std::max((power * kBitsForEachE) + kBitsOfOne, 0.0F)));
+}
+Floats rough_exp(Floats powers) {
+  const Floats bits = __builtin_elementwise_max((powers * kBitsForEachE) + kBitsOfOne, Floats{});
+  return std::bit_cast<Floats>(__builtin_convertvector(bits, Integers));
+}
+
+Floats floats_at(const uint16_t* first) {
+  Distances distances;
+  std::memcpy(&distances, first, sizeof distances);
+  return __builtin_convertvector(distances, Floats);
+}
+
+// How far one code has come from the first word.
+struct Path {
+  Word word{};
+  // The word's, if it has retired.
+  const Plan* plan = nullptr;
+  float chance = 1;
+  uint32_t position = 0;
+  // From the code to the last centre on the path.
+  uint16_t distance = 0;
+  bool own = true;
+  bool striped = false;
+};
+
+// Follows all paths a level at a time.
+class Walk {
+ public:
+  Walk(const Vocabulary& vocabulary, std::span<const vision::Code> codes, std::span<const float> least_chances)
+      : vocabulary_(vocabulary), codes_(codes), least_chances_(least_chances) {}
+
+  // The paths that have reached a live or striped word, in no order.
+  std::vector<Path> ends() && {
+    std::vector<Path> level(codes_.size(), {kFirstWord, vocabulary_.unchecked_retirement_of(kFirstWord)});
+    for (uint32_t position = 0; position < level.size(); ++position) {
+      level[position].position = position;
+    }
+    ends_.reserve(8 * codes_.size());
+    for (size_t depth = 0; !level.empty(); ++depth) {
+      next_level_.reserve(2 * level.size());
+      for (size_t i = 0; i < level.size(); ++i) {
+        if (i + kPathsAhead < level.size()) {
+          prefetch_centres(level[i + kPathsAhead].plan);
+        }
+        depth < Vocabulary::kMaxSteps ? follow(level[i]) : ends_.push_back(level[i]);
+      }
+      level.swap(next_level_);
+      next_level_.clear();
+    }
+    return std::move(ends_);
+  }
+
+ private:
+  static void prefetch_centres(const Plan* plan) {
+    if (plan != nullptr) {
+      for (const vision::Code& centre : plan->centres().codes()) {
+        __builtin_prefetch(&centre.back());
+      }
+    }
+  }
+
+  void follow(Path path) {
+    const bool is_split = path.plan != nullptr && path.plan->rule() == Rule::split && path.plan->intact();
+    const Vocabulary::Fork fork = is_split ? Vocabulary::Fork{path.word, path.plan} : vocabulary_.next_fork(path.word);
+    if (fork.split != nullptr) {
+      branch(path, *fork.split);
+    } else {
+      path.word = fork.word;
+      path.striped = fork.striped;
+      ends_.push_back(path);
+    }
+  }
+
+  void branch(const Path& path, const Plan& split) {
+    const std::span<const vision::Code> centres = split.centres().codes();
+    kernels_.distances(codes_[path.position], centres.data(), centres.size(), from_code_.data());
+    uint32_t least_rank = UINT32_MAX;
+    for (uint32_t i = 0; i < centres.size(); ++i) {
+      least_rank = std::min(least_rank, (uint32_t{from_code_[i]} << 16) | i);
+    }
+    const size_t nearest = least_rank & 0xffffU;
+    kernels_.distances(centres[nearest], centres.data(), centres.size(), from_nearest_.data());
+
+    // Each centre's odds against the nearest. The plane halfway between the two is the border.
+    std::array<float, Plan::kMaxFanout> odds;
+    for (size_t i = 0; i < centres.size(); i += kLanes) {
+      const Floats apart = __builtin_elementwise_sqrt(floats_at(&from_nearest_[i]) + 1);
+      const Floats nearer = static_cast<float>(from_code_[nearest]) - floats_at(&from_code_[i]);
+      const Floats some = rough_exp(__builtin_elementwise_min(nearer, Floats{}) / (2 * kTypicalDrift * apart));
+      std::memcpy(&odds[i], &some, sizeof some);
+    }
+    float all_odds = 0;
+    uint64_t open = 0;
+    for (size_t i = 0; i < centres.size(); ++i) {
+      all_odds += odds[i];
+      open |= static_cast<uint64_t>(odds[i] >= kLeastOdds) << i;
+    }
+
+    for (const float nearest_chance = path.chance / all_odds; open != 0; open &= open - 1) {
+      const size_t i = std::countr_zero(open);
+      const Word word = split.successor(i);
+      const Path next{.word = word,
+                      .plan = vocabulary_.unchecked_retirement_of(word),
+                      .chance = nearest_chance * odds[i],
+                      .position = path.position,
+                      .distance = from_code_[i],
+                      .own = path.own && i == nearest};
+      if (next.plan == nullptr) {
+        ends_.push_back(next);
+      } else if (i == nearest || next.chance >= least_chances_[path.position]) {
+        __builtin_prefetch(next.plan);
+        next_level_.push_back(next);
+      }
+    }
+  }
+
+  const Vocabulary& vocabulary_;
+  std::span<const vision::Code> codes_;
+  std::span<const float> least_chances_;
+  const vision::Kernels& kernels_ = vision::fastest_kernels();
+  std::vector<Path> next_level_;
+  std::vector<Path> ends_;
+  std::array<uint16_t, Plan::kMaxFanout> from_code_{};
+  std::array<uint16_t, Plan::kMaxFanout> from_nearest_{};
+};
+
+float log_weight_of(const Path& end) {
+  return (kPathPower * rough_log(end.chance)) - (static_cast<float>(end.distance) / kTypicalDistance);
+}
+
+// Appends the guesses for all the ends of one code's paths.
+void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
+  float most = -INFINITY;
+  float all_chances = 0;
+  for (const Path* end : ends) {
+    all_chances += end->chance;
+    most = std::max(most, log_weight_of(*end));
+  }
+  const auto first = std::ssize(guesses);
+  float all_weights = 0;
+  for (const Path* end : ends) {
+    const WordGuess guess{end->word, rough_exp(log_weight_of(*end) - most), end->striped, end->own};
+    all_weights += guess.weight;
+    if (guess.weight < kLeastShare && !guess.own) {
+      continue;
+    }
+    // Several paths lead to a word that others have merged into.
+    const auto same = std::ranges::find(guesses.begin() + first, guesses.end(), guess.word, &WordGuess::word);
+    if (same == guesses.end()) {
+      guesses.push_back(guess);
+    } else {
+      same->weight += guess.weight;
+      same->own |= guess.own;
+    }
+  }
+  const std::span<WordGuess> mine = std::span(guesses).subspan(first);
+  std::swap(mine.front(), *std::ranges::max_element(mine, {}, &WordGuess::weight));
+  for (const float scale = std::sqrt(all_chances) / all_weights; WordGuess & guess : mine) {
+    guess.weight *= scale;
+  }
+}
+
+}  // namespace
+
+WordGuesses::WordGuesses(const Vocabulary& vocabulary, std::span<const vision::Code> codes,
+                         std::span<const float> least_chances) {
+  const std::vector<Path> ends = Walk(vocabulary, codes, least_chances).ends();
+  // A counting sort by position, which leaves each code's start in `bounds`.
+  std::vector<uint32_t> bounds(codes.size() + 1);
+  for (const Path& end : ends) {
+    ++bounds[end.position];
+  }
+  std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
+  std::vector<const Path*> sorted(ends.size());
+  for (const Path& end : ends) {
+    sorted[--bounds[end.position]] = &end;
+  }
+
+  guesses_.reserve(ends.size());
+  starts_.reserve(bounds.size());
+  starts_.push_back(0);
+  for (size_t position = 0; position < codes.size(); ++position) {
+    weigh(std::span(sorted).subspan(bounds[position], bounds[position + 1] - bounds[position]), guesses_);
+    starts_.push_back(static_cast<uint32_t>(guesses_.size()));
+  }
+}
+
+}  // namespace mosaic::index

@@ -1,0 +1,75 @@
+#include "search/query/prospects.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "vision/near_pairs.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr uint16_t kRepeatDistance = 40;
+
+// The weights of a descriptor's promise are a logistic fit to whether descriptors of heavy edits voted for their
+// originals. See journal/pruning.md.
+constexpr float kInnerLevelWeight = 0.028F;
+constexpr float kOuterLevelWeight = -0.0075F;
+constexpr float kBlankPatchWeight = -0.75F;
+// A patch whose levels add up to less is blank.
+constexpr int kLeastDetail = 6;
+// Codes this near show the same kind of detail, and tend to share their fate. So that no texture takes the whole
+// budget, a code loses promise for each such one that has more.
+constexpr uint16_t kKindredDistance = 700;
+constexpr float kKindredWeight = -0.3F;
+constexpr uint16_t kMostKindred = 12;
+
+// The logarithm of a code's chance, give or take a constant.
+//
+// SIFT describes 4 x 4 patches around a keypoint, with 8 directions each. A descriptor whose gradients lie in the inner
+// patches survives cropping, tilting and a misplaced keypoint. One with blank patches describes a border or a
+// backdrop, which many pictures share and edits add.
+float promise_of(const vision::Code& code) {
+  constexpr uint16_t kInnerPatches = 0b0000'0110'0110'0000;
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  // Eight bytes hold one patch in their low halves, and another in their high halves.
+  const auto patch_pairs = std::bit_cast<std::array<uint64_t, 8>>(code);
+  int inner = 0;
+  int outer = 0;
+  int blank = 0;
+#pragma unroll
+  for (size_t patch = 0; patch < 2 * patch_pairs.size(); ++patch) {
+    const uint64_t levels = (patch_pairs[patch % 8] >> (patch / 8 * 4)) & (0x0f * kEachByte);
+    const auto sum = static_cast<int>((levels * kEachByte) >> 56);
+    (((kInnerPatches >> patch) & 1U) != 0 ? inner : outer) += sum;
+    blank += sum < kLeastDetail ? 1 : 0;
+  }
+  return (kInnerLevelWeight * static_cast<float>(inner)) + (kOuterLevelWeight * static_cast<float>(outer)) +
+         (kBlankPatchWeight * static_cast<float>(blank));
+}
+
+}  // namespace
+
+std::vector<Prospect> prospects_of(std::span<const vision::Code> codes) {
+  std::vector<float> promises(codes.size());
+  std::ranges::transform(codes, promises.begin(), promise_of);
+  std::vector<Prospect> prospects(codes.size());
+  std::vector<uint16_t> better_kindred(codes.size());
+  vision::for_each_near_pair<vision::Pairs::later_with_earlier>(
+      codes, codes, kKindredDistance, [&](size_t later, size_t earlier, uint16_t distance) {
+        const size_t worse = promises[later] > promises[earlier] ? earlier : later;
+        ++better_kindred[worse];
+        prospects[worse].repeat |= distance < kRepeatDistance;
+      });
+  for (size_t i = 0; i < codes.size(); ++i) {
+    prospects[i].position = static_cast<uint16_t>(i);
+    prospects[i].chance =
+        std::exp(promises[i] + (kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred))));
+  }
+  std::ranges::sort(prospects, {}, [](const Prospect& one) { return std::pair(-one.chance, one.position); });
+  return prospects;
+}
+
+}  // namespace mosaic::search
