@@ -35,6 +35,15 @@ TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
   EXPECT_EQ(Limits::from({3e6, 3000}, {}, 8, {.adapt = false}).share({0, 1e9}), 0);
 }
 
+TEST_F(WordPolicyTest, AmongTeamsAWordMayFillATeamAndSplitsIntoFewParts) {
+  const Limits among_teams = Limits::from({3e6, 3000}, {3e6, 3000}, 600, {});
+  EXPECT_DOUBLE_EQ(among_teams.most.postings, 3e6);
+  EXPECT_DOUBLE_EQ(among_teams.most.lookups_per_second, 1000);
+  EXPECT_EQ(fanout_for(3'000'000, among_teams), 3);
+  EXPECT_EQ(fanout_for(18'100'000, among_teams), 10);
+  EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 600, {}).most.postings, 8e6);
+}
+
 TEST_F(WordPolicyTest, WordsStayShortOnVeryFullPeers) {
   EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 8, {}).most.postings, 4e6);
   EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 8, {.split_at = 9'000'000}).most.postings, 9e6);

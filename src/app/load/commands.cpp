@@ -34,7 +34,7 @@ struct Arguments {
   std::pair<unsigned, unsigned> shard{0, 1};
   std::optional<double> start_at;
   bool verify_afterwards = false;
-  uint64_t split_at = 0;
+  SeedOptions seed;
 
   bool as_json = false;
   bool with_timeline = false;
@@ -246,12 +246,15 @@ void add_load_commands(CLI::App& program) {
 
   CLI::App* training = add_step("seed", "Train a vocabulary on --images images, for `mosaic words --import`");
   training->add_option("file", arguments->output, "Where")->required();
-  training->add_option("--split-at", arguments->split_at, "The most postings of those images that a word may have")
-      ->required()
-      ->check(CLI::Range(100.0, 1e12).description(""));
+  CLI::App* size = training->add_option_group("The size of words");
+  size->add_option("--for-peers", arguments->seed.peers, "As a network of so many peers would split them")
+      ->check(CLI::Range(3, 1'000'000).description(""));
+  size->add_option("--split-at", arguments->seed.split_at, "The most postings of those images that a word may have")
+      ->check(CLI::Range(SeedOptions::kLeastSplit, 1e12).description(""));
+  size->require_option();
   training->callback([arguments, require_images] {
     require_images();
-    const index::Vocabulary seed = train_seed_vocabulary(Corpus(arguments->corpus), arguments->split_at);
+    const index::Vocabulary seed = train_seed_vocabulary(Corpus(arguments->corpus), arguments->seed);
     write_file(arguments->output, index::export_vocabulary(seed));
     fmt::print("{} words\n", seed.word_count());
   });

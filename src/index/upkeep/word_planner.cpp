@@ -14,8 +14,6 @@ constexpr Duration kIdlePeriod = 2s;
 constexpr Duration kBusyPeriod = 250ms;
 constexpr double kBriskGrowth = 1.0 / 16;
 constexpr size_t kMaxHandoversBegun = 4;
-constexpr size_t kLeastSample = 2048;
-constexpr size_t kSamplePerCentre = 128;
 // Outlasts a burst, and the lag of the network's mean load.
 constexpr Duration kHotPatience = 10s;
 // A long list costs more to move, and has to stay hot for longer.
@@ -116,8 +114,7 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
     co_return;
   }
   const size_t fanout = fanout_for(list.length, limits());
-  std::vector<vision::Code> sample =
-      tools_.store.sample_codes(list.word, std::max(kLeastSample, fanout * kSamplePerCentre));
+  std::vector<vision::Code> sample = tools_.store.sample_codes(list.word, sample_size_for(fanout));
   if (sample.empty()) {
     co_return;
   }

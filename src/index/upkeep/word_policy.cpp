@@ -11,13 +11,25 @@ namespace mosaic::index {
 namespace {
 
 constexpr size_t kFanout = 8;
-// The mean successor of a wide split starts at this share of the limit, which leaves room for uneven ones.
-constexpr double kFreshSuccessor = 0.4;
-constexpr double kShareOfMeanPeer = 1.0 / 3;
+// A word's length as a share of the mean peer's postings, and what its split makes of it. In a small network every
+// search asks every peer anyway, and short words keep the load even. Among teams each further word is a further border
+// that costs searches datagrams, so words are as long as one team can carry. See journal/one-look.md.
+struct Sizing {
+  double limit = 0;
+  // A list's cells stop multiplying at about 4 million postings, and beyond that every lookup scans more.
+  double most_postings = 0;
+  // The mean successor of a wide split starts at this share of the limit, which leaves room for uneven ones.
+  double fresh_successor = 0;
+  size_t least_fanout = 0;
+};
+constexpr Sizing kAmongFewPeers{
+    .limit = 1.0 / 3, .most_postings = 4e6, .fresh_successor = 0.4, .least_fanout = kFanout};
+constexpr Sizing kAmongTeams{.limit = 1, .most_postings = 8e6, .fresh_successor = 0.6, .least_fanout = 3};
+constexpr double kShareOfMeanLookups = 1.0 / 3;
+constexpr size_t kLeastSample = 2048;
+constexpr size_t kSamplePerCentre = 128;
 // Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
 constexpr WordLoad kLeastLimit{.postings = 4000, .lookups_per_second = 3};
-// A list's cells stop multiplying at about this length, and beyond it every lookup scans more.
-constexpr double kMostPostings = 4e6;
 // Over the whole network. A few searches a second trouble no holder.
 constexpr double kQuietLookupsPerSecond = 500;
 // More holders cost a team its few neighbours, so there a shorter list is split.
@@ -58,26 +70,32 @@ WordLoad total_of(std::span<const Member> members) {
   return total;
 }
 
+Sizing sizing_for(bool has_teams) { return has_teams ? kAmongTeams : kAmongFewPeers; }
+
 }  // namespace
 
 Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const IndexOptions& options) {
   const double quiet_rate = kQuietLookupsPerSecond / static_cast<double>(std::max<size_t>(peers, 1));
   const bool quiet = mean_peer.lookups_per_second < quiet_rate;
   if (quiet) {
-    mean_peer.lookups_per_second = quiet_rate / kShareOfMeanPeer;
+    mean_peer.lookups_per_second = quiet_rate / kShareOfMeanLookups;
   }
-  const auto limit = [&](double WordLoad::* measure) {
-    return std::max(kLeastLimit.*measure, kShareOfMeanPeer * std::max(mean_peer.*measure, this_peer.*measure / 2));
+  const auto limit = [&](double WordLoad::* measure, double share) {
+    return std::max(kLeastLimit.*measure, share * std::max(mean_peer.*measure, this_peer.*measure / 2));
   };
+  const bool has_teams = peers >= dht::kLeastPeersForTeams;
+  const Sizing sizing = sizing_for(has_teams);
   const auto length = [&](double postings) {
-    return options.split_at ? static_cast<double>(*options.split_at) : std::min(postings, kMostPostings);
+    return options.split_at ? static_cast<double>(*options.split_at) : std::min(postings, sizing.most_postings);
   };
   return {
-      .most = {length(limit(&WordLoad::postings)),
-               options.adapt ? limit(&WordLoad::lookups_per_second) : std::numeric_limits<double>::infinity()},
-      .lasting_postings = length(kShareOfMeanPeer * mean_peer.postings),
+      .most = {length(limit(&WordLoad::postings, sizing.limit)),
+               options.adapt ? limit(&WordLoad::lookups_per_second, kShareOfMeanLookups)
+                             : std::numeric_limits<double>::infinity()},
+      .lasting_postings = length(sizing.limit * mean_peer.postings),
       .quiet = quiet,
-      .least_hot_postings = peers < dht::kLeastPeersForTeams ? kLeastHotPostings : kLeastHotPostingsInTeams,
+      .has_teams = has_teams,
+      .least_hot_postings = has_teams ? kLeastHotPostingsInTeams : kLeastHotPostings,
   };
 }
 
@@ -86,14 +104,17 @@ double Limits::share(WordLoad load) const {
 }
 
 size_t fanout_for(uint64_t length, const Limits& limits) {
-  auto parts =
-      static_cast<size_t>(static_cast<double>(length) / std::max(1.0, kFreshSuccessor * limits.lasting_postings));
+  const Sizing sizing = sizing_for(limits.has_teams);
+  auto parts = static_cast<size_t>(static_cast<double>(length) /
+                                   std::max(1.0, sizing.fresh_successor * limits.lasting_postings));
   // If one split cannot make that many, it leaves whole ordinary splits to its successors.
   while (parts > Plan::kMaxFanout) {
     parts /= kFanout;
   }
-  return std::max(parts, kFanout);
+  return std::max(parts, sizing.least_fanout);
 }
+
+size_t sample_size_for(size_t fanout) { return std::max(kLeastSample, fanout * kSamplePerCentre); }
 
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed) {
   vision::Centres centres = vision::Centres::train(postings, fanout, seed);

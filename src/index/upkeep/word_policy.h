@@ -29,12 +29,16 @@ struct Limits {
   double lasting_postings = 0;
   // Whether there are so few lookups that they say nothing about which words are hot.
   bool quiet = false;
+  bool has_teams = false;
   // A shorter list is not split for traffic: it is cheap to give more holders, and splitting it would cost recall.
   uint64_t least_hot_postings = 0;
 };
 
-// Eight, or more for a list so large a part of the whole that its successors would only have to split again.
+// Eight, or three among teams. More for a list so large a part of the whole that its successors would only have to
+// split again.
 size_t fanout_for(uint64_t length, const Limits& limits);
+// How many of a list's codes train a split.
+size_t sample_size_for(size_t fanout);
 // Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed);
 // Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
