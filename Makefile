@@ -8,7 +8,7 @@ BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev lib
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
-  chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl
+  python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
@@ -29,7 +29,7 @@ test: configure
 	@scripts/install-packages $(TEST_PACKAGES)
 	ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest
+	$(PYTHON) -m pytest --dist loadfile --numprocesses $$(($(JOBS) / 8))
 
 # The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
 # No test reads the output of a peer in the background, so the sanitizers write to files, and any such file is a failure.

@@ -18,6 +18,8 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 PROGRAM = Path(os.environ.get("MOSAIC_PROGRAM", REPOSITORY / "build/bin/mosaic"))
+# Below the ephemeral ports.
+first_ports = range(10_000, 30_000, 2)
 
 
 class CommandFailed(Exception):
@@ -41,8 +43,8 @@ def wait_for(condition: Callable[[], object], what: str, timeout_s: float = 120)
 
 
 def first_port(usual: int | None = None) -> int:
-    """Where to start looking for free ports: MOSAIC_FIRST_PORT, `usual`, or anywhere below the ephemeral ports."""
-    return int(os.environ.get("MOSAIC_FIRST_PORT", usual or random.randrange(10_000, 30_000, 2)))
+    """Where to start looking for free ports: MOSAIC_FIRST_PORT, `usual`, or any of `first_ports`."""
+    return int(os.environ.get("MOSAIC_FIRST_PORT", usual or random.choice(first_ports)))
 
 
 @dataclass(frozen=True)
