@@ -175,7 +175,7 @@ class Swarm {
     Dht& dht = through->dht();
     const Time began = through->host.clock().now();
     const Time deadline = began + kPublishTimeLimit;
-    const Ticket ticket = co_await dht.reads().admit_write(deadline);
+    const Ticket ticket = co_await dht.admission().admit_write(deadline);
     if (!ticket) {
       ++publishes->refused;
       co_return false;

@@ -66,7 +66,7 @@ class FullTables {
       routes_.heard_from(peer.contact());
       dht::testing::introduce(peer, network_[0].directory);
     }
-    for (const dht::PeerInfo& peer : std::span(absent).first(transport::Sessions::kMaxSessions)) {
+    for (const dht::PeerInfo& peer : absent) {
       sessions_.next_to(peer.incarnation);
     }
     std::deque<dht::Range> ranges{dht::Range{}};

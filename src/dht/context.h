@@ -3,7 +3,6 @@
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
-#include "dht/flow/congestion.h"
 
 namespace mosaic::dht {
 
@@ -22,8 +21,6 @@ struct Context {
 
   bool store_lost_data = false;
   bool had_teams = false;
-  // Heartbeats are observed only where there are teams. A smaller network has too few repairs to swamp itself.
-  Congestion congestion = Congestion(runtime.clock);
 
   bool store_is_intact() const { return !store_lost_data && !store_failed_at; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.

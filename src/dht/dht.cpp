@@ -53,6 +53,7 @@ struct Dht::Parts {
         context{runtime, rpc, store, directory, options, directory.self()},
         replicas(context,
                  [this](Replica& replica, const std::optional<Config>& earlier) { epoch_changed(replica, earlier); }),
+        admission(runtime, rpc),
         reads(runtime, rpc, directory, replicas),
         loads(context, replicas),
         lateness(context, [this] { reconfigurer.review_soon(kHeartbeatInterval / 10); }),
@@ -94,8 +95,6 @@ struct Dht::Parts {
       lateness.tick();
       self_check.tick();
       leases.beat();
-      reads.set_congestion(context.congestion.delay());
-      gossip.set_extra_rest(context.congestion.gap_between_efforts());
       filler.tick();
       balancer.tick();
       reconfigurer.review_soon();
@@ -136,6 +135,7 @@ struct Dht::Parts {
   Directory directory;
   Context context;
   Replicas replicas;
+  Admission admission;
   Reads reads;
   Loads loads;
   Lateness lateness;
@@ -172,6 +172,8 @@ Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
 }
 
 Reads& Dht::reads() { return parts_->reads; }
+
+Admission& Dht::admission() { return parts_->admission; }
 
 void Dht::add_write_guard(WriteGuard guard) { parts_->replicator.add_write_guard(std::move(guard)); }
 

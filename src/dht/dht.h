@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "dht/entry.h"
+#include "dht/flow/admission.h"
 #include "dht/peer_info.h"
 #include "dht/store.h"
 #include "runtime/runtime.h"
@@ -145,6 +146,7 @@ class Dht {
   // was saved before this call began. Nothing if the deadline passed.
   Task<std::optional<Version>> take_version(Key key, Time deadline);
   Reads& reads();
+  Admission& admission();
 
   // A range has one first holder in each epoch, and all its writes pass through that peer. Its store holds every
   // write that is, or ever will be, acknowledged in an earlier epoch. It may have been replaced without knowing.

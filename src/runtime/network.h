@@ -28,8 +28,8 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
-// Fits a 1,500-byte packet with room for a tunnel's header.
-inline constexpr size_t kMaxDatagramBytes = 1400;
+// Fits a packet of 1,280 bytes, which every tunnel carries, even if it is translated to IPv6 on the way.
+inline constexpr size_t kMaxDatagramBytes = 1232;
 
 // Datagrams, which may be lost, repeated, delayed or reordered.
 class Network {

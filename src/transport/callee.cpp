@@ -23,7 +23,7 @@ void Callee::receive(Contact from, const Frame& frame, std::string_view payload)
     // The reply is no longer kept. An empty receipt asks for the whole request again.
     Frame forgotten = frame;
     forgotten.burst = kEveryBurst;
-    send_receipt(from, forgotten, Incoming());
+    respond(from, forgotten, FrameKind::request_receipt, Incoming().receipt());
   }
   if (exchange == nullptr) {
     return;
@@ -37,12 +37,22 @@ void Callee::receive(Contact from, const Frame& frame, std::string_view payload)
   }
 }
 
+Duration Callee::queue_delay() const {
+  return std::max(meter_.own_wait(), queue_.backlog(Priority::search)) +
+         channel_.upload_limit().backlog(Priority::search);
+}
+
 Callee::Exchange* Callee::open(Contact from, const Frame& frame) {
   Usage& usage = usage_[index_of(frame.priority)];
   const size_t assembly_bytes = frame.fragments > 1 ? frame.fragments * kFragmentBytes : 0;
-  if (!queue_.serves(frame.method) || usage.open_exchanges >= kMaxOpenExchanges ||
+  // A request that would spend half of its time in queues is better taken elsewhere.
+  const Duration backlog = queue_.backlog(frame.priority) + channel_.upload_limit().backlog(frame.priority);
+  if (!queue_.serves(frame.method) || 2 * backlog > Duration(frame.wait) || usage.open_exchanges >= kMaxOpenExchanges ||
       usage.assembly_bytes + assembly_bytes > kMaxAssemblyBytes) {
-    channel_.counters().requests_dropped[index_of(frame.priority)] += frame.ends_burst;
+    if (frame.ends_burst != 0) {
+      ++channel_.counters().requests_dropped[index_of(frame.priority)];
+      respond(from, frame, FrameKind::busy);
+    }
     return nullptr;
   }
   ++usage.open_exchanges;
@@ -69,7 +79,7 @@ void Callee::on_request_fragment(Exchange& exchange, const Frame& frame, std::st
     exchange.reply->probe();
     send_due(exchange);
   } else if (frame.ends_burst != 0) {
-    send_receipt(exchange.contact(), frame, exchange.request);
+    respond(exchange.contact(), frame, FrameKind::request_receipt, exchange.request.receipt());
   }
 }
 
@@ -100,6 +110,7 @@ void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
   if (exchange.priority == Priority::control) {
     queue_.handle_now(Priority::control, std::move(item));
   } else if (!queue_.add(exchange.priority, std::move(item))) {
+    respond(exchange.contact(), frame, FrameKind::busy);
     forget(id);
   }
 }
@@ -135,7 +146,7 @@ Frame Callee::reply_frame(const Exchange& exchange, uint16_t edition) const {
           .priority = exchange.priority,
           .edition = edition,
           .stamp = stamp_of(runtime_.clock.now()) + exchange.stamp_offset,
-          .wait = wait_of(queue_.delay())};
+          .wait = wait_of(queue_delay())};
 }
 
 void Callee::send_due(Exchange& exchange) {
@@ -148,15 +159,16 @@ void Callee::send_due(Exchange& exchange) {
   }
 }
 
-void Callee::send_receipt(Contact to, const Frame& answered, const Incoming& request) {
+void Callee::respond(Contact to, const Frame& answered, FrameKind kind, std::string_view payload) {
   channel_.send(to,
                 {.call = answered.call,
-                 .kind = FrameKind::request_receipt,
+                 .kind = kind,
                  .priority = answered.priority,
                  .ends_burst = 1,
                  .burst = answered.burst,
-                 .stamp = answered.stamp + wait_of(runtime_.network.waited())},
-                request.receipt());
+                 .stamp = answered.stamp + wait_of(runtime_.network.waited()),
+                 .wait = wait_of(queue_delay())},
+                payload);
 }
 
 void Callee::forget(ExchangeId id) {

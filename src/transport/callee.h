@@ -3,6 +3,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "transport/congestion_meter.h"
 #include "transport/fragments.h"
 #include "transport/request_queue.h"
 
@@ -19,11 +20,13 @@ class Callee {
   static constexpr size_t kMaxKeptReplies = 1024;
   static constexpr size_t kMaxKeptReplyBytes = size_t{2} << 20;
 
-  Callee(Runtime& runtime, Channel& channel, RequestQueue& queue)
-      : runtime_(runtime), channel_(channel), queue_(queue) {}
+  Callee(Runtime& runtime, Channel& channel, RequestQueue& queue, const CongestionMeter& meter)
+      : runtime_(runtime), channel_(channel), queue_(queue), meter_(meter) {}
 
   // Takes requests and reply receipts.
   void receive(Contact from, const Frame& frame, std::string_view payload);
+  // What replies carry: how long a search waits here now, for this peer's thread and for its upload limit.
+  Duration queue_delay() const;
 
  private:
   struct ExchangeId {
@@ -65,13 +68,14 @@ class Callee {
   void reply(ExchangeId id, std::string body);
   Frame reply_frame(const Exchange& exchange, uint16_t edition) const;
   void send_due(Exchange& exchange);
-  void send_receipt(Contact to, const Frame& answered, const Incoming& request);
+  void respond(Contact to, const Frame& answered, FrameKind kind, std::string_view payload = {});
   void forget(ExchangeId id);
   void forget_expired(Time now);
 
   Runtime& runtime_;
   Channel& channel_;
   RequestQueue& queue_;
+  const CongestionMeter& meter_;
   std::unordered_map<ExchangeId, Exchange, HashId> exchanges_;
   std::array<Usage, kPriorities> usage_;
   // Oldest first.

@@ -29,36 +29,16 @@ uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions 
     call_self(call, std::move(local_body));
     return id;
   }
-  // Urgent calls never wait, and one that is not resent could hold its place long after it has arrived.
-  call.in_window = method.priority >= Priority::write && options.resend;
-  if (call.in_window && !windows_.enter(call.window(), id, call.request.bytes())) {
-    call.timer.set(call.deadline, [this, &call] { on_silence(call); });
-  } else {
-    send_first(call);
-  }
-  return id;
-}
-
-void Caller::send_first(Call& call) {
-  ++channel_.counters().sent[index_of(call.method.priority)].messages;
+  ++channel_.counters().sent[index_of(method.priority)].messages;
   call.patience = first_patience(call);
   send_due(call);
-}
-
-void Caller::leave_window(Call& call, bool arrived) {
-  if (!std::exchange(call.in_window, false)) {
-    return;
-  }
-  windows_.leave(call.window(), call.id, arrived);
-  while (const std::optional<uint32_t> next = windows_.next_to_send(call.window())) {
-    send_first(calls_.at(*next));
-  }
+  return id;
 }
 
 void Caller::call_self(Call& call, std::string body) {
   auto reply = [this, id = call.id](std::string answer) {
     check(answer.size() <= kMaxMessageBytes, "a reply has at most kMaxMessageBytes");
-    Reply local{.from = channel_.self().incarnation, .body = std::move(answer), .queue_delay = queue_.delay()};
+    Reply local{.from = channel_.self().incarnation, .body = std::move(answer), .queue_delay = meter_.own_wait()};
     runtime_.clock.post([alive = std::weak_ptr(alive_), id, local = std::move(local)]() mutable {
       if (const auto caller = alive.lock()) {
         (*caller)->finish(id, std::move(local));
@@ -74,14 +54,13 @@ void Caller::call_self(Call& call, std::string body) {
 
 void Caller::abandon(uint32_t id) {
   // The callback may own other calls, so it is destroyed only once the table is in order.
-  if (const auto abandoned = calls_.extract(id)) {
-    leave_window(abandoned.mapped(), false);
-  }
+  const auto abandoned = calls_.extract(id);
 }
 
 bool Caller::goes_unheard(uint32_t id) const {
   const auto call = calls_.find(id);
-  return call != calls_.end() && call->second.asked_again && !call->second.heard;
+  return call != calls_.end() && !call->second.heard &&
+         (call->second.asked_again || channel_.routes().is_silent(call->second.to.address));
 }
 
 bool Caller::was_heard(uint32_t id) const {
@@ -97,7 +76,6 @@ std::optional<std::string_view> Caller::request(uint32_t id) const {
 
 void Caller::finish(uint32_t id, std::optional<Reply> reply) {
   if (const auto call = calls_.find(id); call != calls_.end()) {
-    leave_window(call->second, reply.has_value());
     const ReplyHandler on_reply = std::move(call->second.on_reply);
     calls_.erase(call);
     on_reply(std::move(reply));
@@ -107,7 +85,9 @@ void Caller::finish(uint32_t id, std::optional<Reply> reply) {
 Duration Caller::first_patience(const Call& call) const {
   // A request of several bursts gets receipts, and the loss of one of those should be noticed quickly.
   const Duration hold = call.request.bursts_sent() <= 1 ? call.options.expected_hold : 0s;
-  return channel_.routes().patience(call.to.address) + kHandlingTime[index_of(call.method.priority)] + hold;
+  return channel_.routes().patience(call.to.address) +
+         std::min(2 * meter_.congestion(), call.options.timeout / kLeastTries) +
+         kHandlingTime[index_of(call.method.priority)] + hold;
 }
 
 Frame Caller::frame_for(const Call& call, FrameKind kind) const {
@@ -133,7 +113,8 @@ void Caller::wait(Call& call) {
   } else if (call.options.resend) {
     const Duration span = std::min(call.options.timeout, call.options.resend_for);
     const Duration longest = std::min(kLongestPatience, span / kLeastTries);
-    const Time resend_at = now + std::min(call.patience, std::max(longest, first_patience(call)));
+    const Duration patience = channel_.routes().is_silent(call.to.address) ? call.options.timeout : call.patience;
+    const Time resend_at = now + std::min(patience, std::max(longest, first_patience(call)));
     if (resend_at < call.deadline - call.options.timeout + span) {
       until = resend_at;
     }
@@ -148,16 +129,15 @@ void Caller::on_silence(Call& call) {
     return;
   }
   if (!call.request.has_due()) {
-    // Until it has been asked again, a silent peer may only be waiting for its disk.
-    if (call.in_window && call.asked_again) {
-      windows_.narrow_for(call.window(), call.id);
-    }
     call.patience = std::min(call.patience * 2, call.options.timeout);
-    if (!resends_[index_of(call.method.priority)].take(runtime_.clock.now())) {
+    const bool is_long_shot = call.is_kept_waiting || channel_.routes().is_silent(call.to.address);
+    if (!retries_.spend(is_long_shot ? RetryAccount::Odds::poor : RetryAccount::Odds::good)) {
       wait(call);
       return;
     }
     call.asked_again = true;
+    call.awaits_rescue = !call.is_kept_waiting;
+    channel_.routes().note_resend(call.to.address);
     if (call.reply.started()) {
       send_receipt(call, kEveryBurst);
     } else {
@@ -165,6 +145,12 @@ void Caller::on_silence(Call& call) {
     }
   }
   send_due(call);
+}
+
+void Caller::note_progress(Call& call) {
+  if (std::exchange(call.awaits_rescue, false) && !meter_.is_congested()) {
+    retries_.note_rescue();
+  }
 }
 
 void Caller::receive(Contact from, const Frame& frame, std::string_view payload) {
@@ -182,18 +168,29 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   if (frame.ends_burst != 0) {
-    const Duration waited = runtime_.network.waited();
     // The callee's clock may run fast, so the difference can be below zero.
-    const auto elapsed = static_cast<int32_t>(stamp_of(runtime_.clock.now() - waited) - frame.stamp);
-    channel_.routes().add_round_trip(call.to.address, Duration(elapsed));
-    if (call.method.priority == Priority::search) {
-      queue_.add_delay(waited);
+    const Duration round_trip(
+        static_cast<int32_t>(stamp_of(runtime_.clock.now() - runtime_.network.waited()) - frame.stamp));
+    channel_.routes().add_round_trip(call.to.address, round_trip);
+    // Later classes wait for an upload limit on purpose.
+    if (call.method.priority <= Priority::search) {
+      meter_.add_reply(call.to.address, Duration(frame.wait), round_trip);
     }
   }
   if (frame.kind == FrameKind::reply) {
     on_reply_fragment(call, frame, payload);
+  } else if (frame.kind == FrameKind::busy) {
+    on_busy(call, frame);
   } else {
     on_receipt(call, frame, payload);
+  }
+}
+
+void Caller::on_busy(Call& call, const Frame& busy) {
+  if (call.options.tell_busy) {
+    finish(call.id, Reply{.from = call.to.incarnation, .body = {}, .queue_delay = Duration(busy.wait), .busy = true});
+  } else {
+    call.is_kept_waiting = true;
   }
 }
 
@@ -211,34 +208,41 @@ void Caller::on_hello(Call& call, Contact from, const Frame& hello) {
 }
 
 void Caller::on_receipt(Call& call, const Frame& receipt, std::string_view arrived) {
-  if (call.request.take_receipt(receipt, arrived)) {
-    call.reply = {};
-    call.patience = first_patience(call);
-  } else if (!call.request.has_due()) {
+  const bool is_news = call.request.take_receipt(receipt, arrived);
+  if (is_news) {
+    note_progress(call);
+  }
+  call.is_kept_waiting = !call.request.has_due();
+  if (call.is_kept_waiting) {
     // The handler is at work, so only the reply can still be lost.
-    leave_window(call, true);
     call.patience = std::min(call.patience * 2, call.options.timeout);
+  } else {
+    call.reply = {};
+    call.patience = is_news ? first_patience(call) : call.patience;
   }
   send_due(call);
 }
 
 void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view payload) {
   const bool first = !call.reply.started();
-  call.reply.add(frame, payload);
+  const bool is_news = call.reply.add(frame, payload);
+  if (is_news) {
+    note_progress(call);
+  }
+  call.is_kept_waiting = false;
   if (call.reply.complete()) {
     if (frame.fragments > kBurstFragments) {
       send_receipt(call, kEveryBurst);  // Lets the callee free a large reply.
     }
     ++channel_.counters().received[index_of(call.method.priority)].messages;
     retries_.earn(RetryAccount::kForEachReply * frame.fragments);
-    resends_[index_of(call.method.priority)].earn(ResendBudget::kForEachReply * frame.fragments);
     finish(call.id, Reply{.from = call.to.incarnation, .body = call.reply.take(), .queue_delay = Duration(frame.wait)});
     return;
   }
   if (frame.ends_burst != 0) {
     send_receipt(call, frame.burst);
   }
-  if (first || frame.ends_burst != 0) {
+  if (is_news && (first || frame.ends_burst != 0 || call.asked_again)) {
     call.patience = first_patience(call) + kBurstGap;
     wait(call);
   }

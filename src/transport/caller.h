@@ -2,19 +2,18 @@
 
 #include <unordered_map>
 
-#include "runtime/token_bucket.h"
+#include "transport/congestion_meter.h"
 #include "transport/fragments.h"
 #include "transport/request_queue.h"
 #include "transport/retry_account.h"
-#include "transport/windows.h"
 
 namespace mosaic::transport {
 
 // This peer's calls. Only callers keep timers for losses: a callee just answers what it is sent.
 class Caller {
  public:
-  Caller(Runtime& runtime, Channel& channel, RequestQueue& queue)
-      : runtime_(runtime), channel_(channel), queue_(queue), retries_(runtime.clock) {}
+  Caller(Runtime& runtime, Channel& channel, RequestQueue& queue, CongestionMeter& meter, RetryAccount& retries)
+      : runtime_(runtime), channel_(channel), queue_(queue), meter_(meter), retries_(retries) {}
 
   uint32_t start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   // Does nothing if the call has ended.
@@ -23,16 +22,12 @@ class Caller {
   bool goes_unheard(uint32_t id) const;
   std::optional<std::string_view> request(uint32_t id) const;
 
-  RetryAccount& retries() { return retries_; }
-
-  // Takes replies, request receipts and hellos.
+  // Takes replies, request receipts, hellos and refusals.
   void receive(Contact from, const Frame& frame, std::string_view payload);
 
  private:
   struct Call {
     Call(Clock& clock, std::string body) : request(std::move(body)), timer(clock) {}
-
-    Windows::Id window() const { return {to.address, method.priority}; }
 
     uint32_t id = 0;
     Contact to;
@@ -46,26 +41,22 @@ class Caller {
     Duration patience{};
     // Hellos that answer these bursts have been acted on.
     uint16_t bursts_before_hello = 0;
+    // The other peer has refused it or is at work on it, so that silence is no sign of loss.
+    bool is_kept_waiting = false;
     bool heard = false;
-    bool in_window = false;
     bool asked_again = false;
+    // It has got no further since a resend that assumed a loss.
+    bool awaits_rescue = false;
     Timer timer;
-  };
-
-  // Silence more often means an overloaded peer than a loss, and then each resend makes it worse.
-  struct ResendBudget : TokenBucket {
-    static constexpr double kForEachReply = 0.3;
-    ResendBudget() : TokenBucket(4, 64) {}
   };
 
   bool is_local(Contact to) const { return to.address == channel_.self().address; }
   void call_self(Call& call, std::string body);
-  void send_first(Call& call);
-  // Sends the calls that this makes room for.
-  void leave_window(Call& call, bool arrived);
   void send_due(Call& call);
   void wait(Call& call);
   void on_silence(Call& call);
+  void note_progress(Call& call);
+  void on_busy(Call& call, const Frame& busy);
   void on_hello(Call& call, Contact from, const Frame& hello);
   void on_receipt(Call& call, const Frame& receipt, std::string_view arrived);
   void on_reply_fragment(Call& call, const Frame& frame, std::string_view payload);
@@ -77,10 +68,9 @@ class Caller {
   Runtime& runtime_;
   Channel& channel_;
   RequestQueue& queue_;
+  CongestionMeter& meter_;
+  RetryAccount& retries_;
   std::unordered_map<uint32_t, Call> calls_;
-  RetryAccount retries_;
-  Windows windows_;
-  std::array<ResendBudget, kPriorities> resends_;
   uint32_t last_id_ = 0;
   // Posted callbacks cannot be cancelled, so they hold this weakly.
   std::shared_ptr<Caller*> alive_ = std::make_shared<Caller*>(this);

@@ -21,6 +21,8 @@ bool well_formed(const Frame& frame, std::string_view payload) {
       return payload.size() == sizeof(FragmentSet);
     case FrameKind::hello:
       return payload.size() == sizeof(uint64_t);
+    case FrameKind::busy:
+      return payload.empty();
   }
   return false;
 }

@@ -25,7 +25,7 @@ class Channel {
   Contact self() const { return self_; }
   Routes& routes() { return routes_; }
   Counters& counters() { return counters_; }
-  void limit_upload(uint64_t bytes_per_second) { upload_limit_.set_rate(bytes_per_second); }
+  UploadLimit& upload_limit() { return upload_limit_; }
 
  private:
   void add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload);

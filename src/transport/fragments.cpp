@@ -34,25 +34,34 @@ void Outgoing::send_burst(Channel& channel, Contact to, Frame frame) {
 
 bool Outgoing::take_receipt(const Frame& receipt, std::string_view arrived) {
   const auto fragments = ByteReader(arrived).read<FragmentSet>();
-  bool lost = false;
+  const bool is_news = std::exchange(last_receipt_, fragments) != fragments;
   for (size_t fragment = 0; fragment < carried_by_.size(); ++fragment) {
     if (!fragments.contains(fragment) && carried_by_[fragment] != kDue && carried_by_[fragment] <= receipt.burst) {
       carried_by_[fragment] = kDue;
-      lost = true;
+      if (!is_news) {
+        break;
+      }
     }
   }
-  return lost;
+  return is_news;
 }
 
 void Outgoing::probe() {
+  size_t end = carried_by_.size();
+  while (end > 0 && last_receipt_.contains(end - 1)) {
+    --end;
+  }
   if (!has_due()) {
-    carried_by_.back() = kDue;
+    carried_by_[(end > 0 ? end : carried_by_.size()) - 1] = kDue;
   }
 }
 
-void Outgoing::start_again() { carried_by_.assign(carried_by_.size(), kDue); }
+void Outgoing::start_again() {
+  carried_by_.assign(carried_by_.size(), kDue);
+  last_receipt_ = {};
+}
 
-void Incoming::add(const Frame& frame, std::string_view payload) {
+bool Incoming::add(const Frame& frame, std::string_view payload) {
   if (frame.fragments != fragments_ || frame.edition != edition_) {
     *this = {};
     edition_ = frame.edition;
@@ -62,7 +71,7 @@ void Incoming::add(const Frame& frame, std::string_view payload) {
     }
   }
   if (arrived_.contains(frame.fragment)) {
-    return;
+    return false;
   }
   arrived_.insert(frame.fragment);
   --missing_;
@@ -71,6 +80,7 @@ void Incoming::add(const Frame& frame, std::string_view payload) {
     body_.resize(offset);
   }
   body_.replace(offset, payload.size(), payload);
+  return true;
 }
 
 std::string_view Incoming::receipt() const { return bytes_of(arrived_); }

@@ -19,6 +19,7 @@ inline constexpr uint16_t kEveryBurst = UINT16_MAX;
 struct FragmentSet {
   std::array<uint8_t, (kMaxFragments + 7) / 8> bits{};
 
+  bool operator==(const FragmentSet&) const = default;
   bool contains(size_t fragment) const { return ((bits[fragment / 8] >> (fragment % 8)) & 1) != 0; }
   void insert(size_t fragment) { bits[fragment / 8] |= 1 << (fragment % 8); }
 };
@@ -32,14 +33,16 @@ class Outgoing {
   void send_burst(Channel& channel, Contact to, Frame frame);
   bool has_due() const;
 
-  // Makes due again what the receipt shows as lost. Returns whether it showed any.
+  // Makes due again what the receipt shows as lost, and returns whether it tells anything new. If not, only one
+  // fragment becomes due, since the path may drop every full datagram.
   bool take_receipt(const Frame& receipt, std::string_view arrived);
-  // Makes the last fragment due, which draws a receipt or the answer.
+  // Makes due the last fragment that may be missing, or else the last. That draws a receipt or the answer.
   void probe();
   void start_again();
 
   uint16_t bursts_sent() const { return bursts_sent_; }
   std::string_view body() const { return body_; }
+  size_t fragments() const { return carried_by_.size(); }
   size_t bytes() const { return body_.size(); }
 
  private:
@@ -48,14 +51,15 @@ class Outgoing {
   std::string body_;
   // For each fragment the burst, from 1, that last carried it. As a string, it is not allocated for short messages.
   std::u16string carried_by_;
+  FragmentSet last_receipt_;
   uint16_t bursts_sent_ = 0;
   size_t fragments_ever_sent_ = 0;
 };
 
 class Incoming {
  public:
-  // A fragment of another message than the earlier ones starts afresh.
-  void add(const Frame& frame, std::string_view payload);
+  // A fragment of another message than the earlier ones starts afresh. Returns whether it was new.
+  bool add(const Frame& frame, std::string_view payload);
 
   bool started() const { return fragments_ > 0; }
   bool complete() const { return started() && missing_ == 0; }

@@ -17,6 +17,8 @@ enum class FrameKind : uint8_t {
   reply_receipt,
   // Turns down a datagram meant for an earlier incarnation, or from an era that the receiver has left.
   hello,
+  // Turns down a request that the receiver has no room or no time for.
+  busy,
 };
 
 struct Frame {
@@ -38,7 +40,7 @@ struct Frame {
   uint16_t edition = 0;
   // The caller's clock in microseconds. It comes back with the time spent at the callee added.
   uint32_t stamp = 0;
-  // In microseconds: how much longer the caller waits, or the callee's queue delay.
+  // In microseconds: how much longer the caller waits, or in any frame from a callee, its queue delay.
   uint32_t wait = 0;
 
   Address sender() const { return {.host = host, .port = port}; }

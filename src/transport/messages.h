@@ -41,6 +41,8 @@ struct Reply {
   std::string body;
   // The replier's `Rpc::queue_delay` as it replied.
   Duration queue_delay{};
+  // The peer is alive but overloaded, and no handler saw the request. Only with `CallOptions::tell_busy`.
+  bool busy = false;
 };
 
 struct Request {
@@ -48,8 +50,6 @@ struct Request {
   std::string body;
   // May be kept and called later, at most once, while the Rpc lives. Without a call the caller times out.
   std::function<void(std::string body)> reply;
-  // How long it waited here, in the socket and the queue, for its handler.
-  Duration waited{};
 };
 
 struct CallOptions {
@@ -62,6 +62,8 @@ struct CallOptions {
   Duration expected_hold = 0s;
   // After this long the call only listens. For requests that a newer one replaces, though a late reply is still news.
   Duration resend_for = Duration::max();
+  // Whether a `busy` ends the call. Otherwise the request is sent again later, as after a silence.
+  bool tell_busy = false;
 };
 
 using ReplyHandler = std::function<void(std::optional<Reply>)>;
@@ -76,7 +78,7 @@ struct Traffic {
 struct Counters {
   std::array<Traffic, kPriorities> sent;
   std::array<Traffic, kPriorities> received;
-  // Requests given up for a full queue or a caller that had stopped waiting.
+  // Requests answered `busy`, or given up because the caller had stopped waiting.
   std::array<uint64_t, kPriorities> requests_dropped{};
   uint64_t datagrams_resent = 0;
   // Forged, replayed, of another network or of another format version.

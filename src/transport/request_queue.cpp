@@ -9,7 +9,6 @@ constexpr Duration kSlice = 500us;
 // One turn in this many goes to the class that is most overdue, if any is.
 constexpr size_t kTurnsForEachOverdue = 4;
 constexpr std::array<Duration, kPriorities> kOverdueAfter = {0ms, 0ms, 50ms, 200ms};
-constexpr Duration kDelayHalfLife = 50ms;
 
 }  // namespace
 
@@ -32,12 +31,7 @@ bool RequestQueue::add(Priority priority, Item item) {
 }
 
 void RequestQueue::handle_now(Priority priority, Item item) {
-  const Time now = clock_.now();
-  item.request.waited = now - item.arrived;
-  if (priority == Priority::search) {
-    add_delay(item.request.waited);
-  }
-  if (now > item.deadline || !serves(item.method)) {
+  if (clock_.now() > item.deadline || !serves(item.method)) {
     ++counters_.requests_dropped[index_of(priority)];
     return;
   }
@@ -62,6 +56,9 @@ void RequestQueue::run_slice() {
     Item item = std::move(waiting.items.front());
     waiting.items.pop_front();
     waiting.bytes -= item.request.body.size();
+    if (priority == Priority::search) {
+      meter_.add_own_wait(now - item.arrived);
+    }
     handle_now(*priority, std::move(item));
   }
 }
@@ -85,21 +82,9 @@ std::optional<Priority> RequestQueue::choose_class(Time now) {
   return chosen;
 }
 
-Duration RequestQueue::smoothed_delay(Time now) const {
-  return Duration(delay_.count() >> std::min<int64_t>((now - delay_measured_at_) / kDelayHalfLife, 62));
-}
-
-void RequestQueue::add_delay(Duration waited) {
-  const Time now = clock_.now();
-  delay_ = smoothed_delay(now);
-  delay_ += (waited - delay_) / 8;
-  delay_measured_at_ = now;
-}
-
-Duration RequestQueue::delay() const {
-  const Time now = clock_.now();
-  const std::deque<Item>& searches = classes_[index_of(Priority::search)].items;
-  return std::max(smoothed_delay(now), searches.empty() ? Duration() : now - searches.front().arrived);
+Duration RequestQueue::backlog(Priority priority) const {
+  const std::deque<Item>& items = classes_[index_of(priority)].items;
+  return items.empty() ? 0us : clock_.now() - items.front().arrived;
 }
 
 }  // namespace mosaic::transport

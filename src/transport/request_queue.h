@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "transport/congestion_meter.h"
 #include "transport/frame.h"
 
 namespace mosaic::transport {
@@ -23,7 +24,8 @@ class RequestQueue {
     Time deadline;
   };
 
-  RequestQueue(Clock& clock, Counters& counters) : clock_(clock), counters_(counters), next_slice_(clock) {}
+  RequestQueue(Clock& clock, Counters& counters, CongestionMeter& meter)
+      : clock_(clock), counters_(counters), meter_(meter), next_slice_(clock) {}
 
   void serve(uint8_t method, std::function<void(Request)> handler) { handlers_[method] = std::move(handler); }
   bool serves(uint8_t method) const { return handlers_[method] != nullptr; }
@@ -32,9 +34,8 @@ class RequestQueue {
   bool add(Priority priority, Item item);
   void handle_now(Priority priority, Item item);
 
-  // Notes how long something that a search needs was kept waiting.
-  void add_delay(Duration waited);
-  Duration delay() const;
+  // How long the oldest request of the class has waited.
+  Duration backlog(Priority priority) const;
 
  private:
   struct Class {
@@ -44,15 +45,13 @@ class RequestQueue {
 
   void run_slice();
   std::optional<Priority> choose_class(Time now);
-  Duration smoothed_delay(Time now) const;
 
   Clock& clock_;
   Counters& counters_;
+  CongestionMeter& meter_;
   std::array<std::function<void(Request)>, 256> handlers_;
   std::array<Class, kPriorities> classes_;
   size_t turns_ = 0;
-  Duration delay_{};
-  Time delay_measured_at_;
   bool slice_planned_ = false;
   Timer next_slice_;
   // Posted callbacks cannot be cancelled, so they hold this weakly.

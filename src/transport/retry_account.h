@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "runtime/clock.h"
 
@@ -11,17 +12,17 @@ namespace mosaic::transport {
 // See journal/retries-and-overload.md.
 class RetryAccount {
  public:
-  // Enough to ask again for all the lookups of one search.
-  static constexpr double kMostSaved = 128;
+  // Enough to ask again for most lookups of one search.
+  static constexpr double kMostSaved = 96;
   static constexpr double kForEachReply = 0.1;
-  // Lets a peer that has been cut off find its way back.
-  static constexpr double kForEachSecond = 0.5;
 
-  enum class Odds {
-    // The message was probably lost, or goes to another peer this time.
+  enum class Odds : uint8_t {
+    // It goes to another peer this time, and a search waits for it. Only these may spend the last third.
+    best,
+    // The last one was probably lost.
     good,
-    // The peer has long been silent, has just refused, or nobody waits for the result. Such messages get only the
-    // upper half of the savings, so that a dead peer cannot use up what the others need.
+    // The peer has long been silent or has just refused, or nobody waits for the result. These have a small purse of
+    // their own, so that a dead peer cannot use up what the others need, nor they what finds it back.
     poor,
   };
 
@@ -29,30 +30,48 @@ class RetryAccount {
 
   // Whether one extra message may go now. If not, wait and ask again, or give up.
   bool spend(Odds odds) {
-    if (balance() < 1 + (odds == Odds::poor ? kMostSaved / 2 : 0)) {
+    earn(0);
+    double& purse = odds == Odds::poor ? for_poor_odds_ : saved_;
+    if (purse < 1 + (odds == Odds::good ? kMostSaved / 3 : 0)) {
+      ran_short_at_ = odds == Odds::poor ? ran_short_at_ : clock_.now();
       return false;
     }
-    add(-1);
+    --purse;
     return true;
   }
 
   // The transport calls this for each reply. Others may give back what they spent on messages that did their job.
-  void earn(double messages) { add(messages); }
-
-  double balance() const {
-    const std::chrono::duration<double> elapsed = clock_.now() - counted_at_;
-    return std::min(kMostSaved, saved_ + (elapsed.count() * kForEachSecond));
+  void earn(double messages) {
+    const Time now = clock_.now();
+    messages += kForEachSecond * std::chrono::duration<double>(now - counted_at_).count();
+    counted_at_ = now;
+    add(messages, messages);
   }
 
+  // An extra message got through, and nothing queues: the trouble is loss, and asking again is what cures that.
+  void note_rescue() { add(kForEachRescue, 1); }
+
+  double balance() const { return saved_; }
+  // Whether more has lately been lost than the account could make up for.
+  bool is_short() const { return clock_.now() < ran_short_at_ + 10s; }
+
  private:
-  void add(double messages) {
-    saved_ = std::min(kMostSaved, balance() + messages);
-    counted_at_ = clock_.now();
+  static constexpr double kMostForPoorOdds = 32;
+  // Lets a peer that has been cut off find its way back.
+  static constexpr double kForEachSecond = 0.5;
+  // Keeps a line going that loses half of its datagrams each way.
+  static constexpr double kForEachRescue = 8;
+
+  void add(double to_saved, double for_poor_odds) {
+    saved_ = std::min(kMostSaved, saved_ + to_saved);
+    for_poor_odds_ = std::min(kMostForPoorOdds, for_poor_odds_ + for_poor_odds);
   }
 
   const Clock& clock_;
   double saved_ = kMostSaved;
+  double for_poor_odds_ = kMostForPoorOdds;
   Time counted_at_;
+  Time ran_short_at_ = Time::min();
 };
 
 }  // namespace mosaic::transport

@@ -12,8 +12,20 @@ constexpr Duration kUnmeasuredPatience = 100ms;
 constexpr Duration kLongestRoundTrip = 2s;
 // One pause must not make a near peer look far for long.
 constexpr Duration kLargestRise = 20ms;
+constexpr uint8_t kResendsForSilence = 8;
 
 }  // namespace
+
+void Routes::heard_from(Contact peer) {
+  Route& route = route_to(peer.address);
+  route.incarnation = peer.incarnation;
+  route.resends_unheard = 0;
+}
+
+void Routes::note_resend(Address to) {
+  uint8_t& resends = route_to(to).resends_unheard;
+  resends = std::min<uint8_t>(resends + 1, kResendsForSilence);
+}
 
 void Routes::add_round_trip(Address to, Duration sample) {
   const auto measured = static_cast<int32_t>(std::clamp(sample, 1us, kLongestRoundTrip).count());
@@ -29,34 +41,40 @@ void Routes::add_round_trip(Address to, Duration sample) {
 }
 
 Incarnation Routes::incarnation_at(Contact contact) const {
-  const auto route = routes_.find(contact.address.packed());
-  const bool known = route != routes_.end() && route->second.incarnation != Incarnation::unknown;
-  return known ? route->second.incarnation : contact.incarnation;
+  const Route* route = routes_.find(contact.address.packed());
+  const bool known = route != nullptr && route->incarnation != Incarnation::unknown;
+  return known ? route->incarnation : contact.incarnation;
 }
 
 std::optional<Duration> Routes::round_trip(Address to) const {
-  const auto route = routes_.find(to.packed());
-  if (route == routes_.end() || route->second.round_trip == 0) {
+  const Route* route = routes_.find(to.packed());
+  if (route == nullptr || route->round_trip == 0) {
     return std::nullopt;
   }
-  return Duration(route->second.round_trip);
+  return Duration(route->round_trip);
 }
 
 Duration Routes::patience(Address to) const {
-  const auto route = routes_.find(to.packed());
-  if (route == routes_.end() || route->second.round_trip == 0) {
+  const Route* route = routes_.find(to.packed());
+  if (route == nullptr || route->round_trip == 0) {
     return kUnmeasuredPatience;
   }
-  return Duration(route->second.round_trip + (4 * route->second.deviation));
+  return Duration(route->round_trip + (4 * route->deviation));
+}
+
+bool Routes::is_silent(Address to) const {
+  const Route* route = routes_.find(to.packed());
+  return route != nullptr && route->resends_unheard == kResendsForSilence;
 }
 
 Routes::Route& Routes::route_to(Address address) {
-  if (routes_.size() >= kMaxRoutes && !routes_.contains(address.packed())) {
+  auto& part = routes_.part_for(address.packed());
+  if (part.size() >= kMaxPeersInPart && !part.contains(address.packed())) {
     // An arbitrary eighth goes. Busy routes are learned again at once.
     ++evictions_;
-    erase_if(routes_, [this](const auto& entry) { return hash64(bytes_of(entry.first), evictions_) % 8 == 0; });
+    erase_if(part, [this](const auto& entry) { return hash64(bytes_of(entry.first), evictions_) % 8 == 0; });
   }
-  return routes_[address.packed()];
+  return part[address.packed()];
 }
 
 }  // namespace mosaic::transport

@@ -8,19 +8,30 @@ namespace mosaic::transport {
 struct Rpc::Parts {
   Parts(Runtime& runtime, const NetworkSecret& secret, Address self)
       : clock(runtime.clock),
-        channel(runtime, secret, self,
-                [this](Contact from, const Frame& frame, std::string_view payload) {
-                  if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
-                    callee.receive(from, frame, payload);
-                  } else {
-                    caller.receive(from, frame, payload);
-                  }
-                }),
-        queue(runtime.clock, channel.counters()),
-        caller(runtime, channel, queue),
-        callee(runtime, channel, queue) {}
+        retries(runtime.clock),
+        meter(runtime.clock, retries),
+        channel(
+            runtime, secret, self,
+            [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
+              // The queue tells of a search's whole wait.
+              if (frame.ends_burst != 0 && (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
+                note_wait(network.waited());
+              }
+              if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
+                callee.receive(from, frame, payload);
+              } else {
+                caller.receive(from, frame, payload);
+              }
+            }),
+        queue(runtime.clock, channel.counters(), meter),
+        caller(runtime, channel, queue, meter, retries),
+        callee(runtime, channel, queue, meter) {}
+
+  void note_wait(Duration waited) { meter.add_own_wait(std::max(waited, queue.backlog(Priority::search))); }
 
   Clock& clock;
+  RetryAccount retries;
+  CongestionMeter meter;
   Channel channel;
   RequestQueue queue;
   Caller caller;
@@ -74,12 +85,22 @@ std::optional<Duration> Rpc::round_trip(Address to) const {
   return to == self().address ? Duration() : parts_->channel.routes().round_trip(to);
 }
 
-Duration Rpc::queue_delay() const { return parts_->queue.delay(); }
+bool Rpc::is_silent(Address peer) const { return parts_->channel.routes().is_silent(peer); }
 
-RetryAccount& Rpc::retries() { return parts_->caller.retries(); }
+Duration Rpc::queue_delay() const { return parts_->callee.queue_delay(); }
+
+Duration Rpc::congestion() const { return parts_->meter.congestion(); }
+
+bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
+
+void Rpc::watch_congestion(std::function<void()> on_change) { parts_->meter.watch(std::move(on_change)); }
+
+void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
+
+RetryAccount& Rpc::retries() { return parts_->retries; }
 
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }
 
-void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.limit_upload(bytes_per_second); }
+void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.upload_limit().set_rate(bytes_per_second); }
 
 }  // namespace mosaic::transport

@@ -60,8 +60,19 @@ class Rpc {
 
   // Smoothed, and without the time that requests spent in the other peer's queue and handlers. Nothing before a reply.
   std::optional<Duration> round_trip(Address to) const;
-  // How long searches have lately waited at this peer, in its socket and its queue. It falls to zero when idle.
+  // Whether the peer has sent nothing at all through several resends.
+  bool is_silent(Address peer) const;
+  // How long a search waits at this peer just now, in its socket and its queues. It falls to zero when idle.
   Duration queue_delay() const;
+  // The queue that has stood for a while here, or at a middling other peer and on the way to it. Near zero in a healthy
+  // network of any size, even if a few of its peers are slow.
+  Duration congestion() const;
+  // Whether work that can wait should. Queues on the way count sooner for this than for `congestion`.
+  bool is_congested() const;
+  // There is one watcher. It is called up to 20 times a second, and only while datagrams arrive.
+  void watch_congestion(std::function<void()> on_change);
+  // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
+  void note_wait(Duration waited);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
   const Counters& counters() const;

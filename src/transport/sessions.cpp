@@ -42,8 +42,8 @@ Sessions::Verdict Sessions::accept_from(Incarnation peer, uint64_t sequence) {
 }
 
 uint64_t Sessions::acceptable_from(Incarnation peer) const {
-  const auto session = sessions_.find(peer);
-  return session == sessions_.end() ? floor_ : start_of_era(session->second.highest_seen);
+  const Session* session = sessions_.find(peer);
+  return session == nullptr ? floor_ : start_of_era(session->highest_seen);
 }
 
 void Sessions::catch_up(Incarnation peer, uint64_t sequence) {
@@ -52,25 +52,26 @@ void Sessions::catch_up(Incarnation peer, uint64_t sequence) {
 }
 
 Sessions::Session& Sessions::session_with(Incarnation peer) {
-  if (const auto session = sessions_.find(peer); session != sessions_.end()) {
+  auto& part = sessions_.part_for(peer);
+  if (const auto session = part.find(peer); session != part.end()) {
     return session->second;
   }
-  if (sessions_.size() >= capacity_) {
-    forget_older_half();
+  if (part.size() >= most_in_part_) {
+    forget_older_half(part);
   }
-  return sessions_[peer] = {.next_to_send = floor_, .highest_seen = floor_};
+  return part[peer] = {.next_to_send = floor_, .highest_seen = floor_};
 }
 
-void Sessions::forget_older_half() {
+void Sessions::forget_older_half(PeerMap<Incarnation, Session>::Part& part) {
   std::vector<uint64_t> numbers;
-  numbers.reserve(sessions_.size());
-  for (const auto& [peer, session] : sessions_) {
+  numbers.reserve(part.size());
+  for (const auto& [peer, session] : part) {
     numbers.push_back(session.next_to_send);
   }
   const auto median = numbers.begin() + static_cast<ptrdiff_t>(numbers.size() / 2);
   std::ranges::nth_element(numbers, median);
   floor_ = std::max(floor_, start_of_era(*median) + kNumbersInEra);
-  erase_if(sessions_, [this](const auto& entry) { return entry.second.next_to_send < floor_; });
+  erase_if(part, [this](const auto& entry) { return entry.second.next_to_send < floor_; });
 }
 
 }  // namespace mosaic::transport

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <bitset>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "transport/messages.h"
+#include "transport/peer_map.h"
 
 namespace mosaic::transport {
 
@@ -14,13 +14,13 @@ namespace mosaic::transport {
 // handshake, and a wrong calendar costs only a round trip.
 class Sessions {
  public:
-  static constexpr size_t kMaxSessions = 53'000;
   // Never part of a counted number, so that numbers with it can be drawn at random.
   static constexpr uint64_t kUncounted = uint64_t{1} << 63;
 
   enum class Verdict { fresh, repeated, past_era };
 
-  explicit Sessions(const Clock& clock, size_t capacity = kMaxSessions) : clock_(clock), capacity_(capacity) {}
+  explicit Sessions(const Clock& clock, size_t most_in_part = kMaxPeersInPart)
+      : clock_(clock), most_in_part_(most_in_part) {}
 
   uint64_t next_to(Incarnation peer);
   // Records the number only if it is fresh.
@@ -42,11 +42,11 @@ class Sessions {
   };
 
   Session& session_with(Incarnation peer);
-  void forget_older_half();
+  void forget_older_half(PeerMap<Incarnation, Session>::Part& part);
 
   const Clock& clock_;
-  size_t capacity_;
-  boost::unordered_flat_map<Incarnation, Session> sessions_;
+  size_t most_in_part_;
+  PeerMap<Incarnation, Session> sessions_;
   // Above every number that a forgotten session sent or saw.
   uint64_t floor_ = 0;
 };

@@ -13,7 +13,7 @@ constexpr Duration kLongestWait = 5s;
 }  // namespace
 
 bool UploadLimit::admit(Contact to, const Frame& frame, std::string_view payload) {
-  if (bytes_per_second_ == 0 || frame.priority == Priority::control) {
+  if (bytes_per_second_ == 0 || frame.priority == Priority::control || frame.kind == FrameKind::busy) {
     return true;
   }
   if (!timer_.pending() && paid_at_ <= clock_.now()) {
@@ -27,6 +27,11 @@ bool UploadLimit::admit(Contact to, const Frame& frame, std::string_view payload
     timer_.set(std::chrono::ceil<Duration>(paid_at_), [this] { release_due(); });
   }
   return false;
+}
+
+Duration UploadLimit::backlog(Priority priority) const {
+  const std::deque<Waiting>& queue = waiting_[index_of(priority)];
+  return queue.empty() ? 0us : clock_.now() - queue.front().since;
 }
 
 void UploadLimit::charge(size_t payload_bytes) {

@@ -25,6 +25,8 @@ class UploadLimit {
   void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // True if the datagram may leave now. Otherwise it is released later, or lost if too much is waiting.
   bool admit(Contact to, const Frame& frame, std::string_view payload);
+  // How long the oldest datagram of the class has waited.
+  Duration backlog(Priority priority) const;
 
  private:
   void charge(size_t payload_bytes);

@@ -75,21 +75,50 @@ TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
   EXPECT_TRUE(call(kSearch, "", {.resend = false}));
 }
 
-TEST_F(Load, ABacklogOfWritesWaitsAtTheCallerAndNoneIsDropped) {
+TEST_F(Load, EveryRequestOfABacklogIsAnsweredOrToldBusy) {
   constexpr size_t kCalls = 400;
   constexpr Method kSlowWrite{.id = 5, .priority = Priority::write};
   server->serve(kSlowWrite, [this](const Request& request) {
-    server_host.clock().spend(5ms);
+    server_host.clock().spend(40ms);
     request.reply("");
   });
   size_t answered = 0;
+  size_t busy = 0;
   for (size_t i = 0; i < kCalls; ++i) {
-    calls.push_back(client.start(server->self(), kSlowWrite, std::string(90'000, '.'), {.timeout = 6s},
-                                 [&](const std::optional<Reply>& reply) { answered += reply ? 1 : 0; }));
+    calls.push_back(client.start(server->self(), kSlowWrite, std::string(50'000, '.'),
+                                 {.timeout = 60s, .tell_busy = true},
+                                 [&](const std::optional<Reply>& reply) { ++(reply.value().busy ? busy : answered); }));
+    world.run_for(5ms);
   }
-  world.run_for(2500ms);
-  EXPECT_EQ(answered, kCalls);
-  EXPECT_EQ(server->counters().requests_dropped[static_cast<size_t>(Priority::write)], 0);
+  world.run_for(10s);
+  EXPECT_EQ(answered + busy, kCalls);
+  EXPECT_GT(answered, 50);
+  EXPECT_GT(busy, 100);
+}
+
+TEST_F(Load, ARequestThatWouldExpireInTheQueueIsToldBusyAtOnce) {
+  flood(kSearch, 1000);
+  world.run_for(300ms);
+  const auto reply = world.run(client.call(server->self(), kSearch, "", {.timeout = 500ms, .tell_busy = true}));
+  ASSERT_TRUE(reply);
+  EXPECT_TRUE(reply->busy);
+  EXPECT_GT(reply->queue_delay, 250ms);
+}
+
+TEST_F(Load, ACallThatIsToldBusyGetsThroughLater) {
+  flood(kSearch, 1000);
+  world.run_for(800ms);
+  EXPECT_TRUE(call(kSearch, "", {.timeout = 1s}));
+  EXPECT_GT(server->counters().requests_dropped[static_cast<size_t>(Priority::search)], 0);
+  EXPECT_EQ(handled, 1001);
+}
+
+TEST_F(Load, APeerWhoseUploadIsFullSaysBusy) {
+  server->limit_upload(10'000);
+  flood(kEcho, 1, 60s, noise(100'000));
+  world.run_for(2s);
+  const auto reply = world.run(client.call(server->self(), kEcho, "", {.tell_busy = true}));
+  EXPECT_TRUE(reply && reply->busy);
 }
 
 TEST_F(Load, WritesThatAHandlerKeepsHoldNoOthersUp) {
@@ -106,7 +135,6 @@ TEST_F(Load, WritesThatAHandlerKeepsHoldNoOthersUp) {
   EXPECT_LT(took, 1ms);
 }
 
-// There are too many for the budget of resends, so few are ever known to have arrived.
 TEST_F(Load, AStreamOfWritesThatWaitForASlowDiskIsNotHeldUp) {
   constexpr Method kKept{.id = 5, .priority = Priority::write};
   std::vector<Request> kept;
@@ -116,29 +144,6 @@ TEST_F(Load, AStreamOfWritesThatWaitForASlowDiskIsNotHeldUp) {
     world.run_for(20ms);
     ASSERT_EQ(kept.size(), sent);
   }
-}
-
-TEST_F(Load, WritesToAPeerThatIgnoresResendsWaitAtTheCaller) {
-  world.fabric().isolate(server_host.address());
-  for (int i = 0; i < 50; ++i) {
-    calls.push_back(client.start(server->self(), kEcho, "batch", {.timeout = 6s}, [](const std::optional<Reply>&) {}));
-    world.run_for(100ms);
-  }
-  EXPECT_LE(client.counters().sent[static_cast<size_t>(Priority::write)].messages, 10);
-}
-
-TEST_F(Load, AbandonedAndExpiredWritesGiveUpTheirTurn) {
-  world.fabric().isolate(server_host.address());
-  size_t expired = 0;
-  for (int i = 0; i < 40; ++i) {
-    calls.push_back(client.start(server->self(), kEcho, noise(100'000), {.timeout = i % 2 == 0 ? 1s : 60s},
-                                 [&](const std::optional<Reply>& reply) { expired += reply ? 0 : 1; }));
-  }
-  world.run_for(1100ms);
-  EXPECT_EQ(expired, 20);
-  calls.clear();
-  world.fabric().heal();
-  EXPECT_EQ(call(kEcho, "hello"), "hello");
 }
 
 TEST_F(Load, UploadLimitHoldsAndSparesUrgentCalls) {

@@ -84,8 +84,8 @@ TEST_F(Security, WrongCalendarsCostNoCall) {
 
 TEST(Sessions, FullTableForgetsWithoutAcceptingAReplayOrRepeatingANumber) {
   simulated::World world(1);
-  constexpr size_t kCapacity = 8;
-  Sessions ours(world.clock(), kCapacity);
+  constexpr size_t kCapacity = 10;
+  Sessions ours(world.clock(), kCapacity / PeerMap<int, int>::kParts);
   Sessions theirs(world.clock());
   std::vector<std::pair<Incarnation, uint64_t>> accepted;
   std::map<Incarnation, uint64_t> last_sent;

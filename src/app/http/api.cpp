@@ -206,7 +206,7 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
 
 Reply Api::dispatch(HttpRequest request) {
   if (request.waited > 0us) {
-    site_.node.dht().reads().note_wait(request.waited);
+    site_.node.rpc().note_wait(request.waited);
   }
   const Route& route = **find_route(request);
   Call call{.site = site_, .parameters = Parameters(request.query, route.parameters), .time_limit = route.time_limit};

@@ -164,12 +164,13 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_repair_bytes_received_total", "Received to fill ranges.", status.repair_bytes_received);
 
   const dht::ReadCounters& reads = node.dht().reads().counters();
-  metrics.add("mosaic_searches_admitted_total", "Searches that this peer coordinated.", reads.searches_admitted);
-  metrics.add("mosaic_searches_refused_total", "Searches answered busy at the door.", reads.searches_refused);
+  const dht::Admission::Counters& door = node.dht().admission().counters();
+  metrics.add("mosaic_searches_admitted_total", "Searches that this peer coordinated.", door.searches_admitted);
+  metrics.add("mosaic_searches_refused_total", "Searches answered busy at the door.", door.searches_refused);
   metrics.add("mosaic_candidates_read_total", "Records that searches read to compare with their query.",
               node.searcher().candidates_read());
   metrics.add("mosaic_writes_refused_total", "Publishes and audits answered busy to spare searches.",
-              reads.writes_refused);
+              door.writes_refused);
   metrics.add("mosaic_reads_total", "Lookups and record reads that this peer asked for.", reads.reads);
   metrics.add("mosaic_reads_failed_total", "Reads that no holder answered in time.", reads.failed_reads);
   metrics.add("mosaic_read_messages_total", "Messages that carried its reads.", reads.messages);
@@ -193,6 +194,10 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_call_timeouts_total", "Calls to other peers that got no reply.", rpc.timeouts);
   metrics.add("mosaic_queue_delay_seconds", "How long lookups have lately waited here.",
               std::chrono::duration<double>(node.rpc().queue_delay()).count());
+  metrics.add("mosaic_congestion_seconds", "The standing queue here or at a middling peer. It closes the door.",
+              std::chrono::duration<double>(node.rpc().congestion()).count());
+  metrics.add("mosaic_retry_balance", "Extra messages that this peer can still afford.",
+              node.rpc().retries().balance());
 }
 
 void add_index_metrics(Metrics& metrics, search::Node& node) {

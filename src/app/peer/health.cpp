@@ -190,7 +190,7 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
 }
 
 HealthWatch::DoorCount HealthWatch::door_count() const {
-  const auto& door = node_.dht().reads().counters();
+  const auto& door = node_.dht().admission().counters();
   return {door.searches_admitted, door.searches_refused};
 }
 

@@ -10,7 +10,6 @@ namespace {
 // Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
 constexpr Duration kLate = 300ms;
 constexpr Duration kFirstRetry = 20ms;
-constexpr Duration kReplyOverdue = 2s;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
@@ -66,11 +65,6 @@ void Leases::beat() {
   Round round;
   for (auto& [first, replica] : replicas_.all()) {
     add_routine_claims(round, replica);
-  }
-  if (round.empty()) {
-    context_.congestion.go_by_reports();
-  } else if (const std::optional<Duration> excess = middling_excess()) {
-    context_.congestion.observe_queueing(*excess);
   }
   send(std::move(round));
   if (!retry_.pending()) {
@@ -197,7 +191,6 @@ Task<> Leases::exchange(Message message) {
   replier.awaited_until = {};
   replier.full_since = answered.load().full() ? std::optional(replier.full_since.value_or(asked_at)) : std::nullopt;
   lateness_.hear(reply->from, answered.strikes());
-  measure(replier, message.to.address, context_.now() - asked_at);
   loads_.heard(message.to.address, answered.load());
   replicas_.adopt(answered.newer());
   for (size_t i = 0; i < message.claims.size(); ++i) {
@@ -213,27 +206,6 @@ Task<> Leases::exchange(Message message) {
   if (std::ranges::none_of(replicas_.all(), [this](const auto& entry) { return is_short(entry.second); })) {
     retry_.cancel();
   }
-}
-
-void Leases::measure(Neighbour& neighbour, Address address, Duration round_trip) {
-  const Duration travel = std::min(round_trip, context_.rpc.round_trip(address).value_or(round_trip));
-  neighbour.gauge.add(context_.now(), round_trip, travel);
-  context_.congestion.observe_round_trip(travel);
-  if (context_.has_teams()) {
-    context_.congestion.observe_heartbeat(round_trip);
-  }
-}
-
-// One slow neighbour says little about the network. Trouble on this peer's own machine or link shows in all of them.
-std::optional<Duration> Leases::middling_excess() const {
-  std::vector<Duration> excesses;
-  for (const auto& [run, neighbour] : neighbours_) {
-    if (run != context_.self.incarnation && context_.now() - neighbour.gauge.measured_at() < kReplyOverdue) {
-      excesses.push_back(context_.has_teams() ? neighbour.gauge.queueing() : 0s);
-    }
-  }
-  std::ranges::sort(excesses);
-  return excesses.empty() ? std::nullopt : std::optional(excesses[(excesses.size() - 1) / 2]);
 }
 
 wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& heartbeat) {

@@ -7,7 +7,6 @@
 
 #include "dht/consensus/lateness.h"
 #include "dht/consensus/replicas.h"
-#include "dht/flow/queue_gauge.h"
 
 namespace mosaic::dht {
 
@@ -53,7 +52,6 @@ class Leases {
     std::optional<Time> unanswered_since;
     Time awaited_until{};
     std::optional<Time> full_since;
-    QueueGauge gauge;
   };
 
   void add_routine_claims(Round& round, Replica& replica);
@@ -64,9 +62,6 @@ class Leases {
   bool is_short(const Replica& replica) const;
   void send(Round round);
   Task<> exchange(Message message);
-  void measure(Neighbour& neighbour, Address address, Duration round_trip);
-  // Nothing if no neighbour has answered lately.
-  std::optional<Duration> middling_excess() const;
   wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
 
   Context& context_;

@@ -15,14 +15,9 @@ namespace mosaic::dht {
 struct Directory::Parts {
   Parts(Runtime& runtime, transport::Rpc& rpc, Gossip& gossip, Directory& directory, const PeerInfo& self,
         std::vector<Address> contacts, bool client_only)
-      : clock(runtime.clock),
-        finder(runtime.clock, rpc, directory),
-        peers(runtime, gossip, self, client_only,
-              [this] {
-                addresses.save_soon();
-                finder.check_soon();
-              }),
-        routes(gossip, [this] { finder.check_soon(); }),
+      : finder(runtime.clock, rpc, directory),
+        peers(runtime, gossip, self, client_only, [this] { addresses.save_soon(); }),
+        routes(gossip),
         addresses(runtime, peers, std::move(contacts)) {}
 
   // Leaves out holders that this peer has not heard of.
@@ -37,7 +32,6 @@ struct Directory::Parts {
     return route;
   }
 
-  Clock& clock;
   RouteFinder finder;
   PeerTable peers;
   RouteTable routes;
@@ -74,15 +68,9 @@ std::optional<Route> Directory::route(Key key) const {
 bool Directory::has_routes() const { return routes().rows().size() > 0; }
 bool Directory::covers_ring() const { return routes().covers_ring(); }
 
-Task<> Directory::refresh(Key key, Time deadline) {
-  const Promise<> done(parts_->clock);
-  Timer timeout(parts_->clock);
-  timeout.set(deadline, [done] { done.set(); });
-  parts_->finder.find(key, done);
-  co_await done.future();
-}
+Task<> Directory::refresh(Key key, Time deadline) { return parts_->finder.find(key, deadline); }
 
-void Directory::refresh_in_background(Key key) { parts_->finder.find(key, Promise<>(parts_->clock)); }
+void Directory::refresh_in_background(Key key) { parts_->finder.start(key); }
 
 std::string Directory::describe_route(Key key) const {
   wire::RouteDescription description;

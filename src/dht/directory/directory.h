@@ -40,9 +40,9 @@ class Directory {
   std::optional<Route> route(Key key) const;
   bool has_routes() const;
   bool covers_ring() const;
-  // Call it when the key's known holders fail, or none is known. Asks them, peers near the key and random peers, and
-  // ends when the route has changed, when they know no better, or at the deadline. Callers share the work, and it is
-  // paced, so it may be called in a loop.
+  // Call it when the key's known holders fail, or none is known. Asks a few other peers, and ends when the route has
+  // changed, after a moment, or at the deadline. Callers share the work, and it is paced, so it may be called in a
+  // loop.
   Task<> refresh(Key key, Time deadline);
   // Starts the same search without waiting for it.
   void refresh_in_background(Key key);

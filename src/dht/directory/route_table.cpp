@@ -13,10 +13,7 @@ RingOrder order_of(Range range) { return {static_cast<uint64_t>(range.first), ra
 
 }  // namespace
 
-RouteTable::RouteTable(Gossip& gossip, std::function<void()> on_change)
-    : gossip_(gossip), on_change_(std::move(on_change)) {
-  gossip.add_topic(TopicId::routes, *this);
-}
+RouteTable::RouteTable(Gossip& gossip) : gossip_(gossip) { gossip.add_topic(TopicId::routes, *this); }
 
 std::span<const PeerId> RouteTable::holders(const RouteRow& row) const {
   if (row.holder_count <= row.few_holders.size()) {
@@ -83,7 +80,6 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
   shallowest_ = std::min(shallowest_, row.depth);
   gossip_.added(TopicId::routes, row.first, fact(row));
   erase_if_covered_around(range);
-  on_change_();
   return true;
 }
 

@@ -33,7 +33,7 @@ struct RouteRow {
 // The routes topic. A row stays for as long as it is the newest for some key, so a row inside another is never older.
 class RouteTable : public Topic {
  public:
-  RouteTable(Gossip& gossip, std::function<void()> on_change);
+  explicit RouteTable(Gossip& gossip);
 
   void merge(std::string_view fact) override;
   void scan(Range places, const Visitor& visit) const override;
@@ -57,7 +57,6 @@ class RouteTable : public Topic {
   void erase(RouteRow row);
 
   Gossip& gossip_;
-  std::function<void()> on_change_;
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
   // No row has ever been wider.

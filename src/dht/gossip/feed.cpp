@@ -11,9 +11,8 @@ constexpr size_t kFactsInAMessage = 512;
 constexpr size_t kBytesInAMessage = size_t{48} * 1024;
 // Enough for the routes of a lost machine to pass at once.
 constexpr double kSecondsOfCredit = 10;
-// Enough for the splits that follow a change in what is popular. A stale word sends readers to the very holders that
-// the split was to relieve.
-constexpr double kSecondsOfWordReserve = 180;
+// Enough for the news that follows a change in what is popular.
+constexpr double kSecondsOfReserve = 180;
 
 }  // namespace
 
@@ -57,14 +56,14 @@ void Feed::withhold(wire::News& news) const {
 
 void Feed::earn(Time now) {
   const double most_credit = kSecondsOfCredit * allowance_;
-  const double most_reserve = kSecondsOfWordReserve * allowance_;
+  const double most_reserve = kSecondsOfReserve * allowance_;
   if (earned_at_ == Time::min()) {
     credit_bytes_ = allowance_;
-    word_reserve_bytes_ = most_reserve;
+    reserve_bytes_ = most_reserve;
   } else {
     credit_bytes_ += std::chrono::duration<double>(now - earned_at_).count() * allowance_;
   }
-  word_reserve_bytes_ = std::min(word_reserve_bytes_ + std::max(credit_bytes_ - most_credit, 0.0), most_reserve);
+  reserve_bytes_ = std::min(reserve_bytes_ + std::max(credit_bytes_ - most_credit, 0.0), most_reserve);
   credit_bytes_ = std::min(credit_bytes_, most_credit);
   earned_at_ = now;
 }
@@ -108,8 +107,8 @@ void Feed::pack(Shelf& shelf, size_t topic, Room& room, std::string& out) {
       continue;
     }
     const bool is_charged = allowance_ != 0 && !item->fills;
-    const bool has_reserve = static_cast<TopicId>(topic) == TopicId::vocabulary && word_reserve_bytes_ > 0;
-    double& purse = has_reserve ? word_reserve_bytes_ : credit_bytes_;
+    const bool has_reserve = shelf.topic->is_urgent() && reserve_bytes_ > 0;
+    double& purse = has_reserve ? reserve_bytes_ : credit_bytes_;
     if (is_charged && purse <= 0) {
       return;
     }

@@ -44,8 +44,8 @@ class Feed {
   // In bytes a second. Zero is no limit.
   uint32_t allowance_ = 0;
   double credit_bytes_ = 0;
-  // For the vocabulary alone. It is refilled by credit that goes unused.
-  double word_reserve_bytes_ = 0;
+  // For urgent topics alone. It is refilled by credit that goes unused.
+  double reserve_bytes_ = 0;
   Time earned_at_ = Time::min();
 };
 

@@ -27,15 +27,13 @@ constexpr Duration kGather = 2ms;
 constexpr uint32_t kSharedAllowance = 12'000;
 constexpr uint32_t kLoneAllowance = 3'000;
 constexpr uint32_t kPullAllowance = 3'000;
-constexpr Duration kExtraRestThatHalvesNews = 2s;
+constexpr Duration kCongestionThatHalvesNews = 60ms;
 
 constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
 constexpr Duration kGapBetweenMates = 1s;
 constexpr Duration kGapBetweenGateways = 250ms;
 // After a full message. It lets 10,000 facts or a megabyte pass in a second.
 constexpr Duration kGapInBulk = 50ms;
-// Of the extra rest, this part goes between the messages of a bulk transfer.
-constexpr int kRestsInExtraRest = 16;
 // A secondary link may end at once, or its other end may still be fetching, so a pull waits for this long.
 constexpr Duration kProbation = 2s;
 
@@ -55,8 +53,6 @@ class Gossip::Engine {
   bool caught_up() const { return caught_up_; }
   Duration unanswered_for() const { return now() - unanswered_since_.value_or(now()); }
 
-  void set_extra_rest(Duration rest) { extra_rest_ = rest; }
-
   void start(Partners& partners) {
     partners_ = &partners;
     links_ = std::make_unique<Links>(runtime_, partners, rpc_.self().address, client_only_);
@@ -72,6 +68,8 @@ class Gossip::Engine {
 
  private:
   Time now() const { return runtime_.clock.now(); }
+  // Between the messages of a bulk transfer.
+  Duration extra_rest() const { return rpc_.is_congested() ? 2 * rpc_.congestion() : 0us; }
 
   void wake_by(Time when) {
     if (!timer_.pending() || when < wake_at_) {
@@ -110,7 +108,7 @@ class Gossip::Engine {
   Duration news_gap(const Link& link) const {
     const Duration usual = kNewsGap.at(links_->network_size());
     if (link.told_in_full) {
-      return links_->is_large() ? kGapInBulk + (extra_rest_ / kRestsInExtraRest) : usual;
+      return links_->is_large() ? kGapInBulk + extra_rest() : usual;
     }
     return links_->shares_machine() ? std::min(usual, link.is_mate ? kGapBetweenMates : kGapBetweenGateways) : usual;
   }
@@ -146,7 +144,7 @@ class Gossip::Engine {
     }
     if (links_->is_large()) {
       const uint32_t allowance = links_->shares_machine() ? kSharedAllowance : kLoneAllowance;
-      news.set_allowance(std::max<uint32_t>(1, allowance / (1 + (extra_rest_ / kExtraRestThatHalvesNews))));
+      news.set_allowance(std::max<uint32_t>(1, allowance / (1 + (rpc_.congestion() / kCongestionThatHalvesNews))));
     }
     links_->describe_self(news);
     return news;
@@ -237,7 +235,7 @@ class Gossip::Engine {
       return std::nullopt;
     }
     const bool serves_mates = links_->shares_machine() && !links_->wants_parent();
-    return Reconciler::Pace{serves_mates ? kSharedAllowance : kPullAllowance, extra_rest_ / kRestsInExtraRest};
+    return Reconciler::Pace{serves_mates ? kSharedAllowance : kPullAllowance, extra_rest()};
   }
 
   // Returns when to look again.
@@ -298,7 +296,6 @@ class Gossip::Engine {
   bool caught_up_ = false;
   Address last_source_;
   Time next_pull_ = Time::min();
-  Duration extra_rest_{};
 
   Time wake_at_;
   Timer timer_;
@@ -322,7 +319,6 @@ void Gossip::announce(TopicId id, Key place, std::string_view fact) {
 }
 
 void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->facts().removed(id, place, fact); }
-void Gossip::set_extra_rest(Duration rest) { engine_->set_extra_rest(rest); }
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }

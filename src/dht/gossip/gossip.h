@@ -32,6 +32,8 @@ class Topic {
   virtual void scan(Range places, const Visitor& visit) const = 0;
   // Visits the facts at one place, to pass them on as news. It may visit others too.
   virtual void recall(Key place, const Visitor& visit) const { scan(Range::around(place, Range::kMaxDepth), visit); }
+  // Whether its news may draw on a reserve, so that a burst of it need not wait for a link's allowance.
+  virtual bool is_urgent() const { return false; }
 };
 
 class Gossip {
@@ -54,9 +56,6 @@ class Gossip {
   void removed(TopicId id, Key place, std::string_view fact);
   // Spreads a fact that peers need not agree on, such as a tombstone that each forgets in its own time.
   void announce(TopicId id, Key place, std::string_view fact);
-
-  // While this is not zero, news flows more slowly in a large network, and so does catching up.
-  void set_extra_rest(Duration rest);
 
   // Called once, by the directory.
   void start(Partners& partners);

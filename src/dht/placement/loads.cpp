@@ -216,12 +216,6 @@ Task<> Loads::resample() {
 Task<> Loads::sample(PeerInfo peer) {
   const auto offered =
       co_await context_.rpc.ask<wire::Offer>(peer.contact(), method::kOffer, wire::OfferRequest(), kOfferTimeout);
-  if (offered) {
-    context_.congestion.observe_round_trip(context_.rpc.round_trip(peer.address).value_or(0s));
-  }
-  if (offered && offered->load().ranges() > 0) {
-    context_.congestion.hear_report(offered->congestion_ms() * 1ms);
-  }
   if (offered && offered->can_vote()) {
     heard(peer.address, offered->load());
   }
@@ -247,7 +241,6 @@ wire::Offer Loads::offer(bool reserve) {
   offer.set_room_bytes(context_.store_is_failing() ? 0 : context_.store.room_bytes());
   offer.set_unreliable(suspended || now < unreliable_until_);
   offer.set_settling(offer.unreliable() || filling > 0 || now < settling_until_);
-  offer.set_congestion_ms(static_cast<uint32_t>(context_.congestion.delay() / 1ms));
   if (reserve && !offer.settling()) {
     settling_until_ = now + kReservation;
   }

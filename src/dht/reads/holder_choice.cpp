@@ -66,7 +66,8 @@ void HolderChoice::choose(std::span<Wish> wishes) {
     if (wish.chosen != kNobody) {
       const Option option = groups_[wish.chosen].chosen;
       wish.chosen = option.candidate;
-      wish.tried->places |= option.candidate != kNobody ? uint64_t{1} << option.place : 0;
+      wish.tried->last = option.candidate != kNobody ? uint64_t{1} << option.place : 0;
+      wish.tried->places |= wish.tried->last;
     }
   }
 }

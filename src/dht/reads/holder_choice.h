@@ -14,6 +14,9 @@ namespace mosaic::dht {
 struct TriedHolders {
   Epoch epoch = 0;
   uint64_t places = 0;
+  uint64_t last = 0;
+
+  void take_back_last() { places &= ~last; }
 };
 
 // Shares reads out among their holders: the quickest ones, and of those the fewest.

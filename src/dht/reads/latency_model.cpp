@@ -95,7 +95,7 @@ void LatencyModel::measured(const PeerInfo& peer, Duration took) {
   region.tail.add(took);
 }
 
-void LatencyModel::late(const PeerInfo& peer) {
+void LatencyModel::failed(const PeerInfo& peer) {
   // Messages that were sent together are late together, and that is one offence.
   if (Peer& known = exception_for(peer.id); known.strikes == 0 || known.avoid_until <= clock_.now()) {
     known.strikes = std::min(known.strikes + 1, kMaxStrikes);

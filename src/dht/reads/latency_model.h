@@ -43,8 +43,8 @@ class LatencyModel {
   void measured(const PeerInfo& peer, Duration took);
   // Tells of the peer itself.
   void answered(const PeerInfo& peer, bool in_time, Duration queue_delay);
-  // The peer is passed over for a while, which grows fourfold until it answers in time.
-  void late(const PeerInfo& peer);
+  // It was late, or declined. It is passed over for a while, which grows fourfold until it answers in time.
+  void failed(const PeerInfo& peer);
 
  private:
   struct Region {

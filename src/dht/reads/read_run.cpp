@@ -1,6 +1,7 @@
 #include "dht/reads/read_run.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/flat_map.hpp>
 #include <tuple>
 #include <utility>
@@ -11,15 +12,14 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr double kHedgesForEachRead = 0.2;
-constexpr double kMaxHedgeBudget = 2000;
-// A read that cannot be hedged is still sent again, but only after the longer of these. Anything sooner would multiply
-// the load just when every holder is slow.
-constexpr int kPatienceWithoutBudget = 8;
-constexpr Duration kWaitWithoutBudget = 300ms;
-constexpr Duration kFirstRest = 5ms;
-constexpr Duration kLongestRest = 200ms;
+// A read rests when every holder has failed it, or two have declined, as they do for a moment when an epoch changes.
+// From then on it asks one holder after each rest, and after the longest at poor odds.
+constexpr std::array<Duration, 5> kRests = {5ms, 20ms, 80ms, 240ms, 480ms};
+constexpr Duration kWaitForTheAccount = 20ms;
 constexpr Duration kLeastCallTimeout = 1s;
+constexpr int kPatiencesInCallTimeout = 8;
+// A round trip passes two queues, and some are twice as long as the middling one.
+constexpr int kQueuesBeforeHedge = 4;
 constexpr size_t kMaxRequestBytes = size_t{64} * 1024;
 constexpr size_t kQuestionHeaderBytes = 11;
 // Room for a search's first round, since growing to it would allocate and copy eight times.
@@ -32,24 +32,24 @@ ReadContext::ReadContext(Runtime& runtime, transport::Rpc& rpc, Directory& direc
       network(runtime.network),
       rpc(rpc),
       directory(directory),
-      admission(runtime.clock, runtime.random),
-      server(runtime.spare_cores, rpc, directory, replicas, admission, counters),
+      server(runtime.spare_cores, rpc, directory, replicas, counters),
       latency(runtime.clock, rpc, directory.self().region),
-      choice(directory, latency, runtime.random),
-      hedge_budget(kMaxHedgeBudget) {}
+      choice(directory, latency, runtime.random) {}
 
 // The learned tail follows a rising load too slowly, and a hedge cannot help when all queues are long.
 Duration ReadContext::patience(const PeerInfo& holder) {
-  return std::max(latency.patience(holder), 2 * admission.delay());
+  return std::max(latency.patience(holder), kQueuesBeforeHedge * rpc.congestion());
 }
 
-bool ReadContext::can_afford_haste() const { return hedge_budget > kMaxHedgeBudget / 2 && !admission.overloaded(); }
+bool ReadContext::can_afford_haste() const {
+  return !rpc.is_congested() && rpc.retries().balance() > transport::RetryAccount::kMostSaved / 4;
+}
 
 ReadRun::ReadRun(ReadContext& context, Time deadline, ReadSession::AnswerHandler on_answer)
     : context_(context),
+      began_(context.clock.now()),
       deadline_(deadline),
       on_answer_(std::move(on_answer)),
-      next_rest_(kFirstRest),
       timer_(context.clock) {
   reads_.reserve(kUsualReads);
   queued_.reserve(kUsualReads);
@@ -66,7 +66,6 @@ void ReadRun::add(ServiceId service, Key key, std::string_view question, uint64_
   question_bytes_ += question;
   ++open_reads_;
   ++context_.counters.reads;
-  context_.hedge_budget = std::min(kMaxHedgeBudget, context_.hedge_budget + kHedgesForEachRead);
   enqueue(reads_.size() - 1);
   if (!std::exchange(will_advance_, true)) {
     context_.clock.post([weak = weak_from_this()] {
@@ -86,12 +85,23 @@ Future<> ReadRun::finish() {
 }
 
 ServiceQuestion ReadRun::question_of(const Read& read) const {
-  return {read.service, {read.key, std::string_view(question_bytes_).substr(read.question_start, read.question_size)}};
+  return {read.service,
+          {read.key, std::string_view(question_bytes_).substr(read.question_start, read.question_size)},
+          read.is_hedged};
+}
+
+std::span<const uint32_t> ReadRun::reads_of(const Attempt& attempt) const {
+  return std::span(attempted_).subspan(attempt.first, attempt.count);
 }
 
 void ReadRun::enqueue(uint32_t read) {
   reads_[read].attempt = kNoAttempt;
   queued_.push_back(read);
+}
+
+void ReadRun::Read::note_failure(bool needs_rest) {
+  odds = odds.value_or(Odds::best);
+  tried.places |= needs_rest || rests > 0 ? ~uint64_t{0} : 0;
 }
 
 void ReadRun::end(uint32_t read, std::optional<std::string_view> answer) {
@@ -154,22 +164,16 @@ void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
   attempt.due = Time::max();
   attempt.volley.reset();
-  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
-  const auto waits = [&](uint32_t read) { return !reads_[read].ended && reads_[read].attempt == index; };
-  const auto waiting = static_cast<double>(std::ranges::count_if(reads, waits));
-  if (attempt.holder && !attempt.over_budget) {
-    context_.latency.late(*attempt.holder);
-    if (waiting > context_.hedge_budget || context_.admission.overloaded()) {
-      attempt.over_budget = true;
-      attempt.due = context_.clock.now() +
-                    std::max(kWaitWithoutBudget, kPatienceWithoutBudget * context_.patience(*attempt.holder));
-      return;
-    }
-    context_.hedge_budget -= waiting;
+  if (attempt.holder) {
+    context_.latency.failed(*attempt.holder);
   }
-  for (const uint32_t read : reads) {
-    if (waits(read)) {
-      enqueue(read);
+  for (const uint32_t place : reads_of(attempt)) {
+    if (Read& read = reads_[place]; !read.ended && read.attempt == index) {
+      if (attempt.holder) {
+        read.is_hedged = true;
+        read.note_failure(false);
+      }
+      enqueue(place);
     }
   }
 }
@@ -179,10 +183,8 @@ void ReadRun::dispatch() {
   std::erase_if(batch, [this](uint32_t read) { return reads_[read].ended; });
   std::vector<HolderChoice::Wish>& wishes = context_.wishes;
   wishes.clear();
-  bool repeats = false;
   for (const uint32_t read : batch) {
     wishes.push_back({reads_[read].key, &reads_[read].tried});
-    repeats = repeats || reads_[read].tried.places != 0;
   }
   context_.choice.choose(wishes);
 
@@ -207,11 +209,10 @@ void ReadRun::dispatch() {
     const uint32_t attempt = open_attempt(holder, std::span(batch).subspan(start, end - start));
     if (!holder) {
       rest(attempt);
-    } else if (holder->id != context_.directory.self().id) {
+    } else if (holder->id != context_.directory.self().id && pay_for(attempts_[attempt])) {
       remote.push_back(attempt);
     }
   }
-  context_.counters.hedge_messages += repeats ? remote.size() : 0;
   send_all(remote);
   // Last, so that the other holders work meanwhile.
   for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
@@ -231,19 +232,49 @@ uint32_t ReadRun::open_attempt(std::optional<PeerInfo> holder, std::span<const u
   return attempt;
 }
 
+bool ReadRun::pay_for(Attempt& attempt) {
+  // Reads that share a message go at the best of their odds, and free beside one that is free.
+  const std::optional<Odds> odds =
+      reads_[std::ranges::min(reads_of(attempt), {}, [this](uint32_t read) { return reads_[read].odds; })].odds;
+  if (!odds) {
+    return true;
+  }
+  attempt.is_paid = context_.rpc.retries().spend(*odds);
+  if (attempt.is_paid) {
+    ++context_.counters.hedge_messages;
+    return true;
+  }
+  for (const uint32_t read : reads_of(attempt)) {
+    reads_[read].tried.take_back_last();
+  }
+  attempt.holder.reset();
+  attempt.due = next_beat(kWaitForTheAccount);
+  return false;
+}
+
+Time ReadRun::next_beat(Duration gap) const {
+  const Time now = context_.clock.now();
+  return now + gap - ((now - began_) % gap);
+}
+
 void ReadRun::rest(uint32_t index) {
   Attempt& attempt = attempts_[index];
-  attempt.due = context_.clock.now() + next_rest_;
-  next_rest_ = std::min(2 * next_rest_, kLongestRest);
-  for (const uint32_t read : std::span(attempted_).subspan(attempt.first, attempt.count)) {
-    reads_[read].tried = {};
-    context_.directory.refresh_in_background(reads_[read].key);
+  size_t rests = kRests.size() - 1;
+  for (const uint32_t place : reads_of(attempt)) {
+    Read& read = reads_[place];
+    rests = std::min<size_t>(rests, read.rests);
+    read.odds = read.rests < kRests.size() ? Odds::good : Odds::poor;
+    read.rests = std::min<uint8_t>(read.rests + 1, kRests.size());
+    read.tried.places = 0;
+    context_.directory.refresh_in_background(read.key);
   }
+  // Rests end on a common beat, so that reads which were declined one by one travel together again.
+  attempt.due = next_beat(kRests.at(rests));
 }
 
 void ReadRun::answer_locally(uint32_t index) {
   context_.questions.clear();
-  for (const uint32_t read : std::span(attempted_).subspan(attempts_[index].first, attempts_[index].count)) {
+  for (const uint32_t read : reads_of(attempts_[index])) {
     context_.questions.push_back(question_of(reads_[read]));
   }
   context_.counters.local_reads += context_.questions.size();
@@ -260,7 +291,7 @@ void ReadRun::answer_locally(uint32_t index) {
 }
 
 std::string ReadRun::request_of(const Attempt& attempt) const {
-  const auto reads = std::span(attempted_).subspan(attempt.first, attempt.count);
+  const std::span<const uint32_t> reads = reads_of(attempt);
   std::string request;
   request.reserve(reads.size() * (kQuestionHeaderBytes + reads_[reads.front()].question_size));
   for (const uint32_t read : reads) {
@@ -315,14 +346,15 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
       if (!in_volley || (in_time && !volley->has_replies())) {
         context.latency.measured(holder, took);
       }
-      context.admission.observe(std::max(reply->queue_delay, context.rpc.queue_delay()));
       if (run) {
+        // The empty body of a `busy` declines every read.
         run->on_reply(index, reply->body);
       }
     }
     context.calls.erase(call);
   };
-  const transport::CallOptions options{std::max(kLeastCallTimeout, kPatienceWithoutBudget * patience), false};
+  const transport::CallOptions options{
+      .timeout = std::max(kLeastCallTimeout, kPatiencesInCallTimeout * patience), .resend = false, .tell_busy = true};
   *call = context_.rpc.start(holder.contact(), kReadMethod, request_of(attempt), options, on_reply);
 }
 
@@ -348,26 +380,39 @@ void ReadRun::take_reply(uint32_t index, std::string_view reply) {
   attempts_[index].due = Time::max();
   ReplyReader reader(reply);
   bool redirected = false;
+  bool has_helped = false;
+  bool has_declined = false;
   for (uint32_t offset = 0; offset < attempts_[index].count; ++offset) {
-    const uint32_t read = attempted_[attempts_[index].first + offset];
+    const uint32_t place = attempted_[attempts_[index].first + offset];
     const ReplyReader::Item item = reader.next();
     if (item.verdict == Verdict::not_mine) {
       redirected = true;
       context_.directory.absorb(item.bytes);
     }
-    if (reads_[read].ended) {
-      continue;
-    }
-    if (item.verdict == Verdict::answered) {
-      end(read, item.bytes);
-    } else if (reads_[read].attempt == index) {
-      if (item.verdict == Verdict::deferred) {
-        reads_[read].tried = {};
+    if (Read& read = reads_[place]; !read.ended && item.verdict == Verdict::answered) {
+      has_helped = true;
+      end(place, item.bytes);
+    } else if (!read.ended && read.attempt == index) {
+      const RouteRow* route = context_.directory.routes().find(read.key);
+      if (item.verdict == Verdict::deferred || (route != nullptr && route->epoch != read.tried.epoch)) {
+        read.tried = {};
+        read.odds.reset();
+        read.rests = 0;
+        read.was_declined = false;
+      } else {
+        has_declined = true;
+        read.note_failure(std::exchange(read.was_declined, true));
       }
-      enqueue(read);
+      enqueue(place);
     }
   }
   context_.counters.redirects += redirected ? 1 : 0;
+  const Attempt& attempt = attempts_[index];
+  if (has_helped && attempt.is_paid && !context_.rpc.is_congested()) {
+    context_.rpc.retries().note_rescue();
+  } else if (!has_helped && has_declined && attempt.holder) {
+    context_.latency.failed(*attempt.holder);
+  }
 }
 
 }  // namespace mosaic::dht

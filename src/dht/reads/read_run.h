@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/flow/admission.h"
 #include "dht/reads/holder_choice.h"
 #include "dht/reads/latency_model.h"
 #include "dht/reads/read_server.h"
@@ -32,12 +31,9 @@ struct ReadContext {
   transport::Rpc& rpc;
   Directory& directory;
   ReadCounters counters;
-  Admission admission;
   ReadServer server;
   LatencyModel latency;
   HolderChoice choice;
-  // How many reads may still be hedged. First tries refill it.
-  double hedge_budget;
   // Calls outlive their sessions, because the replies that come too late are the ones that show the tail.
   std::list<transport::Rpc::Call> calls;
   // Kept between uses for their capacity.
@@ -55,6 +51,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   Future<> finish();
 
  private:
+  using Odds = transport::RetryAccount::Odds;
   static constexpr uint32_t kNoAttempt = ~uint32_t{0};
 
   struct Read {
@@ -64,12 +61,21 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     uint16_t question_size = 0;
     ServiceId service{};
     bool ended = false;
+    // A holder that it went to was late.
+    bool is_hedged = false;
+    bool was_declined = false;
+    // The odds at which its next message is paid for. Nothing for a first try, or one that follows news.
+    std::optional<Odds> odds{};
     // The one attempt whose failure sends this read elsewhere. Earlier ones may still answer it.
     uint32_t attempt = kNoAttempt;
+    uint8_t rests = 0;
     TriedHolders tried;
+
+    // The holder that it waits for is late, or has declined.
+    void note_failure(bool needs_rest);
   };
 
-  // Reads that went to one peer in one message, or that rest because nobody is left to try.
+  // Reads that went to one peer in one message, or that rest because nobody is left to try or to pay.
   struct Attempt {
     std::optional<PeerInfo> holder;
     // Their indexes are in `attempted_`.
@@ -80,7 +86,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
     // The index of its volley, until it is answered or late.
     std::optional<uint32_t> volley{};
     uint32_t place_in_volley = 0;
-    bool over_budget = false;
+    bool is_paid = false;
   };
 
   ServiceQuestion question_of(const Read& read) const;
@@ -96,6 +102,10 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   const Volley* volley_awaiting(uint32_t attempt) const;
   Time due(const Attempt& attempt) const;
   void answer_locally(uint32_t attempt);
+  std::span<const uint32_t> reads_of(const Attempt& attempt) const;
+  // Sends its reads back to wait if it is an extra message that the retry account cannot pay for.
+  bool pay_for(Attempt& attempt);
+  Time next_beat(Duration gap) const;
   void rest(uint32_t attempt);
   void on_reply(uint32_t attempt, std::string_view reply);
   void take_reply(uint32_t attempt, std::string_view reply);
@@ -104,6 +114,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void end(uint32_t read, std::optional<std::string_view> answer);
 
   ReadContext& context_;
+  const Time began_;
   const Time deadline_;
   ReadSession::AnswerHandler on_answer_;
   std::function<void()> nearly_done_;
@@ -114,7 +125,6 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   std::vector<uint32_t> attempted_;
   std::vector<Volley> volleys_;
   size_t open_reads_ = 0;
-  Duration next_rest_;
   // Whether `advance` is sure to run soon.
   bool will_advance_ = false;
   std::optional<Promise<>> finished_;

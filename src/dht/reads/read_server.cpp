@@ -14,6 +14,7 @@ namespace {
 
 // An item's header is its size, shifted past its verdict.
 constexpr int kVerdictBits = 8;
+constexpr uint8_t kHedgeBit = 0x80;
 constexpr size_t kUsualAnswerBytes = 256;
 // Leaves room for the header that says `deferred`.
 constexpr size_t kMaxReplyBytes = transport::kMaxMessageBytes - sizeof(uint32_t);
@@ -22,7 +23,10 @@ bool parse_request(std::string_view request, std::vector<ServiceQuestion>& quest
   questions.clear();
   ByteReader reader(request);
   while (!reader.done()) {
-    questions.push_back({reader.read<ServiceId>(), {reader.read<Key>(), reader.take(reader.read<uint16_t>())}});
+    const auto service = reader.read<uint8_t>();
+    questions.push_back({static_cast<ServiceId>(service & ~kHedgeBit),
+                         {reader.read<Key>(), reader.take(reader.read<uint16_t>())},
+                         (service & kHedgeBit) != 0});
   }
   return reader.ok();
 }
@@ -38,7 +42,7 @@ void list_first_run(std::span<const ServiceQuestion> questions, std::vector<Ques
 }  // namespace
 
 void pack_question(std::string& request, const ServiceQuestion& asked) {
-  append(request, asked.service);
+  append(request, static_cast<uint8_t>(static_cast<uint8_t>(asked.service) | (asked.is_hedge ? kHedgeBit : 0)));
   append(request, asked.question.key);
   append(request, static_cast<uint16_t>(asked.question.bytes.size()));
   request += asked.question.bytes;
@@ -59,12 +63,9 @@ ReplyReader::Item ReplyReader::next() {
 }
 
 ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-                       Admission& admission, ReadCounters& counters)
+                       ReadCounters& counters)
     : spare_cores_(spare_cores), directory_(directory), replicas_(replicas), counters_(counters) {
-  rpc.serve(kReadMethod, [this, &admission](transport::Request request) {
-    admission.observe(request.waited);
-    on_request(std::move(request));
-  });
+  rpc.serve(kReadMethod, [this](transport::Request request) { on_request(std::move(request)); });
 }
 
 void ReadServer::serve(ServiceId id, ReadService service) {
@@ -155,7 +156,7 @@ Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::string& out
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.
     if (out.size() - start <= kMaxAnswerBytes && replicas_.can_answer(key)) {
-      if (!service->is_obsolete || !service->is_obsolete(key)) {
+      if (!asked.is_hedge && (!service->count || service->count(asked.question))) {
         replicas_.count_read(key);
       }
       ++counters_.reads_served;

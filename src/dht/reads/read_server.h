@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/flow/admission.h"
 #include "dht/reads/reads.h"
 #include "runtime/bytes.h"
 
@@ -17,6 +16,8 @@ namespace mosaic::dht {
 struct ServiceQuestion {
   ServiceId service{};
   Question question;
+  // Another holder was asked first, and has not answered.
+  bool is_hedge = false;
 };
 
 inline constexpr size_t kUsualQuestionBytes = 72;
@@ -50,7 +51,7 @@ class ReplyReader {
 class ReadServer {
  public:
   ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas,
-             Admission& admission, ReadCounters& counters);
+             ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
   // The reply to these questions.

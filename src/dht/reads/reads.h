@@ -11,7 +11,6 @@
 #include <string_view>
 #include <vector>
 
-#include "dht/flow/ticket.h"
 #include "dht/peer_info.h"
 #include "dht/replica_view.h"
 #include "runtime/runtime.h"
@@ -21,6 +20,7 @@ namespace mosaic::dht {
 
 class Directory;
 class ReadRun;
+struct ReadContext;
 
 // Ids: 0-15 index, 16-31 search.
 enum class ServiceId : uint8_t {};
@@ -44,9 +44,9 @@ struct ReadService {
   std::function<Task<>(std::span<const Question>)> prepare_aside{};
   // Roughly, of the work that `prepare_aside` hands over.
   Duration time_for_each{};
-  // Optional. True if the key is read only by peers that lack some news. Such reads will stop, and are no reason to
-  // move a range.
-  std::function<bool(Key)> is_obsolete{};
+  // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
+  // a question that was counted elsewhere, and never comes here.
+  std::function<bool(const Question&)> count{};
 };
 
 struct HolderAnswer {
@@ -66,10 +66,6 @@ struct ReadCounters {
   // As a holder.
   uint64_t reads_served = 0;
   uint64_t messages_answered_aside = 0;
-  // At the door.
-  uint64_t searches_admitted = 0;
-  uint64_t searches_refused = 0;
-  uint64_t writes_refused = 0;
 };
 
 class Reads {
@@ -78,20 +74,6 @@ class Reads {
   ~Reads();
 
   void serve(ServiceId id, ReadService service);
-
-  // The door: call it before any work on a search. A refusal means that this peer or its holders are overloaded, and
-  // the whole search must be answered `busy`.
-  Ticket admit();
-  // The same for a publish, which yields to searches: it may wait up to a few seconds, and is refused sooner.
-  Task<Ticket> admit_write(Time deadline);
-  Ticket admit_removal();
-  // The door then lets in only as many requests at once as can be sent in time. Zero is no limit.
-  void limit_upload(uint64_t bytes_per_second);
-  // Tells the door how long a client's request queued before it got there.
-  void note_wait(Duration waited);
-
-  // The door closes as this grows.
-  void set_congestion(Duration delay);
 
   // Nothing if no holder answered by the deadline.
   Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);
@@ -103,8 +85,7 @@ class Reads {
 
  private:
   friend class ReadSession;
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<ReadContext> context_;
 };
 
 // Reads that share a deadline. Those added in one turn of the event loop travel together, one message to each peer

@@ -121,7 +121,8 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       complete = co_await read_history(config, disks_read);
     } else {
       std::ranges::shuffle(sources, context_.runtime.random);
-      // One that cannot be reached spoils every pull that it is part of, so later tries make do with fewer.
+      std::ranges::partition(sources, [this](const PeerInfo& one) { return !context_.rpc.is_silent(one.address); });
+      // One that cannot be reached spoils every pull that it is part of, so later tries do without the last few.
       sources.resize(++tries > kTriesWithAllSources ? 1 + context_.runtime.random.below(sources.size())
                                                     : sources.size());
       std::vector<transport::Contact> contacts;

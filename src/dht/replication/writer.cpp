@@ -149,7 +149,7 @@ Task<> Writer::send_from(QueueId id) {
       break;
     }
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
-    const bool is_extra = id.retries || (id.background && context_.congestion.delay() > 0s);
+    const bool is_extra = id.retries || (id.background && context_.rpc.is_congested());
     const bool has_lasted = failures++ >= kPassingFailures;
     const bool is_scout = context_.now() >= next_scout_;
     if (is_extra && !account.spend(id.retries && (!has_lasted || is_scout) ? Odds::good : Odds::poor)) {

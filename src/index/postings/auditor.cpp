@@ -140,7 +140,7 @@ Auditor::Auditor(Clock& clock, dht::Dht& dht, storage::DiskStore& store, const V
 }
 
 Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
-  const dht::Ticket ticket = co_await dht_.reads().admit_write(deadline);
+  const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return std::nullopt;
   }

@@ -32,7 +32,7 @@ LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, Traff
        .prepare = [this](std::span<const dht::Question> questions) { prepare(questions); },
        .prepare_aside = [this](std::span<const dht::Question> questions) { return prepare_aside(questions); },
        .time_for_each = kLookupTime,
-       .is_obsolete = [this](Word word) { return has_retired(store_, word); }});
+       .count = [this](const dht::Question& question) { return count(question); }});
 }
 
 void LookupService::prepare(std::span<const dht::Question> questions) {
@@ -50,13 +50,20 @@ Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
   next_prepared_ = 0;
 }
 
+// A retired word is read only by peers that lack the news, and those reads will stop.
+bool LookupService::count(const dht::Question& question) {
+  const std::optional<storage::Lookup> lookup = parse_question(question.key, question.bytes);
+  if (!lookup || has_retired(store_, question.key)) {
+    return false;
+  }
+  traffic_.count(question.key, lookup->code);
+  return true;
+}
+
 void LookupService::answer(Word word, std::string_view question, std::string& out) {
   const std::optional<storage::Lookup> lookup = parse_question(word, question);
   if (!lookup) {
     return;
-  }
-  if (!has_retired(store_, word)) {
-    traffic_.count(word, lookup->code);
   }
   // The ending is read after the list, so that a list which has been deleted is never taken for an empty one.
   const auto reply = [&](const storage::Nearest& nearest) {

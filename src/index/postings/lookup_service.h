@@ -19,6 +19,7 @@ class LookupService {
   // Looks a message's questions up together, so that their reads of memory overlap.
   void prepare(std::span<const dht::Question> questions);
   Task<> prepare_aside(std::span<const dht::Question> questions);
+  bool count(const dht::Question& question);
   void answer(Word word, std::string_view question, std::string& out);
 
   storage::DiskStore& store_;

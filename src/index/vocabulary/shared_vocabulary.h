@@ -26,6 +26,8 @@ class SharedVocabulary final : private dht::Topic {
  private:
   void merge(std::string_view fact) override;
   void scan(dht::Range places, const Visitor& visit) const override;
+  // A stale word sends readers to the very holders that its split was to relieve.
+  bool is_urgent() const override { return true; }
   void leave_centres_to_file();
 
   Disk& disk_;

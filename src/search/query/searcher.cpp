@@ -42,14 +42,15 @@ std::optional<Failure> check_options(const SearchOptions& options) {
 
 }  // namespace
 
-Searcher::Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records)
-    : runtime_(runtime), reads_(reads), index_(index), records_(records) {}
+Searcher::Searcher(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index,
+                   RecordReader& records)
+    : runtime_(runtime), admission_(admission), reads_(reads), index_(index), records_(records) {}
 
 Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
-  const dht::Ticket ticket = reads_.admit();
+  const dht::Ticket ticket = admission_.admit_search();
   if (!ticket) {
     co_return Failure{.kind = Failure::Kind::busy, .message = std::string(ticket.reason())};
   }

@@ -1,6 +1,7 @@
 // Coordinates searches: prunes, looks up, counts votes and checks the best candidates against their records.
 #pragma once
 
+#include "dht/flow/admission.h"
 #include "runtime/runtime.h"
 #include "search/outcome.h"
 #include "search/query/query.h"
@@ -21,7 +22,7 @@ struct QueryImage;
 
 class Searcher {
  public:
-  Searcher(Runtime& runtime, dht::Reads& reads, index::Index& index, RecordReader& records);
+  Searcher(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, RecordReader& records);
 
   // Passes the door itself. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id
   // that is not published, `no_features` for a region without descriptors, and `bad_request` for bad options.
@@ -35,6 +36,7 @@ class Searcher {
   Task<> erase(Leftovers leftovers);
 
   Runtime& runtime_;
+  dht::Admission& admission_;
   dht::Reads& reads_;
   index::Index& index_;
   RecordReader& records_;

@@ -141,7 +141,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
   if (std::optional<Failure> failure = check_sizes({}, edit)) {
     co_return *failure;
   }
-  const dht::Ticket ticket = co_await dht_.reads().admit_write(deadline);
+  const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -172,7 +172,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Li
   if (std::optional<Failure> failure = check_limits(features, edit)) {
     co_return *failure;
   }
-  const dht::Ticket ticket = co_await dht_.reads().admit_write(deadline);
+  const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -290,7 +290,7 @@ Task<std::optional<dht::Version>> Publisher::announce_replacement(Job* job) {
 }
 
 Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, Time deadline) {
-  const dht::Ticket ticket = dht_.reads().admit_removal();
+  const dht::Ticket ticket = dht_.admission().admit_removal();
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -342,7 +342,7 @@ Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> 
 }
 
 Task<Outcome<Removal>> Publisher::remove_named(std::string name, Time deadline) {
-  const dht::Ticket ticket = dht_.reads().admit_removal();
+  const dht::Ticket ticket = dht_.admission().admit_removal();
   if (!ticket) {
     co_return refusal(ticket);
   }

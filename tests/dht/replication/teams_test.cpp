@@ -393,7 +393,7 @@ TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   network.world.fabric().set_all_links({});
   network.world.run_for(2s);
   for (int search = 0; search < 50; ++search) {
-    ASSERT_TRUE(dropped.dht().reads().admit());
+    ASSERT_TRUE(dropped.dht().admission().admit_search());
   }
 }
 
@@ -401,13 +401,13 @@ TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
   TestNetwork network(kPeers, kMachines);
   TestPeer& client = network.add_client();
   network.world.run_for(20s);
-  EXPECT_TRUE(client.dht().reads().admit());
+  EXPECT_TRUE(client.dht().admission().admit_search());
   network.world.fabric().set_all_links({.delay = 400ms});
   network.world.run_for(20s);
-  EXPECT_FALSE(client.dht().reads().admit());
+  EXPECT_FALSE(client.dht().admission().admit_search());
   network.world.fabric().set_all_links({});
   network.world.run_for(15s);
-  EXPECT_TRUE(client.dht().reads().admit());
+  EXPECT_TRUE(client.dht().admission().admit_search());
 }
 
 TEST(Teams, PathsThatBecomeLongerCloseTheDoorOnlyForSeconds) {
@@ -417,7 +417,7 @@ TEST(Teams, PathsThatBecomeLongerCloseTheDoorOnlyForSeconds) {
   network.world.run_for(12s);
   size_t admitted = 0;
   for (TestPeer& peer : network.peers) {
-    admitted += network.world.run(peer.dht().reads().admit_write(peer.host.clock().now() + 10s)) ? 1 : 0;
+    admitted += network.world.run(peer.dht().admission().admit_write(peer.host.clock().now() + 10s)) ? 1 : 0;
   }
   EXPECT_GE(admitted, kPeers * 9 / 10);
 }
@@ -441,7 +441,7 @@ TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   });
   for (int write = 0; write < 50; ++write) {
     network.world.run_for(300ms);
-    ASSERT_TRUE(network.world.run(team[1]->dht().reads().admit_write(team[1]->host.clock().now() + 10s)));
+    ASSERT_TRUE(network.world.run(team[1]->dht().admission().admit_write(team[1]->host.clock().now() + 10s)));
   }
 }
 

@@ -10,45 +10,44 @@ namespace {
 class AdmissionTest : public ::testing::Test {
  protected:
   void queue_stands(Duration delay, Duration length) {
-    for (const Time end = world.now() + length; world.now() < end; world.run_for(1ms)) {
-      admission.observe(delay);
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(5ms)) {
+      rpc.note_wait(delay);
     }
   }
-
-  int searches_admitted_of_100(size_t network_size = 16) {
+  int searches_admitted_of_100() {
     int admitted = 0;
     for (int search = 0; search < 100; ++search) {
-      admitted += admission.admit_search(network_size) ? 1 : 0;
+      admitted += admission.admit_search() ? 1 : 0;
     }
     return admitted;
   }
-
   Task<> write(std::optional<bool>* admitted) {
     *admitted = static_cast<bool>(co_await admission.admit_write(Time::max()));
   }
 
   simulated::World world{1};
-  Admission admission{world.clock(), world.random()};
+  simulated::Host& host = world.add_host();
+  transport::Rpc rpc{host.runtime(), {}, host.address()};
+  Admission admission{host.runtime(), rpc};
   TaskScope writes;
 };
 
 TEST_F(AdmissionTest, AnUploadLimitBoundsSearchesAndPublishesButNotRemovals) {
   admission.limit_upload(uint64_t{32} * 1024);
-  std::vector<Ticket> running = {admission.admit_search(16), world.run(admission.admit_write(Time::max())),
+  std::vector<Ticket> running = {admission.admit_search(), world.run(admission.admit_write(Time::max())),
                                  world.run(admission.admit_write(Time::max()))};
   EXPECT_TRUE(running[0] && running[1] && running[2]);
-  EXPECT_FALSE(admission.admit_search(16));
-  EXPECT_FALSE(admission.overloaded());
+  EXPECT_FALSE(admission.admit_search());
   EXPECT_FALSE(world.run(admission.admit_write(Time::max())));
   EXPECT_TRUE(admission.admit_removal());
   running.clear();
-  EXPECT_TRUE(admission.admit_search(16));
+  EXPECT_TRUE(admission.admit_search());
 }
 
 TEST_F(AdmissionTest, SlowWritesLetFewerInUntilQuickOnesFollow) {
   const auto run_all_that_enter = [this](Duration each_takes) {
     std::vector<Ticket> running;
-    while (Ticket ticket = world.run(admission.admit_write(world.now()))) {
+    while (Ticket ticket = world.run(admission.admit_write(host.clock().now()))) {
       running.push_back(std::move(ticket));
     }
     world.run_for(each_takes);
@@ -72,10 +71,17 @@ TEST_F(AdmissionTest, AStallThatDrainsRefusesNothing) {
   }
 }
 
+TEST_F(AdmissionTest, StallsThatEachMeetOneRequestRefuseNothing) {
+  for (int stall = 0; stall < 20; ++stall) {
+    world.run_for(600ms);
+    rpc.note_wait(300ms);
+    EXPECT_EQ(searches_admitted_of_100(), 100);
+  }
+}
+
 TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
   queue_stands(50ms, 2s);
   EXPECT_EQ(searches_admitted_of_100(), 100);
-  EXPECT_LT(searches_admitted_of_100(1000), 80);
   queue_stands(200ms, 1s);
   EXPECT_LT(searches_admitted_of_100(), 50);
 }
@@ -83,39 +89,34 @@ TEST_F(AdmissionTest, APeerWithLittleToDoBearsAQueueThatOthersCause) {
 TEST_F(AdmissionTest, AFewLookupsASecondAreEnoughToCloseAndOpenIt) {
   const auto serve_lookups = [&](Duration delay, int count) {
     for (int lookup = 0; lookup < count; ++lookup) {
-      admission.observe(delay);
+      rpc.note_wait(delay);
       world.run_for(200ms);
     }
   };
-  serve_lookups(300ms, 3);
+  serve_lookups(300ms, 1);
   EXPECT_EQ(searches_admitted_of_100(), 100);
-  serve_lookups(300ms, 7);
+  serve_lookups(300ms, 9);
   EXPECT_LT(searches_admitted_of_100(), 20);
-  serve_lookups(100us, 2);
+  serve_lookups(100us, 20);
   EXPECT_EQ(searches_admitted_of_100(), 100);
 }
 
-TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
-  queue_stands(70ms, 1s);
+TEST_F(AdmissionTest, FurtherWritesWaitWhileSearchesAndTheFirstWritesPass) {
+  queue_stands(15ms, 1s);
+  const Ticket first = world.run(admission.admit_write(Time::max()));
+  const Ticket second = world.run(admission.admit_write(Time::max()));
+  EXPECT_TRUE(first && second);
   std::optional<bool> admitted;
   writes.spawn(write(&admitted));
-  queue_stands(70ms, 1s);
+  queue_stands(15ms, 1s);
   EXPECT_EQ(searches_admitted_of_100(), 100);
   EXPECT_EQ(admitted, std::nullopt);
-  queue_stands(100us, 200ms);
-  EXPECT_EQ(admitted, true);
-}
-
-TEST_F(AdmissionTest, ALoneWriteIsNotKeptOutForEver) {
-  queue_stands(70ms, 1s);
-  std::optional<bool> admitted;
-  writes.spawn(write(&admitted));
-  queue_stands(70ms, 4s);
+  queue_stands(100us, 300ms);
   EXPECT_EQ(admitted, true);
 }
 
 TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
-  queue_stands(200ms, 1s);
+  queue_stands(200ms, 3s);
   EXPECT_LT(searches_admitted_of_100(), 100);
   std::optional<bool> admitted;
   writes.spawn(write(&admitted));
@@ -132,7 +133,7 @@ constexpr size_t kReadsInSearch = 40;
 constexpr Duration kReadCost = 100us;
 
 Task<> search(RoutingNetwork* network, size_t asker, Tally* tally) {
-  const Ticket ticket = (*network)[asker].reads.admit();
+  const Ticket ticket = (*network)[asker].admission.admit_search();
   if (!ticket) {
     ++tally->refused;
     co_return;

@@ -10,6 +10,7 @@
 
 #include "dht/directory/directory.h"
 #include "dht/directory/peer_table.h"
+#include "dht/flow/admission.h"
 #include "dht/gossip/gossip.h"
 #include "dht/reads/reads.h"
 #include "dht/routing.pb.h"
@@ -41,6 +42,7 @@ struct RoutingPeer : ReplicaView {
         directory(host.runtime(), rpc, gossip,
                   {setup.id, rpc.self().incarnation, host.address(), setup.machine, setup.region}, setup.contacts,
                   setup.client_only),
+        admission(host.runtime(), rpc),
         reads(host.runtime(), rpc, directory, *this) {
     reads.serve(kEcho, {.answer = [this, &host](Key /*key*/, std::string_view question, std::string& out) {
                   host.clock().spend(read_cost);
@@ -58,6 +60,7 @@ struct RoutingPeer : ReplicaView {
   transport::Rpc rpc;
   Gossip gossip;
   Directory directory;
+  Admission admission;
   Reads reads;
 };
 

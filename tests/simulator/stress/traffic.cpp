@@ -90,6 +90,8 @@ void Traffic::submit(Request::Kind kind, Peer& peer) {
   }
   Request& request = requests_.emplace_back(Request{.kind = kind, .peer = peer.number, .began = world_.now()});
   peer.host.clock().post([this, &peer, &request] {
+    // As the HTTP server does.
+    peer.node->rpc().note_wait(age_of(request, peer));
     peer.requests.spawn(request.kind == Request::Kind::search ? search(&peer, &request) : publish(&peer, &request));
   });
 }

@@ -1,0 +1,112 @@
+#include "tests/transport/pair.h"
+#include "transport/channel.h"
+#include "transport/congestion_meter.h"
+
+namespace mosaic::transport {
+namespace {
+
+class Retries : public Pair {
+ protected:
+  // Ten calls a second to the server, and as many to a dead peer if there is one. Returns how many were answered.
+  size_t call_steadily(size_t count, const std::string& body, std::optional<Contact> dead = {}) {
+    size_t answered = 0;
+    std::vector<Rpc::Call> calls;
+    for (size_t i = 0; i < count; ++i, world.run_for(100ms)) {
+      calls.push_back(client.start(server->self(), kEcho, body, {.timeout = 10s},
+                                   [&](const std::optional<Reply>& reply) { answered += reply ? 1 : 0; }));
+      if (dead) {
+        calls.push_back(client.start(*dead, kEcho, body, {.timeout = 10s}, [](const std::optional<Reply>&) {}));
+      }
+    }
+    world.run_for(11s);
+    return answered;
+  }
+
+  const Contact nobody{.address = world.add_host().address()};
+};
+
+TEST_F(Retries, ADeadPeerCostsLittleMoreThanALiveOne) {
+  EXPECT_EQ(call_steadily(2000, "x", nobody), 2000);
+  EXPECT_LT(client.counters().datagrams_resent, 2000 / 5);
+}
+
+TEST_F(Retries, ADeadPeerLeavesEnoughForLossesElsewhere) {
+  world.fabric().set_all_links({.loss = 0.05});
+  EXPECT_EQ(call_steadily(2000, "x", nobody), 2000);
+}
+
+TEST_F(Retries, APeerThatLosesHalfEachWayStillGetsItsCallsThrough) {
+  world.fabric().set_all_links({.loss = 0.5});
+  EXPECT_GT(call_steadily(1000, "x"), 950);
+  EXPECT_GT(call_steadily(200, noise(5000)), 160);
+}
+
+TEST_F(Retries, APathThatDropsFullDatagramsIsNotFlooded) {
+  world.fabric().set_filter([](Address, Address, std::string_view datagram) { return datagram.size() < 1000; });
+  constexpr size_t kFragments = 5;
+  EXPECT_EQ(call_steadily(200, noise(((kFragments - 1) * kFragmentBytes) + 10)), 0);
+  EXPECT_LT(world.fabric().datagrams_sent(), 3 * 200 * kFragments);
+}
+
+class Signal : public ::testing::Test {
+ protected:
+  // Once a second, as heartbeats are. `of` gives each peer's queue delay and round trip.
+  void hear(int seconds, const std::function<std::pair<Duration, Duration>(uint32_t peer)>& of) {
+    for (int second = 0; second < seconds; ++second, world.run_for(1s)) {
+      for (uint32_t peer = 0; peer < 3; ++peer) {
+        meter.add_own_wait(0us);
+        meter.add_reply({.host = peer}, of(peer).first, of(peer).second);
+      }
+    }
+  }
+
+  simulated::World world{1};
+  RetryAccount retries{world.clock()};
+  CongestionMeter meter{world.clock(), retries};
+};
+
+TEST_F(Signal, OneSlowPeerDoesNotMoveItAndTwoOfThreeDo) {
+  hear(5, [](uint32_t) { return std::pair(0ms, 200ms); });
+  hear(5, [](uint32_t peer) { return peer == 0 ? std::pair(900ms, 900ms) : std::pair(0ms, 200ms); });
+  EXPECT_EQ(meter.congestion(), 0ms);
+  hear(3, [](uint32_t peer) { return std::pair(peer < 2 ? 100ms : 0ms, 200ms); });
+  EXPECT_EQ(meter.congestion(), 100ms);
+  world.run_for(3s);
+  EXPECT_EQ(meter.congestion(), 0ms);
+}
+
+TEST_F(Signal, AQueueOnTheWayShowsAndALongerPathIsExcusedInTheEnd) {
+  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
+  hear(3, [](uint32_t) { return std::pair(0ms, 620ms); });
+  EXPECT_GT(meter.congestion(), 300ms);
+  hear(30, [](uint32_t) { return std::pair(0ms, 620ms); });
+  EXPECT_EQ(meter.congestion(), 0ms);
+}
+
+TEST_F(Signal, AShortQueueOnTheWayClosesTheDoorOnlyOnceItOverflows) {
+  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
+  hear(3, [](uint32_t) { return std::pair(0ms, 170ms); });
+  EXPECT_TRUE(meter.is_congested());
+  EXPECT_EQ(meter.congestion(), 0ms);
+  while (retries.spend(RetryAccount::Odds::good)) {
+  }
+  EXPECT_GT(meter.congestion(), 100ms);
+}
+
+TEST(Tables, HoldEveryPeerOfTheLargestNetwork) {
+  constexpr uint32_t kPeers = 64'000;
+  simulated::World world(1);
+  Sessions sessions(world.clock());
+  Routes routes;
+  for (uint32_t peer = 1; peer <= kPeers; ++peer) {
+    sessions.next_to(Incarnation{world.random()()});
+    routes.add_round_trip({.host = peer}, 1ms);
+  }
+  EXPECT_EQ(sessions.size(), kPeers);
+  for (uint32_t peer = 1; peer <= kPeers; ++peer) {
+    ASSERT_EQ(routes.round_trip({.host = peer}), 1ms);
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::transport
