@@ -34,6 +34,7 @@ class LatencyModel {
   // No message is late before it has taken this much longer than its like.
   static constexpr Duration kLeastMargin = 1ms;
 
+  static RegionId next_further(RegionId id) { return id + (uint64_t{1} << 32); }
   RegionId region_id(const PeerInfo& peer) const;
   Duration expected(const PeerInfo& peer);
   // After how long a message to the peer is late.

@@ -170,7 +170,7 @@ void ReadRun::move_on(uint32_t index) {
   for (const uint32_t place : reads_of(attempt)) {
     if (Read& read = reads_[place]; !read.ended && read.attempt == index) {
       if (attempt.holder) {
-        read.is_hedged = true;
+        read.goes_twice = !std::exchange(read.is_hedged, true) && !volleys_.empty() && context_.can_afford_haste();
         read.note_failure(false);
       }
       enqueue(place);
@@ -214,6 +214,11 @@ void ReadRun::dispatch() {
     }
   }
   send_all(remote);
+  for (const uint32_t read : batch) {
+    if (std::exchange(reads_[read].goes_twice, false) && attempts_[reads_[read].attempt].holder) {
+      enqueue(read);
+    }
+  }
   // Last, so that the other holders work meanwhile.
   for (uint32_t attempt = first_new; attempt < attempts_.size(); ++attempt) {
     if (const auto& holder = attempts_[attempt].holder; holder && holder->id == context_.directory.self().id) {
@@ -306,8 +311,18 @@ void ReadRun::send_all(std::span<const uint32_t> attempts) {
   for (const uint32_t attempt : attempts) {
     by_region[context_.latency.region_id(holder_of(attempt))].push_back(attempt);
   }
+  // Peers at one distance may fall on both sides of the border between two classes.
+  for (auto& [region, alike] : by_region) {
+    const auto further = by_region.find(LatencyModel::next_further(region));
+    if (further != by_region.end() && std::min(alike.size(), further->second.size()) < Volley::kLeastMessages) {
+      std::ranges::copy(std::exchange(alike, {}), std::back_inserter(further->second));
+    }
+  }
   const SendTogether together(context_.network);
   for (const auto& [region, alike] : by_region) {
+    if (alike.empty()) {
+      continue;
+    }
     const bool is_volley = alike.size() >= Volley::kLeastMessages;
     const Duration patience = context_.patience(holder_of(alike.front()));
     for (uint32_t place = 0; const uint32_t attempt : alike) {
