@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -149,6 +150,21 @@ def test_a_peer_that_is_cut_off_says_so(join):
             with paused(network.peers[:1]):
                 assert "is cut off" in await_health([client], state="unavailable", copies=None)["reasons"][0]
         await_health([*network.peers, client], state="healthy", copies=3)
+
+
+def test_a_peer_that_turns_searches_away_says_so(network, join, new_descriptors):
+    # On so thin a line it runs one search at a time.
+    client = join(network, "thin", "--client-only", "--max-upload", "32KiB")
+    await_health([client], state="healthy")
+    body = new_descriptors().tobytes()
+
+    def search(_):
+        return client.request("POST", "/v1/search", body, "application/x-descriptors").status
+
+    with ThreadPoolExecutor(16) as pool:
+        assert list(pool.map(search, range(200))).count(503) > 100
+    assert "answers most searches busy" in await_health([client], state="unavailable")["reasons"][0]
+    await_health([client], state="healthy")
 
 
 def test_the_version_names_the_sources_without_their_history(network, tmp_path):

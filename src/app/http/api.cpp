@@ -239,7 +239,14 @@ Reply Api::dispatch(HttpRequest request) {
   if (route.needs_network && !site_.node.dht().directory().has_routes()) {
     co_return Failure{Failure::Kind::busy, "this peer has not found its network yet; /v1/status says why"};
   }
-  co_return co_await route.handler(std::move(call));
+  // A client in a hurry can be answered busy by a network that is well.
+  const bool tells_of_health = route.body == Body::image && call.time_limit >= route.time_limit;
+  Outcome<HttpResponse> response = co_await route.handler(std::move(call));
+  if (tells_of_health && (response || response.failure().kind == Failure::Kind::busy)) {
+    site_.health.note_answer(route.needs_token ? HealthWatch::Request::publish : HealthWatch::Request::search,
+                             !response);
+  }
+  co_return response;
 }
 
 }  // namespace mosaic::app

@@ -7,7 +7,6 @@
 #include "dht/config.h"
 #include "dht/directory/directory.h"
 #include "dht/gossip/gossip.h"
-#include "dht/reads/reads.h"
 
 namespace mosaic::app {
 
@@ -16,7 +15,9 @@ namespace {
 using State = Health::State;
 
 constexpr Duration kLookInterval = 1s;
-constexpr size_t kLooksAtTheDoor = 8;
+// Longer than a publish may take, so that failures which end together are never all forgotten before the next.
+constexpr size_t kLooksAtAnswers = 12;
+constexpr uint64_t kFewestBusyAnswers = 3;
 // Every peer calls another at least every 4 s, and tries new ones once two calls of 2 s each have failed.
 constexpr Duration kCutOffAfter = 8s;
 // A peer's ranges may be counted short somewhat before or after it is listed as gone.
@@ -84,8 +85,7 @@ HealthWatch::HealthWatch(Runtime& runtime, search::Node& node, dht::Options opti
       node_(node),
       options_(std::move(options)),
       counter_(node.dht().directory().peers(), node.dht().directory().routes()),
-      whole_at_(runtime.clock.now()),
-      door_counts_{door_count()} {
+      whole_at_(runtime.clock.now()) {
   tasks_.spawn(keep_watching());
 }
 
@@ -127,7 +127,9 @@ Health HealthWatch::assess() {
   if (count) {
     judge_copies(health, *count, status);
   }
-  judge_overload(health);
+  if (health.state != State::unavailable) {
+    judge_answers(health);
+  }
   if (const std::optional<std::string> reason = why_not_ready(status)) {
     health.add(State::degraded,
                fmt::format("This peer is {}. Wait until it is ready before you stop another.", *reason));
@@ -189,21 +191,36 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
   }
 }
 
-HealthWatch::DoorCount HealthWatch::door_count() const {
-  const auto& door = node_.dht().admission().counters();
-  return {door.searches_admitted, door.searches_refused};
+void HealthWatch::note_answer(Request request, bool was_busy) {
+  Answers& answers = answers_.back().at(static_cast<size_t>(request));
+  ++(was_busy ? answers.busy : answers.served);
 }
 
-// A search that is turned away now and then succeeds when it is repeated.
-void HealthWatch::judge_overload(Health& health) const {
-  const DoorCount now = door_count();
-  const uint64_t refused = now.refused - door_counts_.front().refused;
-  if (refused > 0) {
-    const bool is_most = refused > now.admitted - door_counts_.front().admitted;
-    health.add(is_most ? State::unavailable : State::degraded,
-               fmt::format("This peer turns {} searches away, because it or the network is overloaded. Send fewer, or "
-                           "add peers.",
-                           is_most ? "most" : "some"));
+HealthWatch::Answers HealthWatch::recent_answers(Request request) const {
+  Answers sum;
+  for (const auto& look : answers_) {
+    const Answers& answers = look.at(static_cast<size_t>(request));
+    sum = {sum.served + answers.served, sum.busy + answers.busy};
+  }
+  return sum;
+}
+
+// It covers what the directory does not show: overload, and losses that no peer has reported yet.
+void HealthWatch::judge_answers(Health& health) const {
+  const auto add = [&](State state, std::string_view what) {
+    health.add(state, fmt::format("This peer answers {} busy. If it or the network is overloaded, send fewer or add "
+                                  "peers. Otherwise check the connection to the others.",
+                                  what));
+  };
+  const Answers searches = recent_answers(Request::search);
+  const Answers publishes = recent_answers(Request::publish);
+  if (searches.busy >= kFewestBusyAnswers && searches.busy > searches.served) {
+    add(State::unavailable, "most searches");
+  } else if (publishes.busy >= kFewestBusyAnswers && publishes.served == 0) {
+    // Some of a bulk publisher's are busy by design.
+    add(State::unavailable, "all publishes");
+  } else if (searches.busy >= kFewestBusyAnswers) {
+    add(State::degraded, "some searches");
   }
 }
 
@@ -212,9 +229,9 @@ Task<> HealthWatch::keep_watching() {
   Time logged_at;
   for (;;) {
     co_await Sleep(runtime_.clock, kLookInterval);
-    door_counts_.push_back(door_count());
-    if (door_counts_.size() > kLooksAtTheDoor) {
-      door_counts_.pop_front();
+    answers_.emplace_back();
+    if (answers_.size() > kLooksAtAnswers) {
+      answers_.pop_front();
     }
     Health health = assess();
     const Time now = runtime_.clock.now();

@@ -35,24 +35,27 @@ struct Health {
 // Judges from what the peer knows anyway, and logs each change.
 class HealthWatch {
  public:
+  enum class Request : uint8_t { search, publish };
+
   HealthWatch(Runtime& runtime, search::Node& node, dht::Options options);
 
   // Nothing once the peer is ready. Until then, what it is doing.
   std::optional<std::string> why_not_ready(const dht::Status& status) const;
+  void note_answer(Request request, bool was_busy);
   Health assess();
   const dht::CopyCounter& copy_counter() const { return counter_; }
 
  private:
-  struct DoorCount {
-    uint64_t admitted = 0;
-    uint64_t refused = 0;
+  struct Answers {
+    uint64_t served = 0;
+    uint64_t busy = 0;
   };
 
   Task<> keep_watching();
-  DoorCount door_count() const;
+  Answers recent_answers(Request request) const;
   std::vector<dht::PeerInfo> gone_that_matter(const dht::CopyCounter::Count& count);
   void judge_copies(Health& health, const dht::CopyCounter::Count& count, const dht::Status& status);
-  void judge_overload(Health& health) const;
+  void judge_answers(Health& health) const;
 
   Runtime& runtime_;
   search::Node& node_;
@@ -60,8 +63,8 @@ class HealthWatch {
   dht::CopyCounter counter_;
   // When no range was last seen to lack a copy.
   Time whole_at_;
-  // One for each recent look, oldest first.
-  std::deque<DoorCount> door_counts_;
+  // Since each recent look, oldest first, and by Request.
+  std::deque<std::array<Answers, 2>> answers_{1};
   TaskScope tasks_;
 };
 
