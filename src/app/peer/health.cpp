@@ -113,7 +113,7 @@ Health HealthWatch::assess() {
       silent.push_back(trouble.peer);
     }
   }
-  const std::optional<dht::CopyCounter::Count>& count = counter_.advance(silent);
+  const std::optional<dht::CopyCounter::Count>& count = counter_.advance(std::move(silent));
   if (!node_.dht().directory().covers_ring()) {
     health.add(State::unavailable, fmt::format("This peer is {}.", why_not_ready(status).value_or("starting")));
     return health;
@@ -147,8 +147,9 @@ std::vector<dht::PeerInfo> HealthWatch::gone_that_matter(const dht::CopyCounter:
   std::vector<dht::PeerInfo> gone;
   for (const dht::CopyCounter::Lost& lost : count.lost) {
     if (lost.is_missed || !count.stalled.empty() ||
-        (count.short_ranges > 0 && (lost.ago < lately || !has_replacements))) {
-      gone.push_back(lost.peer);
+        (count.short_ranges > 0 &&
+         (node_.dht().directory().peers().gone_for(lost.row) < lately || !has_replacements))) {
+      gone.push_back(lost.row.info);
     }
   }
   return gone;

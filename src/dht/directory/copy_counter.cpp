@@ -7,13 +7,21 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr size_t kRoutesAtOnce = 65'536;
+constexpr size_t kRoutesAtOnce = 32'768;
+
+uint16_t low_bits(PeerId id) { return static_cast<uint16_t>(id); }
 
 }  // namespace
 
-const std::optional<CopyCounter::Count>& CopyCounter::advance(std::span<const PeerInfo> silent) {
+const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerInfo> silent) {
   if (!next_row_) {
-    begin(silent);
+    const uint64_t changes = peers_.rows().changes() + routes_.rows().changes();
+    if (last_ && changes == changes_ && silent == silent_) {
+      return last_;
+    }
+    changes_ = changes;
+    silent_ = std::move(silent);
+    begin();
   }
   size_t counted = 0;
   const bool is_done = routes_.rows().ascend(*next_row_, [&](const RouteRow& route) {
@@ -26,7 +34,7 @@ const std::optional<CopyCounter::Count>& CopyCounter::advance(std::span<const Pe
   });
   if (is_done) {
     for (Lost& lost : counting_.lost) {
-      lost.is_missed = missed_.contains(lost.peer.id);
+      lost.is_missed = missed_.contains(lost.row.info.id);
     }
     last_ = std::move(counting_);
     next_row_.reset();
@@ -39,9 +47,10 @@ std::vector<PeerInfo> CopyCounter::live_among(std::vector<PeerInfo> holders) con
   return holders;
 }
 
-void CopyCounter::begin(std::span<const PeerInfo> silent) {
+void CopyCounter::begin() {
   next_row_ = RingOrder{};
   counting_ = {};
+  may_be_unwell_.reset();
   dead_.clear();
   full_.clear();
   missed_.clear();
@@ -49,9 +58,10 @@ void CopyCounter::begin(std::span<const PeerInfo> silent) {
     if (row.condition.leaving) {
       return true;
     }
-    if (!row.alive() || std::ranges::find(silent, row.info) != silent.end()) {
+    if (!row.alive() || std::ranges::find(silent_, row.info) != silent_.end()) {
       dead_.insert(row.info.id);
-      counting_.lost.push_back({row.info, peers_.gone_for(row)});
+      may_be_unwell_.set(low_bits(row.info.id));
+      counting_.lost.push_back({row});
       return true;
     }
     if (row.condition.slow) {
@@ -60,6 +70,7 @@ void CopyCounter::begin(std::span<const PeerInfo> silent) {
     if (row.condition.full) {
       counting_.full.push_back(row.info);
       full_.insert(row.info.id);
+      may_be_unwell_.set(low_bits(row.info.id));
     }
     if (row.condition.stalled) {
       counting_.stalled.push_back(row.info);
@@ -69,8 +80,8 @@ void CopyCounter::begin(std::span<const PeerInfo> silent) {
   // A peer that starts again on an empty folder has a new id.
   if (peers_.count() < kLeastPeersForTeams) {
     std::erase_if(counting_.lost, [this](const Lost& lost) {
-      const std::optional<PeerInfo> successor = peers_.at_address(lost.peer.address);
-      return successor && successor->id != lost.peer.id;
+      const std::optional<PeerInfo> successor = peers_.at_address(lost.row.info.address);
+      return successor && successor->id != lost.row.info.id;
     });
   }
   counting_.wanted_copies = peers_.count() < kHolders && counting_.lost.empty() ? kMinCopies : kHolders;
@@ -83,6 +94,9 @@ void CopyCounter::count(const RouteRow& route) {
   size_t dead = 0;
   size_t full = 0;
   for (const PeerId holder : routes_.holders(route)) {
+    if (!doubts_strangers && !may_be_unwell_[low_bits(holder)]) {
+      continue;
+    }
     if (dead_.contains(holder) || (doubts_strangers && peers_.find(holder) == nullptr)) {
       missed_.insert(holder);
       ++dead;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "dht/directory/peer_table.h"
@@ -11,13 +11,13 @@
 namespace mosaic::dht {
 
 // Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. A large
-// directory is counted a part at a time, so that no search waits long behind it.
+// directory is counted a part at a time, so that no search waits long behind it, and one that has not
+// changed is not counted again.
 class CopyCounter {
  public:
   // A peer that has gone without leaving.
   struct Lost {
-    PeerInfo peer;
-    Duration ago{};
+    PeerRow row;
     // A route still lists it.
     bool is_missed = false;
   };
@@ -41,21 +41,27 @@ class CopyCounter {
   CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
 
   // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
-  const std::optional<Count>& advance(std::span<const PeerInfo> silent);
+  const std::optional<Count>& advance(std::vector<PeerInfo> silent);
   // Leaves out those that the latest count takes for lost.
   std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
 
  private:
-  void begin(std::span<const PeerInfo> silent);
+  void begin();
   void count(const RouteRow& route);
 
   const PeerTable& peers_;
   const RouteTable& routes_;
   std::optional<Count> last_;
 
+  // What the latest count began with.
+  uint64_t changes_ = 0;
+  std::vector<PeerInfo> silent_;
+
   // The count that is under way, if there is a next row.
   std::optional<RingOrder> next_row_;
   Count counting_;
+  // Set for the low bits of each dead or full peer's id, which spares nearly all holders the two lookups.
+  std::bitset<size_t{1} << 16> may_be_unwell_;
   boost::unordered_flat_set<PeerId> dead_;
   boost::unordered_flat_set<PeerId> full_;
   boost::unordered_flat_set<PeerId> missed_;

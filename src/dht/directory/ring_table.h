@@ -17,6 +17,8 @@ template <typename Row>
 class RingTable {
  public:
   size_t size() const { return size_; }
+  // How many rows have been put or erased.
+  uint64_t changes() const { return changes_; }
 
   const Row* find(RingOrder order) const {
     const Slice& slice = slices_[slice_of(order)];
@@ -26,6 +28,7 @@ class RingTable {
 
   // Replaces any row of the same order.
   void put(Row row) {
+    ++changes_;
     Slice& slice = slices_[slice_of(row.order())];
     const auto index = lower_bound(slice, row.order()) - slice.cbegin();
     if (std::cmp_less(index, slice.size()) && slice[index].order() == row.order()) {
@@ -46,6 +49,7 @@ class RingTable {
     Slice& slice = slices_[slice_of(order)];
     slice.erase(lower_bound(slice, order));
     --size_;
+    ++changes_;
   }
 
   // REQUIRES: index < size().
@@ -110,6 +114,7 @@ class RingTable {
   std::vector<Slice> slices_ = std::vector<Slice>(2);
   int shift_ = 63;
   size_t size_ = 0;
+  uint64_t changes_ = 0;
 };
 
 }  // namespace mosaic::dht

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "dht/config.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {
@@ -74,11 +75,23 @@ TEST(CopyCounter, CountsALargeDirectoryInParts) {
     directory.learn(route);
   }
   CopyCounter counter(directory.peers(), directory.routes());
-  EXPECT_FALSE(counter.advance({}));
+  for (int part = 0; part < 3; ++part) {
+    EXPECT_FALSE(counter.advance({}));
+  }
   const std::optional<CopyCounter::Count> count = counter.advance({});
   ASSERT_TRUE(count);
   EXPECT_EQ(count->ranges, kRanges);
   EXPECT_EQ(count->short_ranges, kRanges / 2);
+
+  // In a network this large only the peers that are listed as lost are looked for.
+  for (uint32_t index = 0; index < kLeastPeersForTeams; ++index) {
+    introduce({.id = PeerId{index}, .address = {index + 1, 9}}, directory);
+  }
+  directory.report_gone(network.info(1));
+  for (int part = 0; part < 3; ++part) {
+    counter.advance({});
+  }
+  EXPECT_EQ(counter.advance({}).value().broken_ranges, kRanges / 2);
 }
 
 }  // namespace
