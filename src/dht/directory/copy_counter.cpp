@@ -36,6 +36,8 @@ const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerIn
     for (Lost& lost : counting_.lost) {
       lost.is_missed = missed_.contains(lost.row.info.id);
     }
+    // Hearsay may be months old.
+    std::erase_if(counting_.lost, [](const Lost& lost) { return lost.row.stamp == 0 && !lost.is_missed; });
     last_ = std::move(counting_);
     next_row_.reset();
   }
@@ -84,7 +86,8 @@ void CopyCounter::begin() {
       return successor && successor->id != lost.row.info.id;
     });
   }
-  counting_.wanted_copies = peers_.count() < kHolders && counting_.lost.empty() ? kMinCopies : kHolders;
+  const bool any_gone = std::ranges::any_of(counting_.lost, [](const Lost& lost) { return lost.row.gone(); });
+  counting_.wanted_copies = peers_.count() < kHolders && !any_gone ? kMinCopies : kHolders;
 }
 
 void CopyCounter::count(const RouteRow& route) {

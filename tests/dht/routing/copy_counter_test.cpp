@@ -61,6 +61,16 @@ TEST(CopyCounter, CountsOnlyLiveHolders) {
   }
 }
 
+TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
+  RoutingNetwork network(4);
+  ASSERT_TRUE(network.grow(3));
+  network[0].directory.learn({Range{}, 1, {network.info(0), {.id = PeerId{7}, .address = {7, 7}}}});
+  EXPECT_EQ(count_at(network[0]).lost.size(), 1);
+  network.assign(Range{}, 2, {0, 1, 2});
+  EXPECT_EQ(count_at(network[0]).lost.size(), 0);
+  EXPECT_EQ(count_at(network[0]).short_ranges, 0);
+}
+
 TEST(CopyCounter, CountsALargeDirectoryInParts) {
   constexpr uint8_t kDepth = 17;
   constexpr uint64_t kRanges = uint64_t{1} << kDepth;
