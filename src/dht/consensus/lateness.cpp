@@ -230,8 +230,12 @@ Duration Lateness::doubt(const Config& config) const {
 }
 
 std::vector<size_t> Lateness::slow_holders(const Config& config) const {
+  return is_idle() ? std::vector<size_t>() : late_holders(config);
+}
+
+std::vector<size_t> Lateness::late_holders(const Config& config) const {
   const std::vector<Opinion> judges = opinions(config);
-  if (is_idle() || judges.empty() || common_stall(config, judges) > 0s) {
+  if (judges.empty() || common_stall(config, judges) > 0s) {
     return {};
   }
   // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of each is the true one.

@@ -51,8 +51,9 @@ class Lateness {
   wire::Strikes own_strikes() const;
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
 
-  // By their places. None unless there are writes, and two other holders are on time with each other and are not
-  // overloaded.
+  // By their places. None unless two other holders are on time with each other and are not overloaded.
+  std::vector<size_t> late_holders(const Config& config) const;
+  // The same, but none unless there are writes for them to hold up.
   std::vector<size_t> slow_holders(const Config& config) const;
   // How much longer than usual a member must be silent to count as dead. Zero unless all the holders keep stalling, or
   // no write is waiting and a stall is likely.

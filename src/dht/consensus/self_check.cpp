@@ -38,8 +38,13 @@ bool SelfCheck::is_slow_in(const Replica& replica) const {
   if (!replica.place() || replica.outdated()) {
     return false;
   }
-  return replica.me()->suspended ||
-         (replica.holds() && std::ranges::count(lateness_.slow_holders(replica.config()), *replica.place()) > 0);
+  if (!replica.holds()) {
+    return replica.me()->suspended;
+  }
+  // An idle machine of a large network often stalls, and its peers must not all make news of that.
+  const Config& config = replica.config();
+  return std::ranges::count(context_.has_teams() ? lateness_.slow_holders(config) : lateness_.late_holders(config),
+                            *replica.place()) > 0;
 }
 
 bool SelfCheck::takes_no_writes(const Replica& replica) const {
