@@ -53,6 +53,16 @@ std::vector<dht::PeerInfo> by_address(std::vector<dht::PeerInfo> peers) {
   return peers;
 }
 
+std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
+  std::vector<dht::PeerInfo> silent;
+  for (const dht::Trouble& trouble : status.troubles) {
+    if (trouble.kind == dht::Trouble::Kind::silent) {
+      silent.push_back(trouble.peer);
+    }
+  }
+  return silent;
+}
+
 // New peers cannot stand in for lost ones without a quorum to admit them.
 void name_peers(Health& health, bool may_lack_quorum) {
   if (!health.gone.empty()) {
@@ -105,15 +115,12 @@ std::optional<std::string> HealthWatch::why_not_ready(const dht::Status& status)
 }
 
 Health HealthWatch::assess() {
-  Health health;
   const dht::Status status = node_.dht().status();
-  std::vector<dht::PeerInfo> silent;
-  for (const dht::Trouble& trouble : status.troubles) {
-    if (trouble.kind == dht::Trouble::Kind::silent) {
-      silent.push_back(trouble.peer);
-    }
-  }
-  const std::optional<dht::CopyCounter::Count>& count = counter_.advance(std::move(silent));
+  return judge(status, counter_.count_now(silent_peers(status)));
+}
+
+Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Count& count) {
+  Health health;
   if (!node_.dht().directory().covers_ring()) {
     health.add(State::unavailable, fmt::format("This peer is {}.", why_not_ready(status).value_or("starting")));
     return health;
@@ -124,9 +131,7 @@ Health HealthWatch::assess() {
                "others are running.");
     return health;
   }
-  if (count) {
-    judge_copies(health, *count, status);
-  }
+  judge_copies(health, count, status);
   if (health.state != State::unavailable) {
     judge_answers(health);
   }
@@ -234,7 +239,12 @@ Task<> HealthWatch::keep_watching() {
     if (answers_.size() > kLooksAtAnswers) {
       answers_.pop_front();
     }
-    Health health = assess();
+    const dht::Status status = node_.dht().status();
+    const std::optional<dht::CopyCounter::Count>& count = counter_.advance(silent_peers(status));
+    if (!count) {
+      continue;
+    }
+    Health health = judge(status, *count);
     const Time now = runtime_.clock.now();
     // A large network is never without news of this kind.
     const bool is_small = node_.dht().directory().peer_count() < dht::kLeastPeersForTeams;

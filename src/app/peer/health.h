@@ -51,6 +51,7 @@ class HealthWatch {
     uint64_t busy = 0;
   };
 
+  Health judge(const dht::Status& status, const dht::CopyCounter::Count& count);
   Task<> keep_watching();
   Answers recent_answers(Request request) const;
   std::vector<dht::PeerInfo> gone_that_matter(const dht::CopyCounter::Count& count);

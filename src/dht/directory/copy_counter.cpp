@@ -7,25 +7,38 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr size_t kRoutesAtOnce = 32'768;
+constexpr size_t kRoutesAtOnce = 4096;
 
 uint16_t low_bits(PeerId id) { return static_cast<uint16_t>(id); }
 
 }  // namespace
 
 const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerInfo> silent) {
+  count_part(std::move(silent), kRoutesAtOnce);
+  return last_;
+}
+
+const CopyCounter::Count& CopyCounter::count_now(std::vector<PeerInfo> silent) {
+  if (next_row_) {
+    next_row_.reset();
+    last_.reset();
+  }
+  count_part(std::move(silent), routes_.rows().size());
+  return *last_;
+}
+
+void CopyCounter::count_part(std::vector<PeerInfo> silent, size_t routes) {
   if (!next_row_) {
-    const uint64_t changes = peers_.rows().changes() + routes_.rows().changes();
-    if (last_ && changes == changes_ && silent == silent_) {
-      return last_;
+    if (last_ && changes() == changes_ && silent == silent_) {
+      return;
     }
-    changes_ = changes;
+    changes_ = changes();
     silent_ = std::move(silent);
     begin();
   }
   size_t counted = 0;
   const bool is_done = routes_.rows().ascend(*next_row_, [&](const RouteRow& route) {
-    if (counted++ == kRoutesAtOnce) {
+    if (counted++ == routes) {
       next_row_ = route.order();
       return false;
     }
@@ -41,7 +54,6 @@ const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerIn
     last_ = std::move(counting_);
     next_row_.reset();
   }
-  return last_;
 }
 
 std::vector<PeerInfo> CopyCounter::live_among(std::vector<PeerInfo> holders) const {

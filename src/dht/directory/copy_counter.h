@@ -42,10 +42,14 @@ class CopyCounter {
 
   // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
   const std::optional<Count>& advance(std::vector<PeerInfo> silent);
+  // The whole directory as it is now, which takes about 3 ms at 60,000 peers.
+  const Count& count_now(std::vector<PeerInfo> silent);
   // Leaves out those that the latest count takes for lost.
   std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
 
  private:
+  uint64_t changes() const { return peers_.rows().changes() + routes_.rows().changes(); }
+  void count_part(std::vector<PeerInfo> silent, size_t routes);
   void begin();
   void count(const RouteRow& route);
 

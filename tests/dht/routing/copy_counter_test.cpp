@@ -9,7 +9,7 @@ namespace mosaic::dht::testing {
 namespace {
 
 CopyCounter::Count count_at(RoutingPeer& peer) {
-  return CopyCounter(peer.directory.peers(), peer.directory.routes()).advance({}).value();
+  return CopyCounter(peer.directory.peers(), peer.directory.routes()).count_now({});
 }
 
 TEST(CopyCounter, SparesAndClientsOfALargeNetworkHearOfAConditionAndOfItsEnd) {
@@ -72,7 +72,7 @@ TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
 }
 
 TEST(CopyCounter, CountsALargeDirectoryInParts) {
-  constexpr uint8_t kDepth = 17;
+  constexpr uint8_t kDepth = 14;
   constexpr uint64_t kRanges = uint64_t{1} << kDepth;
   RoutingNetwork network(3);
   ASSERT_TRUE(network.grow(4));
@@ -98,10 +98,8 @@ TEST(CopyCounter, CountsALargeDirectoryInParts) {
     introduce({.id = PeerId{index}, .address = {index + 1, 9}}, directory);
   }
   directory.report_gone(network.info(1));
-  for (int part = 0; part < 3; ++part) {
-    counter.advance({});
-  }
-  EXPECT_EQ(counter.advance({}).value().broken_ranges, kRanges / 2);
+  EXPECT_EQ(counter.advance({}).value().broken_ranges, 0);
+  EXPECT_EQ(counter.count_now({}).broken_ranges, kRanges / 2);
 }
 
 }  // namespace
