@@ -42,7 +42,7 @@ class CopyCounter {
 
   // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
   const std::optional<Count>& advance(std::vector<PeerInfo> silent);
-  // The whole directory as it is now, which takes about 3 ms at 60,000 peers.
+  // The whole directory as it is now, which takes about 4 ms at 60,000 peers.
   const Count& count_now(std::vector<PeerInfo> silent);
   // Leaves out those that the latest count takes for lost.
   std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
