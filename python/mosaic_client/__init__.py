@@ -78,9 +78,9 @@ def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
 
 
 def _listing_parameters(
-    name: str | None, title: str | None, url: str | None, rights: str | None, thumbnail: bool
+    name: str | None, title: str | None, url: str | None, rights: str | None, thumbnail: bool | None
 ) -> _Parameters:
-    return {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": None if thumbnail else False}
+    return {"name": name, "title": title, "url": url, "rights": rights, "thumbnail": thumbnail}
 
 
 def _bytes_of(image: Image) -> bytes:
@@ -130,12 +130,13 @@ class Client:
         title: str | None = None,
         url: str | None = None,
         rights: str | None = None,
-        thumbnail: bool = True,
+        thumbnail: bool | None = None,
         replace: bool = False,
     ) -> str:
         """Returns the id once the image is saved. A file's name defaults to the last part of its path.
 
-        A text that is None keeps its value, and "" clears it. `thumbnail=False` withdraws the listing's thumbnail.
+        A text that is None keeps its value, and "" clears it. `thumbnail=False` withdraws the listing's thumbnail
+        until a publish says `thumbnail=True`.
         """
         if name is None and isinstance(image, str | os.PathLike):
             name = Path(image).name
@@ -150,7 +151,7 @@ class Client:
         title: str | None = None,
         url: str | None = None,
         rights: str | None = None,
-        thumbnail: bool = True,
+        thumbnail: bool | None = None,
     ) -> None:
         """Changes the listing of that name as `publish` would. Raises MosaicError with "not_found" if there is none."""
         parameters = _listing_parameters(name, title, url, rights, thumbnail)

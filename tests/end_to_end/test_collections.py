@@ -222,6 +222,30 @@ def test_a_rescan_replaces_only_when_asked(peer, folder, new_descriptors):
     assert json.loads(peer.run("get", old, "--json", check=False).stdout)["error"] == "not_found"
 
 
+def test_a_rescan_leaves_its_namesake_from_another_folder(peer, folder, new_descriptors):
+    def titles():
+        return sorted(listing["title"] for listing in peer.ask("list")["listings"] if listing["name"] == "a.npy")
+
+    peer.run("publish", folder, "--title", "Painting")
+    prints = folder / "prints"
+    np.save(prints / "a.npy", new_descriptors())
+    assert "came from elsewhere" in peer.run("publish", prints, "--replace").stdout
+    assert titles() == ["", "Painting"]
+    np.save(folder / "a.npy", new_descriptors())
+    assert peer.ask("publish", folder / "a.npy", "--replace")["files"][0]["replaced"] == 1
+    assert titles() == ["", "Painting"]
+    assert peer.ask("publish", prints / "a.npy", "--replace", "--name", "a.npy")["files"][0]["replaced"] == 1
+
+
+def test_a_rescan_in_a_new_folder_replaces_the_picture_that_it_shows(peer, tmp_path):
+    for name in ("old", "new"):
+        (tmp_path / name).mkdir()
+    shutil.copy(wallpapers()[0], tmp_path / "old/1.jpg")
+    make_edited_copy(wallpapers()[0], tmp_path / "new/1.jpg")
+    peer.run("publish", tmp_path / "old")
+    assert peer.ask("publish", tmp_path / "new", "--replace")["files"][0]["replaced"] == 1
+
+
 def test_removes_by_name_when_the_file_is_gone_and_fails_when_nothing_matches(peer, folder):
     peer.run("publish", folder)
     shutil.rmtree(folder / "prints")

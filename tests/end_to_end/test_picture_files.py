@@ -90,6 +90,20 @@ def test_a_file_under_two_names_moves_both_listings(peer, scan, former_id):
     assert found == {(new_id, "Kept"), (new_id, "Too")}
 
 
+def test_a_withdrawn_thumbnail_stays_away_over_http_until_it_is_asked_for(peer):
+    def has_thumbnail(seed, query):
+        image_id = peer.request("POST", f"/v1/images?name=a{query}", tiff([tiles(seed)]), "image/tiff").json()["id"]
+        return peer.request("GET", f"/v1/images/{image_id}/thumbnail").status == 200
+
+    assert has_thumbnail(8, "")
+    assert not has_thumbnail(8, "&thumbnail=false")
+    assert not has_thumbnail(8, "&title=New")
+    assert not has_thumbnail(9, "&replace=true")
+    assert not has_thumbnail(9, "")
+    assert has_thumbnail(9, "&thumbnail=true")
+    assert has_thumbnail(9, "")
+
+
 def test_a_withdrawn_thumbnail_returns_only_by_force(peer, scan, former_id):
     def has_thumbnail(*options):
         return peer.request("GET", f"/v1/images/{sync(peer, scan, *options)['id']}/thumbnail").status == 200

@@ -11,6 +11,8 @@
 namespace mosaic::app::client {
 namespace {
 
+constexpr size_t kCopiesSought = 50;
+
 class FilePublish {
  public:
   FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
@@ -30,6 +32,9 @@ class FilePublish {
     }
     const std::string id = ids_.front().text();
     sort_listings();
+    if (options_.replace && name_source == NameSource::file) {
+      spare_unrelated();
+    }
     const bool replaces = options_.replace && !others_.empty();
     if (replaces && name_source == NameSource::name_column) {
       throw Rejected("bad_request",
@@ -94,6 +99,42 @@ class FilePublish {
     }
   }
 
+  // Another folder may hold an unrelated file of the same name. An image is an earlier state of this file only if it
+  // was published from the same place, or shows the same picture.
+  void spare_unrelated() {
+    std::optional<std::set<std::string>> copies;
+    spared_ = std::erase_if(others_, [&](const Json& listing) {
+      if (published_.came_from(file_.path, listing["id"])) {
+        return false;
+      }
+      if (!copies) {
+        copies = find_copies();
+      }
+      return !copies->contains(listing["id"]);
+    });
+  }
+
+  std::set<std::string> find_copies() {
+    if (pages_.empty()) {
+      read();
+    }
+    std::set<std::string> copies;
+    for (vision::Features page : pages_) {
+      page.thumbnail.clear();
+      const Json answer =
+          worker_.peer.call({.method = "POST",
+                             .target = with_parameters("/v1/search", {{"k", std::to_string(kCopiesSought)}}),
+                             .content_type = std::string(vision::kFeaturesMediaType),
+                             .body = vision::serialize_features(page)});
+      for (const Json& result : answer.at("results")) {
+        if (result["match"] == "copy") {
+          copies.insert(result["id"]);
+        }
+      }
+    }
+    return copies;
+  }
+
   void find_removed() {
     for (const Json& listing : worker_.peer.removed_listings(label_.name)) {
       if (is_own(listing["id"]) || (own_.empty() && is_former(listing["id"]))) {
@@ -144,10 +185,13 @@ class FilePublish {
     return earlier == nullptr ? "" : earlier->value(key, "");
   }
 
-  // A thumbnail may have been held back for legal reasons, so a new title or scan does not bring one.
-  bool stays_without_thumbnail(const std::string& id) const {
-    const Json* earlier = earlier_listing(id);
-    return !options_.force && earlier != nullptr && !has_thumbnail(earlier->value("id", ""));
+  // The parameter. The peer keeps a withdrawal, but cannot know that a new page or id continues a listing.
+  std::string thumbnail_choice(const vision::Features& page, const std::string& id, bool peer_replaces) const {
+    if (options_.no_thumbnails || options_.force) {
+      return options_.no_thumbnails ? "false" : "true";
+    }
+    const Json* earlier = own_.contains(id) || peer_replaces || page.thumbnail.empty() ? nullptr : earlier_listing(id);
+    return earlier != nullptr && !has_thumbnail(earlier->value("id", "")) ? "false" : "";
   }
 
   Json outcome() const {
@@ -163,6 +207,7 @@ class FilePublish {
     }
     if (options_.replace) {
       result["removes"] = others_;
+      result["unrelated_of_this_name"] = spared_;
     } else {
       result["others_of_this_name"] = others_.size();
     }
@@ -183,8 +228,8 @@ class FilePublish {
     if (pages_.empty()) {
       read();
     }
-    // The peer's replacement would leave one page.
-    const bool peer_replaces = options_.replace && pages_.size() == 1;
+    // The peer's replacement would leave one image.
+    const bool peer_replaces = options_.replace && pages_.size() == 1 && spared_ == 0;
     size_t replaced = 0;
     for (size_t page = 0; page < pages_.size(); ++page) {
       if (const std::string id = ids_[page].text(); !removed_.contains(id)) {
@@ -197,13 +242,14 @@ class FilePublish {
     for (size_t other = 0; other < others_.size() && options_.replace && !peer_replaces; ++other) {
       replaced += remove(others_[other]);
     }
-    published_.remember(fingerprint_, ids_);
+    published_.remember(file_.path, fingerprint_, ids_);
     return options_.replace ? Json{{"replaced", replaced}} : Json::object();
   }
 
   Json post(vision::Features page, const std::string& id, bool peer_replaces) {
     const bool is_listed = own_.contains(id);
-    if (options_.no_thumbnails || (!page.thumbnail.empty() && stays_without_thumbnail(id))) {
+    const std::string thumbnail = thumbnail_choice(page, id, peer_replaces);
+    if (thumbnail == "false") {
       page.thumbnail.clear();
     }
     LabelChange label = label_;
@@ -212,16 +258,15 @@ class FilePublish {
         label.*text = before;
       }
     }
-    return worker_.peer.call(
-        {.method = "POST",
-         .target = with_parameters("/v1/images", {{"name", label.name},
-                                                  {"title", label.title},
-                                                  {"url", label.url},
-                                                  {"rights", label.rights},
-                                                  {"thumbnail", std::string(options_.no_thumbnails ? "false" : "")},
-                                                  {"replace", peer_replaces}}),
-         .content_type = std::string(vision::kFeaturesMediaType),
-         .body = vision::serialize_features(page)});
+    return worker_.peer.call({.method = "POST",
+                              .target = with_parameters("/v1/images", {{"name", label.name},
+                                                                       {"title", label.title},
+                                                                       {"url", label.url},
+                                                                       {"rights", label.rights},
+                                                                       {"thumbnail", thumbnail},
+                                                                       {"replace", peer_replaces}}),
+                              .content_type = std::string(vision::kFeaturesMediaType),
+                              .body = vision::serialize_features(page)});
   }
 
   size_t remove(const Json& listing) {
@@ -246,6 +291,8 @@ class FilePublish {
   std::map<std::string, Json> own_;
   Json former_;
   std::vector<Json> others_;
+  // How many more have the name, and are not this file's to replace.
+  size_t spared_ = 0;
   // The ids of this file that were removed from the name, and are to stay so.
   std::set<std::string> removed_;
 };

@@ -8,7 +8,9 @@
 namespace mosaic::app::client {
 
 enum class NameSource : uint8_t {
-  file_or_option,
+  // Files in different folders may have one name.
+  file,
+  option,
   // A manifest may give one name to unrelated works.
   listing_name_column,
   // This one may not be meant for listings at all, and hold kinds of object.
@@ -18,7 +20,7 @@ enum class NameSource : uint8_t {
 struct PublishContext {
   // A sync does not bring back what was removed.
   bool is_sync = false;
-  NameSource name_source = NameSource::file_or_option;
+  NameSource name_source = NameSource::file;
 };
 
 // Returns the file's result for the batch. A dry run takes the same steps, up to the requests that write. Throws

@@ -47,6 +47,10 @@ std::string describe(const Json& result) {
   if (const size_t others = result.value("others_of_this_name", 0); others > 0) {
     line += fmt::format("  (keeps {} of this name; see --replace)", counted(others, "other image"));
   }
+  if (const size_t spared = result.value("unrelated_of_this_name", 0); spared > 0) {
+    line += fmt::format("  (keeps {} of this name that came from elsewhere; give --name to replace those too)",
+                        counted(spared, "other image"));
+  }
   for (const Json& listing : result.value("removes", Json::array())) {
     line += fmt::format("\n  {} {}  {}", planned ? "would remove" : "replaces", shown(listing["id"]),
                         describe_listing(listing));
@@ -158,14 +162,15 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
     return batch.finish();
   }
   const bool is_sync = files.size() != 1 || files.front().path != options.paths.front();
+  const NameSource usual_source =
+      options.label.name.empty() && options.name_prefix.empty() ? NameSource::file : NameSource::option;
   PublishedFiles published;
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];
     const auto chosen = plan.chosen_names.find(label.name);
     return publish_file(
         worker, plan.files[position], label, options, published,
-        {.is_sync = is_sync,
-         .name_source = chosen == plan.chosen_names.end() ? NameSource::file_or_option : chosen->second});
+        {.is_sync = is_sync, .name_source = chosen == plan.chosen_names.end() ? usual_source : chosen->second});
   });
   return batch.finish();
 }

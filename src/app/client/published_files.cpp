@@ -14,8 +14,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// About five million files. A larger cache is begun again.
+// About two million files. A larger cache is begun again.
 constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
+
+// Stands in the cache like the fingerprint of a file that never changes.
+uint64_t origin_of(const fs::path& file, const std::string& id) {
+  std::error_code ignored;
+  return hash64(
+      fmt::format("{} {}", (fs::canonical(fs::absolute(file).parent_path(), ignored) / file.filename()).string(), id));
+}
 
 }  // namespace
 
@@ -63,8 +70,15 @@ std::vector<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
   return found == earlier_.end() ? std::vector<search::ImageId>() : found->second;
 }
 
-void PublishedFiles::remember(uint64_t fingerprint, std::span<const search::ImageId> ids) {
+bool PublishedFiles::came_from(const fs::path& file, const std::string& id) const {
+  return earlier_.contains(origin_of(file, id));
+}
+
+void PublishedFiles::remember(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids) {
   const std::lock_guard lock(mutex_);
+  for (const search::ImageId id : ids) {
+    log_ << origin_of(file, id.text()) << " 0\n";
+  }
   log_ << fingerprint << ' ' << ids.size();
   for (const search::ImageId id : ids) {
     log_ << ' ' << id.text();

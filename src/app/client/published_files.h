@@ -1,5 +1,6 @@
-// Remembers the ids of each file whose publish was acknowledged, so that an unchanged file need not be read again. It
-// is only a cache: whether the image is still listed is for the network to say.
+// Remembers the ids of each file whose publish was acknowledged, so that an unchanged file need not be read again, and
+// a changed one can be told from a namesake. It is only a cache: whether the image is still listed is for the network
+// to say.
 #pragma once
 
 #include <cstdint>
@@ -25,7 +26,9 @@ class PublishedFiles {
 
   // Among those remembered by earlier runs: an id for each page, or none.
   std::vector<search::ImageId> find(uint64_t fingerprint) const;
-  void remember(uint64_t fingerprint, std::span<const search::ImageId> ids);
+  // Whether an earlier run published that image from this place, whatever the file holds now.
+  bool came_from(const std::filesystem::path& file, const std::string& id) const;
+  void remember(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids);
 
  private:
   std::unordered_map<uint64_t, std::vector<search::ImageId>> earlier_;

@@ -107,7 +107,8 @@ search::ListingEdit read_edit(Parameters& parameters) {
           .title = parameters.text("title"),
           .url = parameters.text("url"),
           .rights = parameters.text("rights"),
-          .withdraws_thumbnail = parameters.text("thumbnail") && !parameters.flag("thumbnail")};
+          .withdraws_thumbnail =
+              parameters.text("thumbnail") ? std::optional(!parameters.flag("thumbnail")) : std::nullopt};
 }
 
 // Tells which page was read, if the file has others.
@@ -130,7 +131,9 @@ Reply publish_image(Call call) {
   if (replace && edit.name.empty()) {
     co_return bad_request("replace=true needs a name, to tell which earlier images this one replaces");
   }
-  edit.withdraws_thumbnail |= !call.site.thumbnails;
+  if (!call.site.thumbnails) {
+    edit.withdraws_thumbnail = true;
+  }
   search::Publisher& publisher = call.site.node.publisher();
   const vision::Paging paging = call.image->paging;
   if (replace) {

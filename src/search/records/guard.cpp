@@ -38,12 +38,16 @@ std::optional<Objection> object_to_amendment(const Arrival& arrival) {
   const auto shows_shared = [&](const StoredListing& listing) {
     return record.shows_shared_thumbnail(arrival.store, listing);
   };
-  return Objection{
+  Objection objection{
       .kind = Objection::Kind::listing_differs,
       .version = stored->version,
       .label = layout::parse_label(stored->encoded_label).value_or(Label()),
       .thumbnail = record.read_thumbnail(arrival.store, *stored),
       .frees_shared_thumbnail = shows_shared(*stored) && std::ranges::count_if(record.listings, shows_shared) == 1};
+  // A listing of 0.4.0 does not say why its picture has no thumbnail.
+  objection.label.thumbnail_withdrawn |=
+      !stored->thumbnail && objection.thumbnail.empty() && record.summary && record.summary->keypoint_count > 0;
+  return objection;
 }
 
 // The more detailed geometry wins. Among equals a publisher may correct its own, but not what another's listing shows.

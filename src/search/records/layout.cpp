@@ -98,6 +98,7 @@ std::string encode_label(const Label& label) {
   encoded.set_title(label.title);
   encoded.set_url(label.url);
   encoded.set_rights(label.rights);
+  encoded.set_thumbnail_withdrawn(label.thumbnail_withdrawn);
   return encoded.SerializeAsString();
 }
 
@@ -106,7 +107,7 @@ std::optional<Label> parse_label(std::string_view bytes) {
   if (!label.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return std::nullopt;
   }
-  return Label{label.name(), label.title(), label.url(), label.rights()};
+  return Label{label.name(), label.title(), label.url(), label.rights(), label.thumbnail_withdrawn()};
 }
 
 dht::Key catalogue_key(Tag publisher, size_t shard) { return dht::Key{hash64(bytes_of(publisher), shard)}; }

@@ -20,6 +20,7 @@ bool is_saved(const dht::WriteResult& result) {
 void note(const CatalogueItem& item, Namesakes& namesakes) {
   dht::Version& version = namesakes.versions[item.id];
   version = std::max(version, item.version);
+  namesakes.label.thumbnail_withdrawn |= item.label.thumbnail_withdrawn;
   for (const auto part : {&Label::title, &Label::url, &Label::rights}) {
     if ((namesakes.label.*part).empty()) {
       namesakes.label.*part = item.label.*part;

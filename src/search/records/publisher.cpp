@@ -78,7 +78,7 @@ struct Publisher::Job {
   Label label() const { return edit.applied_to(stored.version == dht::Version::none ? replaced.label : stored.label); }
 
   std::string thumbnail() const {
-    if (edit.withdraws_thumbnail) {
+    if (label().thumbnail_withdrawn) {
       return {};
     }
     return record.thumbnail.empty() ? stored.thumbnail : record.thumbnail;

@@ -27,6 +27,8 @@ struct Label {
   std::string title;
   std::string url;
   std::string rights;
+  // A thumbnail that a publish brings is dropped.
+  bool thumbnail_withdrawn = false;
 
   bool operator==(const Label&) const = default;
 };
@@ -37,11 +39,11 @@ struct ListingEdit {
   std::optional<std::string> title;
   std::optional<std::string> url;
   std::optional<std::string> rights;
-  // Otherwise the listing keeps its thumbnail until a publish brings another.
-  bool withdraws_thumbnail = false;
+  std::optional<bool> withdraws_thumbnail = std::nullopt;
 
   Label applied_to(const Label& before) const {
-    return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights)};
+    return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights),
+            withdraws_thumbnail.value_or(before.thumbnail_withdrawn)};
   }
 };
 

@@ -150,6 +150,12 @@ TEST_F(Amendments, EachListingShowsItsOwnThumbnailUntilItIsWithdrawnOrRemoved) {
   EXPECT_FALSE(is_stored("theirs"));
 }
 
+TEST_F(Amendments, AReleasedPictureWithoutAThumbnailIsNotGivenOne) {
+  store_released(RecordNetwork::kOurKey, "", "");
+  ASSERT_TRUE(network.publish(kOurs, showing("ours")));
+  EXPECT_EQ(thumbnail(kOurs), "");
+}
+
 TEST_F(Amendments, AReleasedThumbnailIsItsSendersAndGoesWithTheirListing) {
   store_released(RecordNetwork::kOurKey, "a", "ours");
   store_released(RecordNetwork::kTheirKey, "a", "theirs");
