@@ -2,12 +2,14 @@
 
 import argparse
 import json
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import cycle
 from pathlib import Path
+from statistics import fmean, median
 from typing import Any
 from urllib.parse import parse_qsl, quote, urlencode
 
@@ -24,6 +26,8 @@ class Outcome:
     # The file names and the verdict of each result, best first. A refused picture has none.
     results: list[tuple[set[str], str]]
     partial: bool
+    views: int
+    seconds: float
 
     @property
     def wanted(self) -> set[str]:
@@ -63,22 +67,29 @@ def publish(peer: Peer, picture: Path) -> None:
 
 
 def run_search(folder: Path, parameters: str, peer: Peer, search: Search) -> Outcome:
-    target = "/v1/search?" + urlencode({"k": search.wanted_results, **dict(parse_qsl(parameters))})
-    answer = post(peer, target, folder / search.query) or {"results": [], "partial": False}
+    given = dict(parse_qsl(f"k={search.wanted_results}&region={search.region}&{parameters}"))
+    began = time.monotonic()
+    answer = post(peer, "/v1/search?" + urlencode(given), folder / search.query)
+    seconds = time.monotonic() - began
+    if answer is None:
+        return Outcome(search, [], False, 0, seconds)
     results = [({listing["name"] for listing in each["listings"]}, each["match"]) for each in answer["results"]]
-    return Outcome(search, results, answer["partial"])
+    return Outcome(search, results, answer["partial"], answer.get("views", 1), seconds)
 
 
 def report(outcomes: list[Outcome]) -> None:
     by_kind = defaultdict(list)
     for outcome in outcomes:
         by_kind[outcome.search.kind].append(outcome)
-    print("| search | searches | found first | called `copy` | with a false `copy` |\n|---|---|---|---|---|")
+    print("| search | searches | found first | called `copy` | with a false `copy` | mean views | median ms |")
+    print("|---" * 7 + "|")
     for kind, group in by_kind.items():
         first = sum(outcome.found_first for outcome in group) / len(group)
         copy = sum(outcome.called_copy for outcome in group) / len(group)
         shares = f"{first:.1%} | {copy:.1%}" if group[0].wanted else "- | -"
-        print(f"| {kind} | {len(group)} | {shares} | {sum(bool(outcome.false_copies) for outcome in group)} |")
+        false = sum(bool(outcome.false_copies) for outcome in group)
+        cost = f"{fmean(each.views for each in group):.2f} | {1000 * median(each.seconds for each in group):.0f}"
+        print(f"| {kind} | {len(group)} | {shares} | {false} | {cost} |")
     print(f"{sum(outcome.partial for outcome in outcomes)} answers were partial")
 
 

@@ -28,6 +28,8 @@ class Search:
     wanted_results: int = 10
     # Published pictures that look like it, and are not it.
     rivals: list[str] = field(default_factory=list)
+    # The search parameter, if it has one.
+    region: str = ""
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,11 @@ def large_enough(photo: Path) -> bool:
     return bool(min(cv2.imread(str(photo), cv2.IMREAD_REDUCED_GRAYSCALE_8).shape) * 8 >= MIN_SIDE)
 
 
+def shuffled_photos(folders: list[Path], seed: int) -> list[Path]:
+    found = sorted(path for folder in folders for path in folder.rglob("*.[jJ][pP]*[gG]"))
+    return [found[i] for i in np.random.default_rng(seed).permutation(len(found))]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path)
@@ -111,8 +118,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=8)
     args = parser.parse_args()
 
-    found = sorted(path for folder in args.photos for path in folder.rglob("*.[jJ][pP]*[gG]"))
-    photos = filter(large_enough, (found[i] for i in np.random.default_rng(args.seed).permutation(len(found))))
+    photos = filter(large_enough, shuffled_photos(args.photos, args.seed))
     for folder in ("published", "queries"):
         (args.out / folder).mkdir(parents=True)
     maker = Maker(args.out, args.seed)
