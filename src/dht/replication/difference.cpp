@@ -188,7 +188,8 @@ wire::RecentReply Difference::answer(const wire::RecentRequest& request) const {
         std::ranges::binary_search(request.held(), write.hash())) {
       continue;
     }
-    if (page.bytes().size() >= kPageBytes) {
+    // One batch can nearly fill a message.
+    if (!page.empty() && page.bytes().size() + write.batch.bytes().size() > kPageBytes) {
       reply.set_resume(write.number);
       break;
     }

@@ -186,6 +186,27 @@ TEST_F(Return, TakesOnlyTheBatchesThatWereMissed) {
   expect_has_everything(network, *holders[3]);
 }
 
+TEST_F(Return, TakesTheLargestBatchAfterAnAlmostFullPage) {
+  suspend(holders[3]);
+  TestPeer& first = *holders[0];
+  keep_writing(network, first, 200ms, 60'000);
+  // These share a flush, and so a batch.
+  std::vector<Task<WriteResult>> writes;
+  for (const size_t bytes : {47'000, 159'000}) {
+    Batch batch;
+    for (const size_t part : {bytes * 2 / 5, bytes * 3 / 5}) {
+      const Key key{static_cast<uint64_t>(kKey) - part};
+      network.saved[key] = std::string(part, '.');
+      batch.add({key, "v", Version{1}, network.saved[key]});
+    }
+    writes.push_back(first.dht().write(batch, {.deadline = first.host.clock().now() + 10s}));
+  }
+  network.world.run(when_all(first.host.clock(), std::move(writes)));
+  delay(network, {});
+  keep_writing(network, first, 20s);
+  expect_has_everything(network, *holders[3]);
+}
+
 TEST_F(Return, ComparesTheWholeCopyIfTheOthersHadNoRoomForAllBatches) {
   suspend(holders[3]);
   keep_writing(network, *holders[1], 5s, 80'000);
