@@ -13,6 +13,8 @@ constexpr size_t kFullFlushBytes = size_t{48} * 1024;
 constexpr size_t kForwardBytes = size_t{96} * 1024;
 // Beyond this, writers are told to retry. It fills up while a dead holder has not been dropped yet.
 constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
+// For the reasons in one reply, and again for its routes. Either can be far larger than the entry that it answers.
+constexpr size_t kExplanationBytes = size_t{64} * 1024;
 constexpr Duration kForwardTimeout = 6s;
 
 Haste haste_of(const wire::WriteRequest& request) {
@@ -60,7 +62,7 @@ Version Replicator::next_version(const Replica& replica) {
 }
 
 std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequest::Part& part,
-                                       wire::WriteReply::Outcome& outcome) {
+                                       wire::WriteReply::Outcome& outcome, size_t& reason_bytes) {
   const Epoch only_in_epoch = part.only_in_epoch();
   outcome.set_status(wire::WriteReply::SAVED);
   std::set<Key> excluded;
@@ -81,6 +83,11 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
     for (const WriteGuard& guard : guards_) {
       if (std::optional<std::string> reason = part.past_guards() ? std::nullopt : guard(entry)) {
         excluded.insert(entry.key);
+        if (reason_bytes >= kExplanationBytes) {
+          outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
+          break;
+        }
+        reason_bytes += reason->size();
         wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
         refusal.set_key(static_cast<uint64_t>(entry.key));
         refusal.set_reason(std::move(*reason));
@@ -105,10 +112,11 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
   };
   wire::WriteReply reply;
   std::vector<Saving> savings;
+  size_t reason_bytes = 0;
   for (wire::WriteRequest::Part& part : *request.mutable_parts()) {
     wire::WriteReply::Outcome* outcome = reply.add_outcomes();
     if (const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()))) {
-      for (auto& [first, entries] : admit(*batch, part, *outcome)) {
+      for (auto& [first, entries] : admit(*batch, part, *outcome, reason_bytes)) {
         if (part.wants_version()) {
           outcome->set_version(static_cast<uint64_t>(next_version(*replicas_.containing(first))));
           continue;
@@ -133,7 +141,13 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
       routes.insert(context_.directory.describe_route(Key{key}));
     }
   }
-  reply.mutable_routes()->Add(routes.begin(), routes.end());
+  size_t route_bytes = 0;
+  for (const std::string& route : routes) {
+    route_bytes += route.size();
+    if (route_bytes <= kExplanationBytes) {
+      reply.add_routes(route);
+    }
+  }
   co_return reply;
 }
 

@@ -42,9 +42,10 @@ class Replicator {
   using Rounds = std::vector<std::shared_ptr<Round>>;
 
   Task<wire::WriteReply> take_write(wire::WriteRequest request);
-  // Sorts the entries that this peer may store by range, and explains the rest in `outcome`.
+  // Sorts the entries that this peer may store by range, and explains the rest in `outcome`. `reason_bytes` counts
+  // the reply's reasons. Once it has no room for more, a refused key is only called unsaved, and comes again.
   std::map<Key, Batch> admit(const Batch& batch, const wire::WriteRequest::Part& part,
-                             wire::WriteReply::Outcome& outcome);
+                             wire::WriteReply::Outcome& outcome, size_t& reason_bytes);
   Task<wire::ForwardReply> take_forward(wire::Forward forward);
   bool apply(Replica& replica, const Batch& batch);
 

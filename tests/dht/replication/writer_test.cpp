@@ -55,6 +55,23 @@ TEST_F(Retries, OfManyWritesTravelTogether) {
   EXPECT_EQ(count(saved), kWrites);
 }
 
+TEST_F(Retries, ThatTravelTogetherAreAllRefusedThoughTheReasonsFillSeveralMessages) {
+  constexpr size_t kWrites = 200;
+  const std::string reason(16'000, '.');
+  for (size_t i = 0; i < kWrites; ++i) {
+    start_write(entry(std::to_string(i)), {.deadline = client.host.clock().now() + 30s});
+  }
+  network.world.run_for(1s);
+  for (TestPeer* holder : network.holders(Key{})) {
+    holder->dht().add_write_guard([&](const Entry& /*entry*/) { return reason; });
+  }
+  network.world.run_for(20s);
+  ASSERT_EQ(count(saved), kWrites);
+  for (const WriteResult& result : results) {
+    EXPECT_EQ(result.refusals.at(0).reason, reason);
+  }
+}
+
 TEST_F(Retries, InTheBackgroundGrowRareAndNeverGiveUp) {
   size_t tries = 0;
   for (TestPeer* holder : network.holders(Key{})) {
