@@ -87,6 +87,8 @@ TEST(Crashes, ReadsCarryOnWhileTwoHoldersAreReplaced) {
     network.world.run_for(20ms);
   }
   // The second of the two is replaced only after its long silence.
+  EXPECT_GE(std::ranges::count_if(network.live(), [](const TestPeer* peer) { return peer->stores(kKey); }), 3);
+  EXPECT_TRUE(network.put(reader, kKey, "next", 1s));
   network.settle(16s);
 }
 

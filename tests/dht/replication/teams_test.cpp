@@ -363,7 +363,13 @@ void expect_doubt_and_then_repair(Duration one_way, Duration silence) {
   network.world.fabric().isolate(silent.host.address());
   network.world.run_for(silence);
   network.world.fabric().heal();
-  network.world.run_for(30s);
+  // It may be suspended meanwhile, but nobody takes its place.
+  for (int second = 0; second < 30; ++second) {
+    network.world.run_for(1s);
+    for (const auto& [range, holders] : holders_by_range(network)) {
+      ASSERT_TRUE(std::ranges::includes(before.at(range), holders)) << second;
+    }
+  }
   EXPECT_EQ(holders_by_range(network), before);
 
   leader_of_first_range(network).kill();
@@ -463,7 +469,7 @@ TEST(Teams, BackgroundWritesArePaidForUnderCongestion) {
   };
   network.world.fabric().set_all_links({.delay = 200ms});
   network.world.run_for(8s);
-  EXPECT_LT(count_saved(), transport::RetryAccount::kMostSaved);
+  EXPECT_LE(count_saved(), transport::RetryAccount::kMostSaved / 2);
   network.world.fabric().set_all_links({});
   network.world.run_for(40s);
   EXPECT_EQ(count_saved(), kWrites);
