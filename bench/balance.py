@@ -15,8 +15,6 @@ from local_network import Network, Peer, running_network
 
 IMAGES_EACH = 10
 SPELL_S = 30
-# What a search asks for in a full-size vocabulary.
-FULL_SIZE_WORDS = 145
 CPU, LOOKUPS, POSTINGS = "process_cpu_seconds_total", "mosaic_lookups_served_total", "mosaic_postings_stored"
 
 Metrics = list[dict[str, float]]
@@ -53,7 +51,7 @@ def is_first_holder(peer: Peer) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seed_file", type=Path, help="a vocabulary of about four words a peer")
+    parser.add_argument("seed_file", type=Path, help="from `mosaic load seed --for-peers`")
     parser.add_argument("--peers", type=int, default=480)
     parser.add_argument("--spells", type=int, default=10, help=f"of {SPELL_S} s each")
     arguments, load_options = parser.parse_known_args()
@@ -70,7 +68,7 @@ def main() -> None:
         print(f"preload: {describe(empty, marks[0])}", flush=True)
 
         rates = ("--searches", SEARCHES_EACH * peers, "--publishes", PUBLISHES_EACH * peers, "--removals", 0)
-        options = (*rates, "--search-parameters", f"max_words={FULL_SIZE_WORDS}", *load_options)
+        options = (*rates, *load_options)
         with ThreadPoolExecutor() as pool:
             running = pool.submit(network.load, *images, "--duration", arguments.spells * SPELL_S, *options)
             began = time.monotonic()

@@ -8,6 +8,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "vision/centre_blocks.h"
 #include "vision/kernels.h"
 
 namespace mosaic::index {
@@ -24,8 +25,10 @@ constexpr float kPathPower = 0.3F;
 constexpr float kTypicalDistance = 45.0F;
 // Words that weigh less than this share of their code's heaviest are left out.
 constexpr float kLeastShare = 0.02F;
-// So many paths ahead, centres are fetched.
-constexpr size_t kPathsAhead = 6;
+// A live word costs no further split, so it is weighed at this share of the chance that a path needs to go on.
+constexpr float kLeastShareForEnd = 0.1F;
+// Each step at a split waits for the one before it, so it is taken for so many paths side by side.
+constexpr size_t kPathsAtOnce = 8;
 
 constexpr size_t kLanes = 4;
 using Floats = float __attribute__((vector_size(kLanes * sizeof(float))));
@@ -68,6 +71,21 @@ struct Path {
   bool striped = false;
 };
 
+// A path at a split.
+struct Crossing {
+  Path path;
+  size_t nearest = 0;
+  float all_odds = 0;
+  // A bit for each centre whose odds are worth a look.
+  uint64_t open = 0;
+  // For each centre: its distances from the code and from the code's nearest, and its odds against that one.
+  std::array<uint16_t, Plan::kMaxFanout> from_code{};
+  std::array<uint16_t, Plan::kMaxFanout> from_nearest{};
+  std::array<float, Plan::kMaxFanout> odds{};
+
+  std::span<const vision::Code> centres() const { return path.plan->centres().codes(); }
+};
+
 // Follows all paths a level at a time.
 class Walk {
  public:
@@ -81,80 +99,98 @@ class Walk {
       level[position].position = position;
     }
     ends_.reserve(8 * codes_.size());
-    for (size_t depth = 0; !level.empty(); ++depth) {
+    for (size_t depth = 0; !level.empty() && depth < Vocabulary::kMaxSteps; ++depth) {
       next_level_.reserve(2 * level.size());
-      for (size_t i = 0; i < level.size(); ++i) {
-        if (i + kPathsAhead < level.size()) {
-          prefetch_centres(level[i + kPathsAhead].plan);
-        }
-        depth < Vocabulary::kMaxSteps ? follow(level[i]) : ends_.push_back(level[i]);
+      for (std::span<const Path> rest = level; !rest.empty();) {
+        const std::span<const Path> some = rest.first(std::min(rest.size(), kPathsAtOnce));
+        rest = rest.subspan(some.size());
+        std::ranges::for_each(rest.first(std::min(rest.size(), kPathsAtOnce)), prefetch_centres);
+        follow(some);
       }
       level.swap(next_level_);
       next_level_.clear();
     }
+    ends_.insert(ends_.end(), level.begin(), level.end());
     return std::move(ends_);
   }
 
  private:
-  static void prefetch_centres(const Plan* plan) {
-    if (plan != nullptr) {
-      for (const vision::Code& centre : plan->centres().codes()) {
+  static void prefetch_centres(const Path& path) {
+    if (path.plan != nullptr) {
+      for (const vision::Code& centre : path.plan->centres().codes()) {
         __builtin_prefetch(&centre.back());
       }
     }
   }
 
-  void follow(Path path) {
-    const bool is_split = path.plan != nullptr && path.plan->rule() == Rule::split && path.plan->intact();
-    const Vocabulary::Fork fork = is_split ? Vocabulary::Fork{path.word, path.plan} : vocabulary_.next_fork(path.word);
-    if (fork.split != nullptr) {
-      branch(path, *fork.split);
-    } else {
-      path.word = fork.word;
-      path.striped = fork.striped;
-      ends_.push_back(path);
+  void follow(std::span<const Path> paths) {
+    size_t count = 0;
+    for (Path path : paths) {
+      if (path.plan == nullptr || path.plan->rule() != Rule::split || !path.plan->intact()) {
+        const Vocabulary::Fork fork = vocabulary_.next_fork(path.word);
+        path.word = fork.word;
+        path.plan = fork.split;
+        path.striped = fork.striped;
+      }
+      (path.plan != nullptr ? crossings_[count++].path : ends_.emplace_back()) = path;
     }
+    const std::span<Crossing> crossings = std::span(crossings_).first(count);
+    std::ranges::for_each(crossings, [this](Crossing& one) { measure_from_code(one); });
+    std::ranges::for_each(crossings, [this](Crossing& one) { measure_from_nearest(one); });
+    std::ranges::for_each(crossings, [this](Crossing& one) { find_odds(one); });
+    std::ranges::for_each(crossings, [this](const Crossing& one) { branch(one); });
   }
 
-  void branch(const Path& path, const Plan& split) {
-    const std::span<const vision::Code> centres = split.centres().codes();
-    kernels_.distances(codes_[path.position], centres.data(), centres.size(), from_code_.data());
-    uint32_t least_rank = UINT32_MAX;
+  void measure_from_code(Crossing& crossing) const {
+    const std::span<const vision::Code> centres = crossing.centres();
+    kernels_.distances(codes_[crossing.path.position], centres.data(), centres.size(), crossing.from_code.data());
+  }
+
+  void measure_from_nearest(Crossing& crossing) const {
+    const std::span<const vision::Code> centres = crossing.centres();
+    vision::Rank least = vision::kNoRank;
     for (uint32_t i = 0; i < centres.size(); ++i) {
-      least_rank = std::min(least_rank, (uint32_t{from_code_[i]} << 16) | i);
+      least = std::min(least, (vision::Rank{crossing.from_code[i]} << 16) | i);
     }
-    const size_t nearest = least_rank & 0xffffU;
-    kernels_.distances(centres[nearest], centres.data(), centres.size(), from_nearest_.data());
+    crossing.nearest = vision::index_of(least);
+    kernels_.distances(centres[crossing.nearest], centres.data(), centres.size(), crossing.from_nearest.data());
+  }
 
-    // Each centre's odds against the nearest. The plane halfway between the two is the border.
-    std::array<float, Plan::kMaxFanout> odds;
-    for (size_t i = 0; i < centres.size(); i += kLanes) {
-      const Floats apart = __builtin_elementwise_sqrt(floats_at(&from_nearest_[i]) + 1);
-      const Floats nearer = static_cast<float>(from_code_[nearest]) - floats_at(&from_code_[i]);
-      const Floats some = rough_exp(__builtin_elementwise_min(nearer, Floats{}) / (2 * kTypicalDrift * apart));
-      std::memcpy(&odds[i], &some, sizeof some);
+  // The plane halfway between two centres is their border.
+  void find_odds(Crossing& crossing) const {
+    const size_t count = crossing.centres().size();
+    for (size_t i = 0; i < count; i += kLanes) {
+      const Floats apart = __builtin_elementwise_sqrt(floats_at(&crossing.from_nearest[i]) + 1);
+      const Floats nearer =
+          static_cast<float>(crossing.from_code[crossing.nearest]) - floats_at(&crossing.from_code[i]);
+      const Floats odds = rough_exp(__builtin_elementwise_min(nearer, Floats{}) / (2 * kTypicalDrift * apart));
+      std::memcpy(&crossing.odds[i], &odds, sizeof odds);
     }
+    const Path& path = crossing.path;
+    const float least_odds = std::max(kLeastOdds, kLeastShareForEnd * least_chances_[path.position] / path.chance);
     float all_odds = 0;
-    uint64_t open = 0;
-    for (size_t i = 0; i < centres.size(); ++i) {
-      all_odds += odds[i];
-      open |= static_cast<uint64_t>(odds[i] >= kLeastOdds) << i;
+    uint64_t open = uint64_t{1} << crossing.nearest;
+    for (size_t i = 0; i < count; ++i) {
+      all_odds += crossing.odds[i];
+      open |= static_cast<uint64_t>(crossing.odds[i] >= least_odds) << i;
     }
+    crossing.all_odds = all_odds;
+    crossing.open = open;
+  }
 
-    for (const float nearest_chance = path.chance / all_odds; open != 0; open &= open - 1) {
+  void branch(const Crossing& crossing) {
+    const Path& path = crossing.path;
+    const float nearest_chance = path.chance / crossing.all_odds;
+    for (uint64_t open = crossing.open; open != 0; open &= open - 1) {
       const size_t i = std::countr_zero(open);
-      const Word word = split.successor(i);
-      const Path next{.word = word,
-                      .plan = vocabulary_.unchecked_retirement_of(word),
-                      .chance = nearest_chance * odds[i],
-                      .position = path.position,
-                      .distance = from_code_[i],
-                      .own = path.own && i == nearest};
-      if (next.plan == nullptr) {
-        ends_.push_back(next);
-      } else if (i == nearest || next.chance >= least_chances_[path.position]) {
-        __builtin_prefetch(next.plan);
-        next_level_.push_back(next);
+      const Word word = path.plan->successor(i);
+      const Plan* plan = vocabulary_.unchecked_retirement_of(word);
+      const float chance = nearest_chance * crossing.odds[i];
+      const bool is_nearest = i == crossing.nearest;
+      if (plan == nullptr || is_nearest || chance >= least_chances_[path.position]) {
+        __builtin_prefetch(plan);
+        (plan == nullptr ? ends_ : next_level_).emplace_back() = {
+            word, plan, chance, path.position, crossing.from_code[i], path.own && is_nearest};
       }
     }
   }
@@ -163,10 +199,9 @@ class Walk {
   std::span<const vision::Code> codes_;
   std::span<const float> least_chances_;
   const vision::Kernels& kernels_ = vision::fastest_kernels();
+  std::array<Crossing, kPathsAtOnce> crossings_;
   std::vector<Path> next_level_;
   std::vector<Path> ends_;
-  std::array<uint16_t, Plan::kMaxFanout> from_code_{};
-  std::array<uint16_t, Plan::kMaxFanout> from_nearest_{};
 };
 
 float log_weight_of(const Path& end) {
