@@ -34,7 +34,7 @@ struct Limits {
   uint64_t least_hot_postings = 0;
 };
 
-// Eight, or three among teams. More for a list so large a part of the whole that its successors would only have to
+// Eight, or four among teams. More for a list so large a part of the whole that its successors would only have to
 // split again.
 size_t fanout_for(uint64_t length, const Limits& limits);
 // How many of a list's codes train a split.
