@@ -1,6 +1,7 @@
 #include "search/query/pruning.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <functional>
@@ -17,10 +18,10 @@ constexpr size_t kBreadth = 80;
 constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
-// With the usual breadth, a search asks 128 teams.
-constexpr size_t kTeamsBeyondBreadth = 48;
-// What the word policy leaves in a large network.
-constexpr double kWordsOfTeam = 1.8;
+// With the usual breadth, a search asks 144 words at 128 teams among 2,400 peers. Among 60,000 it asks about 160, since
+// 128 find up to a point less there.
+constexpr size_t kWordsBeyondBreadth = 34;
+constexpr size_t kWordsForEachDoubling = 3;
 // Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
@@ -32,7 +33,7 @@ constexpr double kSmallVocabulary = 64;
 constexpr double kWeighedForEachLookup = 1.5;
 constexpr size_t kContendersForEachLookup = 3;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
-constexpr float kLeastChance = 1.0F / 8;
+constexpr float kLeastChance = 1.0F / 12;
 
 struct Lookup {
   index::Word word{};
@@ -135,13 +136,6 @@ void keep_worthiest_words(Choices& choices, size_t count) {
   }
 }
 
-// How many words can be expected to lie at so many teams. Nothing if the whole vocabulary can.
-std::optional<size_t> words_at(size_t teams, size_t vocabulary_words) {
-  const double all_teams = static_cast<double>(vocabulary_words) / kWordsOfTeam;
-  const double share = static_cast<double>(teams) / all_teams;
-  return share < 1 ? std::optional(static_cast<size_t>(-all_teams * std::log1p(-share))) : std::nullopt;
-}
-
 }  // namespace
 
 size_t breadth_of(const Body& query, const SearchOptions& options) {
@@ -157,9 +151,10 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   if (options.exhaustive) {
     return {.lookups = query.codes.size() + (2 * lookups), .exhaustive = true};
   }
+  const size_t words = breadth + kWordsBeyondBreadth + (kWordsForEachDoubling * std::bit_width(vocabulary_words));
   return {.lookups = lookups,
           .descriptors = options.max_words.value_or(SIZE_MAX),
-          .words = words_at(breadth + kTeamsBeyondBreadth, vocabulary_words)};
+          .words = words < vocabulary_words ? std::optional(words) : std::nullopt};
 }
 
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,

@@ -78,10 +78,10 @@ TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
   EXPECT_EQ(budget_for(query, {}, 4096).lookups, budget_for(query, {}, 25'000'000).lookups);
 }
 
-TEST_F(PruningTest, WordsAreLimitedOnlyWhereTheyHaveTeamsOfTheirOwn) {
-  EXPECT_FALSE(budget_for(query, {}, 200).words);
-  EXPECT_GT(budget_for(query, {}, 1000).words, budget_for(query, {}, 40'000).words);
-  EXPECT_EQ(budget_for(query, {}, 40'000).words, budget_for(query, {}, 4'000'000).words);
+TEST_F(PruningTest, WordsGrowOnlySlowlyWithTheVocabulary) {
+  EXPECT_FALSE(budget_for(query, {}, 100).words);
+  EXPECT_EQ(budget_for(query, {}, 1000).words, 144);
+  EXPECT_EQ(budget_for(query, {}, 30'000).words, 159);
   EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).words);
 }
 
