@@ -25,8 +25,6 @@ constexpr float kPathPower = 0.3F;
 constexpr float kTypicalDistance = 45.0F;
 // Words that weigh less than this share of their code's heaviest are left out.
 constexpr float kLeastShare = 0.02F;
-// A live word costs no further split, so it is weighed at this share of the chance that a path needs to go on.
-constexpr float kLeastShareForEnd = 0.1F;
 // Each step at a split waits for the one before it, so it is taken for so many paths side by side.
 constexpr size_t kPathsAtOnce = 8;
 
@@ -137,7 +135,7 @@ class Walk {
     const std::span<Crossing> crossings = std::span(crossings_).first(count);
     std::ranges::for_each(crossings, [this](Crossing& one) { measure_from_code(one); });
     std::ranges::for_each(crossings, [this](Crossing& one) { measure_from_nearest(one); });
-    std::ranges::for_each(crossings, [this](Crossing& one) { find_odds(one); });
+    std::ranges::for_each(crossings, find_odds);
     std::ranges::for_each(crossings, [this](const Crossing& one) { branch(one); });
   }
 
@@ -157,7 +155,7 @@ class Walk {
   }
 
   // The plane halfway between two centres is their border.
-  void find_odds(Crossing& crossing) const {
+  static void find_odds(Crossing& crossing) {
     const size_t count = crossing.centres().size();
     for (size_t i = 0; i < count; i += kLanes) {
       const Floats apart = __builtin_elementwise_sqrt(floats_at(&crossing.from_nearest[i]) + 1);
@@ -166,13 +164,11 @@ class Walk {
       const Floats odds = rough_exp(__builtin_elementwise_min(nearer, Floats{}) / (2 * kTypicalDrift * apart));
       std::memcpy(&crossing.odds[i], &odds, sizeof odds);
     }
-    const Path& path = crossing.path;
-    const float least_odds = std::max(kLeastOdds, kLeastShareForEnd * least_chances_[path.position] / path.chance);
     float all_odds = 0;
-    uint64_t open = uint64_t{1} << crossing.nearest;
+    uint64_t open = 0;
     for (size_t i = 0; i < count; ++i) {
       all_odds += crossing.odds[i];
-      open |= static_cast<uint64_t>(crossing.odds[i] >= least_odds) << i;
+      open |= static_cast<uint64_t>(crossing.odds[i] >= kLeastOdds) << i;
     }
     crossing.all_odds = all_odds;
     crossing.open = open;

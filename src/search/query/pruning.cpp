@@ -33,7 +33,7 @@ constexpr double kSmallVocabulary = 64;
 constexpr double kWeighedForEachLookup = 1.5;
 constexpr size_t kContendersForEachLookup = 3;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
-constexpr float kLeastChance = 1.0F / 12;
+constexpr float kLeastChance = 1.0F / 8;
 
 struct Lookup {
   index::Word word{};
@@ -66,7 +66,8 @@ index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<co
 // Weighs the words of the likeliest descriptors, and goes on to others where those are repeats or stop words.
 Choices list_choices(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
   const std::vector<Prospect> prospects = prospects_of(codes);
-  const size_t certain = budget.exhaustive ? codes.size() : std::min(kCertainDescriptors, budget.descriptors);
+  const size_t certain =
+      budget.exhaustive ? codes.size() : std::min(kCertainDescriptors, budget.descriptors.value_or(SIZE_MAX));
   size_t wanted = std::max(certain, static_cast<size_t>(kWeighedForEachLookup * static_cast<double>(budget.lookups)));
 
   Choices choices;
@@ -153,14 +154,14 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   }
   const size_t words = breadth + kWordsBeyondBreadth + (kWordsForEachDoubling * std::bit_width(vocabulary_words));
   return {.lookups = lookups,
-          .descriptors = options.max_words.value_or(SIZE_MAX),
+          .descriptors = options.max_words,
           .words = words < vocabulary_words ? std::optional(words) : std::nullopt};
 }
 
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
                                                  const index::Vocabulary& vocabulary) {
   Choices choices = list_choices(codes, budget, vocabulary);
-  keep_worthiest(choices.others, budget.lookups * (budget.words ? kContendersForEachLookup : 1));
+  keep_worthiest(choices.others, budget.lookups * (budget.words || budget.descriptors ? kContendersForEachLookup : 1));
   if (budget.words) {
     keep_worthiest_words(choices, *budget.words);
   }
@@ -180,8 +181,11 @@ std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> c
     ++lookups;
   };
   std::ranges::for_each(choices.certain, take);
+  const size_t reserved = std::min(budget.descriptors.value_or(0), codes.size());
   for (const Lookup& lookup : choices.others) {
-    if (lookups < budget.lookups && (places[lookup.position] != kNowhere || chosen.size() < budget.descriptors)) {
+    const size_t still_reserved = reserved - std::min(reserved, chosen.size());
+    if (places[lookup.position] != kNowhere ? lookups + still_reserved < budget.lookups
+                                            : lookups < budget.lookups && (!budget.descriptors || still_reserved > 0)) {
       take(lookup);
     }
   }

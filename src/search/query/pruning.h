@@ -27,7 +27,8 @@ inline constexpr size_t kLookupsInDatagram = 8;
 // These are upper limits, except that a certain lookup is always made.
 struct LookupBudget {
   size_t lookups = 0;
-  size_t descriptors = SIZE_MAX;
+  // If given, a lookup is kept for each of them.
+  std::optional<size_t> descriptors;
   // If there is a limit, no word gets more than kLookupsInDatagram.
   std::optional<size_t> words;
   // Every descriptor is certain, repeats and stop words too.
