@@ -3,12 +3,11 @@
 import argparse
 from pathlib import Path
 
-from many_peers import PEERS_ON_A_MACHINE, PUBLISHES_EACH, SEARCHES_EACH
+from many_peers import PEERS_ON_A_MACHINE, PUBLISHES_EACH, SEARCHES_EACH, await_seed
 
-from local_network import Network, mosaic, wait_for
+from local_network import Network, mosaic
 
 IMAGES_EACH = 10
-SEED_TIMEOUT_S = 300
 
 
 def found(arguments: argparse.Namespace) -> None:
@@ -17,8 +16,7 @@ def found(arguments: argparse.Namespace) -> None:
     network.cluster("up", "--peers", arguments.peers, *place)
     if arguments.index == 0:
         network.peers[0].run("words", "--import", arguments.seed_file)
-    wait_for(lambda: network.peers[0].status()["vocabulary"]["words"] > 1, "the seed to arrive", SEED_TIMEOUT_S)
-    network.settle(SEED_TIMEOUT_S)
+    await_seed(network)
     print(network.peers[0].status()["vocabulary"]["words"], "words")
 
 
