@@ -13,6 +13,9 @@ using Duration = std::chrono::microseconds;
 // Comparable only with other readings of the same peer's clock.
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
+// Even an idle peer wakes this often.
+inline constexpr Duration kSlackOfChores = 1s;
+
 // A peer's time, and its one thread: every callback of every runtime service runs on it, one at a time.
 class Clock {
  public:
@@ -25,6 +28,11 @@ class Clock {
   // Calendar time. It may be wrong or jump, so no promise rests on it.
   virtual std::chrono::sys_seconds calendar_time() const = 0;
   virtual TimerId schedule(Time when, std::function<void()> callback) = 0;
+  // For work that is not worth a wake-up of its own. It runs once the thread is awake anyway, but no more than `slack`
+  // after `when`.
+  virtual TimerId schedule_loosely(Time when, Duration /*slack*/, std::function<void()> callback) {
+    return schedule(when, std::move(callback));
+  }
   // Does nothing if the timer has fired.
   virtual void cancel(TimerId timer) = 0;
   // Runs `callback` after the current one returns, in the order posted, before the thread waits for anything.
@@ -40,10 +48,13 @@ class Timer {
   ~Timer() { cancel(); }
 
   // Replaces any earlier setting. The callback may destroy the timer.
-  void set(Time when, std::function<void()> callback) {
+  void set(Time when, std::function<void()> callback) { set_loosely(when, 0s, std::move(callback)); }
+
+  // See `Clock::schedule_loosely`.
+  void set_loosely(Time when, Duration slack, std::function<void()> callback) {
     cancel();
     callback_ = std::move(callback);
-    id_ = clock_.schedule(when, [this] {
+    id_ = clock_.schedule_loosely(when, slack, [this] {
       id_ = Clock::TimerId::none;
       std::exchange(callback_, nullptr)();
     });

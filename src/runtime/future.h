@@ -72,19 +72,22 @@ class Promise {
 };
 
 // `co_await Sleep(clock, 1s)`. A sleep of zero lets waiting datagrams and timers go first.
+// With `slack`, it may last that much longer to save a wake-up.
 class [[nodiscard]] Sleep {
  public:
-  Sleep(Clock& clock, Duration length) : timer_(clock), until_(clock.now() + length) {}
+  Sleep(Clock& clock, Duration length, Duration slack = 0s)
+      : timer_(clock), until_(clock.now() + length), slack_(slack) {}
 
   bool await_ready() const { return false; }
   void await_suspend(std::coroutine_handle<> waiter) {
-    timer_.set(until_, [waiter] { waiter.resume(); });
+    timer_.set_loosely(until_, slack_, [waiter] { waiter.resume(); });
   }
   void await_resume() const {}
 
  private:
   Timer timer_;
   Time until_;
+  Duration slack_;
 };
 
 // Runs the tasks side by side, and returns their results in order.

@@ -18,12 +18,10 @@ Clock::TimerId TimerQueue::add(Time when, std::function<void()> callback) {
   return Clock::TimerId{(uint64_t{slots_[slot].generation} << 32) | slot};
 }
 
-void TimerQueue::cancel(Clock::TimerId timer) {
+std::function<void()> TimerQueue::take(Clock::TimerId timer) {
   const auto id = static_cast<uint64_t>(timer);
   const auto slot = static_cast<uint32_t>(id);
-  if (slot < slots_.size() && slots_[slot].generation == id >> 32) {
-    remove(slot);
-  }
+  return slot < slots_.size() && slots_[slot].generation == id >> 32 ? remove(slot) : nullptr;
 }
 
 void TimerQueue::clear() {

@@ -13,8 +13,9 @@ namespace mosaic {
 class TimerQueue {
  public:
   Clock::TimerId add(Time when, std::function<void()> callback);
-  // Does nothing if the timer was taken or cancelled before.
-  void cancel(Clock::TimerId timer);
+  // Empty if the timer was taken or cancelled before.
+  std::function<void()> take(Clock::TimerId timer);
+  void cancel(Clock::TimerId timer) { take(timer); }
   void clear();
 
   bool empty() const { return heap_.empty(); }

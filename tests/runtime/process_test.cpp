@@ -31,6 +31,24 @@ TEST_F(RealProcess, RunsPostsThenTimersInOrder) {
   EXPECT_EQ(order, "abcd");
 }
 
+TEST_F(RealProcess, RunsALooseTimerAtTheNextWakeUpOrWhenItsSlackEnds) {
+  Clock& clock = runtime().clock;
+  const Time start = clock.now();
+  std::string order;
+  clock.schedule_loosely(start + 1ms, 1h, [&] { order += "rider "; });
+  clock.cancel(clock.schedule_loosely(start + 1ms, 1h, [&] { order += "cancelled "; }));
+  clock.schedule(start + 5ms, [&] {
+    clock.schedule_loosely(clock.now() + 1ms, 20ms, [&] {
+      order += "last";
+      process->stop();
+    });
+  });
+  clock.schedule_loosely(start + 1h, 1h, [&] { order += "unripe "; });
+  process->run();
+  EXPECT_EQ(order, "rider last");
+  EXPECT_GE(clock.now() - start, 26ms);
+}
+
 TEST_F(RealProcess, DeliversABurstAsItsDatagrams) {
   std::vector<std::string> sent;
   std::string burst;

@@ -234,7 +234,7 @@ Task<> HealthWatch::keep_watching() {
   std::optional<Health> logged;
   Time logged_at;
   for (;;) {
-    co_await Sleep(runtime_.clock, kLookInterval);
+    co_await Sleep(runtime_.clock, kLookInterval, kSlackOfChores);
     answers_.emplace_back();
     if (answers_.size() > kLooksAtAnswers) {
       answers_.pop_front();

@@ -74,7 +74,8 @@ Task<> WordPlanner::tend_lists() {
     // A new network's whole load goes to one list, and all that arrives before it splits has to be copied.
     const bool busy =
         changed || tools_.handovers.running() > 0 || (tools_.dht.leads(kFirstWord) && is_live(kFirstWord));
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod));
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod),
+                   busy ? 0s : kSlackOfChores);
     tools_.traffic.update(runtime_.clock.now());
     tools_.handovers.review();
     if (!options_.frozen) {

@@ -1,5 +1,6 @@
 #include "runtime/real/event_loop.h"
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <ctime>
 
@@ -21,6 +22,19 @@ std::chrono::sys_seconds EventLoop::calendar_time() const {
   return std::chrono::sys_seconds(std::chrono::seconds(std::time(nullptr)));
 }
 
+Clock::TimerId EventLoop::schedule_loosely(Time when, Duration slack, std::function<void()> callback) {
+  const TimerId timer = schedule(when + slack, std::move(callback));
+  if (slack > 0s) {
+    loose_.push_back({when, timer});
+  }
+  return timer;
+}
+
+void EventLoop::cancel(TimerId timer) {
+  std::erase_if(loose_, [timer](const Loose& loose) { return loose.timer == timer; });
+  timers_.cancel(timer);
+}
+
 void EventLoop::run() {
   const auto keep_running = boost::asio::make_work_guard(io_);
   run_posted();
@@ -35,8 +49,23 @@ void EventLoop::run() {
       run_due_timers();
     }
     run_posted();
+    run_ripe_timers();
   }
   io_.restart();
+}
+
+void EventLoop::run_ripe_timers() {
+  const Time round = now();
+  const auto is_ripe = [round](const Loose& loose) { return loose.ripe < round; };
+  for (auto ripe = std::ranges::find_if(loose_, is_ripe); ripe != loose_.end();
+       ripe = std::ranges::find_if(loose_, is_ripe)) {
+    const std::function<void()> callback = timers_.take(ripe->timer);
+    loose_.erase(ripe);
+    if (callback) {
+      callback();
+      run_posted();
+    }
+  }
 }
 
 void EventLoop::run_posted() {

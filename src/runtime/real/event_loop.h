@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <deque>
+#include <vector>
 
 #include "runtime/clock.h"
 #include "runtime/timer_queue.h"
@@ -17,7 +18,8 @@ class EventLoop final : public Clock {
   TimerId schedule(Time when, std::function<void()> callback) override {
     return timers_.add(when, std::move(callback));
   }
-  void cancel(TimerId timer) override { timers_.cancel(timer); }
+  TimerId schedule_loosely(Time when, Duration slack, std::function<void()> callback) override;
+  void cancel(TimerId timer) override;
   void post(std::function<void()> callback) override { posted_.push_back(std::move(callback)); }
 
   boost::asio::io_context& io() { return io_; }
@@ -25,12 +27,21 @@ class EventLoop final : public Clock {
   void run();
 
  private:
+  // A timer that is in `timers_` for the end of its slack, and may be taken out from `ripe` on.
+  struct Loose {
+    Time ripe;
+    TimerId timer;
+  };
+
   void run_posted();
+  void run_ripe_timers();
   void run_ready_handlers();
   void run_due_timers();
 
   // Handlers that are still queued in `io_` may own timers, so it is destroyed first.
   TimerQueue timers_;
+  // A handful.
+  std::vector<Loose> loose_;
   std::deque<std::function<void()>> posted_;
   boost::asio::io_context io_{1};
 };

@@ -118,7 +118,7 @@ Task<> Finisher::watch_ranges() {
   uint64_t repair_bytes = 0;
   bool repairing = false;
   for (;;) {
-    co_await Sleep(runtime_.clock, kTick);
+    co_await Sleep(runtime_.clock, kTick, kSlackOfChores);
     if (overflowed_ && due_.size() < kMaxQueued / 2) {
       overflowed_ = false;
       swept.clear();
