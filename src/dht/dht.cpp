@@ -98,7 +98,7 @@ struct Dht::Parts {
       filler.tick();
       balancer.tick();
       reconfigurer.review_soon();
-      co_await Sleep(context.clock(), kHeartbeatInterval);
+      co_await leases.next_beat();
     }
   }
 

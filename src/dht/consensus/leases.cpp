@@ -25,7 +25,8 @@ Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExc
       last_beat_(context.now()),
       awake_since_(context.now()),
       retry_after_(kFirstRetry),
-      retry_(context.clock()) {
+      retry_(context.clock()),
+      metronome_(context.clock()) {
   context_.rpc.serve(method::kHeartbeat, [this](const transport::Request& request) {
     if (wire::Heartbeat heartbeat; heartbeat.ParseFromString(request.body)) {
       request.reply(answer(request.from.incarnation, heartbeat).SerializeAsString());
@@ -208,12 +209,22 @@ Task<> Leases::exchange(Message message) {
   }
 }
 
+bool Leases::leads_team(Incarnation neighbour) {
+  const auto held = std::ranges::find_if(replicas_.all(), [](const auto& entry) { return entry.second.holds(); });
+  const Member* first = held == replicas_.all().end() ? nullptr : held->second.config().first_holder();
+  return context_.has_teams() && first != nullptr && first->peer.incarnation == neighbour &&
+         neighbour != context_.self.incarnation;
+}
+
 wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& heartbeat) {
   const Time now = context_.now();
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
   if (!heartbeat.deaf()) {
     Neighbour& neighbour = neighbours_[from];
     neighbour.heard = neighbour.last_used = now;
+  }
+  if (leads_team(from)) {
+    metronome_.hear_leader();
   }
   lateness_.hear(from, heartbeat.strikes());
   wire::HeartbeatReply reply;

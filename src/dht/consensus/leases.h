@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "dht/consensus/lateness.h"
+#include "dht/consensus/metronome.h"
 #include "dht/consensus/replicas.h"
 
 namespace mosaic::dht {
-
-inline constexpr Duration kHeartbeatInterval = 1s;
 
 // Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
 // silent, and brings whichever of them is behind up to date.
@@ -24,8 +23,9 @@ class Leases {
 
   Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExchange loads);
 
-  // Call it every kHeartbeatInterval.
+  // Call it about every kHeartbeatInterval, when `next_beat` says.
   void beat();
+  Future<> next_beat() { return metronome_.next_beat(); }
   // Asks every voter, soon, for the leases that are missing or about to end.
   void hurry();
 
@@ -62,6 +62,7 @@ class Leases {
   bool is_short(const Replica& replica) const;
   void send(Round round);
   Task<> exchange(Message message);
+  bool leads_team(Incarnation neighbour);
   wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
 
   Context& context_;
@@ -74,6 +75,7 @@ class Leases {
   Time last_hurried_{};
   Duration retry_after_;
   Timer retry_;
+  Metronome metronome_;
   TaskScope tasks_;
 };
 
