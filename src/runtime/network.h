@@ -31,6 +31,12 @@ struct Address {
 // Fits a packet of 1,280 bytes, which every tunnel carries, even if it is translated to IPv6 on the way.
 inline constexpr size_t kMaxDatagramBytes = 1232;
 
+// A datagram with this bit in its first byte wakes nobody, and may lie in the receiver's socket for that long.
+inline constexpr uint8_t kPatientBit = 0x80;
+inline constexpr Duration kLongestPatientWait = 250ms;
+
+inline bool is_patient(std::string_view datagram) { return !datagram.empty() && (datagram[0] & kPatientBit) != 0; }
+
 // Datagrams, which may be lost, repeated, delayed or reordered.
 class Network {
  public:
@@ -41,7 +47,8 @@ class Network {
   virtual void send(Address to, std::string_view datagrams) = 0;
   // An empty receiver discards what arrives.
   virtual void set_receiver(Receiver receiver) = 0;
-  // Inside the receiver: how long the datagram lay in the socket. It shows when the process is short of CPU time.
+  // Inside the receiver: how long the datagram lay in the socket. Unless it is patient, that shows when the process is
+  // short of CPU time.
   virtual Duration waited() const = 0;
   // Between these two, sends may be kept back. The pairs nest. Use them through `SendTogether`.
   virtual void hold_sends() {}

@@ -29,6 +29,7 @@ void Callee::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   const Time arrived = now - runtime_.network.waited();
+  exchange->patient = frame.patient != 0;
   exchange->stamp_offset = frame.stamp - stamp_of(arrived);
   if (frame.kind == FrameKind::request) {
     on_request_fragment(*exchange, frame, payload, arrived);
@@ -150,7 +151,9 @@ Frame Callee::reply_frame(const Exchange& exchange, uint16_t edition) const {
 }
 
 void Callee::send_due(Exchange& exchange) {
-  exchange.reply->send_burst(channel_, exchange.contact(), reply_frame(exchange, exchange.edition));
+  Frame frame = reply_frame(exchange, exchange.edition);
+  frame.patient = exchange.patient && exchange.reply->bytes() <= kFragmentBytes ? 1 : 0;
+  exchange.reply->send_burst(channel_, exchange.contact(), frame);
   const Time now = runtime_.clock.now();
   if (exchange.reply->has_due() && now < exchange.expires) {
     exchange.next_burst.set(now + kBurstGap, [this, &exchange] { send_due(exchange); });

@@ -46,6 +46,8 @@ class Callee {
     ExchangeId id{};
     Address caller;
     Priority priority{};
+    // Whether the caller's latest frame was.
+    bool patient = false;
     Time expires;
     // The caller's clock minus ours, as of its latest frame and but for the time that took to arrive.
     uint32_t stamp_offset = 0;

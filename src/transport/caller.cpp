@@ -101,7 +101,9 @@ Frame Caller::frame_for(const Call& call, FrameKind kind) const {
 }
 
 void Caller::send_due(Call& call) {
-  call.request.send_burst(channel_, call.to, frame_for(call, FrameKind::request));
+  Frame frame = frame_for(call, FrameKind::request);
+  frame.patient = call.options.patient && !call.asked_again && call.request.bytes() <= kFragmentBytes ? 1 : 0;
+  call.request.send_burst(channel_, call.to, frame);
   wait(call);
 }
 

@@ -55,7 +55,9 @@ void Channel::send(Contact to, Frame frame, std::string_view payload) {
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
   frame.host = self_.address.host;
   frame.port = self_.address.port;
+  const size_t start = batch_.size();
   cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
+  batch_[start] = static_cast<char>(batch_[start] | (frame.patient != 0 ? kPatientBit : 0));
   Traffic& sent = counters_.sent[index_of(frame.priority)];
   ++sent.datagrams;
   sent.bytes += Cipher::kOverheadBytes + sizeof frame + payload.size();
@@ -72,7 +74,7 @@ void Channel::receive(Address source, std::string_view datagram) {
   const std::optional<Cipher::Opened> opened = cipher_.open(datagram);
   ByteReader reader(opened ? opened->text : std::string_view());
   auto frame = reader.read<Frame>();
-  if (!reader.ok() || !well_formed(frame, reader.rest())) {
+  if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest())) {
     ++counters_.datagrams_rejected;
     return;
   }

@@ -56,7 +56,7 @@ void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_v
 std::optional<Cipher::Opened> Cipher::open(std::string_view datagram) {
   ByteReader reader(datagram);
   if (datagram.size() < kOverheadBytes || datagram.size() > kMaxDatagramBytes ||
-      reader.read<uint8_t>() != kFormatVersion) {
+      (reader.read<uint8_t>() & ~kPatientBit) != kFormatVersion) {
     return std::nullopt;
   }
   const auto envelope = reader.read<Envelope>();

@@ -36,7 +36,7 @@ class Cipher {
 
   // Appends to `out` a datagram whose text is `head` and then `tail`.
   void seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out);
-  // Nothing unless a holder of the secret sealed exactly these bytes.
+  // Nothing unless a holder of the secret sealed exactly these bytes, but for kPatientBit.
   std::optional<Opened> open(std::string_view datagram);
 
  private:

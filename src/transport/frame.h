@@ -33,7 +33,9 @@ struct Frame {
   uint8_t method = 0;
   uint8_t fragment = 0;
   uint8_t fragments = 0;
-  uint8_t ends_burst = 0;
+  uint8_t ends_burst : 4 = 0;
+  // See `CallOptions::patient`. The datagram's first byte repeats it in the clear.
+  uint8_t patient : 4 = 0;
   // Counts a message's bursts. A receipt or a hello repeats the number that it answers.
   uint16_t burst = 0;
   // Tells apart the replies to a request that was handled twice.

@@ -62,6 +62,9 @@ struct CallOptions {
   Duration expected_hold = 0s;
   // After this long the call only listens. For requests that a newer one replaces, though a late reply is still news.
   Duration resend_for = Duration::max();
+  // If the request fits one datagram, it and its reply wake nobody at their first try. Each may then take
+  // kLongestPatientWait longer, which `expected_hold` must allow for.
+  bool patient = false;
   // Whether a `busy` ends the call. Otherwise the request is sent again later, as after a silence.
   bool tell_busy = false;
 };

@@ -10,19 +10,19 @@ struct Rpc::Parts {
       : clock(runtime.clock),
         retries(runtime.clock),
         meter(runtime.clock, retries),
-        channel(
-            runtime, secret, self,
-            [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
-              // The queue tells of a search's whole wait.
-              if (frame.ends_burst != 0 && (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
-                note_wait(network.waited());
-              }
-              if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
-                callee.receive(from, frame, payload);
-              } else {
-                caller.receive(from, frame, payload);
-              }
-            }),
+        channel(runtime, secret, self,
+                [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
+                  // The queue tells of a search's whole wait.
+                  if (frame.ends_burst != 0 && frame.patient == 0 &&
+                      (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
+                    note_wait(network.waited());
+                  }
+                  if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
+                    callee.receive(from, frame, payload);
+                  } else {
+                    caller.receive(from, frame, payload);
+                  }
+                }),
         queue(runtime.clock, channel.counters(), meter),
         caller(runtime, channel, queue, meter, retries),
         callee(runtime, channel, queue, meter) {}

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/real/doze.h"
 #include "tests/runtime/real_process.h"
 
 namespace mosaic::real {
@@ -91,6 +92,45 @@ TEST_F(RealProcess, DeliversSendsThatLeaveTogetherInOrderPastOneThatFails) {
   }
   process->run();
   EXPECT_TRUE(received == sent);
+}
+
+TEST_F(RealProcess, LeavesPatientDatagramsInTheirSocketForAWhile) {
+  Network& network = runtime().network;
+  const Address self = process->address();
+  const std::string patient(1, static_cast<char>(kPatientBit));
+  std::string order;
+  network.set_receiver([&](Address /*from*/, std::string_view datagram) {
+    order += is_patient(datagram) ? "p" : datagram;
+    if (order.ends_with("pA") || order.ends_with("Bp")) {
+      process->stop();
+    }
+    if (order == "pppppppp") {
+      network.send(self, "A");
+    }
+  });
+  for (int i = 0; i < 8; ++i) {
+    network.send(self, patient);
+  }
+  process->run();
+  network.send(self, patient);
+  network.send(self, "B");
+  process->run();
+  EXPECT_EQ(order, "ppppppppABp");
+}
+
+TEST(Doze, PaysOnlyWhilePacketsKeepComingAndShortensBeforeASocketCouldFill) {
+  for (const int per_second : {1, 30, 1000, 50'000}) {
+    Doze doze;
+    Time now(1h);
+    for (; now < Time(1h + 5s); now += Duration(1s) / per_second) {
+      doze.count(now, 1);
+    }
+    EXPECT_EQ(doze.pays(), per_second > 1);
+    EXPECT_EQ(doze.length() == kLongestPatientWait, per_second <= 30);
+    EXPECT_LT(doze.length() * per_second / 1s, 64);
+    doze.count(now + 15s, 0);
+    EXPECT_FALSE(doze.pays());
+  }
 }
 
 TEST_F(RealProcess, KeepsFilesAcrossRuns) {

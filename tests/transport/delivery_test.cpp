@@ -133,5 +133,25 @@ TEST_F(Delivery, FinishesWithTheNewRunWhenTheServerRestartsMidReply) {
   EXPECT_TRUE(reply->body == body);
 }
 
+TEST_F(Pair, APatientCallWaitsInBothSocketsWithoutLookingSlow) {
+  size_t patient_datagrams = 0;
+  ASSERT_EQ(call(kEcho, "x"), "x");
+  const Duration prompt = took;
+  world.fabric().set_filter([&](Address, Address, std::string_view datagram) {
+    patient_datagrams += is_patient(datagram) ? 1 : 0;
+    return true;
+  });
+  const CallOptions patiently{.expected_hold = 2 * kLongestPatientWait, .patient = true};
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_EQ(call(kEcho, "x", patiently), "x");
+    EXPECT_GT(took, 10 * prompt);
+    EXPECT_EQ(client.queue_delay() + server->queue_delay(), 0s);
+  }
+  EXPECT_LT(client.round_trip(server->self().address), 2 * prompt);
+  EXPECT_EQ(client.counters().datagrams_resent, 0);
+  EXPECT_TRUE(call(kEcho, noise(5000), patiently));
+  EXPECT_EQ(patient_datagrams, 2 * 20);
+}
+
 }  // namespace
 }  // namespace mosaic::transport

@@ -83,7 +83,7 @@ Task<std::optional<Place>> AddressWatch::locate(std::vector<Address> helpers) {
   }
   std::optional<real::UdpSocket> socket;
   try {
-    socket.emplace(io_, Address{kAnyHost, 0});
+    socket.emplace(runtime_.clock, io_, Address{kAnyHost, 0});
   } catch (const std::runtime_error&) {
     co_return std::nullopt;
   }

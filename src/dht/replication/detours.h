@@ -30,6 +30,8 @@ class Detours {
     Duration timeout{};
     // How long the holder keeps such a request on purpose, in a healthy network.
     Duration usual_hold{};
+    // See `CallOptions::patient`.
+    bool patient = false;
     // An overdue call ends without a reply once one of these has another first holder.
     std::vector<Key> led_keys;
   };

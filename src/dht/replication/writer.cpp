@@ -236,6 +236,9 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   // A write waits for one flush at the first holder, and for another at each of the rest.
   errand.usual_hold =
       flush_gap(context_, haste) + flush_gap(context_, request.patient() ? Haste::passed_on : Haste::prompt);
+  // In a smaller network, that would be most of a publish's time.
+  errand.patient = flush_gap(context_, haste) >= 2 * kLongestPatientWait;
+  errand.usual_hold += errand.patient ? 2 * kLongestPatientWait : 0s;
   const std::optional<transport::Reply> answer =
       co_await detours_.call(std::move(errand), std::exchange(request, {}).SerializeAsString());
 

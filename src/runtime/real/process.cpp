@@ -73,7 +73,7 @@ class WorkerThreads final : public Workers {
 struct Process::Parts {
   explicit Parts(const Options& options)
       : disk(loop, log, options.data),
-        socket(loop.io(), options.listen),
+        socket(loop, loop.io(), options.listen),
         impaired(socket, loop, random, options.impairment),
         workers(loop),
         spare_threads(loop, options.cores),

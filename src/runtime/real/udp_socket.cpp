@@ -1,6 +1,7 @@
 #include "runtime/real/udp_socket.h"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -21,11 +22,29 @@ constexpr size_t kMaxPacketsInSend = 32;
 constexpr size_t kMaxHeldBytes = size_t{64} << 10;
 constexpr size_t kPacketsInBatch = 8;
 // So that a flood cannot keep the thread from its timers.
-constexpr int kMaxBatchesInTurn = 32;
+constexpr size_t kMaxPacketsInTurn = 256;
 // Then all are forgotten, and learned again from the next packets.
 constexpr size_t kMaxSources = 100'000;
 
 udp::endpoint endpoint_of(Address address) { return {boost::asio::ip::address_v4(address.host), address.port}; }
+
+template <typename T>
+bool set_option(udp::socket& socket, int level, int name, const T& value) {
+  return setsockopt(socket.native_handle(), level, name, &value, sizeof value) == 0;
+}
+
+void bind_for_receiving(udp::socket& socket, Address listen) {
+  fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  if (boost::system::error_code error; socket.bind(endpoint_of(listen), error)) {
+    throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
+  }
+  socket.set_option(udp::socket::receive_buffer_size(kSocketBufferBytes));
+  set_option(socket, SOL_UDP, UDP_GRO, 1);
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
+  if (listen.host == INADDR_ANY) {
+    set_option(socket, SOL_IP, IP_PKTINFO, 1);
+  }
+}
 
 template <typename T>
 T control_value(cmsghdr* message) {
@@ -74,25 +93,39 @@ class Outbound {
 
 }  // namespace
 
-UdpSocket::UdpSocket(boost::asio::io_context& io, Address listen)
-    : socket_(io, udp::v4()), buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
-  const int handle = socket_.native_handle();
-  fcntl(handle, F_SETFD, FD_CLOEXEC);
-  if (boost::system::error_code error; socket_.bind(endpoint_of(listen), error)) {
-    throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
-  }
-  socket_.set_option(udp::socket::receive_buffer_size(kSocketBufferBytes));
+UdpSocket::UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen)
+    : clock_(clock),
+      socket_(io, udp::v4()),
+      patient_socket_(io, udp::v4()),
+      doze_timer_(clock),
+      buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
+  bind_for_receiving(socket_, listen);
   socket_.set_option(udp::socket::send_buffer_size(kSocketBufferBytes));
-  const int on = 1;
-  setsockopt(handle, SOL_UDP, UDP_GRO, &on, sizeof on);
-  setsockopt(handle, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
-  if (listen.host == INADDR_ANY) {
-    setsockopt(handle, SOL_IP, IP_PKTINFO, &on, sizeof on);
-  }
   // On a narrower path, routers may cut a datagram apart. Their word that it is too large often gets lost.
-  const int fragment = IP_PMTUDISC_DONT;
-  setsockopt(handle, SOL_IP, IP_MTU_DISCOVER, &fragment, sizeof fragment);
+  set_option(socket_, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  open_patient_socket();
   await_datagrams();
+  await_patient_datagrams();
+}
+
+UdpSocket::~UdpSocket() {
+  if (dozing_handle_ >= 0) {
+    close(dozing_handle_);
+  }
+}
+
+void UdpSocket::open_patient_socket() {
+  // Only after the first is bound, so that binding it fails if another peer has the port.
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(patient_socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  bind_for_receiving(patient_socket_, address());
+  // Gives the socket's place among those of the port.
+  std::array<sock_filter, 3> steps = {{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+                                       BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, kPatientBit), BPF_STMT(BPF_RET | BPF_A, 0)}};
+  if (!set_option(socket_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{steps.size(), steps.data()})) {
+    // Without steering it would get half of everything.
+    patient_socket_.close();
+  }
 }
 
 Address UdpSocket::address() const {
@@ -101,6 +134,12 @@ Address UdpSocket::address() const {
 }
 
 void UdpSocket::send(Address to, std::string_view datagrams) {
+  if (is_patient(datagrams)) {
+    doze_.count(clock_.now(), 1);
+    if (doze_timer_.pending()) {
+      doze();
+    }
+  }
   for (size_t start = 0; start < datagrams.size(); start += kMaxBytesInSend) {
     const std::string_view bytes = datagrams.substr(start, kMaxBytesInSend);
     const Packet packet{to, bytes.size()};
@@ -165,13 +204,48 @@ void UdpSocket::await_datagrams() {
     if (error == boost::asio::error::operation_aborted) {
       return;
     }
-    for (int batches = 0; batches < kMaxBatchesInTurn && receive_batch(); ++batches) {
-    }
+    receive_all(socket_.native_handle());
     await_datagrams();
   });
 }
 
-bool UdpSocket::receive_batch() {
+void UdpSocket::await_patient_datagrams() {
+  patient_socket_.async_wait(udp::socket::wait_read, [this](boost::system::error_code error) {
+    if (!error) {
+      read_patient_datagrams();
+    }
+  });
+}
+
+void UdpSocket::read_patient_datagrams() {
+  const bool was_dozing = dozing_handle_ >= 0;
+  doze_began_ = clock_.now();
+  doze_.count(doze_began_, receive_all(was_dozing ? dozing_handle_ : patient_socket_.native_handle()));
+  if (doze_.pays()) {
+    dozing_handle_ = was_dozing ? dozing_handle_ : patient_socket_.release();
+    doze();
+    return;
+  }
+  if (was_dozing) {
+    patient_socket_.assign(udp::v4(), std::exchange(dozing_handle_, -1));
+  }
+  await_patient_datagrams();
+}
+
+void UdpSocket::doze() {
+  const Duration half = doze_.length() / 2;
+  doze_timer_.set_loosely(doze_began_ + half, half, [this] { read_patient_datagrams(); });
+}
+
+size_t UdpSocket::receive_all(int handle) {
+  size_t packets = 0;
+  for (size_t batch = kPacketsInBatch; batch == kPacketsInBatch && packets < kMaxPacketsInTurn; packets += batch) {
+    batch = receive_batch(handle);
+  }
+  return packets;
+}
+
+size_t UdpSocket::receive_batch(int handle) {
   struct Slot {
     sockaddr_in source;
     iovec buffer;
@@ -189,11 +263,11 @@ bool UdpSocket::receive_batch() {
                           .msg_control = slots[i].control.data(),
                           .msg_controllen = slots[i].control.size()};
   }
-  const int received = recvmmsg(socket_.native_handle(), packets.data(), packets.size(), MSG_DONTWAIT, nullptr);
+  const int received = recvmmsg(handle, packets.data(), packets.size(), MSG_DONTWAIT, nullptr);
   for (int i = 0; i < received; ++i) {
     deliver(packets[i].msg_hdr, packets[i].msg_len);
   }
-  return received == kPacketsInBatch;
+  return std::max(received, 0);
 }
 
 void UdpSocket::deliver(msghdr& packet, size_t bytes) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/network.h"
+#include "runtime/real/doze.h"
 
 struct msghdr;
 
@@ -16,10 +17,12 @@ namespace mosaic::real {
 // A burst crosses the kernel as one packet in each direction, where the kernel can do that (GSO and GRO).
 // A socket that listens on all of a machine's addresses sends to each peer from the one that the peer last sent to,
 // since a router on the way lets no other through.
+// The kernel steers patient datagrams to a second socket on the same port, which is only read now and then.
 class UdpSocket final : public Network {
  public:
   // Throws std::runtime_error if the address cannot be bound.
-  UdpSocket(boost::asio::io_context& io, Address listen);
+  UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen);
+  ~UdpSocket() override;
 
   void send(Address to, std::string_view datagrams) override;
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
@@ -42,11 +45,23 @@ class UdpSocket final : public Network {
   // Zero if the kernel is to choose.
   uint32_t source_for(Address to) const;
   void await_datagrams();
-  // Returns whether more may be waiting.
-  bool receive_batch();
+  void open_patient_socket();
+  void await_patient_datagrams();
+  void read_patient_datagrams();
+  void doze();
+  // These two return the number of packets.
+  size_t receive_all(int handle);
+  size_t receive_batch(int handle);
   void deliver(msghdr& packet, size_t bytes);
 
+  Clock& clock_;
   boost::asio::ip::udp::socket socket_;
+  boost::asio::ip::udp::socket patient_socket_;
+  // The loop is woken for any socket that it knows of, so during a doze the patient one is only this handle.
+  int dozing_handle_ = -1;
+  Doze doze_;
+  Timer doze_timer_;
+  Time doze_began_{};
   Receiver receiver_;
   Duration waited_{};
   // By packed address, in network byte order.

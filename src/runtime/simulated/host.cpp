@@ -24,6 +24,13 @@ Host::Host(Clock& timeline, Fabric& fabric, Machine& machine, Address address, u
 
 void Host::attach() {
   const auto receive = [this](Address from, std::string_view datagram) {
+    if (is_patient(datagram)) {
+      // A real peer reads them at least this often.
+      const Time now = clock_.now();
+      clock_.schedule(now + kLongestPatientWait - (now.time_since_epoch() % kLongestPatientWait),
+                      [this, from, now, kept = std::string(datagram)] { deliver(from, kept, clock_.now() - now); });
+      return;
+    }
     clock_.interrupt([&] { deliver(from, datagram, {}); },
                      [&] {
                        return [this, from, kept = std::string(datagram), arrived = clock_.now() - clock_.busy_for()] {
