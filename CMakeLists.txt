@@ -17,6 +17,7 @@ if(MOSAIC_SANITIZE)
 endif()
 
 include(cmake/layers.cmake)
+include(cmake/profile.cmake)
 
 mosaic_layer(runtime)
 mosaic_layer(transport runtime)
@@ -27,6 +28,7 @@ mosaic_layer(storage dht vision)
 mosaic_layer(index storage)
 mosaic_layer(search index)
 mosaic_layer(app search)
+mosaic_profile(runtime transport dht vision storage index search app)
 
 # Programs, tests and packaging: one file each.
 file(GLOB target_files CONFIGURE_DEPENDS cmake/targets/*.cmake)

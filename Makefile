@@ -16,7 +16,7 @@ TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -
   $(shell find tests/promises -name '*.py' -not -name 'test_*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test sanitize lint format demo bench deb clean
+.PHONY: programs configure test sanitize lint format demo bench profile deb clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -72,6 +72,16 @@ demo: programs
 bench: programs
 	@scripts/install-packages python3
 	@PYTHONPATH=scripts $(PYTHON) bench/standard.py
+
+# Records anew the profile by which `mosaic` is compiled.
+profile:
+	@scripts/install-packages $(BUILD_PACKAGES) python3 libclang-rt-19-dev llvm-19
+	@test -f build-record/build.ninja || cmake --preset record
+	ninja -C build-record -j $(JOBS) programs
+	rm -rf build-record/counts
+	LLVM_PROFILE_FILE=$(CURDIR)/build-record/counts/%4m.profraw MOSAIC_PROGRAM=$(CURDIR)/build-record/bin/mosaic \
+	  PYTHONPATH=scripts $(PYTHON) bench/train_profile.py
+	llvm-profdata-19 merge --sparse -o cmake/mosaic.profdata build-record/counts/*.profraw
 
 deb: programs
 	@scripts/install-packages $(DEB_PACKAGES)
