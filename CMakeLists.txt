@@ -28,6 +28,7 @@ mosaic_layer(storage dht vision)
 mosaic_layer(index storage)
 mosaic_layer(search index)
 mosaic_layer(app search)
+mosaic_layer(tools app)
 mosaic_profile(runtime transport dht vision storage index search app)
 
 # Programs, tests and packaging: one file each.

@@ -21,7 +21,7 @@
 #include <thread>
 #include <utility>
 
-#include "app/cluster/hosts.h"
+#include "tools/cluster/hosts.h"
 
 namespace {
 
@@ -33,7 +33,7 @@ using Instant = std::chrono::time_point<Clock, Seconds>;
 constexpr auto kLostAfter = 2s;
 
 struct Options {
-  std::vector<mosaic::app::Host> hosts;
+  std::vector<mosaic::tools::cluster::Host> hosts;
   uint16_t base_port = 9100;
   unsigned processes = 60;
   unsigned fan_out = 80;
@@ -177,7 +177,7 @@ int run(int count, char** words) {
   program.add_option("--chatter", options.chatter, "Other requests a second, from each process");
   program.add_option("--seconds", options.seconds);
   CLI11_PARSE(program, count, words);
-  options.hosts = mosaic::app::read_hosts(hosts_file, options.base_port);
+  options.hosts = mosaic::tools::cluster::read_hosts(hosts_file, options.base_port);
 
   // Whole lines, since all the processes share the output.
   setlinebuf(stdout);

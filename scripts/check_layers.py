@@ -1,4 +1,4 @@
-"""Fails if a file in src/ includes one from a layer that its own is not built on.
+"""Fails if a file in src/ includes one from a layer, or a folder of its layer, that its own is not built on.
 
 The layers are those that the CMake files declare with mosaic_layer(NAME LOWER...).
 """
@@ -9,7 +9,16 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 DECLARATION = re.compile(r"^mosaic_layer\((.+)\)", re.MULTILINE)
-INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s*"([^/"]+)/')
+INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s*"([^"]+/[^"]+)"')
+
+# The folders of a layer, lowest first. The files directly in a layer are its shared types and its facade, and have no
+# place in the order.
+FOLDERS = {
+    "dht": ["flow", "gossip", "directory", "reads", "consensus", "replication", "placement"],
+    "index": ["vocabulary", "postings", "upkeep"],
+    "search": ["records", "query"],
+    "tools": ["cluster", "load"],
+}
 
 
 def visible_layers() -> dict[str, set[str]]:
@@ -22,15 +31,33 @@ def visible_layers() -> dict[str, set[str]]:
     return visible
 
 
+def objection(file: Path, included: Path, allowed_layers: set[str]) -> str | None:
+    """Why `file` may not include `included`. Both are relative to src/."""
+    layer, *folders = file.parent.parts
+    other_layer, *other_folders = included.parent.parts
+    if other_layer not in allowed_layers:
+        return f"{other_layer} is not below {layer}"
+    if other_layer != layer or layer not in FOLDERS:
+        return None
+    order = FOLDERS[layer]
+    if folders and folders[0] not in order:
+        return f"{layer}/{folders[0]} needs a place in FOLDERS of scripts/check_layers.py"
+    if folders and other_folders and other_folders[0] in order[order.index(folders[0]) + 1 :]:
+        return f"{layer}/{other_folders[0]} is not below {layer}/{folders[0]}"
+    return None
+
+
 def upward_includes() -> list[str]:
+    sources = REPOSITORY / "src"
     found = []
     for layer, allowed in visible_layers().items():
-        for file in sorted((REPOSITORY / "src" / layer).rglob("*")):
+        for file in sorted((sources / layer).rglob("*")):
             if file.suffix not in {".h", ".cpp", ".proto"}:
                 continue
             for number, line in enumerate(file.read_text().splitlines(), 1):
-                if (include := INCLUDE.match(line)) and include[1] not in allowed:
-                    found.append(f"{file.relative_to(REPOSITORY)}:{number}: {include[1]} is not below {layer}")
+                include = INCLUDE.match(line)
+                if include and (reason := objection(file.relative_to(sources), Path(include[1]), allowed)):
+                    found.append(f"{file.relative_to(REPOSITORY)}:{number}: {reason}")
     return found
 
 

@@ -11,10 +11,10 @@
 #include <iostream>
 #include <random>
 
-#include "app/load/copy_set_file.h"
 #include "app/peer/commands.h"
 #include "index/vocabulary/vocabulary_file.h"
 #include "tests/dht/routing/routing_network.h"
+#include "tools/load/copy_set_file.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
 
@@ -30,7 +30,7 @@ constexpr size_t kSampledImages = 100;
 
 // The unused words lie under a centre that is far from every descriptor.
 std::string make_vocabulary(const std::filesystem::path& copy_set) {
-  const app::load::CopySetFile collection(copy_set / "collection");
+  const tools::load::CopySetFile collection(copy_set / "collection");
   std::vector<vision::Code> sample;
   for (size_t image = 0; image < kSampledImages; ++image) {
     std::ranges::transform(collection.image(image).descriptors, std::back_inserter(sample), vision::encode);

@@ -9,10 +9,10 @@
 #include <map>
 #include <random>
 
-#include "app/load/copy_set_file.h"
 #include "runtime/hash.h"
 #include "runtime/real/process.h"
 #include "storage/disk_store.h"
+#include "tools/load/copy_set_file.h"
 #include "vision/centres.h"
 
 namespace mosaic::storage {
@@ -32,7 +32,7 @@ struct Settings {
   StoreOptions store;
 };
 
-using app::load::CopySetFile;
+using tools::load::CopySetFile;
 
 std::vector<vision::Code> codes_of(const CopySetFile& file, size_t image) {
   std::vector<vision::Code> codes;

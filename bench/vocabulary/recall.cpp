@@ -9,18 +9,18 @@
 #include <numeric>
 #include <unordered_set>
 
-#include "app/load/seed_vocabulary.h"
 #include "bench/vocabulary/whole_index.h"
 #include "dht/config.h"
 #include "index/vocabulary/word_guesses.h"
 #include "search/query/pruning.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
+#include "tools/load/seed_vocabulary.h"
 
 namespace mosaic::bench {
 namespace {
 
-using app::load::Edit;
+using tools::load::Edit;
 
 constexpr size_t kMostSeedImages = 40'000;
 constexpr size_t kBatches = 100;
@@ -31,7 +31,7 @@ constexpr uint8_t kHits = 4;
 constexpr float kLeastChanceToPublish = 0.04F;
 
 struct Options {
-  app::load::CorpusOptions corpus{.preloaded = 50'000};
+  tools::load::CorpusOptions corpus{.preloaded = 50'000};
   size_t peers = 60'000;
   bool grow = false;
   bool adapt = false;
@@ -91,7 +91,7 @@ class Trial {
                static_cast<double>(longest) * teams() / postings);
     report("hard", hard_);
     report("easy", easy_);
-    std::vector<app::load::EditedCopy> unrelated(options_.queries / 4);
+    std::vector<tools::load::EditedCopy> unrelated(options_.queries / 4);
     for (size_t i = 0; i < unrelated.size(); ++i) {
       unrelated[i] = {corpus_.unrelated((2 * i) + options_.half, i * 7919 % corpus_.preloaded()), UINT64_MAX};
     }
@@ -107,9 +107,9 @@ class Trial {
   }
 
   // Evenly spread over every other one.
-  std::vector<app::load::EditedCopy> copies(Edit edit, size_t wanted) const {
+  std::vector<tools::load::EditedCopy> copies(Edit edit, size_t wanted) const {
     const size_t in_half = corpus_.copies(edit) / 2;
-    std::vector<app::load::EditedCopy> copies(options_.corpus.copy_set.empty() ? wanted : std::min(wanted, in_half));
+    std::vector<tools::load::EditedCopy> copies(options_.corpus.copy_set.empty() ? wanted : std::min(wanted, in_half));
     in_parallel(options_.threads, copies.size(), [&](size_t i) {
       const size_t number = (2 * (i * in_half / copies.size())) + options_.half;
       copies[i] = corpus_.copy(edit, number, i, number);
@@ -117,9 +117,9 @@ class Trial {
     return copies;
   }
 
-  static std::unordered_set<uint64_t> originals_of(std::span<const app::load::EditedCopy> copies) {
+  static std::unordered_set<uint64_t> originals_of(std::span<const tools::load::EditedCopy> copies) {
     std::unordered_set<uint64_t> originals;
-    for (const app::load::EditedCopy& copy : copies) {
+    for (const tools::load::EditedCopy& copy : copies) {
       originals.insert(copy.original);
     }
     return originals;
@@ -136,7 +136,7 @@ class Trial {
         std::ranges::copy(codes_of(corpus_.image(image)), std::back_inserter(codes));
       }
     }
-    return app::load::train_seed_vocabulary(std::move(codes), {.peers = options_.peers});
+    return tools::load::train_seed_vocabulary(std::move(codes), {.peers = options_.peers});
   }
 
   std::vector<WholeIndex::Posting> postings_of(uint32_t image) const {
@@ -172,7 +172,7 @@ class Trial {
 
   // Peers join as fast as images come, so the limit stays the same. Returns whether any word split.
   bool split_long_words() {
-    const index::Limits limits = app::load::SeedOptions{.peers = options_.peers}.limits_for(
+    const index::Limits limits = tools::load::SeedOptions{.peers = options_.peers}.limits_for(
         corpus_.preloaded() * options_.corpus.synthetic.descriptors_per_image);
     std::vector<std::pair<index::Word, size_t>> long_words;
     std::ranges::copy_if(index_.lengths(), std::back_inserter(long_words),
@@ -235,7 +235,7 @@ class Trial {
         query.codes, search::budget_for(query, options_.search, vocabulary.rough_word_count()), vocabulary);
   }
 
-  Tally search_for(const app::load::EditedCopy& copy) const {
+  Tally search_for(const tools::load::EditedCopy& copy) const {
     const search::QueryImage query{.id = {dht::Key{UINT64_MAX}, 1}, .body = {.codes = codes_of(copy.features)}};
     const double began = thread_us();
     const std::vector<search::PlacedDescriptor> chosen = plan(query.body);
@@ -282,7 +282,7 @@ class Trial {
     return tally;
   }
 
-  void report(std::string_view kind, std::span<const app::load::EditedCopy> queries) const {
+  void report(std::string_view kind, std::span<const tools::load::EditedCopy> queries) const {
     std::vector<Tally> tallies(queries.size());
     in_parallel(options_.threads, queries.size(), [&](size_t i) { tallies[i] = search_for(queries[i]); });
     const auto mean = [&](double Tally::* field) {
@@ -297,9 +297,9 @@ class Trial {
   }
 
   const Options& options_;
-  const app::load::Corpus corpus_;
-  const std::vector<app::load::EditedCopy> hard_;
-  const std::vector<app::load::EditedCopy> easy_;
+  const tools::load::Corpus corpus_;
+  const std::vector<tools::load::EditedCopy> hard_;
+  const std::vector<tools::load::EditedCopy> easy_;
   const std::unordered_set<uint64_t> originals_;
   WholeIndex index_;
 };

@@ -4,8 +4,8 @@ find_package(OpenSSL 3 REQUIRED)
 target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} OpenSSL::SSL)
 
 # Needs only the C library at run time, so it can be copied to a bare Debian 12.
-add_executable(mosaic src/app/main.cpp)
-target_link_libraries(mosaic PRIVATE mosaic_app)
+add_executable(mosaic src/main.cpp)
+target_link_libraries(mosaic PRIVATE mosaic_tools)
 target_link_options(mosaic PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections)
 
 # What users run, without the tests.

@@ -19,7 +19,6 @@
 #include <sstream>
 #include <thread>
 
-#include "app/load/copy_set_file.h"
 #include "index/store/disk_store.h"
 #include "index/vocabulary_file.h"
 #include "runtime/hash.h"
@@ -27,6 +26,7 @@
 #include "search/query/pruning.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
+#include "tools/load/copy_set_file.h"
 #include "vision/synthetic/generator.h"
 
 using namespace mosaic;
@@ -48,7 +48,7 @@ inline void read_seed(const char* path, Vocabulary& vocabulary) {
 // Synthetic images, or the copy set that SET names.
 struct Corpus {
   vision::synthetic::Generator generator;
-  std::optional<app::load::CopySetFile> collection, edits[2];
+  std::optional<tools::load::CopySetFile> collection, edits[2];
   Corpus() {
     if (const char* set = getenv("SET")) {
       collection.emplace(std::string(set) + "/collection");

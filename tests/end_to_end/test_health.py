@@ -175,7 +175,7 @@ def test_the_version_names_the_sources_without_their_history(network, tmp_path):
 
     version = json.loads(network.peers[0].run("status", "--json", check=False).stdout)["version"]
     assert version == mosaic("--version").stdout.strip() and version.endswith("+" + digest())
-    (tmp_path / "src/app/main.cpp").write_text("")
+    (tmp_path / "src/main.cpp").write_text("")
     assert not version.endswith(digest())
 
 

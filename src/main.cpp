@@ -1,0 +1,64 @@
+// The `mosaic` program. A command fails by throwing: an exception's text is printed and the exit code is 1, while
+// CLI::RuntimeError exits with its code and prints nothing.
+#include <sodium.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+#include <exception>
+#include <ranges>
+#include <span>
+
+#include "app/client/commands.h"
+#include "app/peer/commands.h"
+#include "app/version.h"
+#include "runtime/check.h"
+#include "tools/cluster/commands.h"
+#include "tools/load/commands.h"
+
+namespace {
+
+// In the reverse order that CLI11 takes. It would give `--title=` the next argument for its value.
+std::vector<std::string> arguments_of(std::span<char*> given) {
+  std::vector<std::string> arguments;
+  for (std::string_view argument : given | std::views::reverse) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      arguments.emplace_back();
+      argument.remove_suffix(1);
+    }
+    arguments.emplace_back(argument);
+  }
+  return arguments;
+}
+
+int run(int argc, char** argv) {
+  mosaic::check(sodium_init() >= 0, "libsodium starts");
+  CLI::App program("Search by image on a network of peers.", "mosaic");
+  program.set_version_flag("--version", std::string(mosaic::app::exact_version()));
+  program.require_subcommand(1);
+  mosaic::app::client::add_client_commands(program);
+  mosaic::app::add_init_command(program);
+  mosaic::app::add_peer_command(program);
+  mosaic::app::add_key_commands(program);
+  mosaic::tools::cluster::add_cluster_commands(program);
+  mosaic::tools::load::add_load_commands(program);
+
+  try {
+    program.parse(arguments_of({argv + 1, argv + argc}));
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "mosaic: %s\n", error.what());
+    return 1;
+  }
+}

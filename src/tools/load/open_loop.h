@@ -1,0 +1,33 @@
+// Requests at random times and a steady rate, however slowly they are answered.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "tools/load/driver.h"
+#include "tools/load/ledger.h"
+
+namespace mosaic::tools::load {
+
+struct OpenLoopOptions {
+  static constexpr uint32_t kMaxRun = (1 << 20) - 1;
+
+  // Each a second, for this process.
+  double searches = 100;
+  double publishes = 10;
+  double removals = 1;
+  double warm_up_s = 0;
+  double duration_s = 30;
+  // The image of rank r is asked for in proportion to 1 / r^zipf_exponent.
+  double zipf_exponent = 0.8;
+  // If not zero, other clusters become hot and other images popular this often.
+  double hot_change_s = 0;
+  uint64_t first_hot_set = 0;
+  // From 1 to kMaxRun. Chooses the schedule and the new images, which must not be in the network yet.
+  uint32_t run = 1;
+};
+
+// The warm-up ends at the context's start. Each thread keeps its new images in one of the ledgers.
+Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, std::span<Ledger> ledgers);
+
+}  // namespace mosaic::tools::load
