@@ -13,7 +13,7 @@ from .listings import Key, Listings
 from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, Call, Event, Record
 
 SAVED_COPIES = 3
-SMALLEST_BUDGET = 80  # The default `max_words` of docs/searching.md.
+SMALLEST_BUDGET = 80  # The default breadth of docs/searching.md.
 # Pruning may also take repeats and striped words, which in the images of images.py costs under a tenth of the budget.
 LEAST_SHARE_ASKED = 0.7
 SHORTEST_CALM_S = 20  # Between faults from outside. Its first half is for the recovery.
