@@ -16,7 +16,8 @@ constexpr Duration kUnseatAfter = 5s;
 constexpr Duration kReplaceSilentAfter = 20s;
 constexpr Duration kReplaceSuspendedAfter = 120s;
 constexpr Duration kRelapseWithin = 10min;
-constexpr uint32_t kMostDoublings = 4;
+// Each makes the wait for a return four times as long, so that a peer which keeps failing is soon replaced instead.
+constexpr uint32_t kMostRelapses = 2;
 
 // From 0 to 1, and always the same for one value.
 double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000; }
@@ -60,7 +61,7 @@ bool Attendance::may_return(const Replica& replica, size_t member) const {
   }
   // The peers of one machine return one by one, since it may cope with only some of them.
   const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
-                                   Lateness::kMemory * (1 << std::min(out.suspensions - 1, kMostDoublings)));
+                                   Lateness::kMemory * (1 << (2 * std::min(out.suspensions - 1, kMostRelapses))));
   const Duration out_for = context_.now() - replica.known_since(member);
   const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;
   return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;

@@ -31,7 +31,8 @@ constexpr Duration kSampleLife = 30s;
 constexpr Duration kOfferTimeout = 2s;
 constexpr Duration kOfferGrace = 500ms;
 // An unloaded peer looks healthy, so one that was replaced would soon be given ranges, and be replaced again.
-constexpr Duration kLeastUnreliable = 2min;
+constexpr Duration kUnreliableAfterSilence = 2min;
+constexpr Duration kUnreliableAfterSlowness = 10min;
 constexpr Duration kLongestUnreliable = 1h;
 constexpr Duration kReservation = 1s;
 // Members come from the peers nearest the range, so that a lost route can be found by asking there.
@@ -165,7 +166,10 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
   if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config()) && now >= unreliable_until_ &&
       !earlier->members[*earlier->place_of(context_.self.incarnation)].retiring && !context_.store_is_failing()) {
     const bool is_relapse = now - unreliable_until_ < kLongestUnreliable;
-    unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s, kLeastUnreliable, kLongestUnreliable);
+    // A silent peer hears nothing of its suspension.
+    const bool was_slow = earlier->members[*earlier->place_of(context_.self.incarnation)].suspended;
+    unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s,
+                                 was_slow ? kUnreliableAfterSlowness : kUnreliableAfterSilence, kLongestUnreliable);
     unreliable_until_ = now + unreliable_for_;
   }
 }
