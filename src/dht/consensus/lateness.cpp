@@ -72,7 +72,7 @@ Lateness::Neighbour& Lateness::neighbour(Incarnation run) {
 
 void Lateness::tick() {
   const Time now = context_.now();
-  busy_until_ = context_.rpc.queue_delay() > 30ms ? now + kMemory : busy_until_;
+  busy_until_ = context_.rpc.is_congested() ? now + kMemory : busy_until_;
   round_trip_ = std::exchange(quickest_, std::nullopt).value_or(round_trip_);
   std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
   const auto is_forgiven = [&](Time struck) { return now - struck >= kMemory; };
