@@ -76,6 +76,7 @@ struct Dht::Parts {
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
     loads.epoch_changed(replica, earlier);
+    lateness.epoch_changed(replica.me());
     replicator.epoch_changed(replica.config().range);
     detours.epoch_changed();
     filler.epoch_changed(replica, earlier);

@@ -110,6 +110,14 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   co_return reply;
 }
 
+void Lateness::epoch_changed(const Member* me) {
+  if (me != nullptr && me->role == Role::filling && me->suspensions > 0) {
+    for (auto& [run, known] : neighbours_) {
+      known.batches.clear();
+    }
+  }
+}
+
 void Lateness::note_demand() {
   if (context_.now() >= std::exchange(idle_from_, context_.now() + kIdleAfter)) {
     on_news_();
@@ -249,12 +257,16 @@ std::vector<size_t> Lateness::late_holders(const Config& config) const {
   // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
   const auto holds_up_batches = [&](size_t holder, const Opinion& judge) {
     size_t best = kNone;
+    bool has_sound_line = true;
     for (const Opinion& other : judges) {
-      const bool is_third = other.place != holder && other.place != judge.place;
-      best = is_third ? std::min(best, judge.batches[other.place]) : best;
+      if (other.place != holder && other.place != judge.place) {
+        best = std::min(best, judge.batches[other.place]);
+        has_sound_line &= other.line[judge.place] + judge.line[other.place] == 0;
+      }
     }
-    return best != kNone && judge.batches[holder] >= kStrikesOnBatches + (kTimesTheBest * best) &&
-           (judge.place == holder || on_line(judge.place) == 0);
+    return best != kNone && config.members[judge.place].role == Role::serving &&
+           judge.batches[holder] >= kStrikesOnBatches + (kTimesTheBest * best) &&
+           (judge.place == holder || has_sound_line);
   };
 
   std::vector<size_t> slow;

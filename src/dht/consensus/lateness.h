@@ -40,6 +40,8 @@ class Lateness {
 
   // Writes are coming in, or are waiting for a neighbour. Without any, a slow holder does no harm.
   void note_demand();
+  // A peer that returns from a suspension takes back its strikes for batches, which were probably its own fault.
+  void epoch_changed(const Member* me);
   // Call it once for each round of heartbeats.
   void tick();
   // Calls the neighbour once, and counts a strike if the reply is late, and another if it then comes after all.

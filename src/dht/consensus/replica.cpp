@@ -93,7 +93,8 @@ Time Replica::withhold_leases(const wire::Successors& value, Time earliest) {
   for (size_t i = 0; i < config_.members.size(); ++i) {
     const Member& member = config_.members[i];
     const Incarnation run = member.peer.incarnation;
-    // A filling holder answers nothing, whatever its lease.
+    // A filling holder answers nothing, whatever its lease. Nor does one that served until the epoch before,
+    // since a run goes from serving to filling only when it has itself found damage, and stopped answering.
     if (member.role == Role::serving && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
       dropped.push_back(&ties_[i]);
       free_at = std::max(free_at, ties_[i].promised_until);
@@ -173,7 +174,8 @@ bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
   if (is_settled() && now - learned_at_ > RecentWrites::kKeptFor) {
     recent_.forget_before(now - RecentWrites::kKeptFor);
   }
-  if (copy_current_at_ && abs(calendar - *copy_current_at_) < kCopyDatingInterval) {
+  // A fill that never ends brings an old copy no nearer to the present.
+  if (copy_current_at_ && (!is_whole() || abs(calendar - *copy_current_at_) < kCopyDatingInterval)) {
     return false;
   }
   copy_current_at_ = calendar;

@@ -101,7 +101,10 @@ TEST(Suspension, LeavesThreeHolders) {
   for (const size_t peers : {3, 4}) {
     TestNetwork network(peers);
     const std::vector<TestPeer*> holders = network.holders(kKey);
-    delay(network, {holders.begin() + 2, holders.end()});
+    // Two slow lines among four would pass for congestion, in which nobody is suspended anyway.
+    for (TestPeer* slow : std::span(holders).subspan(2)) {
+      slow->running->store.sync_time = [] { return 2s; };
+    }
     keep_writing(network, *holders[0], 30s);
     EXPECT_EQ(range_at(*holders[0]).serving.size(), 3);
   }

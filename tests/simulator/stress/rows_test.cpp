@@ -13,6 +13,7 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
 TEST(SixPeers, OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
 TEST(SixPeers, OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
 TEST(SixPeers, DISABLED_OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
+TEST(SixPeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 6}); }
 TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
