@@ -4,7 +4,7 @@
 
 We wanted 10 million images on separate machines, and had 125 core-hours and about an hour. The largest collection so far
 was a million, where a search had cost 3.8 times what it did at 100,000, and we did not know why. **We reached 5 million**,
-and [10 million](#ten-million) in a second run. The figures are in [Performance](../docs/performance.md#large-collections). This page has how we got them.
+and [10 million](#ten-million) in a second run. The figures are among [those of 0.4.0](figures-of-0.4.0.md#large-collections). This page has how we got them.
 
 ## Choosing the shape
 

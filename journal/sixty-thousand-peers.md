@@ -4,7 +4,7 @@
 
 The [first network of this size](thousand-machines.md) was never loaded. We had about 420 core-hours for a second, where 1,000
 machines need 950. **It was founded, collapsed under load, and stayed collapsed when the load was gone.**
-[Performance](../docs/performance.md#sixty-thousand-peers) has the figures. This page has the choices and the course of events.
+[The figures](figures-of-0.4.0.md#sixty-thousand-peers) are with those of 0.4.0. This page has the choices and the course of events.
 
 ## Choosing the shape
 

@@ -1,6 +1,6 @@
-"""Draws the plots of docs/performance.md from that page's own tables, so that the two cannot disagree.
+"""Draws the plots of figures-of-0.4.0.md from that page's own tables, so that the two cannot disagree.
 
-python3 bench/plots.py
+python3 journal/experiments/plots.py
 """
 
 import re
@@ -8,17 +8,16 @@ from html import escape
 from itertools import dropwhile, takewhile
 from pathlib import Path
 
-DOCS = Path(__file__).resolve().parent.parent / "docs"
+JOURNAL = Path(__file__).resolve().parent.parent
+PAGE = JOURNAL / "figures-of-0.4.0.md"
 WIDTH, LABEL_WIDTH, LONGEST_BAR, ROW_HEIGHT = 660, 230, 290, 24
 NUMBER = re.compile(r"\d+(?:\.\d+)?")
 
-
 def read_column(heading: str) -> dict[str, str]:
     """The cells under `heading`, by the first cell of their row."""
-    lines = dropwhile(lambda line: f"| {heading} |" not in line, (DOCS / "performance.md").read_text().splitlines())
+    lines = dropwhile(lambda line: f"| {heading} |" not in line, PAGE.read_text().splitlines())
     headings, _, *rows = ([cell.strip(" *") for cell in line.split("|")[1:-1]] for line in takewhile(bool, lines))
     return {row[0].replace("`", ""): row[headings.index(heading)] for row in rows}
-
 
 def draw_bars(file: str, title: str, cells: dict[str, str]) -> None:
     """A cell is a median, optionally followed by the least and the most, which are drawn as a line."""
@@ -40,8 +39,7 @@ def draw_bars(file: str, title: str, cells: dict[str, str]) -> None:
             f'<path d="M{least:.0f} {y - 4}H{most:.0f}" stroke="black"/>',
             f'<text x="{most + 6:.0f}" y="{y}">{escape(cells[label])}</text>',
         ]
-    (DOCS / file).write_text("\n".join([*parts, "</svg>\n"]))
-
+    (JOURNAL / file).write_text("\n".join([*parts, "</svg>\n"]))
 
 if __name__ == "__main__":
     draw_bars("search-tail.svg", "Search p99 on 16 peers at half of peak load, ms", read_column("search p99, ms"))
