@@ -11,10 +11,10 @@
 
 #include "bench/vocabulary/whole_index.h"
 #include "dht/config.h"
-#include "index/vocabulary/word_guesses.h"
 #include "search/query/pruning.h"
 #include "search/query/shortlist.h"
 #include "search/query/verdicts.h"
+#include "search/records/filing_choice.h"
 #include "tools/load/seed_vocabulary.h"
 
 namespace mosaic::bench {
@@ -27,15 +27,13 @@ constexpr size_t kBatches = 100;
 constexpr size_t kTrafficQueries = 6000;
 constexpr size_t kLeastTrafficSample = 64;
 constexpr uint8_t kHits = 4;
-// Publishing follows about eight of a code's paths.
-constexpr float kLeastChanceToPublish = 0.04F;
 
 struct Options {
   tools::load::CorpusOptions corpus{.preloaded = 50'000};
   size_t peers = 60'000;
   bool grow = false;
   bool adapt = false;
-  bool heaviest = false;
+  bool own_words = false;
   size_t half = 0;
   size_t queries = 4000;
   search::SearchOptions search;
@@ -141,14 +139,12 @@ class Trial {
 
   std::vector<WholeIndex::Posting> postings_of(uint32_t image) const {
     const Codes codes = codes_of(corpus_.image(image));
-    std::optional<index::WordGuesses> guesses;
-    if (options_.heaviest) {
-      guesses.emplace(index_.vocabulary(), codes, std::vector(codes.size(), kLeastChanceToPublish));
-    }
+    const index::Filing filing =
+        options_.own_words ? index::Filing() : search::choose_filing(codes, index_.vocabulary());
     std::vector<WholeIndex::Posting> postings(codes.size());
     for (size_t i = 0; i < codes.size(); ++i) {
-      postings[i] = {guesses ? guesses->of(i).front().word : index_.vocabulary().word_for(codes[i], {}), image,
-                     static_cast<uint16_t>(i), codes[i]};
+      postings[i] = {index_.vocabulary().word_for(codes[i], {}, filing.word_of(i)), image, static_cast<uint16_t>(i),
+                     codes[i]};
     }
     return postings;
   }
@@ -316,7 +312,7 @@ int main(int argc, char** argv) try {
   app.add_option("--peers", options.peers);
   app.add_flag("--grow", options.grow, "Split words as the images come, instead of seeding them");
   app.add_flag("--adapt", options.adapt, "Split hot words before searching");
-  app.add_flag("--heaviest", options.heaviest, "Publish each code into its heaviest word, instead of its own");
+  app.add_flag("--own-words", options.own_words, "Leave every posting in its own word, as 0.4.0 and earlier did");
   app.add_option("--half", options.half, "Which queries: tune on 0, and report 1")->check(CLI::Range(0, 1));
   app.add_option("--queries", options.queries, "The most hard ones");
   app.add_option("--max-words", options.search.max_words);

@@ -47,21 +47,23 @@ Lender<Vocabulary>::Loan Index::lend_vocabulary() const { return parts_->vocabul
 SharedVocabulary& Index::shared_vocabulary() { return parts_->vocabulary; }
 
 Task<bool> Index::save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
-                       dht::WriteOptions options) {
+                       const Filing& filing, dht::WriteOptions options) {
   std::vector<RoutedPosting> postings;
   postings.reserve(values.size());
   for (const storage::PostingValue& value : values) {
-    postings.push_back({{{image, static_cast<uint16_t>(postings.size())}, version, value}, value.code});
+    const auto ordinal = static_cast<uint16_t>(postings.size());
+    postings.push_back({{{image, ordinal}, version, value}, value.code, filing.word_of(ordinal)});
   }
   return parts_->writer.write(std::move(postings), options);
 }
 
 Task<bool> Index::erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,
-                        dht::WriteOptions options) {
+                        const Filing& filing, dht::WriteOptions options) {
   std::vector<FoundPosting> found;
   found.reserve(codes.size());
   for (const vision::Code& code : codes) {
-    found.push_back({static_cast<uint16_t>(found.size()), code});
+    const auto ordinal = static_cast<uint16_t>(found.size());
+    found.push_back({ordinal, code, filing.word_of(ordinal)});
   }
   return erase_found(image, version, std::move(found), options);
 }
@@ -76,8 +78,8 @@ Task<bool> Index::erase_found(dht::Key image, dht::Version version, std::vector<
   co_return co_await parts_->writer.write(std::move(postings), options);
 }
 
-Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
-  return parts_->auditor.audit(image, std::move(codes), deadline);
+Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline) {
+  return parts_->auditor.audit(image, std::move(codes), std::move(filing), deadline);
 }
 
 IndexStatus Index::status() const {

@@ -8,6 +8,7 @@
 
 #include "dht/dht.h"
 #include "index/index_options.h"
+#include "index/postings/filing.h"
 #include "index/reports.h"
 #include "index/vocabulary/vocabulary.h"
 #include "runtime/lender.h"
@@ -38,16 +39,16 @@ class Index {
   // Saves one posting for each value, with its index as the ordinal. True once all are saved. False if the deadline
   // passed, and then any of them may still take effect. `only_in_epoch` is ignored.
   Task<bool> save(dht::Key image, dht::Version version, const std::vector<storage::PostingValue>& values,
-                  dht::WriteOptions options);
+                  const Filing& filing, dht::WriteOptions options);
   // Like `save`, but writes the postings' tombstones.
-  Task<bool> erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes,
+  Task<bool> erase(dht::Key image, dht::Version version, const std::vector<vision::Code>& codes, const Filing& filing,
                    dht::WriteOptions options);
   // Like `erase`, for postings whose own codes are no longer known. Each tombstone goes the way that its lookup went,
   // so it misses a posting that a split has moved elsewhere since.
   Task<bool> erase_found(dht::Key image, dht::Version version, std::vector<FoundPosting> found,
                          dht::WriteOptions options);
   // Asks every holder which of the image's postings it stores. Nothing if no holder of some word answered.
-  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
+  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
 
   IndexStatus status() const;
   // The `count` largest and busiest words and as many handovers, asked of every peer, or of a sample in a large

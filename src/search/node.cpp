@@ -81,11 +81,12 @@ Task<Outcome<Record>> Node::get_live(RecordQuery query, Time deadline) {
 }
 
 Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
-  Outcome<Record> record = co_await get(id, RecordQuery::Extra::body, deadline);
+  Outcome<Record> record = co_await get(id, RecordQuery::Extra::filed_body, deadline);
   if (!record) {
     co_return record.failure();
   }
-  const std::optional<index::Audit> audit = co_await index().audit(id.key, std::move(record->body.codes), deadline);
+  const std::optional<index::Audit> audit =
+      co_await index().audit(id.key, std::move(record->body.codes), std::move(record->filing), deadline);
   if (!audit) {
     co_return Failure{Failure::Kind::busy, "the holders of the image's words are busy or silent; try again"};
   }

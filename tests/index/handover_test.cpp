@@ -151,7 +151,7 @@ TEST_F(HandoverTest, WritesAndLookupsCarryOnWhileTheListMoves) {
   network.publish(random_codes(100, random));
   network.expect_found(3, 10);
   for (const auto& [image, codes] : network.images) {
-    EXPECT_EQ(network.world.run(network.peer(2).index.audit(image, codes, Time::max()))->min_copies, 4);
+    EXPECT_EQ(network.world.run(network.peer(2).index.audit(image, codes, {}, Time::max()))->min_copies, 4);
   }
   EXPECT_EQ(network.peer(0).index.status().splits, 0) << "all of this ran during the handover";
 
@@ -212,7 +212,7 @@ TEST(Audit, CountsWhatHoldersReallyStore) {
   network.publish(random_codes(50, network.world.random()));
   const dht::Key image = network.images.begin()->first;
   const std::vector<vision::Code> codes = network.images.at(image);
-  const auto audit = [&] { return *network.world.run(network.peer(0).index.audit(image, codes, Time::max())); };
+  const auto audit = [&] { return *network.world.run(network.peer(0).index.audit(image, codes, {}, Time::max())); };
   EXPECT_EQ(audit().postings, 50);
   EXPECT_EQ(audit().min_copies, 4);
   EXPECT_EQ(audit().min_machines, 4);

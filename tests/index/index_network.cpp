@@ -110,7 +110,7 @@ Task<> IndexNetwork::publishing(size_t via, dht::Key image, std::vector<vision::
   }
   IndexPeer& at = peer(via);
   const bool saved =
-      co_await at.index.save(image, kPublished, values, {.deadline = at.runtime.clock.now() + kWritePatience});
+      co_await at.index.save(image, kPublished, values, {}, {.deadline = at.runtime.clock.now() + kWritePatience});
   EXPECT_TRUE(saved);
   if (saved) {
     images[image] = std::move(codes);
@@ -132,7 +132,7 @@ void IndexNetwork::publish(const std::vector<vision::Code>& codes, size_t per_im
 void IndexNetwork::remove(dht::Key image) {
   IndexPeer& at = peer(any_peer());
   EXPECT_TRUE(world.run(
-      at.index.erase(image, kRemoved, images.at(image), {.deadline = at.runtime.clock.now() + kWritePatience})));
+      at.index.erase(image, kRemoved, images.at(image), {}, {.deadline = at.runtime.clock.now() + kWritePatience})));
   images.erase(image);
 }
 

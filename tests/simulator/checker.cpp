@@ -31,10 +31,19 @@ std::string text_of(dht::Key key) { return fmt::format("{:016x}", static_cast<ui
 
 bool is_part_of_image(std::string_view name) {
   return name.starts_with(search::layout::kSummaryKind) || name.starts_with(search::layout::kBodyKind) ||
-         name.starts_with(search::layout::kThumbnailKind);
+         name.starts_with(search::layout::kFilingKind) || name.starts_with(search::layout::kThumbnailKind);
 }
 
 }  // namespace
+
+index::Filing stored_filing(const std::vector<Peer*>& peers, search::ImageId id) {
+  for (Peer* peer : peers) {
+    if (auto filing = search::read_filing(peer->node->store(), id); filing && filing->moved() > 0) {
+      return *filing;
+    }
+  }
+  return {};
+}
 
 Checker::Checker(simulated::World& world, Cluster& cluster, const std::deque<Image>& images)
     : world_(world), cluster_(cluster), images_(images) {
@@ -81,7 +90,9 @@ bool Checker::holders_store_every_posting(Moment now) {
   Inspection inspection{.vocabulary = vocabulary};
   for (const Image& image : images_) {
     if (const Span read{.began = now, .ended = now}; image.history.of_image(read) == Expected::present) {
-      holders_store(image, read, inspection);
+      if (const std::optional<index::Filing> filing = agreed_filing(image, read, inspection)) {
+        holders_store(image, *filing, read, inspection);
+      }
     }
   }
   for (Peer* peer : cluster_.running()) {
@@ -98,10 +109,30 @@ bool Checker::holders_store_every_posting(Moment now) {
   return inspection.awaiting_repair.empty();
 }
 
-void Checker::holders_store(const Image& image, Span now, Inspection& inspection) {
+std::optional<index::Filing> Checker::agreed_filing(const Image& image, Span now, Inspection& inspection) {
+  const search::ImageId id = image.picture.id;
+  std::optional<index::Filing> agreed;
+  for (Peer* holder : cluster_.holders_of(id.key)) {
+    storage::DiskStore& store = holder->node->store();
+    const uint64_t damage_found = holder->may_hide_damage ? store.totals().damage_found : 0;
+    const std::optional<index::Filing> filing = search::read_filing(store, id);
+    if (excuses_loss(*holder, id.key, damage_found)) {
+      inspection.awaiting_repair.emplace(holder->number, id.key);
+    } else if (!filing || (agreed && filing != agreed)) {
+      report("promise 1", image, now,
+             fmt::format("holder {} has {} filing of it", holder->name(), filing ? "another" : "no"));
+    } else {
+      agreed = filing;
+    }
+  }
+  return agreed;
+}
+
+void Checker::holders_store(const Image& image, const index::Filing& filing, Span now, Inspection& inspection) {
   const Picture& picture = image.picture;
   for (size_t ordinal = 0; ordinal < picture.codes.size(); ++ordinal) {
-    const index::Word word = inspection.vocabulary.word_for(picture.codes[ordinal], picture.id.key);
+    const index::Word word =
+        inspection.vocabulary.word_for(picture.codes[ordinal], picture.id.key, filing.word_of(ordinal));
     if (!inspection.holders.contains(word)) {
       inspection.holders[word] = cluster_.holders_of(word);
     }
@@ -132,10 +163,14 @@ bool Checker::excuses_loss(Peer& holder, index::Word word, uint64_t damage_found
 void Checker::holders_keep_no_removed_posting(Moment now) {
   const Span read{.began = now, .ended = now};
   std::map<dht::Key, const Image*> removed;
+  std::map<dht::Key, index::Filing> filings;
   for (const Image& image : images_) {
+    const search::ImageId id = image.picture.id;
     if (image.history.of_image(read) == Expected::absent) {
-      removed[image.picture.id.key] = &image;
+      removed[id.key] = &image;
       removed_postings_checked_ += image.picture.codes.size();
+    } else {
+      filings[id.key] = stored_filing(cluster_.holders_of(id.key), id);
     }
   }
   for (Peer* peer : cluster_.running()) {
@@ -149,6 +184,8 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
           report("clean-up", *removed[posting->id.image], read,
                  fmt::format("holder {} of word {} keeps posting {}", peer->name(), text_of(entry.key),
                              posting->id.ordinal));
+        } else if (posting && posting->value && filings.contains(posting->id.image)) {
+          posting_lies_as_filed(*peer, entry.key, *posting, filings[posting->id.image]);
         }
         return true;
       });
@@ -162,6 +199,15 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
         return true;
       });
     }
+  }
+}
+
+void Checker::posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,
+                                    const index::Filing& filing) {
+  const auto [image, ordinal] = posting.id;
+  if (holder.node->index().vocabulary().word_for(posting.value->code, image, filing.word_of(ordinal)) != word) {
+    report("clean-up", fmt::format("holder {} of word {} has posting {} of image {}, which a removal would miss",
+                                   holder.name(), text_of(word), ordinal, text_of(image)));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "index/postings/filing.h"
 #include "storage/lookup.h"
 #include "tests/simulator/cluster.h"
 #include "tests/simulator/history.h"
@@ -18,6 +19,9 @@ struct Image {
   std::vector<Image*> scans;
 };
 
+// As these running peers store it. One that is damaged or being filled may have the record without its filing.
+index::Filing stored_filing(const std::vector<Peer*>& peers, search::ImageId id);
+
 // Holds answers and stores to the four promises of docs/guarantees.md, and keeps the first violation.
 class Checker {
  public:
@@ -30,9 +34,10 @@ class Checker {
 
   // Promise 1, for a publish that began at `began` and is being acknowledged.
   void acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began);
-  // Promise 1 in a settled network: each holder of a posting's word stores it, and no retired word keeps a list.
-  // A read of this check may be the first to meet injected damage. That holder must then stop answering for the word at
-  // once, and the result is false: let the network settle, and check again. No holder is excused twice for one word.
+  // Promise 1 in a settled network: a record's holders agree on its filing, each holder of a posting's word stores it,
+  // and no retired word keeps a list. A read of this check may be the first to meet injected damage. That holder must
+  // then stop answering for the word at once, and the result is false: let the network settle, and check again. No
+  // holder is excused twice for one word.
   [[nodiscard]] bool holders_store_every_posting(Moment now);
   // Promise 2. A copy is found through the postings alone.
   void published_image_is_top(const Image& image, Span read, const search::SearchAnswer& answer, bool identical);
@@ -47,7 +52,8 @@ class Checker {
   void answered_lookup_has_posting(const Image& image, size_t ordinal, Span read, const storage::Nearest& answer);
 
   // In a settled network. No promise covers this, but such postings would take room and crowd lookups for good.
-  // It also looks for the descriptors and the thumbnail, at every peer.
+  // It also looks for the descriptors and the thumbnail, at every peer, and for postings of other images that do not
+  // lie as they are filed.
   void holders_keep_no_removed_posting(Moment now);
   // In a settled network, every write that was answered `busy` has been finished or is gone.
   void holders_agree_on_images(Moment now);
@@ -64,7 +70,11 @@ class Checker {
     std::set<Copy> awaiting_repair;
   };
 
-  void holders_store(const Image& image, Span now, Inspection& inspection);
+  // Nothing if every holder of the record awaits a repair.
+  std::optional<index::Filing> agreed_filing(const Image& image, Span now, Inspection& inspection);
+  void posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,
+                             const index::Filing& filing);
+  void holders_store(const Image& image, const index::Filing& filing, Span now, Inspection& inspection);
   bool excuses_loss(Peer& holder, index::Word word, uint64_t damage_found_before);
 
   simulated::World& world_;

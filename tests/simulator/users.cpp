@@ -239,6 +239,11 @@ Task<Answer> Users::run_get(Peer* peer, const Image* image, Time deadline) {
 
 Task<Answer> Users::run_lookups(Peer* peer, const Image* image, Time deadline) {
   const Moment began = next_moment();
+  const std::optional<search::Record> record = co_await peer->node->records().read(
+      search::RecordQuery::of(image->picture.id, search::RecordQuery::Extra::filed_body), deadline);
+  if (!record) {
+    co_return Answer::partial;
+  }
   Answer outcome = Answer::complete;
   std::vector<size_t> ordinals;
   std::optional<index::Lookups> lookups;
@@ -256,7 +261,7 @@ Task<Answer> Users::run_lookups(Peer* peer, const Image* image, Time deadline) {
   for (size_t ordinal = 0; ordinal < image->picture.codes.size(); ++ordinal) {
     if (const vision::Code& code = image->picture.codes[ordinal]; !painter_.is_watermark(code)) {
       ordinals.push_back(ordinal);
-      lookups->add({.word = index.vocabulary().quantize(code).word, .code = code});
+      lookups->add({.word = record->filing.word_of(ordinal), .code = code});
     }
   }
   co_await session.finish();

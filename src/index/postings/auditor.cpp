@@ -139,7 +139,8 @@ Auditor::Auditor(Clock& clock, dht::Dht& dht, storage::DiskStore& store, const V
                      }});
 }
 
-Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Code> codes, Time deadline) {
+Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Code> codes, Filing filing,
+                                          Time deadline) {
   const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return std::nullopt;
@@ -147,7 +148,7 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
   std::vector<Found> found(codes.size());
   std::map<Word, Ordinals> open;
   for (uint32_t ordinal = 0; ordinal < codes.size(); ++ordinal) {
-    open[vocabulary_.word_for(codes[ordinal], image)].push_back(ordinal);
+    open[vocabulary_.word_for(codes[ordinal], image, filing.word_of(ordinal))].push_back(ordinal);
   }
   Inquiry inquiry(clock_, dht_.reads(), image, deadline);
   while (!open.empty()) {

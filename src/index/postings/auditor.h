@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dht/dht.h"
+#include "index/postings/filing.h"
 #include "index/reports.h"
 #include "index/vocabulary/vocabulary.h"
 #include "storage/disk_store.h"
@@ -18,7 +19,7 @@ class Auditor {
 
   // Yields to searches as a publish does. Nothing under overload, if silent or filling holders leave a count too low,
   // or if the deadline comes while a holder may yet answer.
-  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Time deadline);
+  Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
 
  private:
   void answer(Word word, std::string_view question, std::string& out);

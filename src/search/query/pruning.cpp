@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "index/vocabulary/word_guesses.h"
-#include "search/query/prospects.h"
+#include "search/prospects.h"
 
 namespace mosaic::search {
 namespace {

@@ -14,13 +14,11 @@
 #include <vector>
 
 #include "index/vocabulary/vocabulary.h"
+#include "search/anchors.h"
 #include "search/query/query.h"
 
 namespace mosaic::search {
 
-// So many of the likeliest descriptors are always looked up in the word that holds their very code. Stop words
-// are asked only to make up this many.
-inline constexpr size_t kCertainDescriptors = 16;
 // So many questions fit one datagram on any path, and so do their first answers.
 inline constexpr size_t kLookupsInDatagram = 8;
 

@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include "search/query/pruning.h"
+#include "search/anchors.h"
 
 namespace mosaic::search {
 namespace {
 
-constexpr size_t kLookups = 8;
 // Among so many images that are all but equal to the query, a further one has no better claim to be returned.
 constexpr size_t kMaxTwins = 1024;
 
@@ -35,10 +34,7 @@ bool TwinSearch::is_needed(const QueryImage& query, std::span<const Findings> fi
 
 TwinSearch::TwinSearch(const QueryImage& query, const index::Vocabulary& vocabulary) {
   const std::vector<size_t> positions = sorted_positions(query);
-  // From the last ordinal, which any further descriptor of an image moves, to the middle one.
-  const size_t step = std::max<size_t>(1, positions.size() / (2 * kLookups));
-  for (size_t back = 0; back < positions.size() && page_.size() < kLookups; back += step) {
-    const auto ordinal = static_cast<uint16_t>(positions.size() - 1 - back);
+  for (const uint16_t ordinal : twin_ordinals(positions.size())) {
     const vision::Code& code = query.body.codes[positions[ordinal]];
     page_.push_back({.word = vocabulary.quantize(code).word,
                      .code = code,

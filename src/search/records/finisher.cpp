@@ -69,6 +69,10 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
     return objection->reason();
   }
+  // Damage would have hidden the stored filing, and ends this peer's lead. The writer then finds the next first holder.
+  if (entry.name.starts_with(layout::kFilingKind) && !dht_.leads(entry.key)) {
+    return Objection{.kind = Objection::Kind::overtaken}.reason();
+  }
   // A record of an earlier epoch comes from another holder, and is owed already.
   if (entry.name.starts_with(layout::kSummaryKind) && dht::epoch_of(entry.version) == dht_.leads(entry.key) &&
       debt() >= kMaxDebt) {
@@ -226,8 +230,8 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
   if (fence != dht::Version::none) {
     batch.add({id.key, layout::part_name(layout::kFenceKind, id), fence, {}});
   }
-  for (const char kind : {layout::kSummaryKind, layout::kBodyKind, layout::kSharedThumbnailKind, layout::kListingKind,
-                          layout::kThumbnailKind}) {
+  for (const char kind : {layout::kSummaryKind, layout::kFilingKind, layout::kBodyKind, layout::kSharedThumbnailKind,
+                          layout::kListingKind, layout::kThumbnailKind}) {
     store_.scan_prefix(id.key, layout::part_name(kind, id), [&](const dht::Entry& entry) {
       // The guard would refuse the whole record for a listing that is empty or below the fence.
       const bool is_listing = kind == layout::kListingKind;
@@ -263,6 +267,7 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
 Task<bool> Finisher::delete_image(StoredRecord record) {
   const ImageId id = record.id;
   const std::vector<vision::Code> codes = record.read_any_body(store_).codes;
+  const index::Filing filing = read_filing(store_, id).value_or(index::Filing());
   // Damage would have hidden a live listing, and ends this peer's lead.
   if (!dht_.leads(id.key)) {
     co_return false;
@@ -275,11 +280,11 @@ Task<bool> Finisher::delete_image(StoredRecord record) {
   if (!co_await dht_.write_as_first_holder(fence)) {
     co_return false;
   }
-  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, while_leading(id.key))) {
+  if (!codes.empty() && !co_await index_.erase(id.key, version, codes, filing, while_leading(id.key))) {
     co_return false;
   }
   dht::Batch deletions;
-  for (const char kind : {layout::kSharedThumbnailKind, layout::kBodyKind, layout::kSummaryKind}) {
+  for (const char kind : {layout::kSharedThumbnailKind, layout::kBodyKind, layout::kFilingKind, layout::kSummaryKind}) {
     deletions.add({id.key, layout::part_name(kind, id), version, {}});
   }
   co_return co_await save_everywhere(std::move(deletions));
@@ -302,8 +307,7 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   if (!co_await save_as_they_stand(record, listings)) {
     co_return false;
   }
-  // At the body's own version: finishing another's publish must not outrank a removal that came after it.
-  if (body && !co_await index_.save(id.key, record.body_version, postings_of(*body), while_leading(id.key))) {
+  if (body && !co_await save_postings(record, *body)) {
     co_return false;
   }
   dht::Batch catalogue_entries;
@@ -320,6 +324,24 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   }
   co_return co_await save(std::move(catalogue_entries), while_leading(id.key)) &&
       co_await save_everywhere(std::move(marks));
+}
+
+Task<bool> Finisher::save_postings(StoredRecord record, Body body) {
+  const ImageId id = record.id;
+  const std::optional<index::Filing> filing = read_filing(store_, id);
+  // Another first holder may have cleaned up meanwhile. Damage would have hidden the filing, and ends this peer's lead.
+  if (!filing || StoredRecord::read(store_, id).fence != record.fence || !dht_.leads(id.key)) {
+    co_return false;
+  }
+  // A holder that is away may have a rival filing, from a publish that was never acknowledged. A new version outranks
+  // that, and every later publish keeps this one.
+  dht::Batch chosen;
+  chosen.add({id.key, layout::part_name(layout::kFilingKind, id), dht_.next_version(id.key), filing->bytes()});
+  if (!co_await dht_.write_as_first_holder(chosen)) {
+    co_return false;
+  }
+  // At the body's own version: finishing another's publish must not outrank a removal that came after it.
+  co_return co_await index_.save(id.key, record.body_version, postings_of(body), *filing, while_leading(id.key));
 }
 
 Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {

@@ -41,6 +41,7 @@ class Finisher {
   Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
   Task<bool> settle_listings(StoredRecord record);
+  Task<bool> save_postings(StoredRecord record, Body body);
   // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.
   Task<bool> save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings);
   // For this first holder's own entries, which no guard need judge. REQUIRES: they have one key.

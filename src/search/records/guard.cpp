@@ -69,7 +69,7 @@ std::optional<Objection> object_to_geometry(const Arrival& arrival) {
     return Objection{.kind = Objection::Kind::geometry_stays, .geometry = std::move(stored)};
   }
   if (arrival.version < record.body_version) {
-    return Objection{.kind = Objection::Kind::geometry_overtaken};
+    return Objection{.kind = Objection::Kind::overtaken};
   }
   return std::nullopt;
 }
@@ -83,6 +83,15 @@ std::optional<Objection> object_to_size(const Arrival& arrival) {
   }
   if (bytes > kMaxListingBytesPerImage) {
     return Objection{.kind = Objection::Kind::too_many_listings};
+  }
+  return std::nullopt;
+}
+
+std::optional<Objection> object_to_filing(storage::DiskStore& store, const dht::Entry& entry) {
+  const std::optional<layout::ParsedName> name = layout::parse_name(entry);
+  std::optional<index::Filing> stored = name ? read_filing(store, name->id) : std::nullopt;
+  if (stored && stored->bytes() != entry.value) {
+    return Objection{.kind = Objection::Kind::filing_stays, .filing = std::move(*stored)};
   }
   return std::nullopt;
 }
@@ -102,6 +111,7 @@ Objection Objection::parse(std::string_view reason) {
     return {};
   }
   Objection objection{.kind = static_cast<Kind>(encoded.kind()),
+                      .filing = index::Filing::parse(encoded.filing()).value_or(index::Filing()),
                       .geometry = {.summary = ByteReader(encoded.summary()).read<layout::Summary>()},
                       .version = dht::Version{encoded.version()},
                       .label = layout::parse_label(encoded.label()).value_or(Label()),
@@ -116,6 +126,7 @@ Objection Objection::parse(std::string_view reason) {
 std::string Objection::reason() const {
   wire::Objection encoded;
   encoded.set_kind(static_cast<uint8_t>(kind));
+  encoded.set_filing(filing.bytes());
   encoded.set_summary(std::string(bytes_of(geometry.summary)));
   encoded.set_keypoints(std::string(bytes_of_all(std::span(geometry.keypoints))));
   encoded.set_version(static_cast<uint64_t>(version));
@@ -127,6 +138,9 @@ std::string Objection::reason() const {
 
 std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry,
                                    std::optional<dht::Epoch> epoch) {
+  if (entry.name.starts_with(layout::kFilingKind) && dht::epoch_of(entry.version) == epoch) {
+    return object_to_filing(store, entry);
+  }
   if (!entry.name.starts_with(layout::kListingKind) || deletes_dead_text(store, entry)) {
     return std::nullopt;
   }

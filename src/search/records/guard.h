@@ -17,10 +17,14 @@ struct Objection {
     below_fence = 'f',
     // The listing is not the one that the writer amended. Amend this one, and take a new version.
     listing_differs = 'l',
+    // The image's postings are filed already, and nobody would find those left behind. Send that filing.
+    filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
     geometry_stays = 'k',
-    // The writer's geometry should win, but a racing publish has a higher version. Take a new one.
-    geometry_overtaken = 'o',
+    // The writer's geometry should win, but a racing publish has a higher version. Or this first holder has just lost
+    // its
+    // lead. Take a new version.
+    overtaken = 'o',
     // The first holder has several publishes that it cannot finish. Try later.
     in_debt = 'd',
     too_many_listings = 'm',
@@ -28,6 +32,8 @@ struct Objection {
   };
 
   Kind kind{};
+  // With `filing_stays`.
+  index::Filing filing;
   // With `geometry_stays`.
   layout::Geometry geometry;
   // With `listing_differs`: the live listing. The version is none if there is none.

@@ -12,6 +12,7 @@
 namespace mosaic::search::layout {
 
 // The first byte of an entry's name. A change to a kind's value takes a new letter.
+inline constexpr char kFilingKind = 'a';
 inline constexpr char kBodyKind = 'b';
 inline constexpr char kCatalogueKind = 'c';
 inline constexpr char kDoneKind = 'd';

@@ -29,6 +29,7 @@ NewRecord NewRecord::of(vision::Features features) {
 void NewRecord::add_to(dht::Batch& batch, dht::Version version) const {
   // A torn write that keeps the body must keep the summary, which is how clean-up finds a record.
   batch.add({id.key, layout::part_name(layout::kSummaryKind, id), version, bytes_of(summary)});
+  batch.add({id.key, layout::part_name(layout::kFilingKind, id), version, filing.bytes()});
   batch.add({id.key, layout::part_name(layout::kBodyKind, id), version, layout::encode_body(body)});
 }
 

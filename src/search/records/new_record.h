@@ -14,6 +14,7 @@ struct NewRecord {
   ImageId id;
   layout::Summary summary;
   Body body;
+  index::Filing filing;
   std::string thumbnail;
 
   // REQUIRES: 1 to vision::kMaxDescriptors descriptors, with a keypoint each or none.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "search/records/filing_choice.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
 
@@ -13,8 +14,8 @@ namespace {
 
 using Status = dht::WriteResult::Status;
 
-// Sorting, hashing and encoding a few hundred descriptors.
-constexpr Duration kDraftTime = 150us;
+// Sorting, hashing, encoding and filing a few hundred descriptors.
+constexpr Duration kDraftTime = 400us;
 constexpr Duration kDoneMarkDelay = 2s;
 constexpr Duration kLongestBackOff = 1s;
 
@@ -88,13 +89,16 @@ struct Publisher::Job {
   std::optional<Failure> meet(Objection objection) {
     switch (objection.kind) {
       case Objection::Kind::below_fence:
-      case Objection::Kind::geometry_overtaken:
+      case Objection::Kind::overtaken:
         return std::nullopt;
       case Objection::Kind::listing_differs:
         if (purpose == Purpose::amend && objection.version == dht::Version::none) {
           return Failure{Failure::Kind::busy, "the listing seems to have just been removed; try again"};
         }
         stored = std::move(objection);
+        return std::nullopt;
+      case Objection::Kind::filing_stays:
+        record.filing = std::move(objection.filing);
         return std::nullopt;
       case Objection::Kind::geometry_stays:
         if (objection.geometry.summary.descriptor_count != record.body.codes.size() ||
@@ -145,7 +149,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
   if (!ticket) {
     co_return refusal(ticket);
   }
-  std::optional<Record> record = co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::body), deadline);
+  std::optional<Record> record = co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::filed_body), deadline);
   if (!record) {
     co_return unread();
   }
@@ -159,11 +163,12 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
   const layout::Summary summary{record->width, record->height, static_cast<uint16_t>(record->body.codes.size()),
                                 static_cast<uint16_t>(record->body.keypoints.size())};
   // No listing has this version, so the first holder hands over the live one, and refuses to bring back a removed one.
-  Job job{.record = {.id = id, .summary = summary, .body = std::move(record->body)},
-          .edit = std::move(edit),
-          .purpose = Purpose::amend,
-          .deadline = deadline,
-          .stored = {.version = dht::Version::final}};
+  Job job{
+      .record = {.id = id, .summary = summary, .body = std::move(record->body), .filing = std::move(record->filing)},
+      .edit = std::move(edit),
+      .purpose = Purpose::amend,
+      .deadline = deadline,
+      .stored = {.version = dht::Version::final}};
   co_return co_await save_all(std::move(job));
 }
 
@@ -176,9 +181,15 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Li
   if (!ticket) {
     co_return refusal(ticket);
   }
-  Task<std::optional<NewRecord>> drafting = runtime_.spare_cores.compute(
-      &runtime_.clock, deadline, kDraftTime,
-      [features = std::move(features)]() mutable { return NewRecord::of(std::move(features)); });
+  Task<std::optional<NewRecord>> drafting =
+      runtime_.spare_cores.compute(&runtime_.clock, deadline, kDraftTime,
+                                   [features = std::move(features), loan = index_.lend_vocabulary()]() mutable {
+                                     NewRecord record = NewRecord::of(std::move(features));
+                                     loan.read([&](const index::Vocabulary& vocabulary) {
+                                       record.filing = choose_filing(record.body.codes, vocabulary);
+                                     });
+                                     return record;
+                                   });
   std::optional<NewRecord> drafted = co_await drafting;
   if (!drafted) {
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
@@ -200,7 +211,8 @@ Task<Outcome<Published>> Publisher::save_all(Job job) {
   dht::Batch catalogue_entry;
   layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
   std::vector<Task<bool>> writes;
-  writes.push_back(index_.save(published.id.key, *version, postings_of(job.record.body), {.deadline = deadline}));
+  writes.push_back(
+      index_.save(published.id.key, *version, postings_of(job.record.body), job.record.filing, {.deadline = deadline}));
   writes.push_back(save(std::move(catalogue_entry), {.deadline = deadline, .crowded = true}));
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");

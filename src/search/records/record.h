@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "dht/entry.h"
+#include "index/postings/filing.h"
 #include "search/image_id.h"
 #include "search/publisher_key.h"
 #include "vision/code.h"
@@ -74,6 +75,7 @@ struct Record {
 
   // Empty unless asked for.
   Body body;
+  index::Filing filing;
   std::string thumbnail;
   // The bytes of the layout::Slot of listings that are no longer live, but may still be in their catalogues.
   std::vector<std::string> ended_slots;

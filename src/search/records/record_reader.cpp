@@ -20,7 +20,8 @@ std::string encode_question(const RecordQuery& query) {
   if (query.tail) {
     question.set_tail(*query.tail);
   }
-  question.set_body(query.extra == RecordQuery::Extra::body);
+  question.set_filing(query.extra == RecordQuery::Extra::filed_body);
+  question.set_body(query.extra == RecordQuery::Extra::body || question.filing());
   question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
   question.set_ended_slots(query.extra == RecordQuery::Extra::ended_slots);
   if (query.publisher) {
@@ -66,6 +67,9 @@ void describe_live(storage::DiskStore& store, StoredRecord record, const wire::R
       statement.set_publisher(std::move(listing.publisher));
       statement.set_label(std::move(listing.encoded_label));
     }
+  }
+  if (question.filing()) {
+    answer.set_filing(read_filing(store, record.id).value_or(index::Filing()).bytes());
   }
   if (question.body()) {
     std::optional<storage::StoredValue> body =
@@ -151,6 +155,13 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
     }
     record.body = std::move(*body);
     record.has_keypoints = !record.body.keypoints.empty();
+  }
+  if (answer.has_filing()) {
+    std::optional<index::Filing> filing = index::Filing::parse(answer.filing());
+    if (!filing) {
+      return std::nullopt;
+    }
+    record.filing = std::move(*filing);
   }
   return record;
 }

@@ -11,8 +11,9 @@
 namespace mosaic::search {
 
 struct RecordQuery {
-  // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB.
-  enum class Extra : uint8_t { none, body, thumbnail, ended_slots };
+  // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB. A filed
+  // body comes with the filing of its postings.
+  enum class Extra : uint8_t { none, body, filed_body, thumbnail, ended_slots };
 
   dht::Key key{};
   // The rest of the id. A posting does not know it, and then the live record under the key answers.

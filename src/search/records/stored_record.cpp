@@ -106,6 +106,17 @@ bool StoredRecord::shows_shared_thumbnail(storage::DiskStore& store, const Store
              : std::ranges::all_of(listings, [&](const auto& other) { return is_ours(other) || other.thumbnail; });
 }
 
+std::optional<index::Filing> read_filing(storage::DiskStore& store, ImageId id) {
+  const auto read = [&](char kind) {
+    std::optional<storage::StoredValue> stored = store.get(id.key, layout::part_name(kind, id));
+    return stored ? std::move(stored->value) : "";
+  };
+  if (const std::string filing = read(layout::kFilingKind); !filing.empty()) {
+    return index::Filing::parse(filing);
+  }
+  return read(layout::kSummaryKind).empty() ? std::nullopt : std::optional(index::Filing());
+}
+
 std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key) {
   std::vector<ImageId> ids;
   store.scan_names(layout::kSummaryKind, key, key, [&](const dht::Entry& entry) {

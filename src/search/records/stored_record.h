@@ -52,6 +52,10 @@ struct StoredRecord {
   bool shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
 };
 
+// Where the image's postings lie, if it has any. An image that was stored without a filing, as by 0.4.0 and earlier,
+// has moved none. Nothing if it was never published, or has been cleaned up: only then may a publish choose one.
+std::optional<index::Filing> read_filing(storage::DiskStore& store, ImageId id);
+
 // The version below which all postings with this key are dead. None unless the key has one image, and that has been
 // cleaned up. It never touches the disk.
 dht::Version cleaned_at(storage::DiskStore& store, dht::Key key);

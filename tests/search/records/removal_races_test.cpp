@@ -268,7 +268,7 @@ TEST_F(RemovalRaces, PostingsThatReturnAfterCleanUpStayDeleted) {
   ASSERT_TRUE(network.remove(kOurs, id));
   world.run_for(RecordNetwork::kTidyTime);
 
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(image).body),
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(image).body), {},
                                                          {.deadline = network.in(10s, kOurs)})));
   EXPECT_EQ(network.postings_stored(), 0);
 }
@@ -280,7 +280,7 @@ TEST_F(RemovalRaces, ASearchDeletesDeadPostingsThatHaveNoTombstone) {
   world.run_for(RecordNetwork::kTidyTime);
   // Ordinals past the image's own have no tombstones, just as if those had expired.
   const vision::Features longer = made_up_image(2, 2 * image.descriptors.size());
-  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(longer).body),
+  ASSERT_TRUE(world.run(network.node(kOurs).index().save(id.key, version, postings_of(NewRecord::of(longer).body), {},
                                                          {.deadline = network.in(10s, kOurs)})));
   const uint64_t returned = network.postings_stored();
   ASSERT_EQ(returned, 4 * image.descriptors.size());

@@ -215,7 +215,7 @@ TEST_F(Searching, LeftoverPostingsHideNoLiveCopyAndAreErased) {
     values.push_back({.code = code});
   }
   for (const ImageId id : removed) {
-    ASSERT_TRUE(simulation.world.run(node().index().save(id.key, dht::Version{1}, values, {.deadline = soon()})));
+    ASSERT_TRUE(simulation.world.run(node().index().save(id.key, dht::Version{1}, values, {}, {.deadline = soon()})));
   }
   simulation.require_settling();
   const auto postings = [&] { return node().store().totals().postings; };

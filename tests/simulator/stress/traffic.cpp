@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "search/records/new_record.h"
+#include "tests/simulator/checker.h"
 
 namespace mosaic::simulator {
 namespace {
@@ -131,7 +132,8 @@ Task<> Traffic::search(Peer* peer, Request* request) {
 void Traffic::check_copies(Peer& coordinator, const vision::Features& image) {
   const search::NewRecord record = search::NewRecord::of(image);
   const auto ordinal = static_cast<uint16_t>(random_.below(record.body.codes.size()));
-  const index::Word word = coordinator.node->index().vocabulary().word_for(record.body.codes[ordinal], record.id.key);
+  const index::Word word = coordinator.node->index().vocabulary().word_for(
+      record.body.codes[ordinal], record.id.key, stored_filing(cluster_.running(), record.id).word_of(ordinal));
   // A peer that died while the acknowledgement travelled may have had it.
   const size_t copies = std::ranges::count_if(cluster_.peers(), [&](Peer& peer) {
     return peer.up() ? peer.node->store().find_posting(word, {record.id.key, ordinal}).has_value()

@@ -1,4 +1,4 @@
-#include "search/query/prospects.h"
+#include "search/prospects.h"
 
 #include <algorithm>
 #include <array>
