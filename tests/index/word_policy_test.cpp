@@ -37,11 +37,11 @@ TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
 
 TEST_F(WordPolicyTest, AmongTeamsAWordMayFillATeamAndSplitsIntoFewParts) {
   const Limits among_teams = Limits::from({3e6, 3000}, {3e6, 3000}, 600, {});
-  EXPECT_DOUBLE_EQ(among_teams.most.postings, 3e6);
+  EXPECT_DOUBLE_EQ(among_teams.most.postings, 3.75e6);
   EXPECT_DOUBLE_EQ(among_teams.hot_lookups_per_second, 1000);
-  EXPECT_EQ(fanout_for(3'000'000, among_teams), 4);
-  EXPECT_EQ(fanout_for(18'100'000, among_teams), 10);
-  EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 600, {}).most.postings, 8e6);
+  EXPECT_EQ(fanout_for(3'750'000, among_teams), 4);
+  EXPECT_EQ(fanout_for(22'600'000, among_teams), 10);
+  EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 600, {}).most.postings, 1e7);
 }
 
 TEST_F(WordPolicyTest, AmongTeamsAWordThatHasCooledMergesAgain) {

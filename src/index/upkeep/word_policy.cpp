@@ -24,7 +24,7 @@ struct Sizing {
 };
 constexpr Sizing kAmongFewPeers{
     .limit = 1.0 / 3, .most_postings = 4e6, .fresh_successor = 0.4, .least_fanout = kFanout};
-constexpr Sizing kAmongTeams{.limit = 1, .most_postings = 8e6, .fresh_successor = 0.6, .least_fanout = 4};
+constexpr Sizing kAmongTeams{.limit = 1.25, .most_postings = 1e7, .fresh_successor = 0.6, .least_fanout = 4};
 // Of the mean peer's lookups, at any size.
 constexpr double kHotShare = 1.0 / 3;
 constexpr size_t kLeastSample = 2048;

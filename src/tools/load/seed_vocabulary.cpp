@@ -12,6 +12,8 @@
 namespace mosaic::tools::load {
 namespace {
 
+// Peers only estimate their limit, again and again, so a word that starts just under it would soon be split.
+constexpr double kShareOfLimit = 0.8;
 // Few enough words for some order of them to suit the ring, and enough for there to be many orders.
 constexpr size_t kFamily = 8;
 constexpr size_t kOrdersTried = 2000;
@@ -43,7 +45,9 @@ class Crowding {
 class SeedTrainer {
  public:
   SeedTrainer(const SeedOptions& options, size_t postings)
-      : limits_(options.limits_for(postings)), crowding_(options.peers / dht::kHolders) {}
+      : limits_(options.limits_for(postings)), crowding_(options.peers / dht::kHolders) {
+    limits_.lasting_postings *= options.split_at ? 1 : kShareOfLimit;
+  }
 
   // REQUIRES: `codes` are in random order.
   void divide(index::Word word, std::vector<vision::Code> codes) {
