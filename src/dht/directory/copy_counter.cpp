@@ -14,7 +14,10 @@ uint16_t low_bits(PeerId id) { return static_cast<uint16_t>(id); }
 }  // namespace
 
 const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerInfo> silent) {
-  count_part(std::move(silent), kRoutesAtOnce);
+  const bool all_is_well = last_ && last_->fewest_copies >= kHolders && last_->full.empty();
+  if (next_row_ || !all_is_well || alarms() != alarms_ || silent != silent_) {
+    count_part(std::move(silent), kRoutesAtOnce);
+  }
   return last_;
 }
 
@@ -33,6 +36,7 @@ void CopyCounter::count_part(std::vector<PeerInfo> silent, size_t routes) {
       return;
     }
     changes_ = changes();
+    alarms_ = alarms();
     silent_ = std::move(silent);
     begin();
   }

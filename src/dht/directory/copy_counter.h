@@ -41,6 +41,7 @@ class CopyCounter {
   CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
 
   // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
+  // While all is well, only news of trouble begins a new count.
   const std::optional<Count>& advance(std::vector<PeerInfo> silent);
   // The whole directory as it is now, which takes about 4 ms at 60,000 peers.
   const Count& count_now(std::vector<PeerInfo> silent);
@@ -49,6 +50,8 @@ class CopyCounter {
 
  private:
   uint64_t changes() const { return peers_.rows().changes() + routes_.rows().changes(); }
+  // Leaves out the moves and splits of ranges that keep four holders, of which a large network always has some.
+  uint64_t alarms() const { return peers_.rows().changes() + routes_.short_routes_learned(); }
   void count_part(std::vector<PeerInfo> silent, size_t routes);
   void begin();
   void count(const RouteRow& route);
@@ -59,6 +62,7 @@ class CopyCounter {
 
   // What the latest count began with.
   uint64_t changes_ = 0;
+  uint64_t alarms_ = 0;
   std::vector<PeerInfo> silent_;
 
   // The count that is under way, if there is a next row.

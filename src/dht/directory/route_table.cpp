@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "dht/config.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
@@ -77,6 +78,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
     many_holders_[range].assign(ids.begin(), ids.end());
   }
   rows_.put(row);
+  short_routes_learned_ += ids.size() < kHolders ? 1 : 0;
   shallowest_ = std::min(shallowest_, row.depth);
   gossip_.added(TopicId::routes, row.first, fact(row));
   erase_if_covered_around(range);

@@ -47,6 +47,8 @@ class RouteTable : public Topic {
   std::string fact(const RouteRow& row) const;
   const RingTable<RouteRow>& rows() const { return rows_; }
   bool covers_ring() const;
+  // How many of the routes that were news had fewer than kHolders.
+  uint64_t short_routes_learned() const { return short_routes_learned_; }
 
  private:
   const RouteRow* deepest_around(Key key, uint8_t max_depth) const;
@@ -59,6 +61,7 @@ class RouteTable : public Topic {
   Gossip& gossip_;
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
+  uint64_t short_routes_learned_ = 0;
   // No row has ever been wider.
   uint8_t shallowest_ = Range::kMaxDepth;
   // Once true, it stays so.

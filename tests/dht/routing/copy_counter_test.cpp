@@ -71,6 +71,23 @@ TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
   EXPECT_EQ(count_at(network[0]).short_ranges, 0);
 }
 
+TEST(CopyCounter, AHealthyNetworkIsCountedAgainOnlyForNewsOfTrouble) {
+  RoutingNetwork network(5);
+  ASSERT_TRUE(network.grow(5));
+  network.assign(Range{}, 1, {0, 1, 2, 3});
+  CopyCounter counter(network[0].directory.peers(), network[0].directory.routes());
+  EXPECT_EQ(counter.advance({})->ranges, 1);
+  network.assign(Range{}.lower_half(), 2, {0, 1, 2, 4});
+  network.assign(Range{}.upper_half(), 2, {0, 1, 2, 3});
+  EXPECT_EQ(counter.advance({})->ranges, 1);
+  EXPECT_EQ(counter.count_now({}).ranges, 2);
+
+  network.assign(Range{}.lower_half(), 3, {0, 1, 2});
+  EXPECT_EQ(counter.advance({})->short_ranges, 1);
+  network.assign(Range{}.lower_half(), 4, {0, 1, 2, 3});
+  EXPECT_EQ(counter.advance({})->short_ranges, 0);
+}
+
 TEST(CopyCounter, CountsALargeDirectoryInParts) {
   constexpr uint8_t kDepth = 14;
   constexpr uint64_t kRanges = uint64_t{1} << kDepth;
