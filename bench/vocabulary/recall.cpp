@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
+#include <iostream>
 #include <numeric>
 #include <unordered_set>
 
@@ -321,6 +322,6 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
   mosaic::bench::Trial(options).report();
 } catch (const std::exception& error) {
-  fmt::print(stderr, "{}\n", error.what());
+  std::cerr << error.what() << '\n';
   return 1;
 }

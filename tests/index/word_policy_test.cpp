@@ -38,16 +38,16 @@ TEST_F(WordPolicyTest, LimitsAreAThirdOfTheMeanPeerAboveAFloor) {
 TEST_F(WordPolicyTest, AmongTeamsAWordMayFillATeamAndSplitsIntoFewParts) {
   const Limits among_teams = Limits::from({3e6, 3000}, {3e6, 3000}, 600, {});
   EXPECT_DOUBLE_EQ(among_teams.most.postings, 3.75e6);
-  EXPECT_DOUBLE_EQ(among_teams.hot_lookups_per_second, 1000);
+  EXPECT_DOUBLE_EQ(among_teams.most.lookups_per_second, 1000);
   EXPECT_EQ(fanout_for(3'750'000, among_teams), 4);
   EXPECT_EQ(fanout_for(22'600'000, among_teams), 10);
   EXPECT_DOUBLE_EQ(Limits::from({1e8, 0}, {1e8, 0}, 600, {}).most.postings, 1e7);
 }
 
-TEST_F(WordPolicyTest, AmongTeamsAWordThatHasCooledMergesAgain) {
+TEST_F(WordPolicyTest, AmongTeamsASplitForTrafficLastsAsLongAsTheTraffic) {
   limits = Limits::from({8000, 80}, {8000, 80}, 600, {});
-  EXPECT_EQ(merging(std::vector<WordLoad>(8, {450, 4.5}), {}, Cause::traffic), 8);
-  EXPECT_EQ(merging(std::vector<WordLoad>(8, {450, 10}), {}, Cause::traffic), 0);
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {450, 4}), {}, Cause::traffic), 0);
+  EXPECT_EQ(merging(std::vector<WordLoad>(8, {450, 1}), {}, Cause::traffic), 8);
 }
 
 TEST_F(WordPolicyTest, WordsStayShortOnVeryFullPeers) {
@@ -58,7 +58,7 @@ TEST_F(WordPolicyTest, WordsStayShortOnVeryFullPeers) {
 TEST_F(WordPolicyTest, ARateThatIsTrivialForEightPeersCountsAtFullSize) {
   const WordLoad peer{.lookups_per_second = 12};
   EXPECT_LT(Limits::from(peer, peer, 8, {}).share(peer), 1);
-  EXPECT_DOUBLE_EQ(Limits::from(peer, peer, 60'000, {}).hot_lookups_per_second, 4);
+  EXPECT_DOUBLE_EQ(Limits::from(peer, peer, 60'000, {}).share(peer), 3);
 }
 
 TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {

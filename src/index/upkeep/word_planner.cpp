@@ -150,7 +150,7 @@ Task<> WordPlanner::divide_hot_words() {
   const bool burdened = tools_.traffic.total_per_second() > kBurdenedPeer * tools_.dht.mean_load().reads_per_second;
   const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
   for (const auto& [word, traffic] : tools_.traffic.words()) {
-    if (burdened && traffic.per_second >= limits.hot_lookups_per_second &&
+    if (burdened && traffic.per_second >= limits.most.lookups_per_second &&
         traffic.per_second_lately >= kStillAsked * traffic.per_second) {
       const Duration patience = kHotPatience + (tools_.store.list_length(word) * kHotPatiencePerPosting);
       hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now + patience, patience});

@@ -11,7 +11,7 @@ namespace mosaic::index {
 namespace {
 
 constexpr size_t kFanout = 8;
-// A word's limits as a share of the mean peer's load, and what its split makes of it. In a small network every
+// A word's length as a share of the mean peer's postings, and what its split makes of it. In a small network every
 // search asks every peer anyway, and short words keep the load even. Among teams each further word is a further border
 // that costs searches datagrams, so words are as long as one team can carry. See journal/one-look.md.
 struct Sizing {
@@ -25,8 +25,7 @@ struct Sizing {
 constexpr Sizing kAmongFewPeers{
     .limit = 1.0 / 3, .most_postings = 4e6, .fresh_successor = 0.4, .least_fanout = kFanout};
 constexpr Sizing kAmongTeams{.limit = 1.25, .most_postings = 1e7, .fresh_successor = 0.6, .least_fanout = 4};
-// Of the mean peer's lookups, at any size.
-constexpr double kHotShare = 1.0 / 3;
+constexpr double kShareOfMeanLookups = 1.0 / 3;
 constexpr size_t kLeastSample = 2048;
 constexpr size_t kSamplePerCentre = 128;
 // Fewer postings than this train poor centres, and a lower rate cannot be told from noise.
@@ -79,7 +78,7 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
   const double quiet_rate = kQuietLookupsPerSecond / static_cast<double>(std::max<size_t>(peers, 1));
   const bool quiet = mean_peer.lookups_per_second < quiet_rate;
   if (quiet) {
-    mean_peer.lookups_per_second = quiet_rate / kHotShare;
+    mean_peer.lookups_per_second = quiet_rate / kShareOfMeanLookups;
   }
   const auto limit = [&](double WordLoad::* measure, double share) {
     return std::max(kLeastLimit.*measure, share * std::max(mean_peer.*measure, this_peer.*measure / 2));
@@ -89,12 +88,10 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
   const auto length = [&](double postings) {
     return options.split_at ? static_cast<double>(*options.split_at) : std::min(postings, sizing.most_postings);
   };
-  const auto rate = [&](double share) {
-    return options.adapt ? limit(&WordLoad::lookups_per_second, share) : std::numeric_limits<double>::infinity();
-  };
   return {
-      .most = {length(limit(&WordLoad::postings, sizing.limit)), rate(sizing.limit)},
-      .hot_lookups_per_second = rate(kHotShare),
+      .most = {length(limit(&WordLoad::postings, sizing.limit)),
+               options.adapt ? limit(&WordLoad::lookups_per_second, kShareOfMeanLookups)
+                             : std::numeric_limits<double>::infinity()},
       .lasting_postings = length(sizing.limit * mean_peer.postings),
       .quiet = quiet,
       .has_teams = has_teams,

@@ -25,8 +25,6 @@ struct Limits {
   double share(WordLoad load) const;
 
   WordLoad most;
-  // A word with so many may be split to relieve its holders, even within its limits.
-  double hot_lookups_per_second = 0;
   // The length limit without its floors. As data grows, a word stays the same share of this.
   double lasting_postings = 0;
   // Whether there are so few lookups that they say nothing about which words are hot.
