@@ -10,7 +10,7 @@ import pytest
 from stand_in import serving
 
 from demo import make_edited_copy, wallpapers
-from local_network import mosaic
+from local_network import mosaic, wait_for
 
 
 @pytest.fixture
@@ -289,6 +289,7 @@ def test_searches_a_folder_of_pictures(network, peer, tmp_path):
 def test_reports_on_the_network(peer, folder):
     peer.run("publish", folder)
     assert "60 postings, each on at least 4 peers" in peer.run("audit", folder / "a.npy").stdout
+    wait_for(lambda: peer.run("status", check=False).returncode == 0, "good health")
     assert "5 peers" in peer.run("status", check=False).stdout
     assert "serving: 127.0.0.1:" in peer.run("status", "--ranges", check=False).stdout
     assert "according to 5 of 5 peers" in peer.run("words").stdout

@@ -20,7 +20,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from local_network import REPOSITORY, running_network
 
-DESKTOP, PHONE = (1100, 900), (390, 740)
+DESKTOP, PHONE = (1100, 900), (360, 740)
 
 
 class Page:
