@@ -12,25 +12,25 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
 
 TEST(SixPeers, OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
 TEST(SixPeers, OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
-TEST(SixPeers, DISABLED_OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
+TEST(SixPeers, OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
 TEST(SixPeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 6}); }
 TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
-TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
+TEST(SixPeers, LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
 TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
 
 TEST(SevenPeers, FourGoToSleep) { expect_passes("sleepers", {}); }
 
 TEST(TwelvePeers, OneHasThreeQuartersOfTheLineItNeeds) { expect_passes("capped", {.peers = 12}); }
 TEST(TwelvePeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12}); }
-TEST(TwelvePeers, DISABLED_OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
+TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, DISABLED_HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
 TEST(Teams, DISABLED_OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
-TEST(Teams, DISABLED_ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
+TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, DISABLED_TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 
