@@ -41,7 +41,7 @@ using DiskSet = std::vector<PeerInfo>;
 
 struct DiskRead {
   PeerInfo peer;
-  // Its store has lost nothing in this run.
+  // See Replica::intact.
   bool intact = false;
 };
 

@@ -19,10 +19,8 @@ struct Context {
   // When the store last failed to take or sync a write.
   std::optional<Time> store_failed_at = std::nullopt;
 
-  bool store_lost_data = false;
   bool had_teams = false;
 
-  bool store_is_intact() const { return !store_lost_data && !store_failed_at; }
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
   // Teams outlast the loss of a third of the peers, so that an outage does not also rearrange the network.

@@ -41,6 +41,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
   } else if (holds()) {
     recent_.start_at(me()->admitted);
   }
+  intact_ = !earlier || earlier->intact_ || is_whole();
 }
 
 Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
@@ -154,6 +155,7 @@ void Replica::resign() {
 }
 
 void Replica::note_damage() {
+  intact_ = false;
   holding_.damaged |= holds();
   whole_through_.reset();
 }

@@ -105,6 +105,8 @@ class Replica {
   void note_damage();
   void note_deletion();
   bool damaged() const { return holding_.damaged; }
+  // The copy has lost nothing in this run, or has been whole since. A write that the store refused is no loss.
+  bool intact() const { return intact_; }
   // Whether the store refuses the range's writes.
   void set_unfit(bool unfit) { holding_.unfit = unfit && holds(); }
   bool unfit() const { return holding_.unfit; }
@@ -177,6 +179,7 @@ class Replica {
   RecentWrites recent_;
   std::optional<Epoch> whole_through_;
   bool uneven_ = false;
+  bool intact_ = true;
 };
 
 }  // namespace mosaic::dht

@@ -22,7 +22,6 @@ Replicas::Replicas(Context& context, std::function<void(Replica&, const std::opt
   load_notes();
   context_.rpc.serve(method::kLearn, [this](transport::Request request) { tasks_.spawn(learn(std::move(request))); });
   context_.store.on_loss([this](Range lost) {
-    context_.store_lost_data = true;
     for (auto& [first, replica] : replicas_) {
       if (replica.config().range.overlaps(lost)) {
         replica.note_damage();

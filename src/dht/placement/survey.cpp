@@ -46,13 +46,13 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   wire::SurveyReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
   reply.set_leaving(context_.leaving || context_.options.client_only);
-  reply.set_intact(context_.store_is_intact());
   replicas_.adopt(config);
   const Replica* replica = replicas_.at(config);
   if (replica == nullptr) {
     replicas_.answer_mismatch(config.range, config.epoch, *reply.mutable_newer());
     return reply;
   }
+  reply.set_intact(replica->intact());
   for (size_t member = 0; member < config.members.size(); ++member) {
     if (config.members[member].holds() &&
         context_.now() - leases_.last_heard(*replica, member) >= lateness_.stretch(kLease)) {

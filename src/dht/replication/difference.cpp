@@ -320,9 +320,9 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
   }
   // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
   reply.set_verdict(may_supply(request));
-  reply.set_intact(context_.store_is_intact());
-
   const Replica* replica = replicas_.containing(from_wire(request.at().range()).first);
+  reply.set_intact(replica->intact());
+
   // A leaver's ranges keep all their copies meanwhile, so they hurry only for as long as searches do not queue here.
   const bool gently =
       can_wait(replica->config(), context_.directory) ||

@@ -148,7 +148,7 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
     std::ranges::copy(set, std::back_inserter(listed));
   }
   if (read.empty()) {
-    read.push_back({context_.self, context_.store_is_intact()});
+    read.push_back({context_.self, replicas_.containing(config.range.first)->intact()});
   }
   // Holders have just shown that they are there, so all of them are read, for slack. The others may well be dead, and
   // are tried only if that was not enough.

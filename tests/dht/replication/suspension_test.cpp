@@ -155,6 +155,60 @@ TEST(Suspension, AFaultThatComesAndGoesCausesFewerAndFewerEpochs) {
   EXPECT_EQ(epochs[7], epochs[3]);
 }
 
+// One holder is suspended, two die, and the fourth is cut off until the witnesses have given up on it too.
+class TheLastOfThree : public ::testing::Test {
+ protected:
+  void lose_the_others() {
+    network.world.run_for(40s);
+    network.settle();
+    std::vector<TestPeer*> others = network.holders(kKey);
+    ASSERT_EQ(std::erase(others, &survivor), 1);
+    ASSERT_TRUE(network.put(writer, kKey, "before"));
+    delay(network, {others[0]});
+    keep_writing(network, writer, 10s);
+    ASSERT_EQ(range_at(survivor).suspended, std::vector{others[0]->dht().self()});
+    network.world.fabric().isolate(survivor.host.address());
+    others[1]->kill();
+    others[2]->kill();
+    delay(network, {});
+    network.world.run_for(50s);
+  }
+
+  void expect_recovery() {
+    network.world.fabric().heal();
+    network.settle(120s);
+    network.expect_nothing_lost();
+  }
+
+  TestNetwork network{8};
+  TestPeer& writer = network.stranger_to(kKey);
+  TestPeer& survivor = *network.holders(kKey)[1];
+};
+
+TEST_F(TheLastOfThree, RestoresTheRangeThoughItsDiskWasOnceFull) {
+  const std::vector<RangeStatus> ranges = survivor.dht().status().ranges;
+  const auto is_another = [](const RangeStatus& one) { return one.role == "serving" && !one.range.contains(kKey); };
+  survivor.running->store.full = true;
+  network.put(writer, std::ranges::find_if(ranges, is_another)->range.first, "refused", 200ms);
+  survivor.running->store.full = false;
+  lose_the_others();
+  expect_recovery();
+}
+
+TEST_F(TheLastOfThree, RestoresTheRangeThoughItsCopyWasOnceRepaired) {
+  survivor.running->store.lose(Range::around(kKey, 20));
+  lose_the_others();
+  expect_recovery();
+}
+
+TEST_F(TheLastOfThree, DoesNotVouchForACopyThatIsStillDamaged) {
+  lose_the_others();
+  survivor.running->store.lose(Range::around(kKey, 20));
+  network.world.fabric().heal();
+  network.world.run_for(120s);
+  EXPECT_EQ(network.get(writer, network.saved.rbegin()->first), std::nullopt);
+}
+
 // Comparing its copy would take this holder over a minute.
 class Return : public ::testing::Test {
  protected:
