@@ -259,6 +259,17 @@ with 180 cores, which took 57 minutes to load and held 2.18 TB.
   [in one process](second-look.md) and 10 million, and had 0.94 with a full-size vocabulary. At 400 million images we would expect about 0.9,
   and waits set by the disk. So few sizes are thin grounds for either.
 
+## The simulator
+
+| commit | seeds of 3 to 16 peers | seeds of 100 peers | failed | simulated seconds | acknowledged writes |
+| --- | --- | --- | --- | --- | --- |
+| `5ddd0ac` | 9,872 from 3100001 | 332 from 3200001 | none | 1.9 million | 2.2 million |
+| `b5c541b`, which changes one pause beyond 40 peers | 1,223 from 3300001 | 155 from 3400001 | none | 250,000 | 300,000 |
+
+The first row took 24 minutes with 9 jobs, on a busy machine with 32 cores.
+
+At `5ddd0ac` a test noticed each of the 80 mutations, in 32 minutes with `--jobs 6`.
+
 ## Not run
 
 - Any load, churn or fault on 1,000 machines.
