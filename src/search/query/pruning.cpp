@@ -20,8 +20,8 @@ constexpr size_t kBreadthWithKeypoints = 192;
 constexpr size_t kLeastShareAsked = 4;
 // With the usual breadth, a search asks 144 words at 128 teams among 2,400 peers. Among 60,000 it asks about 160, since
 // 128 find up to a point less there.
-constexpr size_t kWordsBeyondBreadth = 34;
-constexpr size_t kWordsForEachDoubling = 3;
+constexpr size_t kDatagramsBeyondBreadth = 34;
+constexpr size_t kDatagramsForEachDoubling = 3;
 // Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
@@ -29,7 +29,7 @@ constexpr double kLookupsForEachDoubling = 0.7;
 constexpr double kSmallVocabulary = 64;
 
 // These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
-// count towards the ranks of words.
+// count towards the ranks of datagrams.
 constexpr double kWeighedForEachLookup = 1.5;
 constexpr size_t kContendersForEachLookup = 3;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
@@ -40,6 +40,7 @@ struct Lookup {
   // Its chance to find an original, give or take a factor.
   float worth = 0;
   uint16_t position = 0;
+  uint16_t datagram = 0;
 };
 
 // The lookups that a search might make.
@@ -111,29 +112,35 @@ void keep_worthiest(std::vector<Lookup>& lookups, size_t count) {
   std::ranges::sort(lookups, std::greater(), &Lookup::worth);
 }
 
-// Leaves of the `others`, which must be in order, only those that the `count` worthiest words have room for.
-void keep_worthiest_words(Choices& choices, size_t count) {
-  struct Visit {
-    float worth = 0;
+// Leaves of the `others`, which must be in order, only those that the `count` worthiest datagrams have room for.
+void keep_worthiest_datagrams(Choices& choices, size_t count) {
+  struct Filling {
     uint32_t lookups = 0;
+    uint16_t datagram = 0;
   };
-  boost::unordered_flat_map<index::Word, Visit, std::hash<index::Word>> visits(choices.others.size());
-  for (const Lookup& lookup : choices.certain) {
-    Visit& visit = visits[lookup.word];
-    visit = {INFINITY, visit.lookups + 1};
+  boost::unordered_flat_map<index::Word, Filling, std::hash<index::Word>> by_word(choices.others.size());
+  std::vector<float> worths;
+  worths.reserve(choices.certain.size() + choices.others.size());
+  const auto pack = [&](Lookup& lookup, float worth) {
+    Filling& filling = by_word[lookup.word];
+    if (filling.lookups++ % kLookupsInDatagram == 0) {
+      filling.datagram = static_cast<uint16_t>(worths.size());
+      worths.push_back(0);
+    }
+    lookup.datagram = filling.datagram;
+    worths[filling.datagram] += worth;
+  };
+  for (Lookup& lookup : choices.certain) {
+    pack(lookup, INFINITY);
   }
-  std::erase_if(choices.others, [&](const Lookup& lookup) {
-    Visit& visit = visits[lookup.word];
-    const bool is_full = ++visit.lookups > kLookupsInDatagram;
-    visit.worth += is_full ? 0 : lookup.worth;
-    return is_full;
-  });
-  if (visits.size() > count) {
-    std::vector<float> worths(visits.size());
-    std::ranges::transform(visits, worths.begin(), [](const auto& visit) { return visit.second.worth; });
-    const auto first_left_out = worths.begin() + static_cast<ptrdiff_t>(count);
-    std::ranges::nth_element(worths, first_left_out, std::greater());
-    std::erase_if(choices.others, [&](const Lookup& lookup) { return visits[lookup.word].worth <= *first_left_out; });
+  for (Lookup& lookup : choices.others) {
+    pack(lookup, lookup.worth);
+  }
+  if (worths.size() > count) {
+    std::vector<float> ranked = worths;
+    const auto first_left_out = ranked.begin() + static_cast<ptrdiff_t>(count);
+    std::ranges::nth_element(ranked, first_left_out, std::greater());
+    std::erase_if(choices.others, [&](const Lookup& lookup) { return worths[lookup.datagram] <= *first_left_out; });
   }
 }
 
@@ -152,18 +159,20 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   if (options.exhaustive) {
     return {.lookups = query.codes.size() + (2 * lookups), .exhaustive = true};
   }
-  const size_t words = breadth + kWordsBeyondBreadth + (kWordsForEachDoubling * std::bit_width(vocabulary_words));
+  const size_t datagrams =
+      breadth + kDatagramsBeyondBreadth + (kDatagramsForEachDoubling * std::bit_width(vocabulary_words));
   return {.lookups = lookups,
           .descriptors = options.max_words,
-          .words = words < vocabulary_words ? std::optional(words) : std::nullopt};
+          .datagrams = datagrams < vocabulary_words ? std::optional(datagrams) : std::nullopt};
 }
 
 std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
                                                  const index::Vocabulary& vocabulary) {
   Choices choices = list_choices(codes, budget, vocabulary);
-  keep_worthiest(choices.others, budget.lookups * (budget.words || budget.descriptors ? kContendersForEachLookup : 1));
-  if (budget.words) {
-    keep_worthiest_words(choices, *budget.words);
+  keep_worthiest(choices.others,
+                 budget.lookups * (budget.datagrams || budget.descriptors ? kContendersForEachLookup : 1));
+  if (budget.datagrams) {
+    keep_worthiest_datagrams(choices, *budget.datagrams);
   }
 
   constexpr uint16_t kNowhere = UINT16_MAX;

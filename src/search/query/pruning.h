@@ -27,8 +27,8 @@ struct LookupBudget {
   size_t lookups = 0;
   // If given, a lookup is kept for each of them.
   std::optional<size_t> descriptors;
-  // If there is a limit, no word gets more than kLookupsInDatagram.
-  std::optional<size_t> words;
+  // A word counts as one for every kLookupsInDatagram of its lookups, or part of that.
+  std::optional<size_t> datagrams;
   // Every descriptor is certain, repeats and stop words too.
   bool exhaustive = false;
 };

@@ -71,6 +71,14 @@ std::map<index::Word, size_t> lookups_by_word(const std::vector<PlacedDescriptor
   return lookups;
 }
 
+size_t count_datagrams(const std::vector<PlacedDescriptor>& chosen) {
+  size_t datagrams = 0;
+  for (const auto& [word, lookups] : lookups_by_word(chosen)) {
+    datagrams += (lookups + kLookupsInDatagram - 1) / kLookupsInDatagram;
+  }
+  return datagrams;
+}
+
 TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
   EXPECT_EQ(budget_for(query, {}, 1).lookups, 88);
   EXPECT_EQ(budget_for(query, {}, 64).lookups, 88);
@@ -78,26 +86,27 @@ TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
   EXPECT_EQ(budget_for(query, {}, 4096).lookups, budget_for(query, {}, 25'000'000).lookups);
 }
 
-TEST_F(PruningTest, WordsGrowOnlySlowlyWithTheVocabulary) {
-  EXPECT_FALSE(budget_for(query, {}, 100).words);
-  EXPECT_EQ(budget_for(query, {}, 1000).words, 144);
-  EXPECT_EQ(budget_for(query, {}, 30'000).words, 159);
-  EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).words);
+TEST_F(PruningTest, DatagramsGrowOnlySlowlyWithTheVocabulary) {
+  EXPECT_FALSE(budget_for(query, {}, 100).datagrams);
+  EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 144);
+  EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 159);
+  EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).datagrams);
 }
 
-TEST_F(PruningTest, ALimitOnWordsIsSpentAndSharedAmongDescriptors) {
+TEST_F(PruningTest, ALimitOnDatagramsIsSpentAndSharedAmongDescriptors) {
   grow(index::kFirstWord, 3);
-  const std::vector<PlacedDescriptor> chosen = choose({.lookups = 256, .words = 64});
-  EXPECT_EQ(lookups_by_word(chosen).size(), 64);
+  const std::vector<PlacedDescriptor> chosen = choose({.lookups = 256, .datagrams = 64});
+  EXPECT_EQ(count_datagrams(chosen), 64);
   EXPECT_GT(count_lookups(chosen), 2 * 64);
 }
 
-TEST_F(PruningTest, AWordsLookupsAndTheirAnswersFitOneDatagram) {
+TEST_F(PruningTest, AQueryThatFallsInFewWordsStillSpendsItsBudget) {
   grow(index::kFirstWord, 1);
-  const auto by_word = lookups_by_word(choose({.lookups = 256, .words = 64}));
-  EXPECT_EQ(std::ranges::max_element(by_word, {}, [](const auto& word) { return word.second; })->second,
-            kLookupsInDatagram);
+  EXPECT_EQ(count_lookups(choose({.lookups = 256, .datagrams = 64})), 256);
+  EXPECT_EQ(count_datagrams(choose({.lookups = 256, .datagrams = 20})), 20);
+}
 
+TEST_F(PruningTest, ADatagramHoldsItsLookupsAndTheirAnswers) {
   constexpr size_t kMostFraming = 11;
   std::string answer;
   storage::Nearest four{};

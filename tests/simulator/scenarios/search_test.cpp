@@ -334,7 +334,7 @@ class SearchingManyWords : public SearchingWithHoldersDown {
  protected:
   SearchingManyWords() : SearchingWithHoldersDown(20) {
     simulation.require_settling();
-    EXPECT_TRUE(budget().words);
+    EXPECT_TRUE(budget().datagrams);
   }
 
   const index::Vocabulary& vocabulary() { return node(2).index().vocabulary(); }
