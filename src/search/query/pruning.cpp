@@ -18,10 +18,11 @@ constexpr size_t kBreadth = 80;
 constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
-// With the usual breadth, a search asks 144 words at 128 teams among 2,400 peers. Among 60,000 it asks about 160, since
-// 128 find up to a point less there.
-constexpr size_t kDatagramsBeyondBreadth = 34;
-constexpr size_t kDatagramsForEachDoubling = 3;
+// With the usual breadth that is 144 datagrams, which among 2,400 peers go to about 128 teams. A larger vocabulary
+// needs more for the same recall: about 190 among 60,000 peers, where 128 would find up to two points less.
+constexpr size_t kDatagramsBeyondBreadth = 64;
+constexpr size_t kDatagramsForEachDoubling = 11;
+constexpr size_t kLargeVocabulary = 2048;
 // Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
@@ -159,8 +160,8 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   if (options.exhaustive) {
     return {.lookups = query.codes.size() + (2 * lookups), .exhaustive = true};
   }
-  const size_t datagrams =
-      breadth + kDatagramsBeyondBreadth + (kDatagramsForEachDoubling * std::bit_width(vocabulary_words));
+  const size_t datagrams = breadth + kDatagramsBeyondBreadth +
+                           (kDatagramsForEachDoubling * std::bit_width(vocabulary_words / kLargeVocabulary));
   return {.lookups = lookups,
           .descriptors = options.max_words,
           .datagrams = datagrams < vocabulary_words ? std::optional(datagrams) : std::nullopt};

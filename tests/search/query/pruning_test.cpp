@@ -89,7 +89,7 @@ TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
 TEST_F(PruningTest, DatagramsGrowOnlySlowlyWithTheVocabulary) {
   EXPECT_FALSE(budget_for(query, {}, 100).datagrams);
   EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 144);
-  EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 159);
+  EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 188);
   EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).datagrams);
 }
 
