@@ -63,7 +63,9 @@ void CongestionMeter::add_reply(Address from, Duration queue_delay, Duration rou
   peer.quickest_in_window = std::min(peer.quickest_in_window, round_trip);
   peer.distance = std::min(peer.distance, round_trip);
   if (now >= peer.window_began + kDistanceWindow) {
-    peer.distance = std::min(std::exchange(peer.quickest_in_window, round_trip), peer.distance + kLongestStep);
+    // A longer path loses nothing, and a queue that overflows does.
+    const Duration step = retries_.is_short() ? 0us : kLongestStep;
+    peer.distance = std::min(std::exchange(peer.quickest_in_window, round_trip), peer.distance + step);
     peer.window_began = now;
   }
 }

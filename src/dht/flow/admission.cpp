@@ -118,8 +118,10 @@ Task<Ticket> Admission::wait_for_room(Time deadline) {
   const auto must_wait = [this] {
     const auto others = static_cast<int64_t>(writes_.running);
     const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
-    return others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
-                          (is_limited && static_cast<double>(others) >= write_limit_));
+    // The start of a flood looks like a stall, and a publish can afford to wait and see.
+    return rpc_.queue_delay() > kQueueForOneWrite ||
+           (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
+                           (is_limited && static_cast<double>(others) >= write_limit_)));
   };
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);
