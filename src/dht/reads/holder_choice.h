@@ -35,8 +35,7 @@ class HolderChoice {
 
   // Also marks the chosen holders as tried.
   void choose(std::span<Wish> wishes);
-  // These describe the last choice.
-  size_t peer_count() const { return candidates_.size(); }
+  // Of the last choice.
   const PeerInfo& peer(uint32_t index) const { return candidates_[index].info; }
 
  private:

@@ -136,6 +136,45 @@ TEST_F(ReadsTest, HidesASlowPeer) {
   EXPECT_LT(counters().hedge_messages, counters().messages / 20);
 }
 
+TEST_F(ReadsTest, HedgesAreNotCountedAsDemand) {
+  network.world().fabric().set_all_links({.stragglers = 0.1, .straggler_delay = 50ms});
+  slowest_of(network, 0, 100);
+  network.world().run_for(1s);
+  size_t served = 0;
+  size_t counted = 0;
+  for (size_t index = 0; index < network.size(); ++index) {
+    served += network[index].reads.counters().reads_served;
+    counted += network[index].reads_counted;
+  }
+  EXPECT_GT(served, 100 * 128 * 105 / 100);
+  EXPECT_EQ(counted, 100 * 128);
+}
+
+TEST_F(ReadsTest, PassOverAHolderThatDeclines) {
+  for (size_t index = 5; index < network.size(); index += 5) {
+    network[index].held.clear();
+  }
+  EXPECT_LT(slowest_of(network, 0, 300), 10ms);
+  EXPECT_LT(counters().redirects, 30);
+}
+
+TEST_F(ReadsTest, CostLittleMoreWhenTheyFailThanWhenTheySucceed) {
+  const auto datagrams_of_searches = [this] {
+    const uint64_t before = network.world().fabric().datagrams_sent();
+    std::vector<Task<Outcome>> searches;
+    while (searches.size() < 500) {
+      searches.push_back(search(&network, 0, 16));
+    }
+    network.world().run(when_all(network.world().clock(), std::move(searches)));
+    return network.world().fabric().datagrams_sent() - before;
+  };
+  const uint64_t in_success = datagrams_of_searches();
+  for (size_t index = 0; index < network.size(); ++index) {
+    network[index].held.clear();
+  }
+  EXPECT_LT(datagrams_of_searches(), in_success * 3 / 2);
+}
+
 TEST_F(ReadsTest, HidesLoss) {
   network.world().fabric().set_all_links({.loss = 0.01});
   EXPECT_LT(slowest_of(network, 0, 500), 20ms);

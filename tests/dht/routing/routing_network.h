@@ -53,8 +53,9 @@ struct RoutingPeer : ReplicaView {
   bool can_answer(Key key) const override {
     return std::ranges::any_of(held, [key](Range range) { return range.contains(key); });
   }
-  void count_read(Key /*key*/) override {}
+  void count_read(Key /*key*/) override { ++reads_counted; }
 
+  size_t reads_counted = 0;
   std::vector<Range> held;
   Duration read_cost{};
   transport::Rpc rpc;
