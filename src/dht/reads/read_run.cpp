@@ -271,7 +271,10 @@ void ReadRun::rest(uint32_t index) {
     read.odds = read.rests < kRests.size() ? Odds::good : Odds::poor;
     read.rests = std::min<uint8_t>(read.rests + 1, kRests.size());
     read.tried.places = 0;
-    context_.directory.refresh_in_background(read.key);
+    // A holder that declines sends its own route, which is seldom stale for long.
+    if (!read.was_declined || read.odds == Odds::poor) {
+      context_.directory.refresh_in_background(read.key);
+    }
   }
   // Rests end on a common beat, so that reads which were declined one by one travel together again.
   attempt.due = next_beat(kRests.at(rests));
@@ -356,7 +359,8 @@ void ReadRun::send(uint32_t index, Duration patience, bool in_volley) {
       const Duration took = context.clock.now() - sent - context.network.waited();
       const Volley* volley = run ? run->volley_awaiting(index) : nullptr;
       const bool in_time = in_volley ? volley != nullptr : took <= context.latency.patience(holder);
-      context.latency.answered(holder, in_time, reply->queue_delay);
+      const bool has_declined = ReplyReader(reply->body).next().verdict == Verdict::not_mine;
+      context.latency.answered(holder, in_time && !has_declined, reply->queue_delay);
       // Only the first reply to a volley has not queued behind the others.
       if (!in_volley || (in_time && !volley->has_replies())) {
         context.latency.measured(holder, took);
