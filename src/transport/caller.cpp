@@ -57,12 +57,6 @@ void Caller::abandon(uint32_t id) {
   const auto abandoned = calls_.extract(id);
 }
 
-bool Caller::goes_unheard(uint32_t id) const {
-  const auto call = calls_.find(id);
-  return call != calls_.end() && !call->second.heard &&
-         (call->second.asked_again || channel_.routes().is_silent(call->second.to.address));
-}
-
 bool Caller::was_heard(uint32_t id) const {
   const auto call = calls_.find(id);
   return call == calls_.end() || call->second.heard || is_local(call->second.to);
@@ -113,13 +107,9 @@ void Caller::wait(Call& call) {
   if (call.request.has_due()) {
     until = std::min(until, now + kBurstGap);
   } else if (call.options.resend) {
-    const Duration span = std::min(call.options.timeout, call.options.resend_for);
-    const Duration longest = std::min(kLongestPatience, span / kLeastTries);
+    const Duration longest = std::min(kLongestPatience, call.options.timeout / kLeastTries);
     const Duration patience = channel_.routes().is_silent(call.to.address) ? call.options.timeout : call.patience;
-    const Time resend_at = now + std::min(patience, std::max(longest, first_patience(call)));
-    if (resend_at < call.deadline - call.options.timeout + span) {
-      until = resend_at;
-    }
+    until = std::min(until, now + std::min(patience, std::max(longest, first_patience(call))));
   }
   call.timer.set(until, [this, &call] { on_silence(call); });
 }

@@ -19,7 +19,6 @@ class Caller {
   // Does nothing if the call has ended.
   void abandon(uint32_t id);
   bool was_heard(uint32_t id) const;
-  bool goes_unheard(uint32_t id) const;
   std::optional<std::string_view> request(uint32_t id) const;
 
   // Takes replies, request receipts, hellos and refusals.

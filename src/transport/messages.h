@@ -60,8 +60,6 @@ struct CallOptions {
   bool resend = true;
   // How long the handler normally keeps the request on purpose. That much silence is not taken for loss.
   Duration expected_hold = 0s;
-  // After this long the call only listens. For requests that a newer one replaces, though a late reply is still news.
-  Duration resend_for = Duration::max();
   // If the request fits one datagram, it and its reply wake nobody at their first try. Each may then take
   // kLongestPatientWait longer, which `expected_hold` must allow for.
   bool patient = false;

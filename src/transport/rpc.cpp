@@ -53,8 +53,6 @@ Rpc::Call::~Call() {
 
 bool Rpc::Call::was_heard() const { return caller_ == nullptr || caller_->was_heard(id_); }
 
-bool Rpc::Call::goes_unheard() const { return caller_ != nullptr && caller_->goes_unheard(id_); }
-
 std::optional<std::string_view> Rpc::Call::request() const {
   return caller_ != nullptr ? caller_->request(id_) : std::nullopt;
 }

@@ -29,8 +29,6 @@ class Rpc {
 
     // The other peer has sent something for it, or it has ended.
     bool was_heard() const;
-    // It is still running and has been sent again, but nothing at all has come back. A slow peer does send receipts.
-    bool goes_unheard() const;
     // The body that it was started with. Nothing once it has ended, or if it is to this very peer.
     std::optional<std::string_view> request() const;
 
