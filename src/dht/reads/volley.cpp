@@ -1,5 +1,7 @@
 #include "dht/reads/volley.h"
 
+#include <algorithm>
+
 namespace mosaic::dht {
 namespace {
 
@@ -24,6 +26,10 @@ void Volley::note_reply(size_t place, Time now) {
   const size_t stragglers = messages_ / kMessagesForEachStraggler;
   if (unanswered_ > stragglers) {
     wait_for_more(now);
+    // One slow machine among a dozen often holds more than its share, so the last quarter get only somewhat longer.
+    if (unanswered_ <= 2 * stragglers && rear_has_answered_) {
+      due_ = std::min(due_, now + least_grace_ + (2 * (now - half_answered_at_)));
+    }
   } else if (unanswered_ == stragglers) {
     // Queues spread the replies out, so a busy network is hedged no more than an idle one.
     due_ = now + least_grace_ + ((now - half_answered_at_) / 2);
