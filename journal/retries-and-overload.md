@@ -63,7 +63,7 @@ Each row takes one part out of the finished scheme, at 120 peers unless it is a 
 | `busy` for a request that would wait too long: goodput at ten times | 158 | 141, which is within the noise |
 | the reward for rescues: calls answered when half is lost each way | over 95% | 28% |
 | a first hedge to two holders: search p99 over calm with 5% stuttering, four seeds | 0.99 to 1.34 | 1.03 to 1.64 |
-| an earlier hedge of a volley's last quarter: the same with one machine's line capped | 1.15 to 1.26 | 1.75 (one seed) |
+| an earlier hedge of a volley's last quarter: the same with one machine's line capped | 1.24 | 1.85 |
 
 ## What calm operation pays
 
@@ -84,6 +84,7 @@ Each row takes one part out of the finished scheme, at 120 peers unless it is a 
 | a gentler door, with more weight on its memory | Goodput among 12 peers fell from about 130 to 100 at ten times. The machines were 90% busy either way, and what mattered was how many publishes got in. |
 | a lane for publishes that only has a lower target | One publish costs about 400 datagrams, so even 4% of a flood took half the processor. Refusing all for a second after a refused search raised goodput from 113 to 133. |
 | readers remember a holder's queue for twice its length | They herded onto the others. Goodput among 12 peers fell from 87% of the processors' limit to 77%. |
+| hedging a volley's last quarter to two holders as well | With 5% of the peers lossy, the others sent 1.25 times their calm datagrams, against 1.14 with one. |
 | counting all of a round trip's growth over 30 ms | A path that became 200 ms longer refused publishes for many seconds. Up to 250 ms now counts only while the account runs short. |
 
 ## What is left
@@ -93,5 +94,9 @@ Each row takes one part out of the finished scheme, at 120 peers unless it is a 
   and 500 ms. We think that the smaller savings are the cause. Lines that were already too thin for the calm load did not recover.
 - **Hot ranges.** The middling peer says nothing of a range whose holders are all swamped. In some floods at 120 peers most searches were
   partial for several seconds for that reason, and goodput fell to about half.
+- **The door is too lenient on real machines.** On 40 machines of 60 peers at three times the load, it refused only 2% of searches and 4% of
+  publishes. 95% of searches were complete, but with a p99 of 1.6 s, and only 86% of publishes were acknowledged. A target of 40 ms
+  for searches gave 140 against 130 in the simulator, and has not been tried there.
+- A flood of only 8 s among 6 peers keeps 69% of the peak, since its start weighs more.
 - Under overload a tenth of the read messages are hedges, where the old door sent none.
 - Nothing here has been run at 60,000 peers. A peer of the 120 starts about twice as many requests as one of those.

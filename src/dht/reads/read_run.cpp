@@ -162,6 +162,7 @@ void ReadRun::on_timer() {
 
 void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
+  const bool is_rare = !volleys_.empty() && (!attempt.volley || volleys_[*attempt.volley].awaits_only_stragglers());
   attempt.due = Time::max();
   attempt.volley.reset();
   if (attempt.holder) {
@@ -170,7 +171,7 @@ void ReadRun::move_on(uint32_t index) {
   for (const uint32_t place : reads_of(attempt)) {
     if (Read& read = reads_[place]; !read.ended && read.attempt == index) {
       if (attempt.holder) {
-        read.goes_twice = !std::exchange(read.is_hedged, true) && !volleys_.empty() && context_.can_afford_haste();
+        read.goes_twice = !std::exchange(read.is_hedged, true) && is_rare && context_.can_afford_haste();
         read.note_failure(false);
       }
       enqueue(place);
