@@ -227,7 +227,8 @@ Duration Lateness::common_stall(const Config& config, const std::vector<Opinion>
 }
 
 Duration Lateness::doubt(const Config& config) const {
-  Duration stall = common_stall(config, opinions(config));
+  Duration stall = std::max(common_stall(config, opinions(config)),
+                            busy_until_ > context_.now() ? 2 * context_.rpc.congestion() : 0s);
   if (is_idle()) {
     stall = std::max(stall, context_.now() < new_until_ ? kStallWhileNew : 0s);
     for (const auto& [run, known] : neighbours_) {

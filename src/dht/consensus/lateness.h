@@ -57,8 +57,8 @@ class Lateness {
   std::vector<size_t> late_holders(const Config& config) const;
   // The same, but none unless there are writes for them to hold up.
   std::vector<size_t> slow_holders(const Config& config) const;
-  // How much longer than usual a member must be silent to count as dead. Zero unless all the holders keep stalling, or
-  // no write is waiting and a stall is likely.
+  // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
+  // holders keep stalling, or no write is waiting and a stall is likely.
   Duration doubt(const Config& config) const;
   // Whether every pair of serving holders has lately seen a stall.
   bool all_stall(const Config& config) const { return common_stall(config, opinions(config)) > 0s; }

@@ -16,7 +16,8 @@ class RecentWrites {
  public:
   // A batch that is older has reached all the holders, or has failed to.
   static constexpr Duration kKeptFor = 15s;
-  // Ten minutes of a range's writes at the full load.
+  // Over a minute of a range's writes at the full load, and ten minutes while a holder is expected back.
+  static constexpr size_t kUsualBytes = size_t{128} * 1024;
   static constexpr size_t kMostBytes = size_t{1} << 20;
 
   struct Write {
@@ -32,10 +33,10 @@ class RecentWrites {
   // The holder was admitted in this epoch, so it took no part in the writes just before.
   void start_at(Epoch admitted) { complete_from_ = admitted; }
 
-  void add(Epoch epoch, Time now, const Batch& batch) {
+  void add(Epoch epoch, Time now, const Batch& batch, size_t limit) {
     writes_.push_back({++count_, epoch, now, batch});
     bytes_ += batch.bytes().size();
-    while (bytes_ > kMostBytes) {
+    while (bytes_ > limit) {
       overflowed_ = now - writes_.front().stored_at < kKeptFor;
       forget_oldest();
     }

@@ -154,6 +154,13 @@ void Replica::resign() {
   holding_.lease_until = {};
 }
 
+void Replica::note_batch(Epoch epoch, const Batch& batch, Time now) {
+  const bool awaits_holder = std::ranges::any_of(config_.members, [](const Member& member) {
+    return member.suspended || (member.role == Role::filling && member.suspensions > 0);
+  });
+  recent_.add(epoch, now, batch, awaits_holder ? RecentWrites::kMostBytes : RecentWrites::kUsualBytes);
+}
+
 void Replica::note_damage() {
   intact_ = false;
   holding_.damaged |= holds();

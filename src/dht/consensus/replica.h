@@ -94,7 +94,7 @@ class Replica {
   // The copy.
 
   // Call it before the batch can be acknowledged.
-  void note_batch(Epoch epoch, const Batch& batch, Time now) { recent_.add(epoch, now, batch); }
+  void note_batch(Epoch epoch, const Batch& batch, Time now);
   const RecentWrites& recent_writes() const { return recent_; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
   std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }

@@ -9,8 +9,8 @@ size_t ranges_held(const TestPeer& peer) {
   return std::ranges::count(peer.dht().status().ranges, "serving", &RangeStatus::role);
 }
 
-std::optional<std::string> leave(TestNetwork& network, TestPeer& peer) {
-  auto refusal = network.world.run(peer.dht().leave(peer.host.clock().now() + 30s));
+std::optional<std::string> leave(TestNetwork& network, TestPeer& peer, Duration patience = 30s) {
+  auto refusal = network.world.run(peer.dht().leave(peer.host.clock().now() + patience));
   if (!refusal) {
     peer.kill();
   }
@@ -122,7 +122,8 @@ double time_to_leave(bool searches_queue) {
   }
   const auto alone = static_cast<double>(holders.back()->running->store.bytes_in({})) / kRate;
   const Time began = network.world.now();
-  EXPECT_EQ(leave(network, *holders.back()), std::nullopt);
+  // Copying gently from every holder takes 25 s by itself.
+  EXPECT_EQ(leave(network, *holders.back(), searches_queue ? 45s : 30s), std::nullopt);
   const std::chrono::duration<double> taken = network.world.now() - began;
   network.expect_nothing_lost();
   return taken.count() / alone;
