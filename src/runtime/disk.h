@@ -18,7 +18,7 @@ class AppendFile {
   // Waits for the disk, so it is for workers. False on failure; some of the bytes may have been written.
   // A worker may append, and destroy the file, while nothing else uses it.
   [[nodiscard]] virtual bool append(std::string_view bytes) = 0;
-  // For the peer's thread. Only a later `append` or `sync` tells of a failure.
+  // For the peer's thread. Only a later `append` or `sync` tells of a failure. After a sync, it may add zeros ahead.
   virtual void append_soon(std::string bytes) = 0;
   // True once the file's name and all bytes appended before the call are durable.
   virtual Future<bool> sync() = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "runtime/real/doze.h"
@@ -146,6 +147,30 @@ TEST_F(RealProcess, KeepsFilesAcrossRuns) {
   EXPECT_EQ(runtime().disk.map("log")->bytes(), "one two");
   EXPECT_EQ(runtime().disk.map("state")->bytes(), "new");
   EXPECT_EQ(runtime().disk.map("missing"), nullptr);
+}
+
+TEST_F(RealProcess, PadsASyncedFileOfSmallAppendsWithZerosThatLaterOnesReplace) {
+  const std::unique_ptr<AppendFile> file = runtime().disk.create("log");
+  std::string appended(20'000, 'x');
+  file->append_soon(appended);
+  file->append_soon("y");
+  appended += "y";
+  EXPECT_TRUE(runtime().disk.map("log")->bytes() == appended);
+  EXPECT_TRUE(wait(file->sync()));
+  std::set<size_t> sizes;
+  for (int i = 0; i < 500; ++i) {
+    const std::string bytes(i == 250 ? 100'000 : 1000, static_cast<char>(1 + (i % 100)));
+    appended += bytes;
+    file->append_soon(bytes);
+    const std::shared_ptr<const MappedFile> mapped = runtime().disk.map("log");
+    const size_t size = mapped->bytes().size();
+    ASSERT_LE(size, 2 * appended.size());
+    ASSERT_TRUE(mapped->bytes() == appended + std::string(size - appended.size(), '\0'));
+    sizes.insert(size);
+  }
+  EXPECT_TRUE(wait(file->sync()));
+  EXPECT_EQ(file->size(), appended.size());
+  EXPECT_LT(sizes.size(), 20);
 }
 
 TEST_F(RealProcess, MappingOutlivesItsFile) {

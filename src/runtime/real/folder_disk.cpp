@@ -38,6 +38,9 @@ namespace {
 
 constexpr std::string_view kUnfinishedSuffix = ".unfinished";
 constexpr size_t kRewriteBytes = size_t{256} * 1024;
+constexpr size_t kMostPaddingBytes = size_t{256} * 1024;
+// Padding must last for this many appends like the last, or it would only double what is written.
+constexpr size_t kLeastAppendsInPadding = 8;
 
 std::string last_error() { return std::generic_category().message(errno); }
 
@@ -146,7 +149,11 @@ class FolderDisk::Appender final : public AppendFile {
   void append_soon(std::string bytes) override {
     size_ += bytes.size();
     const size_t held = bytes.capacity();
-    disk_.change_soon(shared_->name, held, [shared = shared_, bytes = std::move(bytes)] { shared->write(bytes); });
+    disk_.change_soon(shared_->name, held, [shared = shared_, bytes = std::move(bytes)] {
+      if (shared->write(bytes)) {
+        shared->pad_for(bytes.size());
+      }
+    });
   }
 
   Future<bool> sync() override {
@@ -176,7 +183,17 @@ class FolderDisk::Appender final : public AppendFile {
       if (!write_failed && write_all(*file, bytes) != bytes.size()) {
         write_failed = true;
       }
+      written += bytes.size();
       return !write_failed;
+    }
+
+    // Writes zeros ahead, since a sync costs a third less if the file has not grown. A failure costs only that gain.
+    void pad_for(size_t append_bytes) {
+      const size_t padding = std::min<uint64_t>(written, kMostPaddingBytes);
+      if (name_durable && written >= padded_to && padding >= kLeastAppendsInPadding * append_bytes) {
+        std::ignore = pwrite(file->handle(), std::string(padding, '\0').data(), padding, static_cast<off_t>(written));
+        padded_to = written + padding;
+      }
     }
 
     // The kernel reports a lost write only once, so syncs take turns and a failure is remembered.
@@ -197,8 +214,10 @@ class FolderDisk::Appender final : public AppendFile {
     const std::string name;
     std::optional<Descriptor> file;
     std::atomic<bool> write_failed = false;
+    uint64_t written = 0;
+    uint64_t padded_to = 0;
     std::mutex mutex;
-    bool name_durable = false;
+    std::atomic<bool> name_durable = false;
     bool sync_failed = false;
   };
 
