@@ -10,10 +10,10 @@ find_library(PROTOBUF_ARCHIVE libprotobuf-lite.a REQUIRED)
 set(generated_dir ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated_dir})
 
-# mosaic_layer(NAME LOWER...) builds src/NAME, without its main.cpp files, as the library mosaic_NAME.
+# mosaic_layer(NAME LOWER...) builds src/NAME, without the files that belong to one program, as mosaic_NAME.
 function(mosaic_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/(main|block_cache)\\.cpp$")
   file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/src src/${name}/*.proto)
   foreach(schema IN LISTS schemas)
     string(REGEX REPLACE "\\.proto$" "" stem ${generated_dir}/${schema})

@@ -6,6 +6,9 @@ target_link_libraries(mosaic_app PUBLIC ${UTF8PROC_ARCHIVE} OpenSSL::SSL)
 # Needs only the C library at run time, so it can be copied to a bare Debian 12.
 add_executable(mosaic src/main.cpp)
 target_link_libraries(mosaic PRIVATE mosaic_tools)
+if(NOT MOSAIC_SANITIZE)
+  target_sources(mosaic PRIVATE src/runtime/real/block_cache.cpp)
+endif()
 target_link_options(mosaic PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections)
 
 # What users run, without the tests.
