@@ -23,7 +23,7 @@ programs: configure
 
 configure:
 	@scripts/install-packages $(BUILD_PACKAGES)
-	@test -f build/build.ninja || cmake --preset release
+	@cmake --preset release >/dev/null
 
 test: configure
 	@scripts/install-packages $(TEST_PACKAGES)
