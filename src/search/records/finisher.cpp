@@ -69,10 +69,6 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
     return objection->reason();
   }
-  // Damage would have hidden the stored filing, and ends this peer's lead. The writer then finds the next first holder.
-  if (entry.name.starts_with(layout::kFilingKind) && !dht_.leads(entry.key)) {
-    return Objection{.kind = Objection::Kind::overtaken}.reason();
-  }
   // A record of an earlier epoch comes from another holder, and is owed already.
   if (entry.name.starts_with(layout::kSummaryKind) && dht::epoch_of(entry.version) == dht_.leads(entry.key) &&
       debt() >= kMaxDebt) {

@@ -69,7 +69,7 @@ std::optional<Objection> object_to_geometry(const Arrival& arrival) {
     return Objection{.kind = Objection::Kind::geometry_stays, .geometry = std::move(stored)};
   }
   if (arrival.version < record.body_version) {
-    return Objection{.kind = Objection::Kind::overtaken};
+    return Objection{.kind = Objection::Kind::geometry_overtaken};
   }
   return std::nullopt;
 }

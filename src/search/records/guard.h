@@ -21,10 +21,8 @@ struct Objection {
     filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
     geometry_stays = 'k',
-    // The writer's geometry should win, but a racing publish has a higher version. Or this first holder has just lost
-    // its
-    // lead. Take a new version.
-    overtaken = 'o',
+    // The writer's geometry should win, but a racing publish has a higher version. Take a new one.
+    geometry_overtaken = 'o',
     // The first holder has several publishes that it cannot finish. Try later.
     in_debt = 'd',
     too_many_listings = 'm',

@@ -89,7 +89,7 @@ struct Publisher::Job {
   std::optional<Failure> meet(Objection objection) {
     switch (objection.kind) {
       case Objection::Kind::below_fence:
-      case Objection::Kind::overtaken:
+      case Objection::Kind::geometry_overtaken:
         return std::nullopt;
       case Objection::Kind::listing_differs:
         if (purpose == Purpose::amend && objection.version == dht::Version::none) {

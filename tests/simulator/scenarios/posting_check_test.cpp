@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "dht/context.h"
+#include "search/records/layout.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -116,6 +117,26 @@ TEST_F(PostingCheck, FailsWhenOneHolderKeepsAPostingOfARemovedImage) {
   ASSERT_TRUE(holder_.node->store().apply(revived));
   simulation_.checker.holders_keep_no_removed_posting(simulation_.users.next_moment());
   EXPECT_TRUE(simulation_.checker.violation().value_or("").starts_with("clean-up"));
+}
+
+TEST_F(PostingCheck, FailsWhenAPostingAlsoLiesElsewhereThanItIsFiled) {
+  const dht::Key image = simulation_.images.front().picture.id.key;
+  const size_t last = simulation_.images.front().picture.codes.size() - 1;
+  dht::Batch second;
+  holder_.node->store().find_posting(word_of(last), {image, static_cast<uint16_t>(last)})->add_to(second, sound_word());
+  ASSERT_TRUE(holder_.node->store().apply(second));
+  simulation_.checker.holders_keep_no_removed_posting(simulation_.users.next_moment());
+  EXPECT_NE(simulation_.checker.violation().value_or("").find("a removal would miss"), std::string::npos);
+}
+
+TEST_F(PostingCheck, FailsWhenHoldersDisagreeOnAFiling) {
+  const search::ImageId id = simulation_.images.front().picture.id;
+  index::Filing filing;
+  filing.move(0, word_of(0));
+  dht::Batch rival;
+  rival.add({id.key, search::layout::part_name(search::layout::kFilingKind, id), dht::Version::final, filing.bytes()});
+  ASSERT_TRUE(holder_.node->store().apply(rival));
+  EXPECT_NE(verdict().find("another filing"), std::string::npos);
 }
 
 TEST_F(PostingCheck, FailsWhenTheRepairNeverEnds) {
