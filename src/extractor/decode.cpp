@@ -93,8 +93,8 @@ Picture explaining_failures(const Read& read) {
 
 }  // namespace
 
-Picture decode(std::string_view file, uint32_t page) {
-  Picture picture = explaining_failures([&] { return reader_of(file)(file, page); });
+Picture decode(std::string_view file, Wish wish) {
+  Picture picture = explaining_failures([&] { return reader_of(file)(file, wish); });
   if (const ColourProfile profile(picture.profile);
       profile.change_of(picture.rgba).brightness > kNoticeableBrightnessChange) {
     picture.rgba = profile.to_srgb(picture.rgba);
@@ -111,7 +111,7 @@ Picture decode_as_version_1(std::string_view file) {
     const vips::VSource source = source_of(file);
     const Shape shape = Shape::of(VImage::new_from_source(source, ""));
     shape.require_within_limits();
-    const int side = shape.working_side();
+    const int side = shape.working_side(kWorkingPixels);
     VImage small = VImage::thumbnail_source(
         source, side, VImage::option()->set("height", side)->set("option_string", "fail_on=truncated"));
     if (small.bands() == 1 && vips_band_format_isfloat(small.format()) != FALSE) {

@@ -8,8 +8,8 @@
 
 namespace mosaic::extractor {
 
-// The page or frame, counted from 0, as an ordinary viewer shows it. The format is judged by content.
-Picture decode(std::string_view file, uint32_t page);
+// As an ordinary viewer shows it. The format is judged by content.
+Picture decode(std::string_view file, Wish wish);
 
 // As features version 1 saw the file, mistakes included: listings made then have ids that follow from this.
 Picture decode_as_version_1(std::string_view file);

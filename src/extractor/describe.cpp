@@ -8,11 +8,18 @@
 #include <queue>
 #include <vector>
 
+#include "extractor/colour_profile.h"
 #include "extractor/sift/descriptors.h"
 #include "vision/mirror.h"
 
 namespace mosaic::extractor {
 namespace {
+
+constexpr size_t kMinFeatures = 8;
+constexpr int kWhite = 255;
+constexpr int kBlack = 0;
+// A picture whose greys lie closer together than this is blank, with rounding noise.
+constexpr double kMinGreyRange = 4;
 
 // A quarter of the usual contrast, so that skies and skin have candidates too.
 constexpr sift::Selection kCandidates{.least_contrast = 0.01F, .most_points = 5000};
@@ -74,6 +81,41 @@ vision::Keypoint to_keypoint(const sift::Point& point, cv::Size picture) {
           .angle = static_cast<uint8_t>(std::lround(point.degrees * 256 / 360))};
 }
 
+vision::Features describe_grey(const cv::Mat& grey) {
+  const sift::ScaleSpace space(grey, /*first_octave=*/-1, sift::supported_kernels().front());
+  const std::vector<sift::Point> points = choose(sift::find_points(space, kCandidates), grey.size());
+  vision::Features features{.descriptors = sift::describe_points(grey, space, points)};
+  for (size_t i = 0; i < points.size(); ++i) {
+    features.descriptors[i] = vision::mirror_canonical(features.descriptors[i]);
+    features.keypoints.push_back(to_keypoint(points[i], grey.size()));
+  }
+  return features;
+}
+
+cv::Mat grey_on(int background, const cv::Mat& rgba) {
+  cv::Mat grey(rgba.size(), CV_8U);
+  std::ranges::transform(std::span(rgba.ptr<cv::Vec4b>(), rgba.total()), grey.data, [&](const cv::Vec4b& pixel) {
+    return static_cast<uint8_t>(((brightness_of(pixel) * pixel[3]) + (background * (255 - pixel[3])) + 127) / 255);
+  });
+  return grey;
+}
+
+// Stretched to full contrast if that is needed to get enough features.
+vision::Features describe_even_if_faint(cv::Mat grey) {
+  double darkest = 0;
+  double lightest = 0;
+  cv::minMaxLoc(grey, &darkest, &lightest);
+  if (lightest - darkest < kMinGreyRange) {
+    return {};
+  }
+  vision::Features features = describe_grey(grey);
+  if (features.descriptors.size() < kWantedFeatures && lightest - darkest < kWhite / 2.0) {
+    cv::normalize(grey, grey, kBlack, kWhite, cv::NORM_MINMAX);
+    return describe_grey(grey);
+  }
+  return features;
+}
+
 }  // namespace
 
 void start_sift() {
@@ -83,14 +125,19 @@ void start_sift() {
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
-vision::Features describe(const cv::Mat& grey) {
-  const sift::ScaleSpace space(grey, /*first_octave=*/-1, sift::supported_kernels().front());
-  const std::vector<sift::Point> points = choose(sift::find_points(space, kCandidates), grey.size());
-  vision::Features features{.descriptors = sift::describe_points(grey, space, points)};
-  for (size_t i = 0; i < points.size(); ++i) {
-    features.descriptors[i] = vision::mirror_canonical(features.descriptors[i]);
-    features.keypoints.push_back(to_keypoint(points[i], grey.size()));
+cv::Mat grey_of(const Picture& picture) { return grey_on(kWhite, picture.rgba); }
+
+std::optional<vision::Features> describe(const Picture& picture) {
+  vision::Features features = describe_even_if_faint(grey_of(picture));
+  if (features.descriptors.size() < kMinFeatures) {
+    // A white drawing on a transparent ground.
+    features = describe_even_if_faint(grey_on(kBlack, picture.rgba));
   }
+  if (features.descriptors.size() < kMinFeatures) {
+    return std::nullopt;
+  }
+  features.width = picture.width;
+  features.height = picture.height;
   return features;
 }
 

@@ -1,9 +1,11 @@
-// From a grey picture to the SIFT features most likely to be found again in an edited copy.
+// From a picture to the SIFT features most likely to be found again in an edited copy.
 #pragma once
 
 #include <cstddef>
 #include <opencv2/core/mat.hpp>
+#include <optional>
 
+#include "extractor/picture.h"
 #include "vision/features.h"
 
 namespace mosaic::extractor {
@@ -13,7 +15,11 @@ inline constexpr size_t kWantedFeatures = 300;
 // Call once, before the rest: by default OpenCV's results depend on the processor.
 void start_sift();
 
-// At most kWantedFeatures descriptors in mirror-canonical form, with their keypoints, the best first.
-vision::Features describe(const cv::Mat& grey);
+// On a white ground.
+cv::Mat grey_of(const Picture& picture);
+
+// At most kWantedFeatures descriptors in mirror-canonical form, with their keypoints, the best first. Nothing if
+// the picture has too little detail.
+std::optional<vision::Features> describe(const Picture& picture);
 
 }  // namespace mosaic::extractor

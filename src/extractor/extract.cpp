@@ -3,67 +3,32 @@
 #include <future>
 #include <opencv2/core.hpp>
 #include <optional>
-#include <span>
 
-#include "extractor/colour_profile.h"
 #include "extractor/decode.h"
 #include "extractor/describe.h"
 #include "extractor/formats/libvips.h"
 #include "extractor/refused.h"
+#include "extractor/views.h"
 
 namespace mosaic::extractor {
 namespace {
 
-constexpr size_t kMinFeatures = 8;
-constexpr int kWhite = 255;
-constexpr int kBlack = 0;
-// A picture whose greys lie closer together than this is blank, with rounding noise.
-constexpr double kMinGreyRange = 4;
-
-cv::Mat grey_on(int background, const cv::Mat& rgba) {
-  cv::Mat grey(rgba.size(), CV_8U);
-  std::ranges::transform(std::span(rgba.ptr<cv::Vec4b>(), rgba.total()), grey.data, [&](const cv::Vec4b& pixel) {
-    return static_cast<uint8_t>(((brightness_of(pixel) * pixel[3]) + (background * (255 - pixel[3])) + 127) / 255);
-  });
-  return grey;
-}
-
-// Stretched to full contrast if that is needed to get enough features.
-vision::Features describe_even_if_faint(cv::Mat grey) {
-  double darkest = 0;
-  double lightest = 0;
-  cv::minMaxLoc(grey, &darkest, &lightest);
-  if (lightest - darkest < kMinGreyRange) {
-    return {};
+std::optional<vision::Features> features_of(const Picture& picture, const vision::Reading& reading) {
+  if (reading.purpose != vision::Reading::Purpose::identity) {
+    return describe(picture);
   }
-  vision::Features features = describe(grey);
-  if (features.descriptors.size() < kWantedFeatures && lightest - darkest < kWhite / 2.0) {
-    cv::normalize(grey, grey, kBlack, kWhite, cv::NORM_MINMAX);
-    return describe(grey);
-  }
-  return features;
-}
-
-std::optional<vision::Features> features_of(const Picture& picture) {
   std::future<std::string> thumbnail = std::async(std::launch::async, make_thumbnail, std::cref(picture));
-  vision::Features features = describe_even_if_faint(grey_on(kWhite, picture.rgba));
-  if (features.descriptors.size() < kMinFeatures) {
-    // A white drawing on a transparent ground.
-    features = describe_even_if_faint(grey_on(kBlack, picture.rgba));
+  std::optional<vision::Features> features = describe(picture);
+  if (features) {
+    features->thumbnail = thumbnail.get();
   }
-  if (features.descriptors.size() < kMinFeatures) {
-    return std::nullopt;
-  }
-  features.width = picture.width;
-  features.height = picture.height;
-  features.thumbnail = thumbnail.get();
   return features;
 }
 
 double contrast_of(const Picture& picture) {
   cv::Scalar mean;
   cv::Scalar deviation;
-  cv::meanStdDev(grey_on(kWhite, picture.rgba), mean, deviation);
+  cv::meanStdDev(grey_of(picture), mean, deviation);
   return deviation[0];
 }
 
@@ -80,7 +45,7 @@ uint32_t telling_frame(std::string_view file, const Picture& first) {
   const uint32_t samples = std::min(kSamples, first.pages - 1);
   for (uint32_t sample = 1; sample <= samples; ++sample) {
     const uint32_t frame = sample * (first.pages - 1) / samples;
-    if (const double contrast = contrast_of(decode(file, frame)); contrast > best_contrast) {
+    if (const double contrast = contrast_of(decode(file, {frame})); contrast > best_contrast) {
       best = frame;
       best_contrast = contrast;
     }
@@ -90,24 +55,26 @@ uint32_t telling_frame(std::string_view file, const Picture& first) {
 
 std::optional<vision::Features> features_of(std::string_view file, vision::Reading reading) {
   if (reading.version == 1) {
-    return features_of(decode_as_version_1(file));
+    return features_of(decode_as_version_1(file), reading);
   }
   const bool may_choose = reading.page == 0;
   uint32_t page = may_choose ? 0 : reading.page - 1;
-  Picture picture = decode(file, page);
+  Picture picture = decode(file, {page});
   if (may_choose && picture.animated) {
     page = telling_frame(file, picture);
-    picture = page == 0 ? picture : decode(file, page);
+    picture = page == 0 ? picture : decode(file, {page});
   }
-  std::optional<vision::Features> features = features_of(picture);
+  std::optional<vision::Features> features = features_of(picture, reading);
   while (!features && may_choose && ++page < picture.pages) {
-    picture = decode(file, page);
-    features = features_of(picture);
+    picture = decode(file, {page});
+    features = features_of(picture, reading);
   }
-  if (features) {
-    features->paging = {.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
+  if (!features) {
+    return std::nullopt;
   }
-  return features;
+  features->paging = {.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
+  return reading.purpose == vision::Reading::Purpose::identity ? features
+                                                               : as_query(file, picture, *std::move(features), reading);
 }
 
 }  // namespace
@@ -137,7 +104,9 @@ vision::Extraction extract(int file, vision::Reading reading) {
   }
   return vision::Refusal{
       vision::Refusal::Kind::no_features,
-      "the picture is blank, or has too little detail to be recognised; use a larger or sharper one"};
+      reading.region == vision::Region::whole()
+          ? "the picture is blank, or has too little detail to be recognised; use a larger or sharper one"
+          : "the region has no detail to search by; widen it"};
 }
 
 }  // namespace mosaic::extractor

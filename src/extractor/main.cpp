@@ -19,11 +19,12 @@
 namespace mosaic::extractor {
 namespace {
 
-constexpr std::string_view kUsage = R"(Usage: mosaic-extract [--page N] PICTURE > FEATURES
+constexpr std::string_view kUsage = R"(Usage: mosaic-extract [--search] [--page N] PICTURE > FEATURES
 
 Writes the features of a JPEG, PNG, TIFF, WebP, GIF, BMP, HEIC, AVIF, JPEG 2000 or JPEG XL picture, which a peer
 accepts as application/x-mosaic-features. PICTURE may be - for standard input.
 
+  --search   add the views that find a picture in a collage, a negative or a deep crop, and no thumbnail
   --page N   read that page or frame, counted from 1, instead of the first that shows something
   --version  print the versions of the program and of its features
   --serve    answer the mosaic program, over a socket on standard input
@@ -41,13 +42,25 @@ std::optional<int> receive_file(int socket, vision::Reading& request) {
   return file;
 }
 
+bool send_answer(int socket, std::string_view answer) {
+  do {
+    const std::string_view piece = answer.substr(0, vision::kExtractionPacketBytes - 1);
+    answer.remove_prefix(piece.size());
+    const std::string packet = std::string(1, answer.empty() ? 0 : 1).append(piece);
+    if (send(socket, packet.data(), packet.size(), MSG_NOSIGNAL) < 0) {
+      return false;
+    }
+  } while (!answer.empty());
+  return true;
+}
+
 int serve() {
   start();
   vision::Reading reading;
   while (const std::optional<int> file = receive_file(STDIN_FILENO, reading)) {
     const std::string answer = vision::serialize_extraction(extract(*file, reading));
     close(*file);
-    if (send(STDIN_FILENO, answer.data(), answer.size(), MSG_NOSIGNAL) < 0) {
+    if (!send_answer(STDIN_FILENO, answer)) {
       return 1;
     }
   }
@@ -86,6 +99,10 @@ int extract_to_standard_output(const std::string& path, vision::Reading reading)
 
 int run(std::span<char* const> arguments) {
   vision::Reading reading;
+  if (!arguments.empty() && std::string_view(arguments[0]) == "--search") {
+    reading.purpose = vision::Reading::Purpose::search;
+    arguments = arguments.subspan(1);
+  }
   if (arguments.size() == 3 && std::string_view(arguments[0]) == "--page") {
     const std::string_view number = arguments[1];
     if (std::from_chars(number.begin(), number.end(), reading.page).ptr == number.end() && reading.page > 0) {

@@ -17,9 +17,8 @@ using vips::VImage;
 constexpr int64_t kMaxPixels = 500'000'000;
 constexpr int64_t kMaxSide = 100'000;
 
-// Every picture is brought to the same area, so that a panorama keeps as much detail as a square.
-constexpr double kWorkingPixels = 160'000;
-constexpr double kMaxWorkingSide = 1600;
+// A longer strip gets fewer pixels.
+constexpr double kMaxElongation = 16;
 
 constexpr int kThumbnailSide = 160;
 constexpr int kThumbnailQuality = 50;
@@ -73,22 +72,24 @@ void Shape::require_within_limits() const {
   }
 }
 
-int Shape::working_side() const {
+int Shape::working_side(double pixels) const {
   const auto across = static_cast<double>(width);
   const double down = static_cast<double>(height) * pixel_aspect;
   const double elongation = std::max(across, down) / std::min(across, down);
-  return static_cast<int>(std::min(std::sqrt(kWorkingPixels * elongation), kMaxWorkingSide));
+  return static_cast<int>(std::sqrt(pixels * std::min(elongation, kMaxElongation)));
 }
 
-double Shape::surplus() const { return static_cast<double>(std::max(width, height)) / working_side(); }
+double Shape::surplus(double pixels) const {
+  return static_cast<double>(std::max(width, height)) / working_side(pixels);
+}
 
-Picture to_picture(VImage stored, const Shape& shape) {
+Picture to_picture(VImage stored, const Shape& shape, double pixels) {
   Picture picture{.width = static_cast<uint32_t>(std::lround(shape.width / std::min(shape.pixel_aspect, 1.0))),
                   .height = static_cast<uint32_t>(std::lround(shape.height * std::max(shape.pixel_aspect, 1.0)))};
   if (vips_image_get_orientation_swap(stored.get_image()) != FALSE) {
     std::swap(picture.width, picture.height);
   }
-  const int side = shape.working_side();
+  const int side = shape.working_side(pixels);
   if (!has_fixed_range(stored)) {
     stored = with_range_fixed(stored, side);
   }

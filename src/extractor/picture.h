@@ -8,6 +8,17 @@
 
 namespace mosaic::extractor {
 
+// Every picture is brought to the same area, so that a panorama keeps as much detail as a square.
+inline constexpr double kWorkingPixels = 160'000;
+
+// What a format's reader is asked for.
+struct Wish {
+  // The page or frame, counted from 0.
+  uint32_t page = 0;
+  // In Picture::rgba.
+  double pixels = kWorkingPixels;
+};
+
 struct Picture {
   // 8 bits with alpha, enlarged or reduced to the size at which features are found.
   cv::Mat rgba;
@@ -32,15 +43,15 @@ struct Shape {
 
   // Throws Refused past the limit on pixels.
   void require_within_limits() const;
-  // The longer side of Picture::rgba.
-  int working_side() const;
-  // By how much the page is larger than Picture::rgba.
-  double surplus() const;
+  // The longer side of a Picture::rgba of so many pixels.
+  int working_side(double pixels) const;
+  // By how much the page is larger than that.
+  double surplus(double pixels) const;
 };
 
 // `stored` is the page of that shape, or a reduction of it, with its orientation and profile as libvips keeps them. A
 // band after the colours is alpha. Large pages are streamed.
-Picture to_picture(vips::VImage stored, const Shape& shape);
+Picture to_picture(vips::VImage stored, const Shape& shape, double pixels);
 
 // REQUIRES: the values run from 0 to 255.
 cv::Mat to_rgba(vips::VImage image);

@@ -20,10 +20,19 @@ inline constexpr uint32_t kFeaturesVersion = 2;
 
 // How a file is to be read.
 struct Reading {
+  enum class Purpose : uint32_t {
+    identity,           // The features that are published, and give the id.
+    search,             // With the views that the picture's looks call for.
+    exhaustive_search,  // With every view.
+  };
+
   // Counted from 1. Zero means the first page or frame that shows something.
   uint32_t page = 0;
   // Version 1 knows only the first page.
   uint32_t version = kFeaturesVersion;
+  Purpose purpose = Purpose::identity;
+  // For searches only. REQUIRES: it lies within the picture.
+  Region region = Region::whole();
 };
 
 struct Refusal {
@@ -45,6 +54,8 @@ using Extraction = std::variant<Features, Refusal>;
 // The extractor's answer to the program that started it: a Refusal::Kind and its message, or zero, the paging and
 // the features.
 inline constexpr size_t kExtractionHeaderBytes = 10;
+// It is sent in packets of this size. Each begins with a byte that is 1 if more follow.
+inline constexpr size_t kExtractionPacketBytes = 65536;
 std::string serialize_extraction(const Extraction& extraction);
 // Accepts any bytes, since a hostile picture may have taken over the extractor.
 Extraction parse_extraction(std::string_view bytes);

@@ -7,10 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "vision/region.h"
+
 namespace mosaic::vision {
 
 inline constexpr size_t kDimensions = 128;
 inline constexpr size_t kMaxDescriptors = 1024;
+inline constexpr size_t kMaxViews = 63;
 inline constexpr size_t kMaxThumbnailBytes = size_t{16} * 1024;
 
 // SIFT, with values from 0 to 255.
@@ -37,6 +40,8 @@ struct Paging {
   bool is_animation = false;
 };
 
+struct View;
+
 struct Features {
   std::vector<Descriptor> descriptors;
   // One for each descriptor, or none.
@@ -48,6 +53,22 @@ struct Features {
   std::string thumbnail;
   // Known only straight from the extractor.
   Paging paging;
+  // The rest is for searches only. The part of the picture that all the above describe, as if it had been cut out.
+  Region area = Region::whole();
+  std::vector<View> views;
+};
+
+// Another way to look at a query.
+struct View {
+  enum class Kind : uint8_t {
+    part = 1,   // May be a whole picture, as in a collage.
+    from_afar,  // Has only the coarse features, which a picture that the query was cut from may have too.
+    negative,
+  };
+
+  Kind kind{};
+  // Without views of their own.
+  Features features;
 };
 
 }  // namespace mosaic::vision

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -14,6 +15,16 @@ namespace {
 constexpr std::string_view kMagic = "MOSF";
 constexpr std::string_view kJpegStart = "\xFF\xD8\xFF";
 constexpr uint32_t kVersion = 1;
+// Holds several in the first version's form.
+constexpr uint32_t kVersionWithViews = 2;
+constexpr double kAreaUnits = 65535;
+
+struct ViewHeader {
+  // Zero for the picture itself, which comes first.
+  uint32_t kind;
+  std::array<uint16_t, 4> area;
+  uint32_t bytes;
+};
 
 struct Header {
   uint32_t version;
@@ -28,8 +39,8 @@ static_assert(kMagic.size() + sizeof(Header) == kFeaturesHeaderBytes);
 // Empty if the header can be believed.
 std::string fault_in(const Header& header, size_t body_bytes) {
   if (header.version != kVersion) {
-    return fmt::format("the features have format version {}, and this program reads version {}", header.version,
-                       kVersion);
+    return fmt::format("the features have format version {}, and this program reads versions {} and {}", header.version,
+                       kVersion, kVersionWithViews);
   }
   if (header.descriptors == 0 || header.descriptors > kMaxDescriptors) {
     return fmt::format("the features hold {} descriptors; send from 1 to {}", header.descriptors, kMaxDescriptors);
@@ -49,11 +60,7 @@ std::string fault_in(const Header& header, size_t body_bytes) {
   return {};
 }
 
-}  // namespace
-
-bool looks_like_features(std::string_view bytes) { return bytes.starts_with(kMagic); }
-
-std::string serialize_features(const Features& features) {
+std::string serialize_plain(const Features& features) {
   std::string out(kMagic);
   append(out, Header{.version = kVersion,
                      .width = features.width,
@@ -67,7 +74,7 @@ std::string serialize_features(const Features& features) {
   return out;
 }
 
-std::variant<Features, MalformedFeatures> parse_features(std::string_view bytes) {
+std::variant<Features, MalformedFeatures> parse_plain(std::string_view bytes) {
   if (!looks_like_features(bytes) || bytes.size() < kFeaturesHeaderBytes) {
     return MalformedFeatures{"the body does not begin with a features header; make it with mosaic-extract"};
   }
@@ -87,6 +94,64 @@ std::variant<Features, MalformedFeatures> parse_features(std::string_view bytes)
     return MalformedFeatures{"the thumbnail is not a JPEG"};
   }
   return features;
+}
+
+void append_view(std::string& out, View::Kind kind, const Features& features) {
+  const auto units = [](double part) { return static_cast<uint16_t>(std::lround(std::min(part, 1.0) * kAreaUnits)); };
+  const Region& area = features.area;
+  const std::string plain = serialize_plain(features);
+  append(out, ViewHeader{.kind = static_cast<uint32_t>(kind),
+                         .area = {units(area.x), units(area.y), std::max<uint16_t>(1, units(area.width)),
+                                  std::max<uint16_t>(1, units(area.height))},
+                         .bytes = static_cast<uint32_t>(plain.size())});
+  out += plain;
+}
+
+std::variant<Features, MalformedFeatures> parse_with_views(std::string_view rest) {
+  std::vector<View> views;
+  do {
+    const auto header = ByteReader(rest).read<ViewHeader>();
+    const auto [x, y, width, height] = header.area;
+    const Region area{x / kAreaUnits, y / kAreaUnits, width / kAreaUnits, height / kAreaUnits};
+    if (rest.size() < sizeof header + header.bytes || (header.kind == 0) != views.empty() ||
+        header.kind > static_cast<uint32_t>(View::Kind::negative) || !area.lies_within_picture() ||
+        views.size() > kMaxViews) {
+      return MalformedFeatures{fmt::format("view {} of the features is cut off, or out of range", views.size())};
+    }
+    auto parsed = parse_plain(rest.substr(sizeof header, header.bytes));
+    if (std::holds_alternative<MalformedFeatures>(parsed)) {
+      return parsed;
+    }
+    views.push_back({static_cast<View::Kind>(header.kind), std::get<Features>(std::move(parsed))});
+    views.back().features.area = area;
+    rest.remove_prefix(sizeof header + header.bytes);
+  } while (!rest.empty());
+  Features features = std::move(views.front().features);
+  views.erase(views.begin());
+  features.views = std::move(views);
+  return features;
+}
+
+}  // namespace
+
+bool looks_like_features(std::string_view bytes) { return bytes.starts_with(kMagic); }
+
+std::string serialize_features(const Features& features) {
+  if (features.views.empty() && features.area == Region::whole()) {
+    return serialize_plain(features);
+  }
+  std::string out(kMagic);
+  append(out, kVersionWithViews);
+  append_view(out, View::Kind{}, features);
+  for (const View& view : features.views) {
+    append_view(out, view.kind, view.features);
+  }
+  return out;
+}
+
+std::variant<Features, MalformedFeatures> parse_features(std::string_view bytes) {
+  ByteReader reader(looks_like_features(bytes) ? bytes.substr(kMagic.size()) : "");
+  return reader.read<uint32_t>() == kVersionWithViews ? parse_with_views(reader.rest()) : parse_plain(bytes);
 }
 
 }  // namespace mosaic::vision

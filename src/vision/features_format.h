@@ -12,8 +12,8 @@ namespace mosaic::vision {
 
 inline constexpr std::string_view kFeaturesMediaType = "application/x-mosaic-features";
 inline constexpr size_t kFeaturesHeaderBytes = 24;
-inline constexpr size_t kMaxFeaturesBytes =
-    kFeaturesHeaderBytes + (kMaxDescriptors * (sizeof(Descriptor) + sizeof(Keypoint))) + kMaxThumbnailBytes;
+// Enough for kMaxViews as the extractor makes them.
+inline constexpr size_t kMaxFeaturesBytes = size_t{3} << 20;
 
 struct MalformedFeatures {
   std::string reason;

@@ -25,6 +25,15 @@ Descriptor mirror(const Descriptor& descriptor) {
   return mirrored;
 }
 
+// Every gradient and the keypoint's direction turn by half. So the directions stay, and the cells change places.
+Descriptor negative(const Descriptor& descriptor) {
+  Descriptor turned;
+  for (size_t cell = 0; cell < kDimensions; cell += kDirections) {
+    std::copy_n(&descriptor[cell], kDirections, &turned[kDimensions - kDirections - cell]);
+  }
+  return turned;
+}
+
 int handedness(const Descriptor& descriptor) {
   int sum = 0;
   for (size_t cell = 0; cell < kDimensions; cell += kDirections) {

@@ -7,6 +7,8 @@ namespace mosaic::vision {
 
 // The descriptor of the same point in the mirrored picture.
 Descriptor mirror(const Descriptor& descriptor);
+// The same for the picture's negative.
+Descriptor negative(const Descriptor& descriptor);
 // How much more gradient points to one side of the keypoint's direction than to the other. Mirroring negates it.
 int handedness(const Descriptor& descriptor);
 // Whichever of the descriptor and its mirror image is right-handed. Noise turns over those with little handedness.

@@ -36,7 +36,7 @@ struct Mark {
 };
 
 // The overlap as it lies in one of the pictures.
-struct View {
+struct Side {
   std::vector<Mark> own;
   std::vector<Mark> other;
   std::vector<Mark> inliers;
@@ -44,7 +44,7 @@ struct View {
 };
 
 // Adds the keypoints of one picture that fall within the other to the views of both.
-void add_shared(const Layout& picture, const Placement& to_other, const Box& other_extent, View& here, View& there) {
+void add_shared(const Layout& picture, const Placement& to_other, const Box& other_extent, Side& here, Side& there) {
   for (const Spot& spot : picture.spots) {
     if (const Spot placed = to_other.apply(spot); other_extent.contains(placed.centre)) {
       const float weight = reliability(spot, placed);
@@ -79,7 +79,7 @@ struct CellVerdict {
 };
 
 // Cells without keypoints in either picture, such as a clear sky, say nothing and are left out.
-std::vector<CellVerdict> judge_cells(const View& view) {
+std::vector<CellVerdict> judge_cells(const Side& view) {
   const float spots = std::min(view.own.size(), view.other.size());
   const int side = std::clamp(static_cast<int>(std::sqrt(spots / kSpotsPerCell)), kMinGridSide, kMaxGridSide);
   const Cells found(view.inliers, view.box, side);
@@ -124,7 +124,7 @@ float agreement_in_middle(std::span<const CellVerdict> cells, const Box& box, Po
 
 // The least of three: agreement over the whole overlap, which a watermark fails; in its middle, which a caption or a
 // colour chart fails; and in the middle of the inliers, which a frame fails wherever it hangs.
-float agreement(const View& view) {
+float agreement(const Side& view) {
   const std::vector<CellVerdict> cells = judge_cells(view);
   Box of_inliers;
   for (const Mark& inlier : view.inliers) {
@@ -140,7 +140,7 @@ float agreement(const View& view) {
   return std::min(mean_agreement(cells, [](Point) { return 1.0F; }), kWindowAllowance * middle);
 }
 
-float share_of_picture(const View& view, const Layout& picture) {
+float share_of_picture(const Side& view, const Layout& picture) {
   const float whole = Box::around(picture.spots).area();
   return whole > 0 ? view.box.area() / whole : 0;
 }
@@ -173,8 +173,8 @@ float reliability(const Spot& here, const Spot& there) {
 
 Overlap measure_overlap(const Layout& query, const Layout& stored, std::span<const SpotPair> inliers,
                         const Placement& placement) {
-  View in_query;
-  View in_stored;
+  Side in_query;
+  Side in_stored;
   add_shared(query, placement, stored.extent, in_query, in_stored);
   add_shared(stored, placement.inverse(), query.extent, in_stored, in_query);
   for (const SpotPair& pair : inliers) {

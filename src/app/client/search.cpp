@@ -4,6 +4,7 @@
 
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
+#include "app/http/image_reader.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app::client {
@@ -50,7 +51,8 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
                                                                  {"exhaustive", options.exhaustive},
                                                                  {"exclude_publisher", excluded}})};
   if (!id) {
-    vision::Features features = read_image(file, worker.extractors, {.page = options.page});
+    vision::Features features =
+        read_image(file, worker.extractors, reading_for_search(options.page, options.exhaustive, options.region));
     if (options.page == 0 && features.paging.pages > 1) {
       fmt::print(stderr, "note: {}: searching by page {} of {}; --page chooses another\n",
                  printable(file.path.string()), features.paging.page, features.paging.pages);

@@ -89,12 +89,21 @@ class Extractor::Process {
 
   // Nothing if the time ran out, and an empty answer if the process died.
   std::optional<std::string> receive(std::chrono::milliseconds time_limit) {
-    pollfd readable{.fd = socket_->number(), .events = POLLIN};
-    if (TEMP_FAILURE_RETRY(poll(&readable, 1, static_cast<int>(time_limit.count()))) == 0) {
-      return std::nullopt;
-    }
-    std::string answer(vision::kExtractionHeaderBytes + vision::kMaxFeaturesBytes, '\0');
-    answer.resize(std::max<ssize_t>(0, recv(socket_->number(), answer.data(), answer.size(), 0)));
+    const auto deadline = std::chrono::steady_clock::now() + time_limit;
+    std::string answer;
+    std::string packet(vision::kExtractionPacketBytes, '\0');
+    do {
+      const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+      pollfd readable{.fd = socket_->number(), .events = POLLIN};
+      if (left.count() <= 0 || TEMP_FAILURE_RETRY(poll(&readable, 1, static_cast<int>(left.count()))) == 0) {
+        return std::nullopt;
+      }
+      const ssize_t size = recv(socket_->number(), packet.data(), packet.size(), 0);
+      if (size <= 0 || answer.size() + size - 1 > vision::kExtractionHeaderBytes + vision::kMaxFeaturesBytes) {
+        return "";
+      }
+      answer.append(packet, 1, size - 1);
+    } while (packet.front() == 1);
     return answer;
   }
 

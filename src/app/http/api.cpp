@@ -222,8 +222,8 @@ Reply Api::dispatch(HttpRequest request) {
   if (route.body != Body::image) {
     call.body = std::move(request.body);
   } else if (!call.parameters.failure() && !names_stored_image) {
-    Outcome<vision::Features> image =
-        co_await site_.images.read(std::move(request.content_type), std::move(request.body), &call.parameters);
+    Outcome<vision::Features> image = co_await site_.images.read(
+        std::move(request.content_type), std::move(request.body), &call.parameters, route.handler == search_images);
     if (!image) {
       co_return image.failure();
     }

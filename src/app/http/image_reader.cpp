@@ -105,11 +105,20 @@ Failure::Kind kind_of(vision::Refusal::Kind kind) {
 
 Failure failure_of(vision::Refusal refusal) { return {kind_of(refusal.kind), std::move(refusal.message)}; }
 
+vision::Reading reading_for_search(uint32_t page, bool exhaustive, std::string_view region) {
+  using Purpose = vision::Reading::Purpose;
+  const std::optional<vision::Region> parsed = parse_region(region);
+  return {.page = page,
+          .purpose = exhaustive ? Purpose::exhaustive_search : Purpose::search,
+          .region = parsed && parsed->lies_within_picture() ? *parsed : vision::Region::whole()};
+}
+
 Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
   static const std::string kDescriptorAdvice =
       fmt::format("; an image may have at most {} descriptors", vision::kMaxDescriptors);
   switch (format_of(content_type)) {
     case Format::features:
+      return BodyLimit{vision::kMaxFeaturesBytes, kDescriptorAdvice};
     case Format::descriptors:
     case Format::npy:
       return BodyLimit{kMaxDescriptorBodyBytes, kDescriptorAdvice};
@@ -126,7 +135,8 @@ Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
                              media_type_of(content_type), vision::kFeaturesMediaType)};
 }
 
-Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std::string body, Parameters* parameters) {
+Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std::string body, Parameters* parameters,
+                                                  bool for_search) {
   Outcome<Format> format = format_of(content_type);
   if (*format == Format::form) {
     format = unwrap_form(content_type, body, *parameters);
@@ -147,7 +157,10 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
     case Format::features:
       co_return features_of(vision::parse_features(body));
     default:
-      co_return co_await extract(std::move(body), {.page = page});
+      co_return co_await extract(
+          std::move(body),
+          for_search ? reading_for_search(page, parameters->flag("exhaustive"), parameters->text("region").value_or(""))
+                     : vision::Reading{.page = page});
   }
 }
 

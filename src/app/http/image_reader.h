@@ -12,14 +12,19 @@ namespace mosaic::app {
 
 Failure failure_of(vision::Refusal refusal);
 
+// A region that is not one is passed over, for the search to refuse.
+vision::Reading reading_for_search(uint32_t page, bool exhaustive, std::string_view region);
+
 class ImageReader {
  public:
   explicit ImageReader(real::Process& process) : process_(process) {}
 
   // Fails with `unsupported_type` unless an image can have this type.
   static Outcome<BodyLimit> limit_for(std::string_view content_type);
-  // A form's other fields are added to `parameters`, whose `page` chooses among a picture file's pages.
-  Task<Outcome<vision::Features>> read(std::string content_type, std::string body, Parameters* parameters);
+  // A form's other fields are added to `parameters`, whose `page` chooses among a picture file's pages. A search's
+  // picture file gets views, and is cut down to its `region`.
+  Task<Outcome<vision::Features>> read(std::string content_type, std::string body, Parameters* parameters,
+                                       bool for_search);
 
   bool reads_pictures() const { return extraction_.available(); }
 

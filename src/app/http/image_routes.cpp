@@ -5,6 +5,7 @@
 #include "app/http/routes.h"
 #include "app/http/text.h"
 #include "search/hex.h"
+#include "search/query/closer_look.h"
 
 namespace mosaic::app {
 
@@ -76,6 +77,9 @@ Json describe(const search::SearchAnswer& answer) {
   words["pruned"] = answer.words.pruned;
   words["failed"] = answer.words.failed;
   object["unverified"] = answer.unverified;
+  if (answer.views > 1) {
+    object["views"] = answer.views;
+  }
   return object;
 }
 
@@ -84,18 +88,6 @@ Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
     return removal.failure();
   }
   return json_response({{"removed", removal->removed}, {"other_listings", removal->other_listings}});
-}
-
-std::optional<search::Region> parse_region(std::string_view text) {
-  search::Region region;
-  for (double* part : {&region.x, &region.y, &region.width, &region.height}) {
-    const std::optional<double> fraction = parse_fraction(trimmed(take_until(text, ",")));
-    if (!fraction) {
-      return std::nullopt;
-    }
-    *part = *fraction;
-  }
-  return text.empty() ? std::optional(region) : std::nullopt;
 }
 
 std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::string_view name) {
@@ -187,9 +179,14 @@ Reply search_images(Call call) {
   if (id) {
     query.image = *id;
   } else {
+    // The extractor has cut it out.
+    if (call.image->area != search::Region::whole()) {
+      options.region.reset();
+    }
     query.image = std::move(*call.image);
   }
-  const Outcome<search::SearchAnswer> answer = co_await call.site.node.searcher().search(std::move(query));
+  const Outcome<search::SearchAnswer> answer =
+      co_await search::search_with_views(&call.site.runtime.clock, &call.site.node.searcher(), std::move(query));
   if (!answer) {
     co_return answer.failure();
   }

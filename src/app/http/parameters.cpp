@@ -111,4 +111,16 @@ void Parameters::fail(std::string message) {
   }
 }
 
+std::optional<vision::Region> parse_region(std::string_view text) {
+  vision::Region region;
+  for (double* part : {&region.x, &region.y, &region.width, &region.height}) {
+    const std::optional<double> fraction = parse_fraction(trimmed(take_until(text, ",")));
+    if (!fraction) {
+      return std::nullopt;
+    }
+    *part = *fraction;
+  }
+  return text.empty() ? std::optional(region) : std::nullopt;
+}
+
 }  // namespace mosaic::app

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "app/http/message.h"
+#include "vision/region.h"
 
 namespace mosaic::app {
 
@@ -50,5 +51,7 @@ class Parameters {
 
 // A number from 0 to 1.
 std::optional<double> parse_fraction(std::string_view text);
+// x,y,width,height. It may reach beyond the picture.
+std::optional<vision::Region> parse_region(std::string_view text);
 
 }  // namespace mosaic::app

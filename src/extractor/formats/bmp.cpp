@@ -66,8 +66,8 @@ Parts parts_of(std::string_view file) {
 
 }  // namespace
 
-Picture read_bmp(std::string_view file, uint32_t page) {
-  require_page(page, 1);
+Picture read_bmp(std::string_view file, Wish wish) {
+  require_page(wish.page, 1);
   const Parts parts = parts_of(file);
   std::string headers(parts.headers);
   headers.replace(10, 4, bytes_of(static_cast<uint32_t>(headers.size())));
@@ -89,7 +89,7 @@ Picture read_bmp(std::string_view file, uint32_t page) {
   const cv::Mat pixels = padded.isContinuous() ? padded : padded.clone();
   vips::VImage stored = view_of(pixels.data, pixels.cols, pixels.rows, pixels.channels());
   set_profile(stored, parts.profile);
-  return to_picture(stored, Shape::of(stored));
+  return to_picture(stored, Shape::of(stored), wish.pixels);
 }
 
 }  // namespace mosaic::extractor

@@ -10,17 +10,17 @@
 
 namespace mosaic::extractor {
 
-using Reader = Picture (*)(std::string_view file, uint32_t page);
+using Reader = Picture (*)(std::string_view file, Wish wish);
 
-Picture read_bmp(std::string_view file, uint32_t page);
-Picture read_gif(std::string_view file, uint32_t page);
+Picture read_bmp(std::string_view file, Wish wish);
+Picture read_gif(std::string_view file, Wish wish);
 // HEIC and AVIF.
-Picture read_heif(std::string_view file, uint32_t page);
-Picture read_jpeg(std::string_view file, uint32_t page);
-Picture read_jpeg_2000(std::string_view file, uint32_t page);
-Picture read_jpeg_xl(std::string_view file, uint32_t page);
-Picture read_png(std::string_view file, uint32_t page);
-Picture read_tiff(std::string_view file, uint32_t page);
-Picture read_webp(std::string_view file, uint32_t page);
+Picture read_heif(std::string_view file, Wish wish);
+Picture read_jpeg(std::string_view file, Wish wish);
+Picture read_jpeg_2000(std::string_view file, Wish wish);
+Picture read_jpeg_xl(std::string_view file, Wish wish);
+Picture read_png(std::string_view file, Wish wish);
+Picture read_tiff(std::string_view file, Wish wish);
+Picture read_webp(std::string_view file, Wish wish);
 
 }  // namespace mosaic::extractor

@@ -139,9 +139,9 @@ class Decompressor : public jpeg_decompress_struct {
 };
 
 // libjpeg's reduction is coarse, so the last halving is left to a better filter.
-int reduction_for(const Shape& shape) {
+int reduction_for(const Shape& shape, double pixels) {
   int reduction = 1;
-  while (reduction < 8 && shape.surplus() >= 4 * reduction) {
+  while (reduction < 8 && shape.surplus(pixels) >= 4 * reduction) {
     reduction *= 2;
   }
   return reduction;
@@ -149,14 +149,14 @@ int reduction_for(const Shape& shape) {
 
 }  // namespace
 
-Picture read_jpeg(std::string_view file, uint32_t page) {
-  require_page(page, 1);
+Picture read_jpeg(std::string_view file, Wish wish) {
+  require_page(wish.page, 1);
   Decompressor jpeg(file);
   jpeg_read_header(&jpeg, TRUE);
   const Shape shape{.width = jpeg.image_width, .height = jpeg.image_height};
   shape.require_within_limits();
   const int reduction =
-      std::min<int>(reduction_for(shape), std::bit_floor(std::min(jpeg.image_width, jpeg.image_height)));
+      std::min<int>(reduction_for(shape, wish.pixels), std::bit_floor(std::min(jpeg.image_width, jpeg.image_height)));
   jpeg.scale_denom = reduction;
   jpeg_start_decompress(&jpeg);
   cv::Mat pixels(static_cast<int>(jpeg.output_height), static_cast<int>(jpeg.output_width),
@@ -177,7 +177,7 @@ Picture read_jpeg(std::string_view file, uint32_t page) {
   const VImage header = VImage::jpegload_source(source_of(file));
   stored.set(VIPS_META_ORIENTATION, vips_image_get_orientation(header.get_image()));
   set_profile(stored, profile_of(header));
-  return to_picture(stored, shape);
+  return to_picture(stored, shape, wish.pixels);
 }
 
 }  // namespace mosaic::extractor

@@ -157,15 +157,15 @@ VipsInterpretation interpretation_of(const opj_image_t& image, size_t bands, uin
 
 }  // namespace
 
-Picture read_jpeg_2000(std::string_view file, uint32_t page) {
-  require_page(page, 1);
+Picture read_jpeg_2000(std::string_view file, Wish wish) {
+  require_page(wish.page, 1);
   const Decoder header(file, 0);
   const Shape shape = header.shape();
   shape.require_within_limits();
   uint32_t halvings = 0;
   for (const uint32_t most = has_palette(file) ? 0 : header.most_halvings(); halvings < most; ++halvings) {
     const auto halved = [&](int64_t length) { return (length + (2 << halvings) - 1) >> (halvings + 1); };
-    if (halved(std::max(shape.width, shape.height)) < shape.working_side()) {
+    if (halved(std::max(shape.width, shape.height)) < shape.working_side(wish.pixels)) {
       break;
     }
   }
@@ -195,9 +195,11 @@ Picture read_jpeg_2000(std::string_view file, uint32_t page) {
           .cast(depth == 8 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT);
   stored = stored.copy(VImage::option()->set("interpretation", interpretation_of(image, components.size(), depth)));
   set_profile(stored, {reinterpret_cast<const char*>(image.icc_profile_buf), image.icc_profile_len});
-  return to_picture(stored, {.width = (shape.width + grid.dx - 1) / grid.dx,
-                             .height = (shape.height + grid.dy - 1) / grid.dy,
-                             .pixel_aspect = static_cast<double>(grid.dy) / grid.dx});
+  return to_picture(stored,
+                    {.width = (shape.width + grid.dx - 1) / grid.dx,
+                     .height = (shape.height + grid.dy - 1) / grid.dy,
+                     .pixel_aspect = static_cast<double>(grid.dy) / grid.dx},
+                    wish.pixels);
 }
 
 }  // namespace mosaic::extractor

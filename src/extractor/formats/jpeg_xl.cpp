@@ -39,7 +39,7 @@ uint32_t count_frames(std::string_view file) {
 
 }  // namespace
 
-Picture read_jpeg_xl(std::string_view file, uint32_t page) {
+Picture read_jpeg_xl(std::string_view file, Wish wish) {
   const JxlDecoderPtr owner = open(file, JXL_DEC_BASIC_INFO | JXL_DEC_COLOR_ENCODING | JXL_DEC_FULL_IMAGE);
   JxlDecoder* decoder = owner.get();
   advance_to(JXL_DEC_BASIC_INFO, decoder);
@@ -48,7 +48,7 @@ Picture read_jpeg_xl(std::string_view file, uint32_t page) {
   const Shape shape{.width = info.xsize, .height = info.ysize};
   shape.require_within_limits();
   const uint32_t frames = info.have_animation != 0 ? count_frames(file) : 1;
-  require_page(page, frames);
+  require_page(wish.page, frames);
   for (uint32_t channel = 0; channel < info.num_extra_channels; ++channel) {
     JxlExtraChannelInfo extra{};
     require(JxlDecoderGetExtraChannelInfo(decoder, channel, &extra));
@@ -75,13 +75,14 @@ Picture read_jpeg_xl(std::string_view file, uint32_t page) {
     require(JxlDecoderGetColorAsICCProfile(decoder, &format, JXL_COLOR_PROFILE_TARGET_DATA, icc.data(), size));
   }
 
-  JxlDecoderSkipFrames(decoder, page);
+  JxlDecoderSkipFrames(decoder, wish.page);
   advance_to(JXL_DEC_NEED_IMAGE_OUT_BUFFER, decoder);
   std::vector<uint8_t> pixels(size_t{info.xsize} * info.ysize * format.num_channels);
   require(JxlDecoderSetImageOutBuffer(decoder, &format, pixels.data(), pixels.size()));
   advance_to(JXL_DEC_FULL_IMAGE, decoder);
 
-  Picture picture = to_picture(view_of(pixels.data(), shape.width, shape.height, format.num_channels), shape);
+  Picture picture =
+      to_picture(view_of(pixels.data(), shape.width, shape.height, format.num_channels), shape, wish.pixels);
   picture.profile.assign(icc.begin(), icc.end());
   picture.pages = frames;
   picture.animated = frames > 1;

@@ -143,19 +143,19 @@ cv::Mat play(std::string_view file, const Chunks& chunks, cv::Size size, uint32_
 
 }  // namespace
 
-Picture read_png(std::string_view file, uint32_t page) {
+Picture read_png(std::string_view file, Wish wish) {
   const VImage still = VImage::pngload_source(source_of(file), strictly());
   const Shape shape = Shape::of(still);
   shape.require_within_limits();
   const Chunks chunks = find_chunks(file);
   const auto pages = static_cast<uint32_t>(chunks.is_animated ? std::max<size_t>(chunks.frames.size(), 1) : 1);
-  require_page(page, pages);
+  require_page(wish.page, pages);
   Picture picture;
-  if (!chunks.is_animated || chunks.frames.empty() || (page == 0 && chunks.begins_with_still)) {
-    picture = to_picture(still, shape);
+  if (!chunks.is_animated || chunks.frames.empty() || (wish.page == 0 && chunks.begins_with_still)) {
+    picture = to_picture(still, shape, wish.pixels);
   } else {
-    const cv::Mat screen = play(file, chunks, {still.width(), still.height()}, page);
-    picture = to_picture(view_of(screen.data, screen.cols, screen.rows, 4), shape);
+    const cv::Mat screen = play(file, chunks, {still.width(), still.height()}, wish.page);
+    picture = to_picture(view_of(screen.data, screen.cols, screen.rows, 4), shape, wish.pixels);
   }
   picture.profile = profile_of(still);
   if (picture.profile.empty()) {

@@ -175,7 +175,7 @@ class Tiff {
 
 // The smallest level of the page's pyramid that is large enough. Levels follow their page, and unlike previews they
 // are tiled.
-const Directory& level_to_read(std::span<const Directory> from_page) {
+const Directory& level_to_read(std::span<const Directory> from_page, double pixels) {
   constexpr int64_t kRoundingPixels = 5;
   const Shape& full = from_page.front().shape;
   size_t level = 0;
@@ -184,7 +184,7 @@ const Directory& level_to_read(std::span<const Directory> from_page) {
     if (!next.is_auxiliary || !next.is_tiled ||
         std::abs(next.shape.width - (full.width >> (level + 1))) > kRoundingPixels ||
         std::abs(next.shape.height - (full.height >> (level + 1))) > kRoundingPixels ||
-        std::max(next.shape.width, next.shape.height) < full.working_side()) {
+        std::max(next.shape.width, next.shape.height) < full.working_side(pixels)) {
       break;
     }
   }
@@ -200,7 +200,7 @@ void require_readable(const Tiff& tiff) {
 
 }  // namespace
 
-Picture read_tiff(std::string_view file, uint32_t page) {
+Picture read_tiff(std::string_view file, Wish wish) {
   Tiff tiff(file);
   const std::vector<Directory> directories = tiff.directories();
   if (std::ranges::any_of(directories, &Directory::is_raw)) {
@@ -217,10 +217,10 @@ Picture read_tiff(std::string_view file, uint32_t page) {
   if (pages.empty()) {
     pages.push_back(0);
   }
-  require_page(page, pages.size());
-  const Shape& shape = directories[pages[page]].shape;
+  require_page(wish.page, pages.size());
+  const Shape& shape = directories[pages[wish.page]].shape;
   shape.require_within_limits();
-  const Directory& level = level_to_read(std::span(directories).subspan(pages[page]));
+  const Directory& level = level_to_read(std::span(directories).subspan(pages[wish.page]), wish.pixels);
   tiff.select(level);
   require_readable(tiff);
 
@@ -232,7 +232,7 @@ Picture read_tiff(std::string_view file, uint32_t page) {
           ? tiff.without_other_channels(VImage::tiffload_source(
                 source_of(file), strictly()->set("page", level.place.page)->set("subifd", level.place.subifd)))
           : tiff.read_whole(level.shape, whole);
-  Picture picture = to_picture(stored, shape);
+  Picture picture = to_picture(stored, shape, wish.pixels);
   if (codec_met_damage) {
     throw Refused::damaged();
   }

@@ -17,13 +17,7 @@ inline constexpr size_t kMaxResults = 200;
 inline constexpr Duration kDefaultSearchTime = 2s;
 inline constexpr Duration kMaxSearchTime = 60s;
 
-// Part of a picture, in fractions of its width and height from the top left corner.
-struct Region {
-  double x = 0;
-  double y = 0;
-  double width = 0;
-  double height = 0;
-};
+using vision::Region;
 
 // Values out of range are answered with `bad_request`.
 struct SearchOptions {
@@ -85,6 +79,8 @@ struct SearchAnswer {
   WordCounts words;
   // Candidates left out because their record could not be read.
   uint32_t unverified = 0;
+  // The picture itself, and the views of it that were searched by. The counts above are their sums.
+  uint32_t views = 1;
 
   double coverage() const { return static_cast<double>(words.answered) / (words.answered + words.failed); }
   bool partial() const { return words.failed > 0 || unverified > 0; }

@@ -14,13 +14,6 @@ namespace {
 constexpr size_t kMaxErasures = 32;
 constexpr Duration kErasureTime = 10s;
 
-// Each comparison is false for NaN.
-bool lies_within_picture(const Region& region) {
-  constexpr double kEdge = 1.001;
-  return region.x >= 0 && region.y >= 0 && region.width > 0 && region.height > 0 && region.x + region.width <= kEdge &&
-         region.y + region.height <= kEdge;
-}
-
 std::optional<Failure> check_options(const SearchOptions& options) {
   if (options.k < 1 || options.k > kMaxResults) {
     return bad_request(fmt::format("k must be from 1 to {}", kMaxResults));
@@ -34,7 +27,7 @@ std::optional<Failure> check_options(const SearchOptions& options) {
   if (options.max_words == 0 || (options.max_words && options.exhaustive)) {
     return bad_request("max_words must be at least 1, and cannot be combined with exhaustive");
   }
-  if (options.region && !lies_within_picture(*options.region)) {
+  if (options.region && !options.region->lies_within_picture()) {
     return bad_request("region must be x,y,width,height in fractions of the picture, such as 0.25,0,0.5,1");
   }
   return std::nullopt;

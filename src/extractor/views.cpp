@@ -1,0 +1,143 @@
+#include "extractor/views.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "extractor/decode.h"
+#include "extractor/describe.h"
+#include "extractor/panels.h"
+#include "extractor/polarity.h"
+#include "vision/mirror.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using vision::Features;
+using vision::Region;
+using Kind = vision::View::Kind;
+
+// journal/closer-look.md has the measurements behind these.
+constexpr double kMostDetailPixels = 16'000'000;
+// A part is compared with whole pictures, whose best features are coarse enough for this.
+constexpr double kPartPixels = 60'000;
+// A panel with more of the picture's own features is found by those.
+constexpr ptrdiff_t kAmpleFeatures = 50;
+constexpr double kMostPanelArea = 0.2;
+constexpr size_t kMostPanels = 36;
+// Across the picture. Each is a third of it wide, and overlaps the next by half.
+constexpr int kWindows = 5;
+// A picture with fewer pixels may have been cut from another.
+constexpr double kSmallPixels = 50'000;
+constexpr double kPixelsFromAfar = 25'000;
+static_assert(kMostPanels + (kWindows * kWindows) + 2 <= vision::kMaxViews);
+
+// Hands out parts of a page in more detail than its working picture has.
+class Magnifier {
+ public:
+  Magnifier(std::string_view file, const Picture& picture, uint32_t page) : file_(file), page_(page), best_(picture) {}
+
+  // Brought to that many pixels, as if it had been cut out and saved.
+  Picture part(const Region& region, double pixels) {
+    const double wanted =
+        std::min({pixels / region.area(), static_cast<double>(best_.width) * best_.height, kMostDetailPixels});
+    if (wanted > pixels_) {
+      // With a margin, so that parts of about one size need one reading.
+      pixels_ = std::min({2 * wanted, static_cast<double>(best_.width) * best_.height, kMostDetailPixels});
+      best_ = decode(file_, {.page = page_, .pixels = pixels_});
+    }
+    const auto range = [](double start, double length, int size) {
+      const int first = std::min(static_cast<int>(std::lround(start * size)), size - 1);
+      return cv::Range(first, std::clamp(static_cast<int>(std::lround((start + length) * size)), first + 1, size));
+    };
+    const cv::Mat cut =
+        best_.rgba(range(region.y, region.height, best_.rgba.rows), range(region.x, region.width, best_.rgba.cols))
+            .clone();
+    Picture part =
+        to_picture(view_of(cut.data, cut.cols, cut.rows, 4), {.width = cut.cols, .height = cut.rows}, pixels);
+    part.width = std::max<uint32_t>(1, std::lround(region.width * best_.width));
+    part.height = std::max<uint32_t>(1, std::lround(region.height * best_.height));
+    return part;
+  }
+
+ private:
+  std::string_view file_;
+  uint32_t page_;
+  Picture best_;
+  double pixels_ = kWorkingPixels;
+};
+
+ptrdiff_t features_within(const Region& region, const Features& features) {
+  const double unit = std::max(features.width, features.height) / 65536.0;
+  return std::ranges::count_if(features.keypoints, [&](const vision::Keypoint& keypoint) {
+    const double x = (keypoint.x * unit / features.width) - region.x;
+    const double y = (keypoint.y * unit / features.height) - region.y;
+    return x >= 0 && x <= region.width && y >= 0 && y <= region.height;
+  });
+}
+
+// The smallest come first, since they need the most detail.
+std::vector<Region> parts_of(const Picture& picture, const Features& features, bool exhaustive) {
+  std::vector<Region> parts = find_panels(grey_of(picture));
+  std::erase_if(parts, [&](const Region& panel) {
+    return panel.area() > kMostPanelArea || features_within(panel, features) >= kAmpleFeatures;
+  });
+  std::ranges::sort(parts, std::greater(), &Region::area);
+  parts.resize(std::min(parts.size(), kMostPanels));
+  std::ranges::reverse(parts);
+  constexpr double kStep = 1.0 / (kWindows + 1);
+  for (int row = 0; exhaustive && row < kWindows; ++row) {
+    for (int column = 0; column < kWindows; ++column) {
+      parts.push_back({column * kStep, row * kStep, 2 * kStep, 2 * kStep});
+    }
+  }
+  return parts;
+}
+
+Features negative_of(const Features& features) {
+  Features negative{.keypoints = features.keypoints, .width = features.width, .height = features.height};
+  for (const vision::Descriptor& descriptor : features.descriptors) {
+    negative.descriptors.push_back(vision::mirror_canonical(vision::negative(descriptor)));
+  }
+  for (vision::Keypoint& keypoint : negative.keypoints) {
+    keypoint.angle += 128;
+  }
+  return negative;
+}
+
+}  // namespace
+
+std::optional<Features> as_query(std::string_view file, const Picture& picture, Features features,
+                                 const vision::Reading& reading) {
+  Magnifier magnifier(file, picture, features.paging.page - 1);
+  const bool is_whole = reading.region == Region::whole();
+  const Picture subject = is_whole ? picture : magnifier.part(reading.region, kWorkingPixels);
+  if (!is_whole) {
+    std::optional<Features> within = describe(subject);
+    if (!within) {
+      return std::nullopt;
+    }
+    within->paging = features.paging;
+    within->area = reading.region;
+    features = *std::move(within);
+  }
+  const auto add = [&](Kind kind, std::optional<Features> view, const Region& area) {
+    if (view) {
+      view->area = area;
+      features.views.push_back({kind, *std::move(view)});
+    }
+  };
+  const bool exhaustive = reading.purpose == vision::Reading::Purpose::exhaustive_search;
+  for (const Region& part : parts_of(subject, features, exhaustive)) {
+    const Region area = reading.region.part(part);
+    add(Kind::part, describe(magnifier.part(area, kPartPixels)), area);
+  }
+  if (exhaustive || static_cast<double>(subject.width) * subject.height < kSmallPixels) {
+    add(Kind::from_afar, describe(magnifier.part(reading.region, kPixelsFromAfar)), reading.region);
+  }
+  if (exhaustive || may_be_negative(subject.rgba)) {
+    add(Kind::negative, negative_of(features), reading.region);
+  }
+  return features;
+}
+
+}  // namespace mosaic::extractor
