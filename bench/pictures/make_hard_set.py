@@ -34,6 +34,16 @@ def faint(picture: edits.Picture) -> edits.Picture:
     return np.asarray(cv2.GaussianBlur(picture, (0, 0), max(picture.shape) / 60) * 0.3 + 130, np.uint8)
 
 
+def bands(rng: Generator) -> edits.Picture:
+    """Flat stripes of colour with uneven edges."""
+    rows, columns = np.mgrid[:800, :1200] / 1200
+    angle = rng.uniform(0, np.pi)
+    across = np.cos(angle) * columns + np.sin(angle) * rows
+    across += 0.01 * cv2.resize(rng.normal(size=(8, 12)), (1200, 800), interpolation=cv2.INTER_CUBIC)
+    edges = np.linspace(across.min(), across.max(), rng.integers(6, 12))
+    return np.asarray(rng.integers(0, 256, (len(edges) + 1, 3), np.uint8)[np.digitize(across, edges)])
+
+
 def grey(picture: edits.Picture) -> edits.Picture:
     return np.asarray(cv2.cvtColor(picture, cv2.COLOR_BGR2GRAY))
 
@@ -69,10 +79,12 @@ class HardMaker(Maker):
         return [*searches, Search("region_of_16", searches[1].query, [original], region=region)]
 
     def little_detail(self, photo: Path) -> list[Search]:
-        picture = faint(cv2.imread(str(photo)))
-        published = self.save(f"published/faint-{photo.stem}.jpg", picture)
-        query = self.save(f"queries/faint-{photo.stem}.jpg", edits.jpeg(edits.scaled(picture, 0.5), 75))
-        return [Search("little_detail", query, [published])]
+        searches = []
+        for kind, picture in (("faint", faint(cv2.imread(str(photo)))), ("flat_bands", bands(self.rng(photo)))):
+            published = self.save(f"published/{kind}-{photo.stem}.jpg", picture)
+            query = self.save(f"queries/{kind}-{photo.stem}.jpg", edits.jpeg(edits.scaled(picture, 0.5), 75))
+            searches.append(Search(kind, query, [published]))
+        return searches
 
 
 def main() -> None:

@@ -9,7 +9,7 @@ namespace mosaic::extractor {
 namespace {
 
 // In pixels of the working picture, which has about 400 on a side.
-constexpr int kLeastSide = 32;
+constexpr int kLeastSide = 48;
 constexpr int kMostElongation = 3;
 // A seam is compared with the lines this far from it.
 constexpr int kReach = 3;

@@ -28,7 +28,7 @@ constexpr size_t kMostPanels = 36;
 constexpr int kWindows = 5;
 // A picture with fewer pixels may have been cut from another.
 constexpr double kSmallPixels = 50'000;
-constexpr double kPixelsFromAfar = 25'000;
+constexpr double kPixelsFromAfar = 10'000;
 static_assert(kMostPanels + (kWindows * kWindows) + 2 <= vision::kMaxViews);
 
 // Hands out parts of a page in more detail than its working picture has.

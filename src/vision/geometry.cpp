@@ -39,6 +39,10 @@ constexpr size_t kMaxSeeds = 16;
 constexpr size_t kMinConsensus = 3;
 // The commonest placement may be an overlay's.
 constexpr int kMaxPlacements = 2;
+// In a picture with so little detail, such as flat stripes, each descriptor may be like any other. Chance then gives
+// more inliers, so they need more spread. See journal/closer-look.md.
+constexpr size_t kMostPlainFeatures = 150;
+constexpr double kLeastPlainSpread = 0.7;
 // The slack is multiplied by each in turn, as the placement is refined.
 constexpr std::array kLoosenesses = {3.0F, 2.0F, 1.0F, 1.0F};
 
@@ -115,9 +119,12 @@ Area area_of(const Box& box) {
 
 class Comparison {
  public:
-  Comparison(const CodedPicture& query, const CodedPicture& stored)
+  // Those of a query code that are kept. In a repeated texture the true partner need not be the nearest.
+  enum class Partners : uint8_t { three_nearest, all };
+
+  Comparison(const CodedPicture& query, const CodedPicture& stored, Partners partners)
       : query_(ready_to_compare(query)), stored_(ready_to_compare(stored)) {
-    find_likenesses(query.codes, stored.codes);
+    find_likenesses(query.codes, stored.codes, partners);
   }
 
   Evidence best_evidence() const {
@@ -137,16 +144,28 @@ class Comparison {
     return best;
   }
 
+  // For a copy that was only scaled or saved again, which needs no descriptors to suggest a placement.
+  Evidence evidence_if_unmoved() const {
+    const Spot spot{.arrow = {.x = 1}};
+    const Placement unmoved = Placement::from_pair({spot, spot}, /*mirrored=*/false);
+    const std::vector<Likeness> pairs = pair_up([&](const Likeness& pair) { return fits(pair, unmoved, 1); });
+    return pairs.size() >= kMinConsensus ? follow_up(spots_of(pairs)) : Evidence{};
+  }
+
  private:
-  // Keeps each query code's three nearest: in a repeated texture the true partner need not be the first.
-  void find_likenesses(std::span<const Code> query, std::span<const Code> stored) {
+  void find_likenesses(std::span<const Code> query, std::span<const Code> stored, Partners kept) {
     constexpr Likeness kNone{.distance = kMaxDistance};
     std::vector<std::array<Likeness, 3>> nearest(query.size(), {kNone, kNone, kNone});
     for_each_near_pair(query, stored, kMaxConfirmingDistance, [&](size_t q, size_t s, uint16_t distance) {
       ++query_.kin[q];
       ++stored_.kin[s];
-      Likeness& farthest = *std::ranges::max_element(nearest[q]);
-      farthest = std::min(farthest, Likeness{distance, static_cast<uint16_t>(q), static_cast<uint16_t>(s)});
+      const Likeness likeness{distance, static_cast<uint16_t>(q), static_cast<uint16_t>(s)};
+      if (kept == Partners::all) {
+        likenesses_.push_back(likeness);
+      } else {
+        Likeness& farthest = *std::ranges::max_element(nearest[q]);
+        farthest = std::min(farthest, likeness);
+      }
     });
     for (const auto& partners : nearest) {
       std::ranges::remove_copy(partners, std::back_inserter(likenesses_), kNone);
@@ -278,7 +297,12 @@ Evidence compare(const CodedPicture& query, const CodedPicture& stored) {
   check(query.codes.size() == query.keypoints.size() && stored.codes.size() == stored.keypoints.size(),
         "each code has a keypoint");
   check(query.codes.size() <= kMaxDescriptors && stored.codes.size() <= kMaxDescriptors, "images have a bounded size");
-  return Comparison(query, stored).best_evidence();
+  const Evidence usual = Comparison(query, stored, Comparison::Partners::three_nearest).best_evidence();
+  if (usual.is_copy() || std::max(query.codes.size(), stored.codes.size()) > kMostPlainFeatures) {
+    return usual;
+  }
+  const Evidence unmoved = Comparison(query, stored, Comparison::Partners::all).evidence_if_unmoved();
+  return unmoved.spread >= kLeastPlainSpread && unmoved.score() > usual.score() ? unmoved : usual;
 }
 
 }  // namespace mosaic::vision

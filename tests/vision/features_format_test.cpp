@@ -31,6 +31,30 @@ TEST(FeaturesFormat, KeepsEverything) {
   EXPECT_EQ(got.thumbnail, sent.thumbnail);
 }
 
+TEST(FeaturesFormat, KeepsViewsAndRefusesThoseThatAreCutOffOrOutOfRange) {
+  Features sent = two_features();
+  sent.views.push_back({View::Kind::negative, two_features()});
+  sent.views.back().features.area = {.x = 0.2, .y = 0.4, .width = 0.8, .height = 0.6};
+  const std::string bytes = serialize_features(sent);
+  const auto got = std::get<Features>(parse_features(bytes));
+  EXPECT_EQ(got.area, Region::whole());
+  ASSERT_EQ(got.views.size(), 1);
+  EXPECT_EQ(got.views[0].kind, View::Kind::negative);
+  EXPECT_EQ(got.views[0].features.area, sent.views[0].features.area);
+  EXPECT_EQ(got.views[0].features.keypoints, sent.keypoints);
+
+  // Both are equally long, and follow eight bytes.
+  const size_t end_of_first = (bytes.size() + 8) / 2;
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_EQ(fault_in(bytes.substr(0, size)).empty(), size == end_of_first) << size;
+  }
+  Features crowded = sent;
+  crowded.views.resize(kMaxViews + 1, sent.views[0]);
+  EXPECT_NE(fault_in(serialize_features(crowded)), "");
+  sent.views.back().features.area.x = 0.3;
+  EXPECT_NE(fault_in(serialize_features(sent)), "");
+}
+
 TEST(FeaturesFormat, HeaderIsAsDocumented) {
   using namespace std::string_view_literals;
   EXPECT_EQ(serialize_features(two_features()).substr(0, kFeaturesHeaderBytes),

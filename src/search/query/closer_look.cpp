@@ -13,7 +13,7 @@ using Kind = vision::View::Kind;
 // So that one request cannot fill the door.
 constexpr size_t kViewsAtOnce = 9;
 // Of the picture found. journal/closer-look.md has the false copies that these prevent.
-constexpr double kLeastAreaForPart = 0.3;
+constexpr double kLeastAreaForPart = 0.4;
 constexpr double kMostAreaFromAfar = 0.2;
 constexpr double kGreatestCopyScore = 0.999;
 
