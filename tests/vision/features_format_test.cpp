@@ -87,8 +87,8 @@ TEST(FeaturesFormat, NamesTheFault) {
   EXPECT_EQ(fault_after([](Features& f) { f.thumbnail = "<svg/>"; }), "the thumbnail is not a JPEG");
 
   std::string newer = serialize_features(two_features());
-  newer[4] = 2;
-  EXPECT_EQ(fault_in(newer), "the features have format version 2, and this program reads version 1");
+  newer[4] = 3;
+  EXPECT_EQ(fault_in(newer), "the features have format version 3, and this program reads versions 1 and 2");
 }
 
 TEST(ExtractorAnswer, NonsenseIsARefusal) {

@@ -147,6 +147,19 @@ TEST(Compare, LooksPastAFrameThatOutvotesACrop) {
   EXPECT_TRUE(compare_sketches(crop.covered(frame, overlay), original.covered(frame, overlay)).is_copy());
 }
 
+TEST(Compare, PlainPicturesWhoseFeaturesAreAllAlikeAreToldByWhereThoseLie) {
+  const auto plain = [](uint32_t seed) {
+    Sketch sketch = Sketch::random(seed);
+    sketch.codes.assign(60, Code{});
+    sketch.keypoints.resize(60);
+    return sketch;
+  };
+  Sketch copy = plain(1);
+  std::ranges::reverse(copy.keypoints);
+  EXPECT_EQ(compare_sketches(copy, plain(1)).inliers, 60);
+  EXPECT_FALSE(compare_sketches(plain(2), plain(1)).may_be_copy());
+}
+
 TEST(Compare, AcceptsDegenerateKeypoints) {
   const Sketch original = Sketch::random(1);
   EXPECT_FALSE(compare_sketches({}, original).is_copy());
