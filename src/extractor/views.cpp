@@ -28,7 +28,7 @@ constexpr size_t kMostPanels = 36;
 constexpr int kWindows = 5;
 // A picture with fewer pixels may have been cut from another.
 constexpr double kSmallPixels = 50'000;
-constexpr double kPixelsFromAfar = 10'000;
+constexpr int kDistance = 4;
 static_assert(kMostPanels + (kWindows * kWindows) + 2 <= vision::kMaxViews);
 
 // Hands out parts of a page in more detail than its working picture has.
@@ -93,6 +93,23 @@ std::vector<Region> parts_of(const Picture& picture, const Features& features, b
   return parts;
 }
 
+// Each pixel is the mean of a square. libvips would take longer over this than the features do.
+Picture from_afar(const Picture& picture) {
+  const cv::Mat& near = picture.rgba;
+  cv::Mat_<cv::Vec4b> far((near.rows + kDistance - 1) / kDistance, (near.cols + kDistance - 1) / kDistance);
+  for (int row = 0; row < far.rows; ++row) {
+    for (int column = 0; column < far.cols; ++column) {
+      cv::Vec4i sum;
+      for (int i = 0; i < kDistance * kDistance; ++i) {
+        sum += near.at<cv::Vec4b>(std::min((row * kDistance) + (i / kDistance), near.rows - 1),
+                                  std::min((column * kDistance) + (i % kDistance), near.cols - 1));
+      }
+      far(row, column) = sum / (kDistance * kDistance);
+    }
+  }
+  return {.rgba = far, .width = picture.width, .height = picture.height};
+}
+
 Features negative_of(const Features& features) {
   Features negative{.keypoints = features.keypoints, .width = features.width, .height = features.height};
   for (const vision::Descriptor& descriptor : features.descriptors) {
@@ -132,7 +149,7 @@ std::optional<Features> as_query(std::string_view file, const Picture& picture, 
     add(Kind::part, describe(magnifier.part(area, kPartPixels)), area);
   }
   if (exhaustive || static_cast<double>(subject.width) * subject.height < kSmallPixels) {
-    add(Kind::from_afar, describe(magnifier.part(reading.region, kPixelsFromAfar)), reading.region);
+    add(Kind::from_afar, describe(from_afar(subject)), reading.region);
   }
   if (exhaustive || may_be_negative(subject.rgba)) {
     add(Kind::negative, negative_of(features), reading.region);
