@@ -63,7 +63,7 @@ TEST_F(Retries, ThatTravelTogetherAreAllRefusedThoughTheReasonsFillSeveralMessag
   }
   network.world.run_for(1s);
   for (TestPeer* holder : network.holders(Key{})) {
-    holder->dht().add_write_guard([&](const Entry& /*entry*/) { return reason; });
+    holder->dht().add_write_guard([&](const Entry& /*entry*/) { return std::optional(reason); });
   }
   network.world.run_for(20s);
   ASSERT_EQ(count(saved), kWrites);
