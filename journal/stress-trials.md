@@ -80,6 +80,72 @@ On 0.4.0, `one_replacement_remains` failed in 8 of 8 races, and `omitted_fields_
 lost packets of over 600 bytes, 20 publishes in a row were not saved within 120 s. The earlier wait, for five in a row, can be met by luck
 where refusals are quick.
 
+## The new design on real peers
+
+`bench/slow_peers.py` at `277c80a`, one run each, with four networks at once on four cores of a busy machine. Each cell has the
+publishes within 5 s (limit 99.9%), the search p99 over calm (1.5) with its value, and the datagrams over calm (1.2). Misses are bold.
+Every search was complete, and every answer was right.
+
+| row | 6 peers | 12 peers | 120 peers |
+| --- | --- | --- | --- |
+| `calm` | 100%, 0.34 (13 ms), 0.86 | 100%, 1.27 (28 ms), 0.86 | 100%, 1.06 (22 ms), 0.88 |
+| `capped` | **92.7%**, 1.22 (280 ms), 1.00 | 100%, 0.85 (238 ms), 1.00 | 100%, 0.81 (194 ms), 1.11 |
+| `thin_uplink` | 100%, 0.28 (17 ms), 1.11 | 100%, 0.19 (14 ms), 1.00 | 100%, 1.13 (21 ms), 1.09 |
+| `loss_20` | 100%, 0.69 (35 ms), 0.87 | 100%, 0.45 (22 ms), 0.83 | 100%, **1.89** (28 ms), 1.12 |
+| `loss_50` | 100%, **2.92** (71 ms), 1.00 | 100%, **3.91** (80 ms), 0.93 | 100%, 0.59 (27 ms), 1.14 |
+| `mtu_1280` | 100%, **1.53** (46 ms), 0.94 | 100%, 1.01 (35 ms), 0.87 | 100%, 1.15 (30 ms), 0.94 |
+| `mtu_600` | 100%, **2.71** (63 ms), 0.91 | 100%, **2.33** (50 ms), 0.98 | 100%, 0.75 (25 ms), 1.15 |
+| `slow_disk` | 100%, **2.65** (46 ms), 0.86 | 100%, **1.72** (46 ms), 0.88 | 100%, 0.86 (34 ms), 1.15 |
+| `stutter_75` | 100%, 1.31 (27 ms), 0.86 | 100%, 0.88 (25 ms), 0.87 | 100%, 1.33 (41 ms), 1.06 |
+| `stutter_90` | 100%, 0.29 (31 ms), 0.78 | 100%, 0.26 (25 ms), 0.83 | 100%, 1.03 (29 ms), 1.06 |
+
+- **The p99 is mostly noise here.** The row without a fault gives 0.34 to 1.27, and a calm spell has only 300 searches on the small networks. Still,
+  `loss_50`, `mtu_600` and `slow_disk` miss at both small sizes, by 20 to 60 ms, so we do not claim that limit.
+- **The datagrams are flattered.** Without a fault they are 0.86 to 0.88 of the calm spell, which comes too soon after the preload. Against that, the rows
+  of 120 peers reach 1.3.
+- `capped` ran while the machine was swamped, as its p99 shows. At `7625c76`, on a quieter machine, 6 peers gave 100%, 0.97 and 1.12, and `loss_50` gave 100%, 0.76 and 0.90.
+
+| row | limit | 6 peers | 12 peers | 120 peers |
+| --- | --- | --- | --- | --- |
+| `partition_tenth`: CPU over calm | 1.33 | 0.88 | 0.88 | **1.34** |
+| service is back after | 5 s | 0 s | 0 s | 0 s |
+| datagrams over calm, 20 to 30 s later | about 1 | 0.88 | 1.00 | **1.27** |
+| `partition_half`: CPU over calm | 1.33 | 0.97 | **1.37** | **1.92** |
+| service is back after | 5 s | 3 s | 2 s | 0 s |
+| datagrams over calm, 20 to 30 s later | about 1 | 0.92 | 0.93 | **1.81** |
+| `overload_3`: goodput over the peak | 80% | 83% | not run | **72%** |
+| `overload_10` | 80% | **75%** | **76%** | 98% |
+| service is back after | 5 s | 2 to 3 s | 3 s | 2 to 3 s |
+
+The overload rows are of `7625c76`, with the peers on one core that other work shared, so their peaks are rough. On 12 peers the generator was 1.7 s late.
+No request went unanswered. With `sleepers`, the other three saved every publish and completed every search.
+
+With `recurring_loss_50` on 12 peers, 98.7% of publishes were in time in the first minute, when the machine was swamped, and all in the other nine.
+Nothing grew. The ten spells of loss copied 2.6, 2.8, 7.3, 1.8, 25, 2.4, 8.9, 11.4, 0 and 4.5 MB. After each, 77 to 118 records were waiting to be tidied,
+with no trend. The largest peer's private memory began at 13.7 MiB, peaked at 21.9 and ended at 14.2.
+
+**Publishes return after a partition.** The promise check ran 100 peers on ten namespaces and four cores, at `277c80a`. After a partition of one machine
+for 43 s, the network was repaired in 1.9 s, and 20 publishes in a row took another 4.0 s. After a one-way partition of four machines for 46 s, those
+took 11.6 and 15.4 s. All four promises were kept, but the run failed another check: 2,414 of 10,634 searches looked up too few descriptors. We blamed the new
+pruning's limit of 8 lookups for a word, since that check's images fall in few words. That was not the whole cause: at `bca17a6`, without the limit,
+4,076 of 11,959 did. Publishes returned in that run too, after 3.2 and 5.0 s, and after 35.5 and 5.5 s.
+
+## What a review of the new design found
+
+Someone who had written none of it read the code against the promises, and ran seeds meanwhile: 471 of the usual kind, and four more of 100 peers.
+No answer was wrong. Three faults came to light, each of which now has a test that fails without its fix.
+
+| fault | found by | cause |
+| --- | --- | --- |
+| A range never recovered after two deaths | seed 1165 at `277c80a` | The third holder's disk had been full 90 s earlier. One refused write, or damage anywhere, made a disk doubtful for the rest of its run. The rule was old, but a suspension leaves a range with three copies for minutes. Now only a loss in that range counts, until the copy has been whole again |
+| A returning holder could abort each of its sources | reading | A page of recent writes was closed only once it was full, and one more batch could take it past the size of a message |
+| A merged write could abort a first holder | reading | Each part may be refused with a thumbnail or a word's plan, so a small request could need a reply of megabytes. Keys past a budget are now called unsaved, and come again |
+
+Both aborts come from merging what used to travel alone, and no seed had met either.
+
+`SixPeers.LossComesAndGoes` stays disabled. It passed three seeds at `77a3bba`, and failed four at `7625c76`, where the lossy holder is replaced once, in the second
+half of the test's 200 s. The row takes that for growing copying. Over the full ten minutes it passes on three seeds.
+
 ## Mistakes
 
 - **The first calm was not calm.** Ten seconds after the preload, a faultless spell on 120 peers had 0.88 of the "calm" datagrams, which turned
