@@ -126,4 +126,5 @@ about 0.15, and was dropped as faint. Scores below a copy's now measure how near
 Since that set had then shaped the score, we ran a fourth once, on photographs never edited in tuning: every edit
 was found first for 96% or more, 99.7% of easy ones were called copies, and 1 of 6,000 gave a false copy. After later
 changes to the shortlist's thresholds a fifth set gave 95.3%, 99.3% and 6 of 6,000. Version 0.2.0, on a set made again
-with that seed, gave 95.0%, 99.7% and 1 of 6,000, which docs/matching.md reports.
+with that seed, gave 95.0%, 99.7% and 1 of 6,000. With doubt and the
+[closer look](closer-look.md), the held-out set gave 98.0%, 99.7% and 0 of 6,600, which docs/matching.md reports.

@@ -38,7 +38,17 @@ one more read for each file that is not listed yet. A file given alone is publis
 one says "this one, again".
 
 A withdrawn thumbnail had the same fault: a sync that only corrected a title sent it again, as did the first sync after an
-upgrade. The command now asks whether the listing that it continues has one. That is one more read for each changed file.
+upgrade. At first the command asked whether the listing that it continued had one, which left HTTP, Python and the web page
+as they were. Now the withdrawal is part of the listing's label, so the peer keeps it like a title, through replacements too.
+The command asks only where the peer cannot know that a new id continues a listing.
+
+## Namesakes
+
+Two folders may each hold an `0001.tif`, and `--replace` in one removed the other's listing. Putting the folder into the
+name would rename every listing, and refusing would stop a nightly sync of both for ever. So an image is replaced only on
+evidence: the cache knows it from this path, or a search calls the new file a copy of it. Either alone is too little, since
+the cache may be deleted and a rescan may show another side. Without evidence both stay, which loses nothing. Two folders
+that hold the same pictures under the same names still replace each other's.
 
 ## The "Name" column
 
