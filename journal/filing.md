@@ -15,6 +15,12 @@ images come, so most postings were filed by an earlier one. *Other edits* are fo
 is one run, and grows its own vocabulary. Standard errors are 0.003 to 0.004 for photographs (3,228 queries), 0.005 for other edits
 (1,613) and 0.003 for synthetic images (8,000). `experiments/filing_variants.diff` has the variants.
 
+| a search asks 190 words, the default | photographs | other edits | synthetic |
+| --- | --- | --- | --- |
+| own words | .964 | .962 | .944 |
+| **heaviest words, anchors in their own** | .966 | .962 | .959 |
+| 200 postings of 300, by chance times weight | .962 | .958 | .947 |
+
 | a search asks 160 words | photographs | other edits | synthetic |
 | --- | --- | --- | --- |
 | own words | .962 | .959 | .938 |
@@ -30,9 +36,9 @@ is one run, and grows its own vocabulary. Standard errors are 0.003 to 0.004 for
 | 200 postings of 300, by chance | .953 | .947 | .908 |
 | 200 postings of 300, by chance times weight | .955 | .955 | .922 |
 
-On synthetic images filing is worth 32 more words, a fifth of a search's datagrams, and it is what reaches 0.95. On photographs
-it is worth nearly as much at 128 words, but at 160 the gain is within the noise, and on other edits we saw none. False copies
-stayed within 0.0015 of those with own words. We kept it for the hardest traffic.
+On synthetic images filing is worth more than 30 further words, a sixth or a fifth of a search's datagrams, and it is what reaches 0.95.
+On photographs it is worth nearly as much at 128 words, but from 160 on the gain is within the noise, and on other edits we saw none.
+That is less than the prototype led us to expect. False copies stayed within 0.0015 of those with own words. We kept it for the hardest traffic.
 
 We chose the rules on the other half of the queries, with an earlier search of 128 words and splits of 8:
 
@@ -50,13 +56,15 @@ We chose the rules on the other half of the queries, with an earlier search of 1
 Growing in place costs a quarter to a half of the gain, since a split can only pass a posting to its nearest centre. The longest list
 stayed at the limit of one team's share in these runs: a word that attracts postings splits like any other.
 
-**Cost.** Choosing a filing takes 1.3 ms at full size on a busy machine, and 0.15 ms with 30 words, on a spare core if there is one.
+**Cost.** Choosing a filing takes 0.7 to 0.8 ms at full size, or twice that on a swamped machine, and 0.15 ms with 30 words, on a spare core if there is one.
 A publish costs a large network about 60 ms. The record grows by 1.2 KB on 21, and by one name in each holder's memory.
+With a full share, `store_bench` kept 189 bytes a posting on the disk, not 185, and 21.6 MiB of private memory, not 18.8. That is one run each, at
+commits that differ in other ways too.
 
 ## 300 postings, not 200
 
 Pruning would save a third of a publish's datagrams. On photographs it costs only half a point, since their weak descriptors
-can be told from the code. Synthetic images lose 1.7 points and fall below 0.95, and photographs are short of 0.97 already.
+can be told from the code. Synthetic images lose 1.2 to 1.7 points and fall below 0.95, and photographs are short of 0.97 already.
 Recall comes first, so every descriptor keeps its posting. We had expected the ranking by chance alone to do. The word's
 weight was worth another point on synthetic images.
 
@@ -69,7 +77,7 @@ the publisher's heaviest word and the searcher's may differ, since either may kn
 | --- | --- |
 | trust that some of 180 lookups will meet | Nearly always true, but a search for [twins](twins.md) needs 7 of its 8. |
 | anchor codes by their hash | A search would spend its certain lookups on descriptors that seldom survive an edit. Not built. |
-| store each anchor in both words | It wins back 0.002 to 0.008 above, and less in the first table. It costs 7% more postings, and an ordinal no longer names one posting. |
+| store each anchor in both words | It wins back 0.001 to 0.008 at 128 words, and 0.003 at most at 160 words. It costs 7% more postings, and an ordinal no longer names one posting. |
 | **leave in their own words what searches ask there anyway** | The 24 likeliest descriptors, of which a search asks 16, and the twins' ordinals give or take one. |
 
 Repeats and stop words do not count towards the 24, because a search passes over stop words. An image of up to 24 descriptors
@@ -97,6 +105,10 @@ The guard alone does not give that. Two first holders in turn may each store a p
 the lower version is finished, and the other turns up later, its filing wins and the postings are lost. So a holder that finishes a publish first
 saves the filing at a new version. It also checks that no clean-up has passed meanwhile, or the postings would have no tombstones. No test
 reaches that check. `tests/mutations/filing.toml` breaks the other rules.
+
+The simulator's usual pictures are all anchors, and only its large runs move postings. So we also ran 340 seeds in which every picture had
+64 descriptors, 300 of them with short words: 6,500 splits, 7,800 merges and 170 stripes. None lost or left a posting. One failed its check of progress,
+when a holder that lost large packets was let back in.
 
 A republish therefore never improves a filing, and images stored by 0.4.0 stay in their own words. Removing an image, and publishing it
 after its clean-up, files it anew.
