@@ -1,5 +1,7 @@
 # Recall as the network grows
 
+The second look has since given way to [one look](one-look.md).
+
 Synthetic hard recall@1 was 0.93 in a small network, 0.86 with a full-size vocabulary and 0.74 at
 [five million images](large-collections.md), where the targets assume 0.96. An exhaustive search still found 0.975.
 

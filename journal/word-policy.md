@@ -1,5 +1,7 @@
 # How many words, and when they change
 
+From 96 peers on, words have since become [longer](one-look.md#fewer-words-or-siblings-at-one-team).
+
 **Problem.** Long or hot words bury their holders, but every border costs recall and every move costs publish CPU. The
 starting design's model set both limits at a third of the mean peer: the busiest of 60,000 peers then has 1.7 times the
 mean, and 12 times the lookups without splits for traffic. Its retrieval runs gave recall 0.971 with 4,000 words and 0.934

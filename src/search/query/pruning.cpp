@@ -19,7 +19,7 @@ constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
 // With the usual breadth that is 144 datagrams, which among 2,400 peers go to about 128 teams. A larger vocabulary
-// needs more for the same recall: about 190 among 60,000 peers, where 128 would find up to two points less.
+// needs more for the same recall: about 190 among 60,000 peers, where 128 would find over a point less.
 constexpr size_t kDatagramsBeyondBreadth = 64;
 constexpr size_t kDatagramsForEachDoubling = 11;
 constexpr size_t kLargeVocabulary = 2048;
