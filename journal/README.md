@@ -17,7 +17,7 @@ built, and each fits the sources of its day.
 | overload | [the door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md), [one retry account and one signal](retries-and-overload.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
-| publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
+| publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [where a posting is filed](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
 | searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
