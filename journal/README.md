@@ -6,6 +6,9 @@ Older files also use older names: a seat is now `Replica`, the steward `Reconfig
 `Finisher` and a word's fate `Ending`. [experiments](experiments) holds the programs and patches behind the figures. It is not
 built, and each fits the sources of its day.
 
+Later entries replace some earlier ones: [one look](one-look.md) the second look and part of the word policy,
+[one retry account](retries-and-overload.md) the door and the budgets, and [suspension](suspension.md) much of "slow or dead".
+
 | subject | files |
 | --- | --- |
 | start here | [the first working version](first-working-version.md), [the figures of 0.4.0](figures-of-0.4.0.md) |
@@ -18,7 +21,7 @@ built, and each fits the sources of its day.
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [where a posting is filed](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
-| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [what a search costs](search-cost.md) |
+| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [a closer look](closer-look.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
 | scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [large collections](large-collections.md) |
