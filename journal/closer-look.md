@@ -14,9 +14,9 @@ The extractor adds views to a query, and the peer runs an ordinary search for ea
 
 | query | `copy` before | after | searches | through |
 | --- | --- | --- | --- | --- |
-| one of 9 | 75 | 100 | 9.6 | panels |
-| one of 16 | 17 | 98 | 15.9 | panels |
-| one of 16, without gutters | 37 | 92 | 13.7 | panels |
+| one of 9 | 75 | 100 | 9.7 | panels |
+| one of 16 | 17 | 99 | 16.7 | panels |
+| one of 16, without gutters | 37 | 92 | 14.1 | panels |
 | one of 9, photographed askew | 76 | 83 | 3.7 | panels. With the windows of `exhaustive`: 100, in 31 searches |
 | `region` in 16 | 19 | 100 | 1.0 | reading the file again, in more detail |
 | negative, cropped and compressed | 0 | 87 | 1.9 | the negative |
@@ -37,7 +37,8 @@ photographs with a copy run 1.00 to 1.15, and those in a frame up to 1.6, since 
 
 **Panels.** The picture is cut along its clearest blank line or straight seam, and each half again. A seam is a step that
 is greater than the steps beside it, which a texture lacks. With panels from 32 pixels, 17 of 390 ordinary photographs
-had one. We then raised that to 48.
+had one. We then raised that to 48, which lost an upright picture of a doorway: its own edges cut it into scraps. So a
+seam must leave a panel on one side. The collages, the unpublished photographs and the screenshots were measured again after that.
 
 **Negatives.** A negative's descriptor is the positive's with its cells in reverse order, so the view needs no second
 extraction. A form that is the same for both, as for mirror images, would need no second search either, but would change

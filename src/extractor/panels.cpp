@@ -70,7 +70,9 @@ Cut clearest_cut(const cv::Mat& picture, cv::Range rows, cv::Range columns) {
   Cut best;
   for (int row = rows.start + kReach; row < rows.end - kReach && best.clarity < 1; ++row) {
     const Line line{picture, row, columns};
-    if (const double clarity = line.is_blank() ? 1 : line.seam_share(); clarity > best.clarity) {
+    // A seam that would leave no panel is a line within one, such as a door's edge.
+    const bool leaves_a_panel = std::max(row - rows.start, rows.end - row - 1) >= kLeastSide;
+    if (const double clarity = line.is_blank() ? 1 : (leaves_a_panel ? line.seam_share() : 0); clarity > best.clarity) {
       best = {row, clarity};
     }
   }
