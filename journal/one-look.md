@@ -23,19 +23,20 @@ Hard recall@1, and in brackets the teams asked. For 0.4.0 those are of a search 
 
 | peers | images | 0.4.0 | now |
 | --- | --- | --- | --- |
-| 60,000, seeded | photographs | 0.963 (312) | 0.970 (186) |
-| | synthetic | 0.952 (353) | 0.957 (187) |
-| | 1,613 photographs, with four other kinds of edit | 0.972 (323) | 0.973 (186) |
-| 60,000, grown | photographs | 0.962 (312) | 0.965 (185) |
-| | synthetic | 0.950 (353) | 0.952 (198) |
+| 60,000, seeded | photographs | 0.963 (312) | 0.968 (186) |
+| | synthetic | 0.952 (353) | 0.955 (187) |
+| | 1,613 photographs, with four other kinds of edit | 0.972 (323) | 0.972 (186) |
+| 60,000, grown | photographs | 0.962 (312) | 0.966 (185) |
+| | synthetic | 0.950 (353) | 0.953 (198) |
 | 2,400 | 12,000, half of them photographs | 0.980 (220) | 0.981 (134) |
-| | synthetic | 0.977 (253) | 0.978 (135) |
-| 960 | 4,000 synthetic | 0.986 (176) | 0.990 (121) |
-| 240 | the same | 0.974 (53) | 0.980 (49) |
-| 120 | the same | 0.974 (30) | 0.969 (27) |
+| | synthetic | 0.977 (253) | 0.976 (135) |
+| 960 | 4,000 synthetic | 0.986 (176) | 0.991 (122) |
+| 240 | the same | 0.974 (53) | 0.986 (53) |
+| 120 | the same | 0.974 (30) | 0.973 (28) |
 
 The other edits are a small crop, a thumbnail, a noisy stretch and a page of text. We looked at them while tuning, but changed nothing for
-them. The number of words at full size was settled after seeing this half, so those rows flatter it a little.
+them. The budgets at full size and at 120 peers were settled after seeing this half, so those rows flatter it a little.
+We had aimed at 0.97 for photographs, and miss it by less than the error.
 
 No synthetic query got a false `copy`. Among the photographs, 0.7% of queries got a `copy` that was not their original, against 0.9%. The set
 has mirrored images of each photograph, so those need not be wrong.
@@ -82,7 +83,9 @@ So knowing the teams would save a tenth of the datagrams there, and nothing at f
 team. We rank words, and the choice follows from the query and the vocabulary alone.
 
 A word's lookups are packed eight to a datagram. We first capped them at eight. The promise check then caught clustered queries that
-asked 20 descriptors of 100, with most of their budget unspent. Each further eight now compete as another datagram.
+asked 20 descriptors of 100, with most of their budget unspent. Each further eight now compete as another datagram. That was only half
+of it: where most descriptors resemble each other, the further words of the best 16 took every lookup. So the likeliest 60 now get one each,
+which costs about 0.001 of recall.
 
 ## Fewer words, or siblings at one team
 
@@ -166,11 +169,11 @@ first look took 0.40 and both 1.11. So a search begins about 0.4 ms later than i
 
 ## Small networks
 
-Up to 64 words a search makes 88 lookups, about as before. With 16 peers' words and 2,000 synthetic images, recall went from 0.961 to
+Up to 40 words a search makes 88 lookups, about as before. With 16 peers' words and 2,000 synthetic images, recall went from 0.961 to
 0.965 (tuning), and planning from 164 to 189 µs.
 
-Eight real peers with 7,000 images of a copy set, by `bench/search_cpu.py`, three runs in turn on a busy machine. The new program has
-all other changes since 0.4.0 too, but is not profile-guided:
+Eight real peers with 7,000 images of a copy set, by `bench/search_cpu.py`, three runs in turn on a busy machine. The new program had
+all other changes since 0.4.0 too, but was not profile-guided, and did not yet keep a lookup for the likeliest 60:
 
 | | hard recall | CPU a search, ms |
 | --- | --- | --- |

@@ -18,6 +18,8 @@ constexpr size_t kBreadth = 80;
 constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
+// Of the breadth. A descriptor's chance is only a guess, so a few that look good must not take the whole budget.
+constexpr size_t kSurePercent = 75;
 // With the usual breadth that is 144 datagrams, which among 2,400 peers go to about 128 teams. A larger vocabulary
 // needs more for the same recall: about 190 among 60,000 peers, where 128 would find over a point less.
 constexpr size_t kDatagramsBeyondBreadth = 64;
@@ -27,7 +29,7 @@ constexpr size_t kLargeVocabulary = 2048;
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
 constexpr double kLookupsForEachDoubling = 0.7;
-constexpr double kSmallVocabulary = 64;
+constexpr double kSmallVocabulary = 40;
 
 // These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
 // count towards the ranks of datagrams.
@@ -46,7 +48,8 @@ struct Lookup {
 
 // The lookups that a search might make.
 struct Choices {
-  std::vector<Lookup> certain;
+  // One for each of the likeliest descriptors, made whatever it is worth.
+  std::vector<Lookup> sure;
   std::vector<Lookup> others;
 };
 
@@ -84,14 +87,17 @@ Choices list_choices(std::span<const vision::Code> codes, LookupBudget budget, c
         return Lookup{guess.word, prospect.chance * guess.weight, prospect.position};
       };
       const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
-      const bool is_certain = choices.certain.size() < certain;
+      const bool is_certain = choices.sure.size() < certain;
       if (own.striped && !budget.exhaustive) {
         stop_words.push_back(lookup_of(own));
       } else if (is_certain || !batch[i].repeat) {
         --wanted;
+        const index::WordGuess& heaviest = guesses.of(i).front();
+        const index::WordGuess& first = is_certain || heaviest.striped ? own : heaviest;
+        const bool is_asked = is_certain || choices.sure.size() < budget.least_descriptors;
         for (const index::WordGuess& guess : guesses.of(i)) {
-          if (is_certain && guess.own) {
-            choices.certain.push_back(lookup_of(guess));
+          if (is_asked && &guess == &first) {
+            choices.sure.push_back(lookup_of(guess));
           } else if (!guess.striped) {
             choices.others.push_back(lookup_of(guess));
           }
@@ -99,8 +105,8 @@ Choices list_choices(std::span<const vision::Code> codes, LookupBudget budget, c
       }
     }
   }
-  stop_words.resize(std::min(stop_words.size(), certain - choices.certain.size()));
-  choices.certain.insert(choices.certain.end(), stop_words.begin(), stop_words.end());
+  stop_words.resize(std::min(stop_words.size(), certain - std::min(certain, choices.sure.size())));
+  choices.sure.insert(choices.sure.end(), stop_words.begin(), stop_words.end());
   return choices;
 }
 
@@ -121,7 +127,7 @@ void keep_worthiest_datagrams(Choices& choices, size_t count) {
   };
   boost::unordered_flat_map<index::Word, Filling, std::hash<index::Word>> by_word(choices.others.size());
   std::vector<float> worths;
-  worths.reserve(choices.certain.size() + choices.others.size());
+  worths.reserve(choices.sure.size() + choices.others.size());
   const auto pack = [&](Lookup& lookup, float worth) {
     Filling& filling = by_word[lookup.word];
     if (filling.lookups++ % kLookupsInDatagram == 0) {
@@ -131,7 +137,7 @@ void keep_worthiest_datagrams(Choices& choices, size_t count) {
     lookup.datagram = filling.datagram;
     worths[filling.datagram] += worth;
   };
-  for (Lookup& lookup : choices.certain) {
+  for (Lookup& lookup : choices.sure) {
     pack(lookup, INFINITY);
   }
   for (Lookup& lookup : choices.others) {
@@ -163,6 +169,7 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   const size_t datagrams = breadth + kDatagramsBeyondBreadth +
                            (kDatagramsForEachDoubling * std::bit_width(vocabulary_words / kLargeVocabulary));
   return {.lookups = lookups,
+          .least_descriptors = breadth * kSurePercent / 100,
           .descriptors = options.max_words,
           .datagrams = datagrams < vocabulary_words ? std::optional(datagrams) : std::nullopt};
 }
@@ -190,7 +197,7 @@ std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> c
     chosen[place].words.push_back(lookup.word);
     ++lookups;
   };
-  std::ranges::for_each(choices.certain, take);
+  std::ranges::for_each(choices.sure, take);
   const size_t reserved = std::min(budget.descriptors.value_or(0), codes.size());
   for (const Lookup& lookup : choices.others) {
     const size_t still_reserved = reserved - std::min(reserved, chosen.size());

@@ -22,9 +22,11 @@ namespace mosaic::search {
 // So many questions fit one datagram on any path, and so do their first answers.
 inline constexpr size_t kLookupsInDatagram = 8;
 
-// These are upper limits, except that a certain lookup is always made.
+// The lookups of certain descriptors and of `least_descriptors` are made even beyond its limits.
 struct LookupBudget {
   size_t lookups = 0;
+  // So many of the likeliest get a lookup, however little they promise.
+  size_t least_descriptors = 0;
   // If given, a lookup is kept for each of them.
   std::optional<size_t> descriptors;
   // A word counts as one for every kLookupsInDatagram of its lookups, or part of that.

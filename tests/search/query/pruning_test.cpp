@@ -81,7 +81,7 @@ size_t count_datagrams(const std::vector<PlacedDescriptor>& chosen) {
 
 TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
   EXPECT_EQ(budget_for(query, {}, 1).lookups, 88);
-  EXPECT_EQ(budget_for(query, {}, 64).lookups, 88);
+  EXPECT_EQ(budget_for(query, {}, 40).lookups, 88);
   EXPECT_GT(budget_for(query, {}, 256).lookups, 150);
   EXPECT_EQ(budget_for(query, {}, 4096).lookups, budget_for(query, {}, 25'000'000).lookups);
 }
@@ -104,6 +104,17 @@ TEST_F(PruningTest, AQueryThatFallsInFewWordsStillSpendsItsBudget) {
   grow(index::kFirstWord, 1);
   EXPECT_EQ(count_lookups(choose({.lookups = 256, .datagrams = 64})), 256);
   EXPECT_EQ(count_datagrams(choose({.lookups = 256, .datagrams = 20})), 20);
+}
+
+TEST_F(PruningTest, AFewPromisingDescriptorsDoNotTakeTheWholeBudget) {
+  grow(index::kFirstWord, 4);
+  for (size_t i = 40; i < query.codes.size(); ++i) {
+    std::fill_n(query.codes[i].begin(), 48, 0);
+  }
+  LookupBudget budget = budget_for(query, {}, 1);
+  EXPECT_GE(choose(budget).size(), 60);
+  budget.least_descriptors = 0;
+  EXPECT_LT(choose(budget).size(), 60);
 }
 
 TEST_F(PruningTest, ADatagramHoldsItsLookupsAndTheirAnswers) {
