@@ -50,3 +50,19 @@ also reuse the blocks that other cells have outgrown.
 
 What is left at rest is the tables (13 MiB), the vocabulary (4), and, by estimate, the trees and the names (11 each).
 Trees could be mapped too, but a lookup has no time to verify them.
+
+## After suspension
+
+`bench/store/whole_peer.py` was run again once slow holders could be [suspended](suspension.md), one run for each row, on four cores
+of a busy machine. The figures are MiB of private memory.
+
+| | at rest | most in a bulk load and its tidying | most under the heavy mix |
+| --- | --- | --- | --- |
+| 0.4.0, in the same conditions | 47 to 50 | 69 | 77 |
+| with 1 MiB of recent batches for each range | 53 to 67 | 92 | 96 |
+| the same with 64 KiB | 50 to 56 | 71 | 98 |
+| as shipped, with 128 KiB outside a suspension | 52 to 58 | 69 | 77 |
+
+The recent batches explain the bulk load. They do not explain the 98 under the mix, which was gone in both runs of later sources.
+We did not find which change cured it, or whether the machine's other work had caused it. 0.4.0 had measured 60 to 65 in its own
+runs, so some of today's miss of 64 MiB comes with the conditions, but at rest a peer does take about 6 MiB more.
