@@ -86,4 +86,30 @@ frames could outlive a power cut. Zeros cannot be taken for frames, and the read
 We had guessed that page-table walks were the cost, since the machines are virtual. Huge pages refuted that. We had also expected the
 allocator's 10% of the profile to be there for the taking. Most of it is the first touch of a cold block, which somebody must make.
 
-Not tried: one lease exchange for each pair, which would save 3 datagrams a second but changes when a lease begins, and so its proof.
+Not tried: link-time optimization, which would slow the link of every test; and one lease exchange for each pair, which would save 3
+datagrams a second but changes when a lease begins, and so its proof.
+
+## Result
+
+`bench/many_peers.py --seconds 15` with 960 peers on 16 quiet cores. The two commits ran in turn, three times each, and every answer
+was complete. They differ in much besides: 0.4.0 had a seed of 3,526 words, and `78d1597` one of 383 with a single look.
+
+| | 0.4.0 | `78d1597` | floor of 0.4.0's work |
+| --- | --- | --- | --- |
+| search p50, ms | 5.1, 5.0, 5.0 | 6.3, 5.8, 5.7 | |
+| search p99, ms | 14.7, 15.5, 12.8 | 11.6, 10.3, 9.8 | |
+| publish p99, s | 0.96, 0.97, 0.99 | 1.44, 1.45, 1.40 | |
+| a peer's second: CPU, ms | 3.85, 3.87, 4.09 | 3.55, 3.36, 3.14 | 1.5 |
+| wake-ups | 44.5, 45.4, 47.5 | 32.7, 33.2, 32.1 | 28 |
+| datagrams | 47.9, 48.0, 50.1 | 50.7, 51.6, 50.4 | |
+| idle: CPU, ms | 0.78, 0.76, 0.74 | 0.55, 0.54, 0.55 | 0.22 |
+| wake-ups | 7.6, 7.5, 7.5 | 4.0, 3.9, 3.9 | 5.3 |
+| datagrams | 7.3, 7.3, 7.3 | 7.6, 7.8, 7.6 | |
+| busiest peer over the mean: CPU | 2.3, 2.2, 2.2 | 2.1, 1.9, 1.7 | |
+| lookups | 2.0, 1.9, 1.9 | 3.6, 2.9, 2.7 | |
+| CPU to build `mosaic`, s; once | 1,063 | 1,196 | |
+
+**The target of half the CPU is missed**: a loaded peer takes 13% less and an idle one 28% less, which is 2.2 and 2.5 times the floor.
+The gains above would add up to about 30% under load. We did not find where the rest went. Our guess is that a lookup in fewer, longer
+lists does more work, as the higher median of searches suggests, and that a quiet machine's caches are less cold to begin with. The floor
+was taken on a crowded machine, so the true distance is larger if anything.
