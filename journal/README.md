@@ -24,5 +24,5 @@ Later entries replace some earlier ones: [one look](one-look.md) the second look
 | searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [a closer look](closer-look.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
-| scale | [1,000 peers on a machine](many-peers.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [large collections](large-collections.md) |
+| scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [large collections](large-collections.md) |
 | checking | [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [testing slow peers](stress-trials.md), [reviews](review.md) |
