@@ -62,3 +62,16 @@ whether about five met a change of epoch or word. **One loss is not explained aw
 
 `54451c6` also spreads a query's descriptors, and its searches do cost more. Over five runs each, the median p50 was 2.23 ms against 1.78,
 and the CPU a search once calm 3.38 ms against 2.94, for a hard recall of 0.97 against 0.93. We did not time that step alone.
+
+## After suspension and one look
+
+The standard benchmark at `56abf27` and `2fd4f49` in turn, three runs each on a quiet machine:
+
+| | `56abf27` | `2fd4f49` |
+| --- | --- | --- |
+| search p99, ms | 4.52, 4.19, 4.56 | 3.97, 3.97, 4.19 |
+| CPU a search, ms | 9.5, 8.8, 10.9 | 7.0, 4.5, 6.6 |
+| publish p99, ms | 218, 228, 213 | **254, 240, 283** |
+| CPU a publish, ms | 20.0, 19.9, 21.4 | 14.3, 16.7, 16.2 |
+| hard recall@1 | 0.925, 0.934, 0.925 | 0.959, 0.965, 0.969 |
+| the preload, s | 3.2, 2.9, 3.8 | **5.3, 5.0, 5.8** |
