@@ -277,6 +277,15 @@ faults, so it passed. It should require that. The collapse resembles [that of th
 whose remedy b5c541b is, but we did not trace it. With one run each and so much changed, we cannot say whether the gap to
 c9b27ac comes from the code, the machines or the new faults.
 
+## After suspension and one look
+
+`check long` at `42ae334` kept every promise on 3, 5, 12, 32 and 104 peers, in one run of 27 minutes on one machine. It had 113,456 acknowledged
+publishes and 378,500 complete searches. The load average was 10 to 16 on 32 cores whenever we looked; its last ten minutes shared the machine with a build
+at idle priority. It did not use `--disks`, and has not run on separate machines with this design.
+
+An earlier source failed the check on 5 and on 100 peers: a search in a large vocabulary looked up as few as 16 of 100 descriptors, and called the rest
+pruned. The [plan](one-look.md) was changed, and the check was not.
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each
