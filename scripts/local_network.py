@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import glob
 import http.client
 import json
 import os
@@ -92,7 +93,8 @@ class Peer:
 
     def is_running(self) -> bool:
         # The descriptors, and so the ports, are the last thing that a dying process gives up.
-        return any(Path(f"/proc/{self.pid}").glob("task/*/fd/*"))
+        # Its threads vanish while they are listed, which `glob` allows for and `Path.glob` does not.
+        return bool(glob.glob(f"/proc/{self.pid}/task/*/fd/*"))  # noqa: PTH207
 
 
 class Network:
