@@ -1,11 +1,12 @@
 """`mosaic load` against a stand-in peer that breaks one promise at a time. It must notice each."""
 
 import json
+import subprocess
 
 import pytest
 from stand_in import serving
 
-from local_network import mosaic, running_network, wait_for
+from local_network import PROGRAM, mosaic, running_network, wait_for
 
 
 def load(fault, *options):
@@ -51,3 +52,41 @@ def test_a_trained_seed_gives_a_network_its_words(tmp_path):
     with running_network(3) as network:
         network.peers[0].run("words", "--import", tmp_path / "seed")
         wait_for(lambda: network.peers[1].status()["vocabulary"]["words"] == words, "the seed's words")
+
+
+def generator(url, report):
+    """A run that outlasts any test."""
+    mix = ("--searches", 20, "--publishes", 40, "--removals", 10, "--duration", 100_000, "--out", report)
+    return subprocess.Popen([PROGRAM, *map(str, ("load", "--peer", url, *mix))], stdout=subprocess.DEVNULL)
+
+
+def merged(report):
+    return json.loads(mosaic("load", "merge", report, "--json").stdout)
+
+
+def test_a_run_saves_its_report_as_it_goes_and_its_images_when_it_is_stopped(tmp_path):
+    report = tmp_path / "report.json"
+    with serving(None) as url, serving(None) as empty_url:
+        running = generator(url, report)
+        try:
+            wait_for(lambda: report.exists() and merged(report)["remove"]["complete"] > 20, "a report on the way")
+        finally:
+            running.terminate()
+        assert running.wait() == 1
+        images = json.loads(report.read_text())
+        assert images["published"]
+        checked = json.loads(mosaic("load", "verify", "--peer", url, "--of-run", report, "--json").stdout)["checked"]
+        assert (checked["audited"], checked["gone"]) == (len(images["published"]), len(images["removed"]))
+        forgetful = mosaic("load", "verify", "--peer", empty_url, "--of-run", report, check=False)
+        assert forgetful.returncode == 1
+        assert "is not top for itself" in forgetful.stdout
+
+        report.write_text(json.dumps(images | {"published": [], "removed": images["published"]}))
+        assert "removed image" in mosaic("load", "verify", "--peer", url, "--of-run", report, check=False).stdout
+
+
+def test_a_preload_keeps_below_its_rate():
+    with serving(None) as url:
+        summary = json.loads(mosaic("load", "preload", "--peer", url, "--images", 12, "--rate", 10, "--json").stdout)
+    assert summary["publish"]["complete"] == 12
+    assert summary["seconds"] >= 1.1

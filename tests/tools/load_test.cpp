@@ -24,7 +24,7 @@ Report searches_taking(int from_ms, int to_ms) {
 }
 
 TEST(LoadReport, MergedPercentilesAreThoseOfAllRequests) {
-  Report merged = Report::from_json(json::parse(searches_taking(1, 900).to_json().dump()));
+  Report merged = Report::from_json(json::parse(searches_taking(1, 900).text()));
   merged.merge(searches_taking(901, 1000));
   const json search = summarize(merged)["search"];
   EXPECT_EQ(search["sent"], 1000);

@@ -230,10 +230,7 @@ void Cluster::write_missing_secrets() const {
 
 size_t Cluster::place_among_hosts(const ClusterOptions& options) {
   const std::vector<Host> hosts = read_hosts(options.hosts_file, options.base_port.value_or(options.ports_from));
-  const size_t index = options.host_index ? *options.host_index : index_of_this_machine(hosts);
-  if (index >= hosts.size()) {
-    throw std::runtime_error(fmt::format("--host-index counts from 0, and there are {} hosts", hosts.size()));
-  }
+  const size_t index = index_of_this_machine(hosts, options.host_index);
   const size_t founding_peers = options.founding_peers > 0 ? options.founding_peers : hosts.size() * options.peers;
   if (options.peers == 0 || (founding_peers < kFewestPeers && !options.join_only)) {
     throw std::runtime_error("--peers counts each machine's peers, and a network needs 3 or more in all");

@@ -6,6 +6,7 @@
 
 #include "tools/cluster/churn.h"
 #include "tools/cluster/cluster.h"
+#include "tools/cluster/floor.h"
 
 namespace mosaic::tools::cluster {
 namespace {
@@ -16,6 +17,7 @@ struct Arguments {
   size_t new_peers = 1;
   ClusterOptions cluster;
   ChurnOptions churn;
+  FloorOptions floor;
 };
 
 constexpr size_t kMostPeers = 20'000;
@@ -109,6 +111,27 @@ void add_churn(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
   });
 }
 
+void add_floor(CLI::App& cluster, const std::shared_ptr<Arguments>& arguments) {
+  CLI::App* command = cluster.add_subcommand("floor", "Time bare datagrams and syncs among machines, without peers");
+  FloorOptions& options = arguments->floor;
+  command->add_option("--hosts", arguments->cluster.hosts_file, "As for `up`")->required()->check(CLI::ExistingFile);
+  command->add_option("--host-index", arguments->cluster.host_index, "As for `up`");
+  command->add_option("--start-at", options.start_at, "Unix time at which to begin")->required();
+  command->add_option("--sync-file", options.sync_file, "A new file on the disk to time")->required();
+  command->option_defaults()->always_capture_default();
+  command->add_option("--processes", options.processes, "On each machine")->check(CLI::Range(size_t{1}, kMostPeers));
+  command->add_option("--searches", options.searches, "A second, from each machine");
+  command->add_option("--fan-out", options.fan_out, "Requests of a search")->check(CLI::PositiveNumber);
+  command->add_option("--chatter", options.chatter, "Other requests a second, from each process");
+  command->add_option("--duration", options.seconds, "Seconds")->check(CLI::PositiveNumber);
+  command->callback([arguments] {
+    FloorOptions& floor = arguments->floor;
+    floor.hosts = read_hosts(arguments->cluster.hosts_file, arguments->cluster.ports_from);
+    floor.host_index = index_of_this_machine(floor.hosts, arguments->cluster.host_index);
+    measure_floor(floor);
+  });
+}
+
 }  // namespace
 
 void add_cluster_commands(CLI::App& program) {
@@ -119,6 +142,7 @@ void add_cluster_commands(CLI::App& program) {
   add_add(*cluster, arguments);
   add_down(*cluster, arguments);
   add_churn(*cluster, arguments);
+  add_floor(*cluster, arguments);
 }
 
 }  // namespace mosaic::tools::cluster

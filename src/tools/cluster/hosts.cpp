@@ -40,7 +40,13 @@ std::vector<Host> read_hosts(const std::filesystem::path& file, uint16_t default
   return hosts;
 }
 
-size_t index_of_this_machine(const std::vector<Host>& hosts) {
+size_t index_of_this_machine(const std::vector<Host>& hosts, std::optional<size_t> given) {
+  if (given) {
+    if (*given >= hosts.size()) {
+      throw std::runtime_error(fmt::format("--host-index counts from 0, and there are {} hosts", hosts.size()));
+    }
+    return *given;
+  }
   std::vector<size_t> local;
   for (size_t index = 0; index < hosts.size(); ++index) {
     if (app::is_this_machine(hosts[index].address)) {

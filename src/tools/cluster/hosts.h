@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,7 @@ struct Host {
 
 // One machine a line: "HOST[:BASE_PORT] [REGION]". Blank lines, and anything after a '#', are left out.
 std::vector<Host> read_hosts(const std::filesystem::path& file, uint16_t default_base_port);
-// The one host whose address belongs to this machine.
-size_t index_of_this_machine(const std::vector<Host>& hosts);
+// The given one, or else the one host whose address belongs to this machine.
+size_t index_of_this_machine(const std::vector<Host>& hosts, std::optional<size_t> given);
 
 }  // namespace mosaic::tools::cluster

@@ -33,6 +33,7 @@ struct Arguments {
   PassOptions pass;
   std::pair<unsigned, unsigned> shard{0, 1};
   std::optional<double> start_at;
+  bool may_start_late = false;
   bool verify_afterwards = false;
   SeedOptions seed;
 
@@ -42,24 +43,17 @@ struct Arguments {
   std::vector<fs::path> paths;
 };
 
-void write_file(const fs::path& path, const std::string& bytes) {
-  if (!(std::ofstream(path, std::ios::binary) << bytes << std::flush)) {
-    throw std::runtime_error("cannot write " + path.string());
-  }
-}
-
 void finish(const Report& report, const Arguments& arguments) {
   const json summary = summarize(report);
-  const auto text_of = [](const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); };
   if (arguments.as_json) {
-    fmt::print("{}\n", text_of(summary));
+    fmt::print("{}\n", summary.dump(-1, ' ', false, json::error_handler_t::replace));
   } else {
     fmt::print("{}{}", arguments.with_timeline ? timeline_text(summary) : "", summary_text(summary));
   }
   if (!arguments.output.empty()) {
-    write_file(arguments.output, text_of(report.to_json()));
+    write_file(arguments.output, report.text());
   }
-  if (!report.passed()) {
+  if (!report.passed() || asked_to_stop()) {
     throw CLI::RuntimeError(1);
   }
 }
@@ -91,19 +85,20 @@ Report run_mix(Arguments& arguments, LoadContext context) {
   OpenLoopOptions& options = arguments.open_loop;
   const double now_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
   const double begin_s = arguments.start_at.value_or(now_s + kSetUpS);
-  if (begin_s < now_s) {
+  if (begin_s < now_s && !arguments.may_start_late) {
     throw std::runtime_error(fmt::format("--start-at passed {:.1f} s ago", now_s - begin_s));
   }
   if (options.run == 0) {
     options.run = 1 + (static_cast<uint64_t>(begin_s * 10) % OpenLoopOptions::kMaxRun);
   }
-  context.start = after(app::SteadyClock::now(), begin_s - now_s + options.warm_up_s);
-  std::vector<Ledger> ledgers(arguments.driver.threads);
-  Report report = run_open_loop(context, options, ledgers);
+  context.start = after(app::SteadyClock::now(), std::max(begin_s - now_s, kSetUpS) + options.warm_up_s);
+  catch_stop_signals();
+  Progress progress(arguments.output);
+  Report report = run_open_loop(context, options, progress);
 
-  if (arguments.verify_afterwards) {
+  if (arguments.verify_afterwards && !asked_to_stop()) {
     context.start = app::SteadyClock::now();
-    report.merge_checks(verify_ledgers(context, arguments.pass, ledgers));
+    report.merge_checks(verify_run(context, arguments.pass, report));
   }
   return report;
 }
@@ -141,6 +136,8 @@ void add_network_options(CLI::App& load, Arguments& arguments) {
   load.add_option("--peer", arguments.targets.urls, "A peer's URL; may be repeated (default: MOSAIC_PEER)")
       ->delimiter(',')
       ->allow_extra_args(false);
+  load.add_option("--spread-readings", arguments.targets.reading_s, "Seconds over which to read the peers' metrics")
+      ->check(CLI::Range(0.0, 3600.0).description(""));
   DriverOptions& driver = arguments.driver;
   load.add_option("--threads", driver.threads, "Of this generator")->check(CLI::Range(1, 256));
   load.add_option("--shard", arguments.shard, "This generator's place among several, from 0")
@@ -179,6 +176,7 @@ void add_mix_options(CLI::App& load, Arguments& arguments) {
   load.add_option("--first-hot-set", mix.first_hot_set, "What is hot at the start; the preload has set 0");
   load.add_option("--duration", mix.duration_s, "Seconds")->check(CLI::PositiveNumber);
   load.add_option("--start-at", arguments.start_at, "Unix time at which to begin, so that generators run together");
+  load.add_flag("--may-start-late", arguments.may_start_late, "If that time has passed, begin at once");
   load.add_option("--run", mix.run, "Chooses the schedule and new images; 0 takes it from the start time")
       ->check(CLI::Range(0U, OpenLoopOptions::kMaxRun));
   load.add_flag("--verify", arguments.verify_afterwards, "Afterwards, verify all that this run published or removed");
@@ -188,6 +186,8 @@ void add_pass_and_output_options(CLI::App& load, Arguments& arguments) {
   load.option_defaults()->group("For preload, verify and recall");
   PassOptions& pass = arguments.pass;
   load.add_option("--concurrency", pass.concurrency, "Requests in flight")->check(CLI::Range(1, 2000));
+  load.add_option("--rate", pass.rate, "At most this many images a second; 0 is no limit")
+      ->check(CLI::NonNegativeNumber);
   load.add_option("--patience", pass.patience_s, "Seconds for which one request is tried again");
   load.add_option("--from", pass.from, "The first image, as when extending a preload");
   load.add_option("--sample", pass.sample, "Only about this many images, evenly spread; 0 is all");
@@ -195,7 +195,7 @@ void add_pass_and_output_options(CLI::App& load, Arguments& arguments) {
   load.option_defaults()->group("Output");
   load.add_flag("--json", arguments.as_json, "Print the summary as JSON");
   load.add_flag("--timeline", arguments.with_timeline, "Print a line for each second too");
-  load.add_option("--out", arguments.output, "Write the full report here, for `load merge`");
+  load.add_option("--out", arguments.output, "Keep the full report here, for `load merge`");
 }
 
 }  // namespace
@@ -230,8 +230,20 @@ void add_load_commands(CLI::App& program) {
     });
   };
   add_pass("preload", "Publish the first --images images, as fast as the network takes them", &preload);
-  add_pass("verify", "Check that each preloaded image is found, and has three copies", &verify_preload);
   add_pass("recall", "Ask once for each edited copy, and for as many unrelated images", &measure_recall);
+
+  CLI::App* verify = add_step("verify", "Check that each preloaded image is found, and has three copies");
+  verify->add_option("--of-run", arguments->paths, "Check instead what the run with this report published and removed")
+      ->check(CLI::ExistingFile);
+  verify->callback([arguments, require_images] {
+    if (arguments->paths.empty()) {
+      require_images();
+    }
+    load_network(*arguments, [&](const LoadContext& context) {
+      return arguments->paths.empty() ? verify_preload(context, arguments->pass)
+                                      : verify_run(context, arguments->pass, merge_files(arguments->paths));
+    });
+  });
 
   CLI::App* merge = add_step("merge", "Sum up the reports of generators that ran together");
   merge->add_option("reports", arguments->paths, "Files written by --out")->required()->check(CLI::ExistingFile);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/bytes.h"
+#include "tools/load/progress.h"
 
 namespace mosaic::tools::load {
 namespace {
@@ -184,7 +185,9 @@ Report drive(const LoadContext& context, const std::function<void(Driver&, unsig
     }));
   }
   if (starts_later) {
-    std::this_thread::sleep_until(context.start);
+    while (app::SteadyClock::now() < context.start && !asked_to_stop()) {
+      std::this_thread::sleep_until(std::min(context.start, after(app::SteadyClock::now(), 1)));
+    }
     before = context.targets.read_metrics();
   }
 
@@ -192,7 +195,7 @@ Report drive(const LoadContext& context, const std::function<void(Driver&, unsig
   for (auto& thread : threads) {
     report.merge(thread.get());
   }
-  report.measured_seconds = Seconds(app::SteadyClock::now() - context.start).count();
+  report.measured_seconds = std::max(Seconds(app::SteadyClock::now() - context.start).count(), 0.0);
   if (report.seconds == 0) {
     report.seconds = report.measured_seconds;
   }

@@ -23,15 +23,18 @@ constexpr uint64_t kImagesPerRun = kImagesPerHotSet / (OpenLoopOptions::kMaxRun 
 constexpr uint64_t kRankStride = 1'000'000'007;
 constexpr unsigned kMaxPromptSearchesOwed = 4;
 constexpr int kDrawsForWritableImage = 8;
+constexpr double kSavingPeriodS = 5;
+// A request to stop is noticed within this time.
+constexpr double kLongestSleepS = 1;
 
 // One thread's share. Each request is made ahead of its time, so that making it adds nothing to the wait.
 class OpenLoop {
  public:
-  OpenLoop(Driver& driver, const OpenLoopOptions& options, Ledger& ledger)
+  OpenLoop(Driver& driver, const OpenLoopOptions& options, std::function<void()> save)
       : driver_(driver),
         corpus_(driver.corpus()),
         options_(options),
-        ledger_(ledger),
+        save_(std::move(save)),
         random_((uint64_t{options.run} << 32) + driver.worker()),
         present_(corpus_.preloaded()) {}
 
@@ -47,17 +50,50 @@ class OpenLoop {
                    (options_.hot_change_s > 0 ? static_cast<uint64_t>(std::max(at_s, 0.0) / options_.hot_change_s) : 0);
         const Instant due = after(start, at_s);
         std::optional<Task<>> request = prepare(static_cast<Request>(requests(random_)), due);
-        co_await driver_.http().sleep_until(due);
+        if (!co_await wait_until(at_s)) {
+          co_return;
+        }
         if (request) {
           driver_.http().spawn(std::move(*request));
         }
       }
     }
-    co_await driver_.http().sleep_until(after(start, options_.duration_s));
-    driver_.report().seconds = options_.duration_s;
+    co_await wait_until(options_.duration_s);
+  }
+
+  // REQUIRES: no request is in flight.
+  void list_images(Report& report) {
+    for (const Ledger::Image& image : ledger_.images()) {
+      if (image.state == State::published) {
+        report.published.push_back(image.number);
+      } else if (image.state == State::removed) {
+        report.removed.push_back(image.number);
+      }
+    }
   }
 
  private:
+  // Returns false if the run was stopped first.
+  Task<bool> wait_until(double at_s) {
+    const Instant start = driver_.context().start;
+    for (bool last_sleep = false; !last_sleep;) {
+      const Instant now = app::SteadyClock::now();
+      const bool stopping = asked_to_stop();
+      if (stopping || now >= next_save_) {
+        driver_.report().seconds = std::clamp(Seconds(now - start).count(), 0.0, options_.duration_s);
+        next_save_ = after(now, kSavingPeriodS);
+        save_();
+      }
+      if (stopping) {
+        co_return false;
+      }
+      last_sleep = after(start, at_s) <= after(now, kLongestSleepS);
+      co_await driver_.http().sleep_until(std::min(after(start, at_s), after(now, kLongestSleepS)));
+    }
+    driver_.report().seconds = at_s;
+    co_return true;
+  }
+
   bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   uint64_t present() const { return (hot_set_ * kImagesPerHotSet) + (present_ % kImagesPerHotSet); }
 
@@ -204,7 +240,9 @@ class OpenLoop {
   Driver& driver_;
   const Corpus& corpus_;
   const OpenLoopOptions& options_;
-  Ledger& ledger_;
+  std::function<void()> save_;
+  Instant next_save_ = after(app::SteadyClock::now(), kSavingPeriodS);
+  Ledger ledger_;
   std::mt19937_64 random_;
   std::discrete_distribution<> queries_{kQueryShares.begin(), kQueryShares.end()};
   // The number of the newest image.
@@ -215,11 +253,12 @@ class OpenLoop {
 
 }  // namespace
 
-Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, std::span<Ledger> ledgers) {
+Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, Progress& progress) {
   return drive(context, [&](Driver& driver, unsigned thread) {
-    OpenLoop loop(driver, options, ledgers[thread]);
+    OpenLoop loop(driver, options, [&] { progress.update(thread, driver.report()); });
     driver.http().spawn(loop.run());
     driver.http().run();
+    loop.list_images(driver.report());
   });
 }
 

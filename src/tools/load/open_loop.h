@@ -2,10 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "tools/load/driver.h"
-#include "tools/load/ledger.h"
+#include "tools/load/progress.h"
 
 namespace mosaic::tools::load {
 
@@ -27,7 +26,7 @@ struct OpenLoopOptions {
   uint32_t run = 1;
 };
 
-// The warm-up ends at the context's start. Each thread keeps its new images in one of the ledgers.
-Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, std::span<Ledger> ledgers);
+// The warm-up ends at the context's start. When asked to stop, it sends no more, and waits for what is in flight.
+Report run_open_loop(const LoadContext& context, const OpenLoopOptions& options, Progress& progress);
 
 }  // namespace mosaic::tools::load

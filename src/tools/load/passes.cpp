@@ -23,7 +23,7 @@ class Pass {
   // Takes this thread's share of the numbers below `end`.
   void run_shared(uint64_t end, const Step& step) {
     const uint64_t first = std::min(options_.from, end);
-    const uint64_t stride = options_.sample == 0 ? 1 : std::max<uint64_t>((end - first) / options_.sample, 1);
+    const uint64_t stride = options_.stride_among(end - first);
     run(first + (driver_.worker() * stride), end, stride * driver_.workers(), step);
   }
 
@@ -64,16 +64,14 @@ class Pass {
     }
   }
 
-  Task<> verify(Ledger::Image image) {
-    if (image.state == Ledger::State::published) {
-      co_await verify_published(image.number);
-    } else if (image.state == Ledger::State::removed) {
-      const auto answer = co_await search(driver_.corpus().image(image.number));
-      if (answer && std::ranges::count(answer->results, image.id, &SearchAnswer::Result::id) > 0) {
-        driver_.wrong(fmt::format("removed image {} ({}) is found", image.number, image.id.text()));
-      } else if (answer) {
-        ++driver_.report().checked_gone;
-      }
+  Task<> verify_removed(uint64_t number) {
+    const vision::Features image = driver_.corpus().image(number);
+    const ImageId id = ImageId::of(image.descriptors);
+    const auto answer = co_await search(image);
+    if (answer && std::ranges::count(answer->results, id, &SearchAnswer::Result::id) > 0) {
+      driver_.wrong(fmt::format("removed image {} ({}) is found", number, id.text()));
+    } else if (answer) {
+      ++driver_.report().checked_gone;
     }
   }
 
@@ -99,9 +97,22 @@ class Pass {
   // A pass that has given up on one image stops, since it would wait as long for each of the others.
   bool stopped() { return driver_.report().given_up > 0 || driver_.report().wrong_answers >= Report::kMaxProblemsKept; }
 
+  // Time that was lost is not made up. The threads of all shards take their turns at different moments.
+  Instant take_turn() {
+    const double gap_s = driver_.context().options.threads / options_.rate;
+    const double phase = static_cast<double>(driver_.worker()) / static_cast<double>(driver_.workers());
+    const Instant now = app::SteadyClock::now();
+    last_turn_ = last_turn_ ? std::max(after(*last_turn_, gap_s), now) : after(now, phase * gap_s);
+    return *last_turn_;
+  }
+
   Task<> run_lane(uint64_t end, uint64_t stride, const Step& step) {
     while (next_ < end && !stopped()) {
-      co_await step(std::exchange(next_, next_ + stride));
+      const uint64_t number = std::exchange(next_, next_ + stride);
+      if (options_.rate > 0) {
+        co_await driver_.http().sleep_until(take_turn());
+      }
+      co_await step(number);
     }
   }
 
@@ -130,6 +141,7 @@ class Pass {
   Driver& driver_;
   const PassOptions& options_;
   uint64_t next_ = 0;
+  std::optional<Instant> last_turn_;
   std::mt19937_64 random_{driver_.worker()};
   std::uniform_real_distribution<> jitter_{0.5, 1.5};
 };
@@ -150,11 +162,15 @@ Report verify_preload(const LoadContext& context, const PassOptions& options) {
   });
 }
 
-Report verify_ledgers(const LoadContext& context, const PassOptions& options, std::span<Ledger> ledgers) {
+Report verify_run(const LoadContext& context, const PassOptions& options, const Report& run) {
   return drive(context, [&](Driver& driver, unsigned thread) {
     Pass pass(driver, options);
-    const auto& images = ledgers[thread].images();
-    pass.run(0, images.size(), 1, [&](uint64_t position) { return pass.verify(images[position]); });
+    const unsigned threads = context.options.threads;
+    const uint64_t stride = options.stride_among(run.published.size());
+    pass.run(thread * stride, run.published.size(), threads * stride,
+             [&](uint64_t position) { return pass.verify_published(run.published[position]); });
+    pass.run(thread, run.removed.size(), threads,
+             [&](uint64_t position) { return pass.verify_removed(run.removed[position]); });
   });
 }
 

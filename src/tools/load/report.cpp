@@ -13,8 +13,9 @@ constexpr int kFormatVersion = 1;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, counts, waits)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, seconds, timeline, checked_found, checked_gone, checked_copies,
-                                   wrong_answers, given_up, first_problems, peers, unmeasured_peers, measured_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Report, seconds, timeline, checked_found, checked_gone, checked_copies,
+                                                wrong_answers, given_up, first_problems, peers, unmeasured_peers,
+                                                measured_seconds, published, removed)
 
 void Tally::merge(const Tally& other) {
   for (const auto& [key, count] : other.counts) {
@@ -43,10 +44,10 @@ Report Report::from_json(const nlohmann::json& json) {
   return json.get<Report>();
 }
 
-nlohmann::json Report::to_json() const {
+std::string Report::text() const {
   nlohmann::json json = *this;
   json["version"] = kFormatVersion;
-  return json;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 void Report::merge(const Report& other) {
@@ -58,6 +59,8 @@ void Report::merge(const Report& other) {
   peers.insert(other.peers.begin(), other.peers.end());
   unmeasured_peers += other.unmeasured_peers;
   measured_seconds = std::max(measured_seconds, other.measured_seconds);
+  published.insert(published.end(), other.published.begin(), other.published.end());
+  removed.insert(removed.end(), other.removed.begin(), other.removed.end());
   merge_checks(other);
 }
 

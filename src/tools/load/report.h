@@ -30,7 +30,8 @@ struct Report {
 
   // Throws nlohmann::json::exception or std::runtime_error.
   static Report from_json(const nlohmann::json& json);
-  nlohmann::json to_json() const;
+  // As JSON.
+  std::string text() const;
 
   // For reports of the same period. A peer that both measured counts once.
   void merge(const Report& other);
@@ -56,6 +57,9 @@ struct Report {
   uint64_t unmeasured_peers = 0;
   // Between those two readings. Longer than `seconds` if the last answers were slow.
   double measured_seconds = 0;
+  // The numbers of the new images whose last write was acknowledged. Empty until the run has ended.
+  std::vector<uint64_t> published;
+  std::vector<uint64_t> removed;
 };
 
 }  // namespace mosaic::tools::load

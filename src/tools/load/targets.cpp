@@ -17,7 +17,8 @@ namespace {
 constexpr auto kRefreshPeriod = 1s;
 constexpr auto kMetricsTimeout = 10s;
 
-Task<> read_metrics_of(app::HttpLoop& http, Address peer, PeerUsage& usage) {
+Task<> read_metrics_of(app::HttpLoop& http, Address peer, app::SteadyClock::time_point when, PeerUsage& usage) {
+  co_await http.sleep_until(when);
   const app::ClientRequest request{.target = "/metrics", .timeout = kMetricsTimeout};
   const app::ClientResponse response = co_await http.fetch(peer, request);
   std::istringstream lines(response.ok() ? response.body : "");
@@ -113,8 +114,11 @@ std::map<std::string, PeerUsage> Targets::read_metrics() const {
   app::HttpLoop http(options_.token);
   {
     const std::lock_guard lock(mutex_);
+    auto when = app::SteadyClock::now();
+    const std::chrono::duration<double> gap(options_.reading_s / static_cast<double>(peers_.size()));
     for (const Peer& peer : peers_) {
-      http.spawn(read_metrics_of(http, peer.http, metrics[peer.identity]));
+      http.spawn(read_metrics_of(http, peer.http, when, metrics[peer.identity]));
+      when += std::chrono::duration_cast<app::SteadyClock::duration>(gap);
     }
   }
   http.run();

@@ -23,6 +23,8 @@ struct TargetOptions {
   std::vector<std::string> urls;
   // By default the first cluster's.
   std::string token;
+  // Each reading of the peers' metrics is spread over this time, so that it is no burst on cores that they share.
+  double reading_s = 0;
 };
 
 // Thread-safe.

@@ -1,28 +1,26 @@
-// The least that Mosaic's traffic can cost on a set of machines: bare datagrams and syncs, with no work behind them.
-// Give every machine the same command. Each process echoes what it gets, chatters with random others, and now and then
-// "searches": it asks many at once and waits for the last reply. Each wait is printed as a line, `search MS` or
-// `sync MS`. Nothing is sent twice, so a search with a lost datagram prints `lost`.
+#include "tools/cluster/floor.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <array>
 #include <chrono>
-#include <iostream>
+#include <csignal>
 #include <map>
 #include <random>
 #include <system_error>
 #include <thread>
 #include <utility>
 
-#include "tools/cluster/hosts.h"
+#include "app/peer/addresses.h"
 
+namespace mosaic::tools::cluster {
 namespace {
 
 using namespace std::chrono_literals;
@@ -32,20 +30,8 @@ using Instant = std::chrono::time_point<Clock, Seconds>;
 
 constexpr auto kLostAfter = 2s;
 
-struct Options {
-  std::vector<mosaic::tools::cluster::Host> hosts;
-  uint16_t base_port = 9100;
-  unsigned processes = 60;
-  unsigned fan_out = 80;
-  double searches = 5;
-  double chatter = 25;
-  double start_at = 0;
-  double seconds = 30;
-  std::string sync_file;
-
-  Instant start() const { return Instant(Seconds(start_at)); }
-  Instant end() const { return start() + Seconds(seconds); }
-};
+Instant start_of(const FloorOptions& options) { return Instant(Seconds(options.start_at)); }
+Instant end_of(const FloorOptions& options) { return start_of(options) + Seconds(options.seconds); }
 
 // About the mean size of a peer's datagrams.
 struct Datagram {
@@ -55,7 +41,7 @@ struct Datagram {
   std::array<char, 290> padding{};
 };
 
-void check(bool succeeded, const char* doing) {
+void require(bool succeeded, const char* doing) {
   if (!succeeded) {
     throw std::system_error(errno, std::generic_category(), doing);
   }
@@ -67,16 +53,19 @@ void print_wait(std::string_view kind, Instant since) {
 
 class Process {
  public:
-  Process(const Options& options, unsigned index) : options_(options) {
-    const sockaddr_in local{.sin_family = AF_INET, .sin_port = htons(options.base_port + index)};
-    check(bind(socket_, reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0, "bind");
+  Process(const FloorOptions& options, unsigned index) : options_(options) {
+    const Address own = options.hosts[options.host_index].address;
+    const sockaddr_in local{.sin_family = AF_INET,
+                            .sin_port = htons(own.port + index),
+                            .sin_addr = {htonl(app::is_loopback(own) ? own.host : app::kAnyHost)}};
+    require(bind(socket_, reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0, "bind");
   }
 
   void run() {
     const double searches_each = options_.searches / options_.processes;
-    Instant next_search = after(options_.start(), searches_each);
-    Instant next_chatter = after(options_.start(), options_.chatter);
-    const Instant last_reply = options_.end() + kLostAfter;
+    Instant next_search = after(start_of(options_), searches_each);
+    Instant next_chatter = after(start_of(options_), options_.chatter);
+    const Instant last_reply = end_of(options_) + kLostAfter;
     while (Clock::now() < last_reply) {
       receive_until(std::min({next_search, next_chatter, last_reply}));
       if (next_search <= Clock::now()) {
@@ -107,13 +96,14 @@ class Process {
       return Instant::max();
     }
     const Instant next = last + Seconds(std::exponential_distribution<>(per_second)(random_));
-    return next < options_.end() ? next : Instant::max();
+    return next < end_of(options_) ? next : Instant::max();
   }
 
   sockaddr_in random_process() {
+    const Address host = options_.hosts[random_() % options_.hosts.size()].address;
     return {.sin_family = AF_INET,
-            .sin_port = htons(options_.base_port + (random_() % options_.processes)),
-            .sin_addr = {htonl(options_.hosts[random_() % options_.hosts.size()].address.host)}};
+            .sin_port = htons(host.port + (random_() % options_.processes)),
+            .sin_addr = {htonl(host.host)}};
   }
 
   void send(const Datagram& datagram, const sockaddr_in& to) const {
@@ -140,53 +130,41 @@ class Process {
     }
   }
 
-  const Options& options_;
+  const FloorOptions& options_;
   const int socket_ = socket(AF_INET, SOCK_DGRAM, 0);
   std::mt19937_64 random_{std::random_device()()};
   uint32_t last_search_ = 0;
   std::map<uint32_t, Search> searches_;
 };
 
-void time_syncs(const Options& options) {
+void time_syncs(const FloorOptions& options) {
   const int file = open(options.sync_file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND, S_IRUSR | S_IWUSR);
   if (file < 0) {
     throw std::system_error(errno, std::generic_category(), options.sync_file);
   }
+  unlink(options.sync_file.c_str());
   const Datagram record;
-  for (std::this_thread::sleep_until(options.start()); Clock::now() < options.end();
+  for (std::this_thread::sleep_until(start_of(options)); Clock::now() < end_of(options);
        std::this_thread::sleep_for(100ms)) {
     const Instant began = Clock::now();
-    check(write(file, record.padding.data(), record.padding.size()) > 0 && fdatasync(file) == 0, "sync");
+    require(write(file, record.padding.data(), record.padding.size()) > 0 && fdatasync(file) == 0, "sync");
     print_wait("sync", began);
   }
-  unlink(options.sync_file.c_str());
+  close(file);
 }
 
-int run(int count, char** words) {
-  Options options;
-  std::string hosts_file;
-  CLI::App program("Time bare datagrams and syncs among machines");
-  program.option_defaults()->always_capture_default();
-  program.add_option("--hosts", hosts_file, "One HOST a line")->required();
-  program.add_option("--start-at", options.start_at, "Unix time at which to begin")->required();
-  program.add_option("--sync-file", options.sync_file, "A new file on the disk to time")->required();
-  program.add_option("--base-port", options.base_port, "Process i takes UDP port P + i");
-  program.add_option("--processes", options.processes, "On each machine")->check(CLI::PositiveNumber);
-  program.add_option("--searches", options.searches, "A second, from each machine");
-  program.add_option("--fan-out", options.fan_out, "Requests of a search")->check(CLI::PositiveNumber);
-  program.add_option("--chatter", options.chatter, "Other requests a second, from each process");
-  program.add_option("--seconds", options.seconds);
-  CLI11_PARSE(program, count, words);
-  options.hosts = mosaic::tools::cluster::read_hosts(hosts_file, options.base_port);
+}  // namespace
 
+void measure_floor(const FloorOptions& options) {
   // Whole lines, since all the processes share the output.
   setlinebuf(stdout);
   for (unsigned index = 0; index < options.processes; ++index) {
     const pid_t child = fork();
-    check(child >= 0, "fork");
+    require(child >= 0, "fork");
     if (child == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
       Process(options, index).run();
-      return 0;
+      _exit(0);
     }
   }
   time_syncs(options);
@@ -194,16 +172,9 @@ int run(int count, char** words) {
   for (int status = 0; wait(&status) > 0;) {
     failed |= status != 0;
   }
-  return failed ? 1 : 0;
-}
-
-}  // namespace
-
-int main(int count, char** words) {
-  try {
-    return run(count, words);
-  } catch (const std::exception& error) {
-    std::cerr << "machine_floor: " << error.what() << '\n';
-    return 1;
+  if (failed) {
+    throw std::runtime_error("a bare process failed");
   }
 }
+
+}  // namespace mosaic::tools::cluster

@@ -1,2 +1,0 @@
-add_executable(machine_floor bench/machine_floor.cpp)
-target_link_libraries(machine_floor PRIVATE mosaic_tools)
