@@ -67,9 +67,11 @@ class Peer:
     command: list[str]
     token: str
 
-    def request(self, method: str, target: str, body: bytes = b"", content_type: str = "") -> Response:
+    def request(
+        self, method: str, target: str, body: bytes = b"", content_type: str = "", timeout_s: float = 120
+    ) -> Response:
         headers = {"Authorization": f"Bearer {self.token}"} | ({"Content-Type": content_type} if content_type else {})
-        connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=120)
+        connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=timeout_s)
         try:
             connection.request(method, target, body, headers)
             response = connection.getresponse()
