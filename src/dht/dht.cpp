@@ -12,8 +12,8 @@
 #include "dht/placement/leaving.h"
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
+#include "dht/replication/hubs.h"
 #include "dht/replication/replicator.h"
-#include "dht/replication/writer.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -69,7 +69,8 @@ struct Dht::Parts {
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
         detours(context, [this] { lateness.note_demand(); }),
         replicator(context, replicas, lateness, detours),
-        writer(context, detours) {
+        writer(context, detours),
+        hubs(context, writer, admission) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
   }
@@ -151,6 +152,7 @@ struct Dht::Parts {
   Detours detours;
   Replicator replicator;
   Writer writer;
+  Hubs hubs;
   bool was_ready = false;
   TaskScope tasks;
 };
@@ -161,14 +163,15 @@ Dht::Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options)
 Dht::~Dht() = default;
 
 Task<WriteResult> Dht::write(Batch batch, WriteOptions options) {
-  return parts_->writer.write(std::move(batch), std::move(options));
+  return options.through_hubs ? parts_->hubs.write(std::move(batch), std::move(options))
+                              : parts_->writer.write(std::move(batch), std::move(options), {});
 }
 
 Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
   Batch batch;
   batch.add({.key = key});
-  const WriteResult result =
-      co_await parts_->writer.write(std::move(batch), {.deadline = deadline, .past_guards = true}, true);
+  const WriteResult result = co_await parts_->writer.write(
+      std::move(batch), {.deadline = deadline, .past_guards = true}, {.wants_version = true});
   co_return result.version != Version::none ? std::optional(result.version) : std::nullopt;
 }
 
@@ -240,6 +243,8 @@ Status Dht::status() const {
   status.ready = parts_->was_ready;
   return status;
 }
+
+const HubCounters& Dht::hub_counters() const { return parts_->hubs.counters(); }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
   return dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);

@@ -36,6 +36,8 @@ struct Options {
   // What this peer may send for others' repairs. Moves for balance get a quarter of it, and so does a leaver's
   // while searches queue here. Comparing copies reads at the same rates, unless under 3 holders serve.
   uint64_t repair_bytes_per_second = uint64_t{32} << 20;
+  // In a smaller network, hubs would save little and make a publish slower.
+  size_t hubs_from_peers = 350;
 };
 
 struct WriteOptions {
@@ -49,6 +51,9 @@ struct WriteOptions {
   bool crowded = false;
   // However wide the write is, it waits only briefly to share a sync.
   bool urgent = false;
+  // It may wait about a second to travel through hubs with other peers' writes, which saves most of its messages.
+  // REQUIRES: a deadline, no other option but `crowded`, and guards that judge each entry by itself.
+  bool through_hubs = false;
   // For entries that the first holder has already accepted or made. They too travel as one message.
   bool past_guards = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
@@ -118,6 +123,15 @@ struct Trouble {
   Duration lasted{};
 };
 
+// Since the start. A share is the part of a write that one hub is asked to carry.
+struct HubCounters {
+  uint64_t shares_saved = 0;
+  // Some of their entries had to be written directly.
+  uint64_t shares_unsaved = 0;
+  // That this peer passed on as a hub.
+  uint64_t collections = 0;
+};
+
 struct Status {
   // Routes are known for the whole ring, and this peer has been readmitted and serves where it is needed. It stays
   // true.
@@ -171,6 +185,7 @@ class Dht {
   // The mean over this peer and the rest of its team, for a capacity of 1. Nothing in a network too small for teams.
   std::optional<double> team_reads_per_second() const;
   Status status() const;
+  const HubCounters& hub_counters() const;
 
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
   Task<std::optional<std::string>> leave(Time deadline);

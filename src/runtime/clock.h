@@ -26,7 +26,8 @@ class Clock {
   // Never goes back, and keeps running while the process is paused or the machine sleeps.
   virtual Time now() const = 0;
   // Calendar time. It may be wrong or jump, so no promise rests on it.
-  virtual std::chrono::sys_seconds calendar_time() const = 0;
+  virtual std::chrono::sys_time<Duration> exact_calendar_time() const = 0;
+  std::chrono::sys_seconds calendar_time() const { return floor<std::chrono::seconds>(exact_calendar_time()); }
   virtual TimerId schedule(Time when, std::function<void()> callback) = 0;
   // For work that is not worth a wake-up of its own. It runs once the thread is awake anyway, but no more than `slack`
   // after `when`.

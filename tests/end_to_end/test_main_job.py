@@ -45,3 +45,14 @@ def test_promises_hold_under_a_mixed_load_while_words_split():
         assert summary["checked"]["gone"] > 5
         assert summary["recall"]["easy"]["share"] > 0.95
         assert splits(network) > splits_before
+
+
+def test_promises_hold_when_publishes_go_through_hubs():
+    with running_network(6, ["--split-at", 2000, "--hubs-from", 1]) as network:
+        network.load("preload", "--images", 50)
+        rates = ("--searches", 30, "--publishes", 20, "--removals", 6)
+        summary = network.load("--images", 50, *rates, "--duration", 3, "--run", 1, "--verify")
+        assert summary["checked"]["found"] > 25
+        assert splits(network) > 0
+        metrics = [line.split() for peer in network.peers for line in peer.request("GET", "/metrics").body.splitlines()]
+        assert sum(float(line[1]) for line in metrics if line[0] == b"mosaic_hub_shares_saved_total") > 0

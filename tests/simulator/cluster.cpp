@@ -71,13 +71,14 @@ Peer& Cluster::join() {
 void Cluster::start(Peer& peer, size_t founding_peers) {
   check(!peer.up() && !peer.gone, "only a member that is down starts");
   peer.host.spare_cores().set_habits(options_.spare_cores);
-  search::NodeOptions options{
-      .secret = kSecret,
-      .address = peer.host.address(),
-      .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
-      .dht = {.machine = fmt::format("m{}", machine_of(peer.number)), .founding_peers = founding_peers},
-      .store = options_.store,
-      .index = options_.index};
+  search::NodeOptions options{.secret = kSecret,
+                              .address = peer.host.address(),
+                              .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
+                              .dht = {.machine = fmt::format("m{}", machine_of(peer.number)),
+                                      .founding_peers = founding_peers,
+                                      .hubs_from_peers = options_.hubs_from_peers},
+                              .store = options_.store,
+                              .index = options_.index};
   // As from a fresh invite. A small network gets every address, since any few may be about to go.
   for (const Peer* other : members()) {
     if (other != &peer && options.dht.contacts.size() < kContacts) {

@@ -15,6 +15,7 @@ struct ClusterOptions {
   size_t founders = 0;
   // Or 0 for one each.
   size_t machines = 0;
+  size_t hubs_from_peers = dht::Options().hubs_from_peers;
   storage::StoreOptions store{.min_free_bytes = 0, .log_file_bytes = 16'384};
   index::IndexOptions index{.split_at = 200, .merge_patience = 5s};
   simulated::SeededSpareCores::Habits spare_cores;

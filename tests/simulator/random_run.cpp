@@ -109,6 +109,9 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
     // Some are slow enough for a fill or a handover to pass meanwhile.
     cluster.spare_cores = {.share_taken = 0.5, .most_wait = seed % 2 == 0 ? 1ms : 200ms};
   }
+  if (seed % 4 < 2) {
+    cluster.hubs_from_peers = 1;
+  }
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
   Storm::Backups backups;

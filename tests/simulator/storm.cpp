@@ -193,8 +193,9 @@ void Storm::cut_off_one() {
 
 void Storm::censor() {
   using namespace dht::method;
-  constexpr std::array kMethods = {kLearn,           kLearn,      kHeartbeat,  kHeartbeat, kPropose, kSurvey, kForward,
-                                   kBackgroundWrite, kDifference, kDifference, kRollCall,  kOffer,   kInquiry};
+  constexpr std::array kMethods = {kLearn,    kLearn,   kHeartbeat,       kHeartbeat,  kPropose,
+                                   kSurvey,   kForward, kBackgroundWrite, kDifference, kDifference,
+                                   kRollCall, kOffer,   kInquiry,         kHubWrite};
   const Peer& peer = victim();
   const bool incoming = random_.chance(0.5);
   const bool everyone = random_.chance(0.2);

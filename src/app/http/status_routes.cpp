@@ -161,6 +161,11 @@ void add_network_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_repairs_in_progress", "Its ranges that lack holders or are being filled.",
               status.repairs_in_progress);
   metrics.add("mosaic_epochs_decided_total", "Changes of its ranges' members.", status.epochs_decided);
+  const dht::HubCounters& hubs = node.dht().hub_counters();
+  metrics.add("mosaic_hub_shares_saved_total", "Parts of its publishes that a hub saved.", hubs.shares_saved);
+  metrics.add("mosaic_hub_shares_unsaved_total", "Parts of which it had to write some or all directly.",
+              hubs.shares_unsaved);
+  metrics.add("mosaic_hub_collections_total", "That it passed on as a hub.", hubs.collections);
   metrics.add("mosaic_repair_bytes_received_total", "Received to fill ranges.", status.repair_bytes_received);
 
   const dht::ReadCounters& reads = node.dht().reads().counters();

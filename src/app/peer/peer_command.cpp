@@ -183,6 +183,12 @@ void add_tuning_options(CLI::App& command, PeerSettings& settings) {
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
       ->capture_default_str()
       ->group(group);
+  command
+      .add_option("--hubs-from", settings.node.dht.hubs_from_peers, "Network size from which publishes go through hubs")
+      ->type_name("PEERS")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->capture_default_str()
+      ->group(group);
   command.add_flag("--freeze-vocabulary", index.frozen, "Start no split or merge")->group(group);
   add_switch_off("--no-adapt", {&index.adapt, &settings.node.dht.balance},
                  "Neither split words nor move ranges for their load");

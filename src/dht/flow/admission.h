@@ -33,6 +33,7 @@ class Admission {
   Ticket admit_removal();
   // Takes on only as many requests at once as the link can send in time. Zero is no limit.
   void limit_upload(uint64_t bytes_per_second) { upload_bytes_per_second_ = bytes_per_second; }
+  uint64_t upload_limit() const { return upload_bytes_per_second_; }
 
   const Counters& counters() const { return counters_; }
 

@@ -1,10 +1,8 @@
 #include "dht/replication/writer.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
-#include "dht/replication/flush_pace.h"
 #include "dht/replication/retry_pause.h"
 
 namespace mosaic::dht {
@@ -32,12 +30,22 @@ PeerInfo first_holder(const std::optional<Route>& route) {
   return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
 }
 
+bool leaves_unsaved(const wire::WriteReply::Outcome& outcome, Key key) {
+  const bool is_answered =
+      outcome.status() == wire::WriteReply::SAVED || outcome.status() == wire::WriteReply::EPOCH_OVER;
+  return !is_answered ||
+         std::ranges::find(outcome.unsaved_keys(), static_cast<uint64_t>(key)) != outcome.unsaved_keys().end();
+}
+
+// In a smaller network, patient datagrams would be most of a publish's time.
+bool wakes_nobody(const Context& context, Haste haste) { return flush_gap(context, haste) >= 2 * kLongestPatientWait; }
+
 }  // namespace
 
 // One call of `write`.
 struct Writer::Job {
   WriteOptions options;
-  bool wants_version;
+  Extras extras;
   Time began;
   Promise<> ended;
   Haste haste = Haste::prompt;
@@ -45,39 +53,56 @@ struct Writer::Job {
   WriteResult result{.status = WriteResult::Status::saved};
 
   // Returns the entries that are still unsaved.
-  Batch take(const wire::WriteReply::Outcome& outcome, Batch sent) {
-    if (outcome.status() == wire::WriteReply::EPOCH_OVER) {
-      result.status = WriteResult::Status::epoch_over;
-    } else if (outcome.status() != wire::WriteReply::SAVED) {
-      return sent;
-    }
+  Batch take(const wire::WriteReply::Outcome& outcome, const Batch& sent) {
+    const bool is_epoch_over = outcome.status() == wire::WriteReply::EPOCH_OVER;
+    result.status = is_epoch_over ? WriteResult::Status::epoch_over : result.status;
     result.version = Version{outcome.version()};
     for (const wire::WriteReply::Refusal& refusal : outcome.refusals()) {
-      if (std::ranges::count(result.refusals, Key{refusal.key()}, &Refusal::key) == 0) {
+      if (!has_refused(Key{refusal.key()})) {
         result.refusals.push_back({Key{refusal.key()}, refusal.reason()});
       }
     }
-    const std::set<uint64_t> keys(outcome.unsaved_keys().begin(), outcome.unsaved_keys().end());
-    Batch unsaved;
-    for (const Entry& entry : sent) {
-      if (keys.contains(static_cast<uint64_t>(entry.key))) {
-        unsaved.add(entry);
+    if (extras.on_answer) {
+      for (const Entry& entry : sent) {
+        if (!leaves_unsaved(outcome, entry.key)) {
+          extras.on_answer(entry.key, !has_refused(entry.key));
+        }
       }
     }
+    Batch unsaved = unsaved_of(sent, outcome);
     if (unsaved.empty() && --parcels_left == 0) {
       ended.set();
     }
     return unsaved;
   }
+
+  bool has_refused(Key key) const { return std::ranges::count(result.refusals, key, &Refusal::key) > 0; }
 };
 
-Task<WriteResult> Writer::write(Batch batch, WriteOptions options, bool wants_version) {
+Batch Writer::unsaved_of(const Batch& sent, const wire::WriteReply::Outcome& outcome) {
+  Batch unsaved;
+  for (const Entry& entry : sent) {
+    if (leaves_unsaved(outcome, entry.key)) {
+      unsaved.add(entry);
+    }
+  }
+  return unsaved;
+}
+
+Duration Writer::usual_time(const Context& context, Haste haste, size_t first_holders) {
+  // A write waits for one flush at the first holder, and for another at each of the rest.
+  return kWaveGap * static_cast<int64_t>(first_holders / kParcelsInAWave) + flush_gap(context, haste) +
+         flush_gap(context, haste == Haste::patient ? Haste::passed_on : Haste::prompt) +
+         (wakes_nobody(context, haste) ? 2 * kLongestPatientWait : 0s);
+}
+
+Task<WriteResult> Writer::write(Batch batch, WriteOptions options, Extras extras) {
   const auto job =
-      std::make_shared<Job>(std::move(options), wants_version, context_.now(), Promise<>(context_.clock()));
+      std::make_shared<Job>(std::move(options), std::move(extras), context_.now(), Promise<>(context_.clock()));
   std::vector<Parcel> parcels = pack(job, std::exchange(batch, {}));
-  if (!job->options.urgent && context_.now() >= hurry_until_) {
+  if (!job->options.urgent && !is_hurried()) {
     const Haste if_narrow = job->options.crowded ? Haste::crowded : Haste::prompt;
-    job->haste = parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow;
+    job->haste = job->extras.haste.value_or(parcels.size() > kParcelsInAWave ? Haste::patient : if_narrow);
   }
   for (size_t i = 0; i < parcels.size(); ++i) {
     if (i > 0 && i % kParcelsInAWave == 0) {
@@ -222,7 +247,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     part.set_entries(parcel.batch.bytes());
     part.set_only_in_epoch(job->options.only_in_epoch.value_or(0));
     part.set_past_guards(job->options.past_guards);
-    part.set_wants_version(job->wants_version);
+    part.set_wants_version(job->extras.wants_version);
     haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
     errand.timeout = std::max(errand.timeout, std::min(kCallTimeout, job->options.deadline - context_.now()));
     for (const auto& [range, went_by] : parcel.routes) {
@@ -233,12 +258,8 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   }
   request.set_patient(haste == Haste::patient);
   request.set_crowded(haste == Haste::crowded);
-  // A write waits for one flush at the first holder, and for another at each of the rest.
-  errand.usual_hold =
-      flush_gap(context_, haste) + flush_gap(context_, request.patient() ? Haste::passed_on : Haste::prompt);
-  // In a smaller network, that would be most of a publish's time.
-  errand.patient = flush_gap(context_, haste) >= 2 * kLongestPatientWait;
-  errand.usual_hold += errand.patient ? 2 * kLongestPatientWait : 0s;
+  errand.usual_hold = usual_time(context_, haste, 1);
+  errand.patient = wakes_nobody(context_, haste);
   const std::optional<transport::Reply> answer =
       co_await detours_.call(std::move(errand), std::exchange(request, {}).SerializeAsString());
 
@@ -252,7 +273,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     Batch& batch = parcels[i].batch;
     const size_t bytes = batch.bytes().size();
     if (const std::shared_ptr<Job> job = parcels[i].job.lock(); job && !reply.outcomes().empty()) {
-      batch = job->take(reply.outcomes(static_cast<int>(i)), std::move(batch));
+      batch = job->take(reply.outcomes(static_cast<int>(i)), batch);
     }
     has_progressed |= batch.bytes().size() < bytes;
     if (!batch.empty()) {

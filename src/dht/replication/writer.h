@@ -7,16 +7,33 @@
 
 #include "dht/context.h"
 #include "dht/replication/detours.h"
+#include "dht/replication/flush_pace.h"
 
 namespace mosaic::dht {
 
 // The asking side of writes, and the only layer that retries them. See docs/writes.md.
 class Writer {
  public:
+  struct Extras {
+    // Nothing is stored, and the result has a version for the batch's key.
+    bool wants_version = false;
+    // Otherwise it follows from the options and the width.
+    std::optional<Haste> haste;
+    // Runs once for each entry that is saved or refused before the write ends.
+    std::function<void(Key key, bool is_saved)> on_answer;
+  };
+
   Writer(Context& context, Detours& detours) : context_(context), detours_(detours) {}
 
-  // See Dht::write. With `wants_version`, nothing is stored, and the result has a version for the batch's key.
-  Task<WriteResult> write(Batch batch, WriteOptions options, bool wants_version = false);
+  // See Dht::write.
+  Task<WriteResult> write(Batch batch, WriteOptions options, Extras extras);
+  // Whether a narrow write has just waited out a new epoch. The next step of its publish has no time to be patient.
+  bool is_hurried() const { return context_.now() < hurry_until_; }
+
+  // The longest that a write to so many first holders waits on purpose.
+  static Duration usual_time(const Context& context, Haste haste, size_t first_holders);
+  // The entries that were neither saved nor refused.
+  static Batch unsaved_of(const Batch& sent, const wire::WriteReply::Outcome& outcome);
 
  private:
   struct Job;
@@ -58,7 +75,6 @@ class Writer {
   Context& context_;
   Detours& detours_;
   std::map<QueueId, Queue> queues_;
-  // A narrow write has just waited out a new epoch, so the next step of its publish has no time left to be patient.
   Time hurry_until_{};
   // An outage empties the account. So that its end is noticed, one lasting retry now and then may use the lower half.
   Time next_scout_{};

@@ -18,8 +18,8 @@ Time EventLoop::now() const {
   return Time(std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec / 1000));
 }
 
-std::chrono::sys_seconds EventLoop::calendar_time() const {
-  return std::chrono::sys_seconds(std::chrono::seconds(std::time(nullptr)));
+std::chrono::sys_time<Duration> EventLoop::exact_calendar_time() const {
+  return floor<Duration>(std::chrono::system_clock::now());
 }
 
 Clock::TimerId EventLoop::schedule_loosely(Time when, Duration slack, std::function<void()> callback) {

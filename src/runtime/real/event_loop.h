@@ -14,7 +14,7 @@ namespace mosaic::real {
 class EventLoop final : public Clock {
  public:
   Time now() const override;
-  std::chrono::sys_seconds calendar_time() const override;
+  std::chrono::sys_time<Duration> exact_calendar_time() const override;
   TimerId schedule(Time when, std::function<void()> callback) override {
     return timers_.add(when, std::move(callback));
   }

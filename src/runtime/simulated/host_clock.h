@@ -13,14 +13,16 @@ class HostClock final : public Clock {
   HostClock(Clock& timeline, Time reading) : timeline_(timeline), wake_(timeline) { set_reading(reading); }
 
   Time now() const override;
-  std::chrono::sys_seconds calendar_time() const override { return timeline_.calendar_time() + calendar_error_; }
+  std::chrono::sys_time<Duration> exact_calendar_time() const override {
+    return timeline_.exact_calendar_time() + calendar_error_;
+  }
   TimerId schedule(Time when, std::function<void()> callback) override;
   void cancel(TimerId timer) override { timers_.cancel(timer); }
   void post(std::function<void()> callback) override;
 
   // 0.02 makes the clock gain 2%, and -0.02 lose it.
   void set_drift(double drift);
-  void set_calendar_error(std::chrono::seconds error) { calendar_error_ = error; }
+  void set_calendar_error(Duration error) { calendar_error_ = error; }
 
   // As SIGSTOP and SIGCONT: time passes, and events wait.
   void pause() { paused_ = true; }
@@ -73,7 +75,7 @@ class HostClock final : public Clock {
   Time base_time_;
   Time base_reading_;
   double rate_ = 1;
-  std::chrono::seconds calendar_error_{};
+  Duration calendar_error_{};
 
   TimerQueue timers_;
   std::deque<std::function<void()>> posted_;

@@ -4,9 +4,9 @@
 
 namespace mosaic::simulated {
 
-std::chrono::sys_seconds Timeline::calendar_time() const {
+std::chrono::sys_time<Duration> Timeline::exact_calendar_time() const {
   constexpr std::chrono::sys_days kFirstDay = std::chrono::January / 1 / 2030;
-  return kFirstDay + std::chrono::floor<std::chrono::seconds>(now_.time_since_epoch());
+  return kFirstDay + now_.time_since_epoch();
 }
 
 Clock::TimerId Timeline::schedule(Time when, std::function<void()> callback) {

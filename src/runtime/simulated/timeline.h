@@ -11,7 +11,7 @@ namespace mosaic::simulated {
 class Timeline final : public Clock {
  public:
   Time now() const override { return now_; }
-  std::chrono::sys_seconds calendar_time() const override;
+  std::chrono::sys_time<Duration> exact_calendar_time() const override;
   TimerId schedule(Time when, std::function<void()> callback) override;
   void cancel(TimerId timer) override { timers_.cancel(timer); }
   void post(std::function<void()> callback) override { posted_.push_back(std::move(callback)); }

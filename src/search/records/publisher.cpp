@@ -211,9 +211,9 @@ Task<Outcome<Published>> Publisher::save_all(Job job) {
   dht::Batch catalogue_entry;
   layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
   std::vector<Task<bool>> writes;
-  writes.push_back(
-      index_.save(published.id.key, *version, postings_of(job.record.body), job.record.filing, {.deadline = deadline}));
-  writes.push_back(save(std::move(catalogue_entry), {.deadline = deadline, .crowded = true}));
+  writes.push_back(index_.save(published.id.key, *version, postings_of(job.record.body), job.record.filing,
+                               {.deadline = deadline, .through_hubs = true}));
+  writes.push_back(save(std::move(catalogue_entry), {.deadline = deadline, .crowded = true, .through_hubs = true}));
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");
   }
@@ -379,7 +379,7 @@ void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
 Task<> Publisher::send_done_marks() {
   co_await Sleep(runtime_.clock, kDoneMarkDelay);
   // A mark that is lost only costs a publish's postings being written twice.
-  co_await save(std::exchange(done_marks_, {}), {.deadline = runtime_.clock.now() + kTimeLimit});
+  co_await save(std::exchange(done_marks_, {}), {.deadline = runtime_.clock.now() + kTimeLimit, .through_hubs = true});
 }
 
 }  // namespace mosaic::search

@@ -62,7 +62,9 @@ struct TestPeer {
 
 class TestNetwork {
  public:
-  explicit TestNetwork(size_t size, size_t machines = 1000, uint64_t seed = 1) : world(seed), machines_(machines) {
+  explicit TestNetwork(size_t size, size_t machines = 1000, uint64_t seed = 1,
+                       size_t hubs_from_peers = Options().hubs_from_peers)
+      : world(seed), machines_(machines), hubs_from_peers_(hubs_from_peers) {
     for (size_t i = 0; i < size; ++i) {
       add(i == 0 ? size : 0);
     }
@@ -70,7 +72,9 @@ class TestNetwork {
   }
 
   TestPeer& add(size_t founding_peers = 0) {
-    Options options{.machine = std::to_string(peers.size() % machines_), .founding_peers = founding_peers};
+    Options options{.machine = std::to_string(peers.size() % machines_),
+                    .founding_peers = founding_peers,
+                    .hubs_from_peers = hubs_from_peers_};
     for (const TestPeer* peer : live()) {
       options.contacts = {peer->host.address()};
     }
@@ -84,7 +88,8 @@ class TestNetwork {
   }
 
   TestPeer& add_client() {
-    const Options options{.contacts = {peers[0].host.address()}, .client_only = true};
+    const Options options{
+        .contacts = {peers[0].host.address()}, .client_only = true, .hubs_from_peers = hubs_from_peers_};
     TestPeer& client = peers.emplace_back(world.add_host(), options, MemoryStore::Contents(), nullptr);
     client.start();
     return client;
@@ -188,6 +193,7 @@ class TestNetwork {
   }
 
   size_t machines_;
+  size_t hubs_from_peers_;
   uint64_t versions_ = 0;
 };
 

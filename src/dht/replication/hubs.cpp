@@ -1,0 +1,206 @@
+#include "dht/replication/hubs.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <map>
+#include <utility>
+
+#include "dht/directory/route_table.h"
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr size_t kLargestShareBytes = size_t{64} * 1024;
+constexpr size_t kFullCollectionBytes = size_t{512} * 1024;
+constexpr size_t kMaxBytesHeld = size_t{2} << 20;
+// A hub with an upload limit holds only what it can send in a quarter of a second.
+constexpr uint64_t kCollectionsInASecond = 4;
+// A long way there and back, between two peers.
+constexpr Duration kRoundTrip = 300ms;
+
+// What peers must agree on to meet at the same hubs. It changes only when their number passes a power of two.
+struct Schedule {
+  explicit Schedule(const Context& context) {
+    const size_t peers = std::bit_ceil(context.directory.peer_count());
+    const double root = std::sqrt(peers);
+    zones = static_cast<size_t>(std::ceil(root / 5));
+    // At the load that peers are built for, a hub then collects at most 350 KB.
+    hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 64'000'000us / std::lround(root)), 40ms,
+                                1s);
+    // If the hub has waited about as long as a first holder would, that need not wait again.
+    haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
+    usual_time = hold + Writer::usual_time(context, haste, peers / kHolders / zones);
+    limit = usual_time + kRoundTrip + 2 * context.rpc.congestion();
+  }
+
+  // First holders are divided into so many by their ids, and each zone has one hub at a time.
+  size_t zones;
+  // The longest that a hub collects.
+  Duration hold;
+  Haste haste;
+  // So long after it began to collect, a hub has usually answered, and so long after, it gives up.
+  Duration usual_time;
+  Duration limit;
+};
+
+}  // namespace
+
+// One request to this hub.
+struct Hubs::Sender {
+  Promise<> answered;
+  size_t entries_left = 0;
+};
+
+// The entries that a hub passes on together. Their senders each hear as soon as their own keys are answered.
+struct Hubs::Collection {
+  struct UnderKey {
+    // One for each entry.
+    std::vector<std::shared_ptr<Sender>> senders;
+    size_t answered = 0;
+    size_t saved = 0;
+
+    void release() {
+      for (const std::shared_ptr<Sender>& sender : senders) {
+        if (--sender->entries_left == 0) {
+          sender->answered.set();
+        }
+      }
+    }
+  };
+
+  Schedule schedule;
+  Time began;
+  Batch entries;
+  std::map<Key, UnderKey> keys;
+};
+
+Hubs::Hubs(Context& context, Writer& writer, const Admission& admission)
+    : context_(context), writer_(writer), admission_(admission), closing_(context.clock()) {
+  context_.rpc.answer<wire::HubWrite>(
+      method::kHubWrite, tasks_,
+      [this](transport::Contact /*from*/, wire::HubWrite request) { return take(std::move(request)); });
+}
+
+Task<WriteResult> Hubs::write(Batch batch, WriteOptions options) {
+  const Schedule schedule(context_);
+  if (context_.directory.peer_count() < context_.options.hubs_from_peers || writer_.is_hurried() ||
+      options.deadline < context_.now() + 2 * schedule.limit) {
+    co_return co_await writer_.write(std::move(batch), std::move(options), {});
+  }
+  std::map<size_t, Batch> shares;
+  const RouteTable& routes = context_.directory.routes();
+  for (const Entry& entry : batch) {
+    const RouteRow* row = routes.find(entry.key);
+    const PeerId first_holder = row != nullptr && row->holder_count > 0 ? routes.holders(*row).front() : PeerId{};
+    shares[static_cast<uint64_t>(first_holder) % schedule.zones].add(entry);
+  }
+  batch = {};
+  std::vector<Task<WriteResult>> writes;
+  for (auto& [zone, share] : shares) {
+    const bool fits = share.bytes().size() <= kLargestShareBytes;
+    writes.push_back(write_through(fits ? hub_of(zone) : std::nullopt, std::move(share), options));
+  }
+  WriteResult whole{.status = WriteResult::Status::saved};
+  for (WriteResult& part : co_await when_all(context_.clock(), std::move(writes))) {
+    whole.status = part.status == WriteResult::Status::saved ? whole.status : part.status;
+    std::ranges::move(part.refusals, std::back_inserter(whole.refusals));
+  }
+  co_return whole;
+}
+
+std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
+  const Schedule schedule(context_);
+  // Somewhat shorter than the hold, for senders whose calendars or paths differ.
+  const Duration turn = schedule.hold * 7 / 8;
+  // The zones change hubs one after another, or all holders would sync at the same moment.
+  const Duration offset = turn * static_cast<int64_t>(zone) / static_cast<int64_t>(schedule.zones);
+  const int64_t number = (context_.clock().exact_calendar_time().time_since_epoch() + offset) / turn;
+  const uint64_t lot = hash64(bytes_of(number), zone);
+  // A serving holder is neither slow nor dead, or soon ceases to be one. The first has enough to do with writes.
+  const std::vector<PeerInfo> holders = context_.directory.route(Key{lot}).value_or(Route{}).holders;
+  return holders.size() > 1 ? std::optional(holders[1 + (lot % (holders.size() - 1))]) : std::nullopt;
+}
+
+Task<WriteResult> Hubs::write_through(std::optional<PeerInfo> hub, Batch batch, WriteOptions options) {
+  wire::WriteReply::Outcome outcome;
+  if (hub) {
+    wire::HubWrite request;
+    request.set_entries(batch.bytes());
+    const Schedule schedule(context_);
+    const std::optional<transport::Reply> reply = co_await context_.rpc.call(
+        hub->contact(), method::kHubWrite, std::exchange(request, {}).SerializeAsString(),
+        {.timeout = schedule.limit + kRoundTrip, .expected_hold = schedule.usual_time, .tell_busy = true});
+    if (!reply || !outcome.ParseFromString(reply->body)) {
+      outcome.Clear();
+    }
+  }
+  Batch rest = Writer::unsaved_of(batch, outcome);
+  ++(rest.empty() ? counters_.shares_saved : counters_.shares_unsaved);
+  co_return co_await writer_.write(std::move(rest), std::move(options), {.haste = Haste::crowded});
+}
+
+Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
+  wire::WriteReply::Outcome outcome;
+  const std::optional<Batch> batch = Batch::parse(std::move(*request.mutable_entries()));
+  const uint64_t upload = admission_.upload_limit();
+  const size_t room = upload == 0 ? kMaxBytesHeld : std::min(kMaxBytesHeld, upload / kCollectionsInASecond);
+  if (!batch || batch->empty() || bytes_held_ + batch->bytes().size() > room) {
+    co_return outcome;
+  }
+  if (!open_) {
+    open_ = std::make_shared<Collection>(Schedule(context_), context_.now());
+  }
+  const std::shared_ptr<Collection> collection = open_;
+  const auto sender = std::make_shared<Sender>(Promise<>(context_.clock()));
+  bytes_held_ += batch->bytes().size();
+  collection->entries.add(*batch);
+  for (const Entry& entry : *batch) {
+    collection->keys[entry.key].senders.push_back(sender);
+    ++sender->entries_left;
+  }
+  if (collection->entries.bytes().size() >= kFullCollectionBytes) {
+    close();
+  } else {
+    // In a quiet network there is nobody to wait for.
+    const Duration hold = collection->schedule.hold;
+    closing_.set(std::min(collection->began + hold, context_.now() + hold / 4), [this] { close(); });
+  }
+  co_await sender->answered.future();
+  outcome.set_status(wire::WriteReply::SAVED);
+  for (const Entry& entry : *batch) {
+    if (const Collection::UnderKey& under = collection->keys.at(entry.key); under.saved < under.senders.size()) {
+      outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
+    }
+  }
+  co_return outcome;
+}
+
+void Hubs::close() {
+  closing_.cancel();
+  tasks_.spawn(pass_on(std::exchange(open_, nullptr)));
+}
+
+Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
+  ++counters_.collections;
+  const size_t bytes = collection->entries.bytes().size();
+  // A refusal may be meant for another sender's entry, so it only counts as unsaved. Each then hears its own directly.
+  const auto on_answer = [collection](Key key, bool is_saved) {
+    Collection::UnderKey& under = collection->keys.at(key);
+    under.saved += is_saved ? 1 : 0;
+    if (++under.answered == under.senders.size()) {
+      under.release();
+    }
+  };
+  co_await writer_.write(std::move(collection->entries), {.deadline = collection->began + collection->schedule.limit},
+                         {.haste = collection->schedule.haste, .on_answer = on_answer});
+  for (auto& [key, under] : collection->keys) {
+    if (under.answered < under.senders.size()) {
+      under.release();
+    }
+  }
+  bytes_held_ -= bytes;
+}
+
+}  // namespace mosaic::dht
