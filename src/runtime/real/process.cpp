@@ -10,7 +10,6 @@
 #include "runtime/real/folder_disk.h"
 #include "runtime/real/mapping_faults.h"
 #include "runtime/real/spare_threads.h"
-#include "runtime/real/time_slice.h"
 #include "runtime/real/udp_socket.h"
 
 namespace mosaic::real {
@@ -111,10 +110,7 @@ Address Process::address() const { return parts_->socket.address(); }
 
 boost::asio::io_context& Process::io() { return parts_->loop.io(); }
 
-void Process::run() {
-  ask_for_short_time_slices();
-  parts_->loop.run();
-}
+void Process::run() { parts_->loop.run(); }
 
 void Process::stop() { parts_->loop.io().stop(); }
 
