@@ -19,6 +19,6 @@ foreach(rule READ_SEVERAL_DISKS LIST_EVERY_SET LISTED_KEEP_DATA DISTRUST_RESTART
 endforeach()
 # SOURCE_HELD_THROUGHOUT needs four epochs and two minutes, and is left to be run by hand.
 foreach(rule RETURN_AS_FILLING SAME_RUN_RETURNS RETURNER_HAS_SERVED RETURNER_KEPT_COPY SOURCE_FORGOT_NOTHING
-             RECENT_SOURCE_KNOWS_EPOCH)
+             RECENT_SOURCE_KNOWS_EPOCH NAMES_ONLY_WHAT_IT_STORED)
   add_model_test(without_${rule} breaks filling -DEPOCHS=3 -DRETURNS=1 -DBROKEN=${rule})
 endforeach()

@@ -14,6 +14,7 @@
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
 #include "dht/replication/replicator.h"
+#include "dht/replication/trials.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -97,6 +98,7 @@ struct Dht::Parts {
       lateness.tick();
       self_check.tick();
       leases.beat();
+      send_trials(replicas, leases, lateness);
       filler.tick();
       balancer.tick();
       reconfigurer.review_soon();

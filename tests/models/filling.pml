@@ -4,14 +4,15 @@
  * Epochs are decided in one step (voting.pml), and a dropped holder answers nothing (leases.pml). The sizes are scaled
  * down: a write needs 2 holders rather than 3, and so one disk rather than two may be old.
  *
- * With -DRETURNS a dropped holder may keep its copy, as a suspended one does, and later take only the recent writes
- * that it missed. There would be too many states, so recovery from listed disks is then left out, and there
- * is one restart at most. */
+ * With -DRETURNS a dropped holder may keep its copy, as a suspended one does, be sent the write in a trial, and later
+ * take only the recent writes that it does not name as its own. There would be too many states, so recovery from listed
+ * disks is then left out, and there is one restart at most. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, READ_SEVERAL_DISKS, LIST_EVERY_SET, FILL_COUNTS_ONCE, LISTED_KEEP_DATA,
          DISTRUST_RESTARTS, ONE_EPOCH, SOURCE_KNOWS_EPOCH, RETURN_AS_FILLING, SAME_RUN_RETURNS, RETURNER_HAS_SERVED,
-         RETURNER_KEPT_COPY, SOURCE_FORGOT_NOTHING, SOURCE_HELD_THROUGHOUT, RECENT_SOURCE_KNOWS_EPOCH};
+         RETURNER_KEPT_COPY, SOURCE_FORGOT_NOTHING, SOURCE_HELD_THROUGHOUT, RECENT_SOURCE_KNOWS_EPOCH,
+         NAMES_ONLY_WHAT_IT_STORED};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -163,7 +164,8 @@ inline fill() {
   :: whole_through[peer] != NEVER && other != peer && (WHOLE(other) || FILLING(other)) &&
      (known[other] >= known[peer] || BROKEN == RECENT_SOURCE_KNOWS_EPOCH) &&
      complete_from[other] <= whole_through[peer] + 1 ->
-     has[peer] = has[peer] || (in_recent[other] && write_epoch >= whole_through[peer] && write_epoch < known[peer]);
+     has[peer] = has[peer] || (in_recent[other] && !in_recent[peer] &&
+                               write_epoch >= whole_through[peer] && write_epoch < known[peer]);
      filled_for[peer] = known[peer]
   :: !RETURNS && serving[known[peer]] == 0 && (reader != peer || reading_in != known[peer]) ->
      reader = peer; reading_in = known[peer]; disks_read = 0; sets_vouched_for = 0; read_disk(peer)
@@ -173,6 +175,14 @@ inline fill() {
   :: reader == peer && reading_in == known[peer] && READ_ENOUGH(3) && READ_ENOUGH(5) && READ_ENOUGH(6) &&
      READ_ENOUGH(7) -> filled_for[peer] = known[peer]
   :: else
+  fi
+}
+
+/* The store may refuse it. */
+inline take_trial() {
+  if
+  :: has[peer] = true; in_recent[peer] = true
+  :: BROKEN == NAMES_ONLY_WHAT_IT_STORED -> in_recent[peer] = true
   fi
 }
 
@@ -199,6 +209,7 @@ init {
        :: !has_restarted -> restart(); has_restarted = RETURNS
        :: !acknowledged -> store()
        :: FILLING(peer) -> fill()
+       :: RETURNS && write_epoch != NEVER && NAMED(peer, known[peer]) && !(holders[known[peer]] & BIT(peer)) -> take_trial()
        :: in_recent[peer] -> forget_recent()
        :: else
        fi;

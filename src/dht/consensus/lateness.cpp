@@ -1,7 +1,7 @@
 #include "dht/consensus/lateness.h"
 
 #include <algorithm>
-#include <limits>
+#include <ranges>
 #include <utility>
 
 #include "transport/frame.h"
@@ -28,13 +28,14 @@ constexpr Duration kIdleAfter = 30s;
 // A founding saturates machines before anyone has seen them stall.
 constexpr Duration kNewFor = 1min;
 constexpr Duration kStallWhileNew = 1s;
-constexpr std::string_view kProbeNote = "probe";
-constexpr size_t kNone = std::numeric_limits<size_t>::max();
+
+const wire::Strikes::Count& count_of(const wire::Strikes& strikes, const Member& member) {
+  const auto found = std::ranges::find(strikes.counts(), static_cast<uint64_t>(member.peer.incarnation),
+                                       &wire::Strikes::Count::incarnation);
+  return found == strikes.counts().end() ? wire::Strikes::Count::default_instance() : *found;
+}
 
 }  // namespace
-
-Lateness::Race::Race(Lateness& lateness)
-    : lateness_(lateness), began_(lateness.context_.now()), overdue_(lateness.context_.clock()) {}
 
 void Lateness::Race::finish(Incarnation holder, bool synced) {
   running_.erase(running_.find(holder));
@@ -59,15 +60,19 @@ void Lateness::Race::strike_the_rest_after(Duration wait) {
 
 Lateness::Lateness(Context& context, std::function<void()> on_news)
     : context_(context), on_news_(std::move(on_news)), new_until_(context.now() + kNewFor) {
-  context_.rpc.serve(method::kProbe, [this](transport::Request probe) { tasks_.spawn(echo(std::move(probe))); });
+  context_.rpc.serve(method::kProbe, [](transport::Request probe) { probe.reply(std::move(probe.body)); });
 }
 
 Lateness::Neighbour& Lateness::neighbour(Incarnation run) {
   Neighbour& found = neighbours_[run];
-  if (const Time now = context_.now(); now - std::exchange(found.last_used, now) > kMemory) {
-    found.on_time_since = now;
-  }
+  found.last_used = context_.now();
   return found;
+}
+
+const Lateness::Neighbour& Lateness::known(Incarnation run) const {
+  static const Neighbour kStranger;
+  const auto found = neighbours_.find(run);
+  return found == neighbours_.end() ? kStranger : found->second;
 }
 
 void Lateness::tick() {
@@ -125,37 +130,42 @@ void Lateness::note_demand() {
 }
 
 void Lateness::probe(const Member& member) {
-  Neighbour& tried = neighbour(member.peer.incarnation);
-  // A first holder that has failed one gets another with each heartbeat, since writes may be waiting for it.
-  const Duration gap = member.suspended || tried.passed_probe ? kProbeInterval : kLate;
   // A first holder that gets no large write looks idle to all but the one that a writer has asked about it.
-  const auto accuses = [&](const auto& entry) {
-    const auto run = static_cast<uint64_t>(member.peer.incarnation);
-    return std::ranges::count(entry.second.said.counts(), run, &wire::Strikes::Count::incarnation) > 0;
-  };
-  if ((member.suspended || !is_idle() || std::ranges::any_of(neighbours_, accuses)) &&
-      (!tried.probed_at || context_.now() - *tried.probed_at >= gap)) {
-    tried.probed_at = context_.now();
-    tried.passed_probe = false;
-    tasks_.spawn(send_probe(member.peer.contact(), member.suspended));
+  const auto accuses = [&](const auto& entry) { return count_of(entry.second.said, member).incarnation() != 0; };
+  if (context_.now() >= known(member.peer.incarnation).next_probe &&
+      (!is_idle() || std::ranges::any_of(neighbours_, accuses))) {
+    tasks_.spawn(send_probe(member.peer.contact()));
   }
 }
 
-Task<> Lateness::echo(transport::Request probe) {
-  const bool with_sync = probe.body.starts_with('\1');
-  if (with_sync) {
-    context_.store.put_note(kProbeNote, bytes_of(context_.runtime.random()));
-  }
-  if (!with_sync || co_await context_.store.sync()) {
-    probe.reply(std::move(probe.body));
-  }
-}
-
-Task<> Lateness::send_probe(transport::Contact neighbour, bool with_sync) {
+Task<> Lateness::send_probe(transport::Contact to) {
   const Time asked_at = context_.now();
-  const auto reply =
-      co_await timed_call(neighbour, method::kProbe, std::string(transport::kFragmentBytes, with_sync ? '\1' : '\0'));
-  this->neighbour(neighbour.incarnation).passed_probe |= reply && context_.now() - asked_at < stretch(kLate);
+  // Until one passes, another goes with each heartbeat, since writes may be waiting.
+  neighbour(to.incarnation).next_probe = asked_at + kLate;
+  if (co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, '\0')) &&
+      context_.now() - asked_at < stretch(kLate)) {
+    neighbour(to.incarnation).next_probe = asked_at + kProbeInterval;
+  }
+}
+
+Task<> Lateness::send_trial(transport::Contact suspended, std::string trial) {
+  const size_t bytes = trial.size();
+  const std::optional<transport::Reply> reply = co_await timed_call(suspended, method::kForward, std::move(trial));
+  if (reply && reply->body.size() < bytes) {
+    strike(suspended.incarnation, &Neighbour::line);
+  } else if (reply) {
+    const Duration on_time = on_time_for(suspended.incarnation).value_or(0s);
+    Neighbour& tried = neighbour(suspended.incarnation);
+    tried.trial_answered_at = context_.now();
+    tried.on_time_since = context_.now() - on_time;
+    tried.kept_up_at = on_time >= kMemory ? context_.now() : tried.kept_up_at;
+  }
+}
+
+std::optional<Duration> Lateness::on_time_for(Incarnation neighbour) const {
+  const Neighbour& tried = known(neighbour);
+  return context_.now() < tried.trial_answered_at + kMemory ? std::optional(context_.now() - tried.on_time_since)
+                                                            : std::nullopt;
 }
 
 wire::Strikes Lateness::own_strikes() const {
@@ -182,53 +192,40 @@ void Lateness::hear(Incarnation neighbour, const wire::Strikes& strikes) {
   }
 }
 
-std::vector<Lateness::Opinion> Lateness::opinions(const Config& config) const {
-  std::vector<Opinion> found;
+std::vector<Lateness::Judge> Lateness::judges(const Config& config) const {
   const wire::Strikes own = own_strikes();
   const auto has_spoken = [](const auto& entry) { return !entry.second.said.counts().empty(); };
   const bool is_all_well = own.counts().empty() && std::ranges::none_of(neighbours_, has_spoken);
-  const size_t members = is_all_well ? 0 : config.holder_count();
-  for (size_t place = 0; place < members; ++place) {
-    const Member& member = config.members[place];
+  std::vector<Judge> found;
+  for (const Member& member : config.members | std::views::take(is_all_well ? 0 : config.holder_count())) {
+    const Neighbour& speaker = known(member.peer.incarnation);
     const bool is_own = member.peer == context_.self;
-    const auto known = neighbours_.find(member.peer.incarnation);
-    const bool is_fresh = known != neighbours_.end() && known->second.said_at &&
-                          context_.now() - *known->second.said_at < stretch(kOpinionLife);
-    if (!member.votes || !(is_own || is_fresh)) {
-      continue;
-    }
-    Opinion& opinion = found.emplace_back(place, false, std::vector<size_t>(members), std::vector<size_t>(members),
-                                          std::vector<Duration>(members));
-    const wire::Strikes& strikes = is_own ? own : known->second.said;
-    opinion.busy = strikes.busy();
-    for (const wire::Strikes::Count& count : strikes.counts()) {
-      if (const std::optional<size_t> late = config.place_of(Incarnation{count.incarnation()});
-          late && *late < members) {
-        opinion.line[*late] = count.line();
-        opinion.batches[*late] = count.batches();
-        opinion.stalls[*late] = count.stall_ms() * 1ms;
-      }
+    if (member.votes && (is_own || context_.now() < speaker.said_at + stretch(kOpinionLife))) {
+      found.push_back({&member, is_own ? own : speaker.said});
     }
   }
   return found;
 }
 
-Duration Lateness::common_stall(const Config& config, const std::vector<Opinion>& judges) {
-  const size_t serving = config.count(Role::serving);
-  std::optional<Duration> least;
-  for (const Opinion& judge : judges) {
-    for (size_t other = 0; other < serving && judge.place < serving; ++other) {
-      const auto reverse = std::ranges::find(judges, other, &Opinion::place);
-      const Duration stall = std::max(judge.stalls[other], reverse == judges.end() ? 0s : reverse->stalls[judge.place]);
-      least = other == judge.place ? least : std::min(least.value_or(stall), stall);
+Duration Lateness::common_stall(const Config& config, const std::vector<Judge>& judges) {
+  std::optional<uint32_t> least;
+  for (const Judge& judge : judges) {
+    for (const Member& other : config.members) {
+      if (&other != judge.member && other.role == Role::serving && judge.member->role == Role::serving) {
+        const auto reverse = std::ranges::find(judges, &other, &Judge::member);
+        const uint32_t stall =
+            std::max(count_of(judge.said, other).stall_ms(),
+                     reverse == judges.end() ? 0 : count_of(reverse->said, *judge.member).stall_ms());
+        least = std::min(least.value_or(stall), stall);
+      }
     }
   }
-  return least.value_or(0s);
+  return least.value_or(0) * 1ms;
 }
 
 Duration Lateness::doubt(const Config& config) const {
-  Duration stall = std::max(common_stall(config, opinions(config)),
-                            busy_until_ > context_.now() ? 2 * context_.rpc.congestion() : 0s);
+  Duration stall =
+      std::max(common_stall(config, judges(config)), busy_until_ > context_.now() ? 2 * context_.rpc.congestion() : 0s);
   if (is_idle()) {
     stall = std::max(stall, context_.now() < new_until_ ? kStallWhileNew : 0s);
     for (const auto& [run, known] : neighbours_) {
@@ -238,61 +235,47 @@ Duration Lateness::doubt(const Config& config) const {
   return std::min(kDoubtForStall * stall, kMostDoubt);
 }
 
-std::vector<size_t> Lateness::slow_holders(const Config& config) const {
-  return is_idle() ? std::vector<size_t>() : late_holders(config);
+bool Lateness::is_late(const Member& holder, const std::vector<Judge>& judges) {
+  auto others = judges | std::views::filter([&](const Judge& judge) { return judge.member != &holder; });
+  const auto strikes_between = [](const Judge& one, const Judge& other) {
+    return &one == &other ? 0 : count_of(one.said, *other.member).line() + count_of(other.said, *one.member).line();
+  };
+  std::optional<uint32_t> best_pair;
+  for (const Judge& one : others) {
+    for (const Judge& other : others) {
+      if (&one < &other && !one.said.busy() && !other.said.busy()) {
+        best_pair = std::min(best_pair.value_or(UINT32_MAX), strikes_between(one, other));
+      }
+    }
+  }
+  // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of it is the true one.
+  const auto blames_line = [&](const Judge& judge) {
+    return count_of(judge.said, holder).line() >= kStrikesOnLine + (kTimesTheBest * *best_pair);
+  };
+  // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
+  const auto blames_batches = [&](const Judge& judge) {
+    const auto is_far_quicker = [&](const Judge& other) {
+      return &other != &judge &&
+             count_of(judge.said, holder).batches() >=
+                 kStrikesOnBatches + (kTimesTheBest * count_of(judge.said, *other.member).batches());
+    };
+    const auto gets_on = [&](const Judge& other) { return strikes_between(judge, other) == 0; };
+    return judge.member->role == Role::serving && std::ranges::any_of(others, is_far_quicker) &&
+           (judge.member == &holder || std::ranges::all_of(others, gets_on));
+  };
+  return best_pair &&
+         (std::ranges::all_of(others, blames_line) || (*best_pair == 0 && std::ranges::any_of(judges, blames_batches)));
 }
 
 std::vector<size_t> Lateness::late_holders(const Config& config) const {
-  const std::vector<Opinion> judges = opinions(config);
-  if (judges.empty() || common_stall(config, judges) > 0s) {
-    return {};
-  }
-  // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of each is the true one.
-  const auto on_line = [&](size_t holder) {
-    size_t fewest = kNone;
-    for (const Opinion& judge : judges) {
-      fewest = judge.place == holder ? fewest : std::min(fewest, judge.line[holder]);
-    }
-    return fewest;
-  };
-  // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
-  const auto holds_up_batches = [&](size_t holder, const Opinion& judge) {
-    size_t best = kNone;
-    bool has_sound_line = true;
-    for (const Opinion& other : judges) {
-      if (other.place != holder && other.place != judge.place) {
-        best = std::min(best, judge.batches[other.place]);
-        has_sound_line &= other.line[judge.place] + judge.line[other.place] == 0;
-      }
-    }
-    return best != kNone && config.members[judge.place].role == Role::serving &&
-           judge.batches[holder] >= kStrikesOnBatches + (kTimesTheBest * best) &&
-           (judge.place == holder || has_sound_line);
-  };
-
-  std::vector<size_t> slow;
-  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
-    size_t best_pair = kNone;
-    for (const Opinion& one : judges) {
-      for (const Opinion& other : judges) {
-        if (one.place < other.place && one.place != holder && other.place != holder && !one.busy && !other.busy) {
-          best_pair = std::min(best_pair, one.line[other.place] + other.line[one.place]);
-        }
-      }
-    }
-    if (best_pair != kNone && (on_line(holder) >= kStrikesOnLine + (kTimesTheBest * best_pair) ||
-                               (best_pair == 0 && std::ranges::any_of(judges, [&](const Opinion& judge) {
-                                  return holds_up_batches(holder, judge);
-                                })))) {
-      slow.push_back(holder);
+  const std::vector<Judge> panel = judges(config);
+  std::vector<size_t> late;
+  for (size_t holder = 0; holder < config.holder_count() && !panel.empty(); ++holder) {
+    if (is_late(config.members[holder], panel) && common_stall(config, panel) == 0s) {
+      late.push_back(holder);
     }
   }
-  return slow;
-}
-
-Duration Lateness::on_time_for(Incarnation neighbour) const {
-  const auto known = neighbours_.find(neighbour);
-  return known == neighbours_.end() ? 0s : context_.now() - known->second.on_time_since;
+  return late;
 }
 
 bool Lateness::is_calm() const {

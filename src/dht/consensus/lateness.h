@@ -10,9 +10,9 @@
 
 namespace mosaic::dht {
 
-// Tells which of a range's holders are slow. A peer counts a strike against a neighbour for each late heartbeat, probe
-// or batch, and heartbeats carry the counts, so every holder judges by what all of them have seen. Nothing that is
-// promised rests on the verdict.
+// Tells which of a range's holders are slow. A peer counts a strike against a neighbour for each late heartbeat, probe,
+// trial or batch, and heartbeats carry the counts, so every holder judges by what all of them have seen. Nothing that
+// is promised rests on the verdict.
 class Lateness {
  public:
   // Strikes count for this long.
@@ -21,7 +21,7 @@ class Lateness {
   // Times the holders that were handed one flush of writes against the quickest of them.
   class Race {
    public:
-    explicit Race(Lateness& lateness);
+    explicit Race(Lateness& lateness) : lateness_(lateness) {}
 
     void enter(Incarnation holder) { running_.insert(holder); }
     void finish(Incarnation holder, bool synced);
@@ -30,9 +30,9 @@ class Lateness {
     void strike_the_rest_after(Duration wait);
 
     Lateness& lateness_;
-    Time began_;
+    Time began_ = lateness_.context_.now();
     std::multiset<Incarnation> running_;
-    Timer overdue_;
+    Timer overdue_{lateness_.context_.clock()};
   };
 
   // `on_news` runs when a verdict may have changed.
@@ -46,9 +46,13 @@ class Lateness {
   void tick();
   // Calls the neighbour once, and counts a strike if the reply is late, and another if it then comes after all.
   Task<std::optional<transport::Reply>> timed_call(transport::Contact to, transport::Method method, std::string body);
-  // Tries, now and then, whether a full datagram gets there and back as a write would. Heartbeats are too small and too
-  // urgent to show that. A suspended member, which gets no batches, must also sync before it answers.
+  // Tries, now and then, whether a full datagram gets to a first holder and back as a write would. Heartbeats are too
+  // small and too urgent to show that.
   void probe(const Member& member);
+  // REQUIRES: the trial fills a datagram.
+  void try_out(transport::Contact suspended, std::string trial) {
+    tasks_.spawn(send_trial(suspended, std::move(trial)));
+  }
 
   wire::Strikes own_strikes() const;
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
@@ -56,14 +60,18 @@ class Lateness {
   // By their places. None unless two other holders are on time with each other and are not overloaded.
   std::vector<size_t> late_holders(const Config& config) const;
   // The same, but none unless there are writes for them to hold up.
-  std::vector<size_t> slow_holders(const Config& config) const;
+  std::vector<size_t> slow_holders(const Config& config) const {
+    return is_idle() ? std::vector<size_t>() : late_holders(config);
+  }
   // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
   // holders keep stalling, or no write is waiting and a stall is likely.
   Duration doubt(const Config& config) const;
   // Whether every pair of serving holders has lately seen a stall.
-  bool all_stall(const Config& config) const { return common_stall(config, opinions(config)) > 0s; }
-  // How long it has been since this peer's last strike against the neighbour, or since it began to watch it.
-  Duration on_time_for(Incarnation neighbour) const;
+  bool all_stall(const Config& config) const { return common_stall(config, judges(config)) > 0s; }
+  // For how long the neighbour has answered trials without a strike. Nothing if it has lately answered none.
+  std::optional<Duration> on_time_for(Incarnation neighbour) const;
+  // When that was last kMemory or more.
+  Time last_kept_up(Incarnation neighbour) const { return known(neighbour).kept_up_at; }
   // Whether this peer finds most of its neighbours on time.
   bool is_calm() const;
   // A wait that suits a quick network, with room for what even the quickest neighbour now takes.
@@ -75,32 +83,32 @@ class Lateness {
     std::deque<Time> line;
     std::deque<Time> batches;
     Duration stall{};
+    Time next_probe{};
     Time on_time_since{};
-    std::optional<Time> probed_at;
-    bool passed_probe = false;
+    Time trial_answered_at = Time::min();
+    Time kept_up_at{};
     Time last_used{};
     // Its own strikes against others.
     wire::Strikes said;
-    std::optional<Time> said_at;
+    Time said_at = Time::min();
   };
-  // What one holder has counted against each member of a range.
-  struct Opinion {
-    size_t place = 0;
-    bool busy = false;
-    std::vector<size_t> line;
-    std::vector<size_t> batches;
-    std::vector<Duration> stalls;
+  // A voting holder, with the strikes that it has counted.
+  struct Judge {
+    const Member* member;
+    wire::Strikes said;
   };
 
   bool is_idle() const { return context_.now() >= idle_from_; }
   Neighbour& neighbour(Incarnation run);
+  const Neighbour& known(Incarnation run) const;
   void strike(Incarnation run, std::deque<Time> Neighbour::* kind);
-  Task<> send_probe(transport::Contact neighbour, bool with_sync);
-  Task<> echo(transport::Request probe);
-  std::vector<Opinion> opinions(const Config& config) const;
-
+  Task<> send_probe(transport::Contact to);
+  Task<> send_trial(transport::Contact suspended, std::string trial);
+  // None if nobody has counted anything.
+  std::vector<Judge> judges(const Config& config) const;
+  static bool is_late(const Member& holder, const std::vector<Judge>& judges);
   // The stall that every pair of serving holders has lately seen.
-  static Duration common_stall(const Config& config, const std::vector<Opinion>& judges);
+  static Duration common_stall(const Config& config, const std::vector<Judge>& judges);
 
   Context& context_;
   std::function<void()> on_news_;

@@ -85,7 +85,7 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
         claim(round, replica, member.peer.contact());
       }
       // Batches try the lines of all the other holders.
-      if ((replica.leads() ? member.suspended : &member == config.first_holder()) && unanswered_for(member) < kLease) {
+      if (!replica.leads() && &member == config.first_holder() && unanswered_for(member) < kLease) {
         lateness_.probe(member);
       }
     }

@@ -27,18 +27,19 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     const std::optional<size_t> before = earlier ? earlier->config_.place_of(member.peer.incarnation) : std::nullopt;
     if (before && holds() == earlier->holds() && member.holds() == earlier->config_.members[*before].holds()) {
       tie.known_since = earlier->ties_[*before].known_since;
+      tie.tried_through = earlier->ties_[*before].tried_through;
     }
     ties_.push_back(tie);
   }
   if (earlier) {
-    copy_current_at_ = earlier->copy_current_at_;
+    noted_.set_copy_current_at(earlier->noted_.copy_current_at());
     whole_through_ = earlier->whole_through();
-    uneven_ = earlier->uneven_;
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
     holding_ = earlier->holding_;
   } else if (holds()) {
+    is_newly_admitted_ = true;
     recent_.start_at(me()->admitted);
   }
   intact_ = !earlier || earlier->intact_ || is_whole();
@@ -46,22 +47,14 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
 
 Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
     : Replica(from_wire(note.config()), self, now, std::nullopt) {
-  outdated_ = note.outdated();
-  consented_ = note.consented();
-  if (note.copy_current_at() != 0) {
-    copy_current_at_ = std::chrono::sys_seconds(std::chrono::seconds(note.copy_current_at()));
-  }
-  promised_ = from_wire(note.promised());
-  accepted_ballot_ = from_wire(note.accepted_ballot());
-  if (note.has_accepted()) {
-    accepted_ = note.accepted();
-  }
+  noted_ = note;
+  noted_.clear_config();
 }
 
 Replica Replica::split_off(Range half) {
   holding_.reads_per_second /= 2;
-  outdated_ = true;
-  accepted_.reset();
+  noted_.set_outdated(true);
+  noted_.clear_accepted();
   Replica part = *this;
   part.config_.range = half;
   config_.range = half == config_.range.lower_half() ? config_.range.upper_half() : config_.range.lower_half();
@@ -69,21 +62,13 @@ Replica Replica::split_off(Range half) {
 }
 
 wire::ReplicaNote Replica::note() const {
-  wire::ReplicaNote note;
+  wire::ReplicaNote note = noted_;
   *note.mutable_config() = to_wire(config_);
-  note.set_outdated(outdated_);
-  note.set_consented(consented_);
-  note.set_copy_current_at(copy_current_at_.value_or(std::chrono::sys_seconds()).time_since_epoch().count());
-  *note.mutable_promised() = to_wire(promised_);
-  *note.mutable_accepted_ballot() = to_wire(accepted_ballot_);
-  if (accepted_) {
-    *note.mutable_accepted() = *accepted_;
-  }
   return note;
 }
 
 bool Replica::is_settled() const {
-  return is_whole() && !outdated_ && std::ranges::none_of(config_.members, [](const Member& member) {
+  return is_whole() && !outdated() && std::ranges::none_of(config_.members, [](const Member& member) {
            return member.role == Role::filling || member.retiring || member.suspended;
          });
 }
@@ -109,20 +94,21 @@ Time Replica::withhold_leases(const wire::Successors& value, Time earliest) {
 }
 
 void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
-  promised_ = from_wire(proposal.ballot());
+  *noted_.mutable_promised() = proposal.ballot();
   if (proposal.has_value()) {
-    accepted_ballot_ = promised_;
-    accepted_ = proposal.value();
-  } else if (accepted_) {
-    *vote.mutable_accepted_ballot() = to_wire(accepted_ballot_);
-    *vote.mutable_accepted() = *accepted_;
+    *noted_.mutable_accepted_ballot() = proposal.ballot();
+    *noted_.mutable_accepted() = proposal.value();
+  } else if (noted_.has_accepted()) {
+    *vote.mutable_accepted_ballot() = noted_.accepted_ballot();
+    *vote.mutable_accepted() = noted_.accepted();
   }
 }
 
 bool Replica::promise(Incarnation holder, Time now) {
   const std::optional<size_t> asker = config_.place_of(holder);
   // A restarted voter has no place, and may have forgotten what it accepted.
-  if (!place_ || accepted_ || !asker || !config_.members[*asker].holds() || now < ties_[*asker].withheld_until) {
+  if (!place_ || noted_.has_accepted() || !asker || !config_.members[*asker].holds() ||
+      now < ties_[*asker].withheld_until) {
     return false;
   }
   ties_[*asker].promised_until = now + kLease;
@@ -173,7 +159,8 @@ void Replica::note_deletion() {
 }
 
 bool Replica::is_stale(std::chrono::sys_seconds calendar) const {
-  return copy_current_at_ && calendar - *copy_current_at_ >= kDeletionsKeptFor;
+  return noted_.copy_current_at() != 0 &&
+         calendar.time_since_epoch() - (noted_.copy_current_at() * 1s) >= kDeletionsKeptFor;
 }
 
 bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
@@ -184,10 +171,11 @@ bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
     recent_.forget_before(now - RecentWrites::kKeptFor);
   }
   // A fill that never ends brings an old copy no nearer to the present.
-  if (copy_current_at_ && (!is_whole() || abs(calendar - *copy_current_at_) < kCopyDatingInterval)) {
+  const std::chrono::seconds age = calendar.time_since_epoch() - (noted_.copy_current_at() * 1s);
+  if (noted_.copy_current_at() != 0 && (!is_whole() || abs(age) < kCopyDatingInterval)) {
     return false;
   }
-  copy_current_at_ = calendar;
+  noted_.set_copy_current_at(calendar.time_since_epoch().count());
   return true;
 }
 

@@ -47,18 +47,20 @@ class Replica {
 
   const Config& config() const { return config_; }
   // The range has split since `config`, which is cut down to this part.
-  bool outdated() const { return outdated_; }
+  bool outdated() const { return noted_.outdated(); }
   // Of this very run.
   std::optional<size_t> place() const { return place_; }
   const Member* me() const { return place_ ? &config_.members[*place_] : nullptr; }
   bool holds() const { return place_ && me()->holds(); }
+  // This is the first epoch of its admission as a holder that it has heard of, so it has acknowledged nothing since.
+  bool is_newly_admitted() const { return is_newly_admitted_; }
   // Has every write that was acknowledged in this epoch or before.
   bool is_whole() const { return place_ && me()->role == Role::serving && !holding_.damaged; }
-  bool leads() const { return is_whole() && !outdated_ && config_.first_holder() == me(); }
+  bool leads() const { return is_whole() && !outdated() && config_.first_holder() == me(); }
   // Whole here, and no holder is coming or going.
   bool is_settled() const;
   // Whether the range may miss this peer, which is `self`, if it goes.
-  bool binds(const PeerInfo& self) const { return consented_ || config_.seat_of(self) || config_.lists(self); }
+  bool binds(const PeerInfo& self) const { return consented() || config_.seat_of(self) || config_.lists(self); }
   // When this run first knew of the member as a holder, or as none. Silence counts from here at the earliest.
   Time known_since(size_t member) const { return ties_[member].known_since; }
   Time last_contact() const { return last_contact_; }
@@ -66,8 +68,10 @@ class Replica {
 
   // Voting on the next epoch.
 
-  Ballot promised() const { return promised_; }
-  const std::optional<wire::Successors>& accepted() const { return accepted_; }
+  Ballot promised() const { return from_wire(noted_.promised()); }
+  std::optional<wire::Successors> accepted() const {
+    return noted_.has_accepted() ? std::optional(noted_.accepted()) : std::nullopt;
+  }
   // Stops renewing the leases that the value would end, and returns when the last promise to them runs out, or
   // `earliest` if that is later.
   Time withhold_leases(const wire::Successors& value, Time earliest);
@@ -75,8 +79,8 @@ class Replica {
   // REQUIRES: the ballot is no lower than `promised`, and the time that `withhold_leases` returns has come.
   void vote(const wire::Proposal& proposal, wire::Vote& vote);
   // This peer is no member, but agrees that the next epoch may name it. Save the note.
-  void consent() { consented_ = true; }
-  bool consented() const { return consented_; }
+  void consent() { noted_.set_consented(true); }
+  bool consented() const { return noted_.consented(); }
   // Another peer is proposing, so this one holds back.
   void contest(Time until) { contested_until_ = until; }
   Time contested_until() const { return contested_until_; }
@@ -96,6 +100,9 @@ class Replica {
   // Call it before the batch can be acknowledged.
   void note_batch(Epoch epoch, const Batch& batch, Time now);
   const RecentWrites& recent_writes() const { return recent_; }
+  // A suspended member has been sent the batches up to this time.
+  Time tried_through(size_t member) const { return ties_[member].tried_through; }
+  void note_tried(size_t member, Time through) { ties_[member].tried_through = through; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
   std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }
   // REQUIRES: the fill is synced.
@@ -115,11 +122,6 @@ class Replica {
   // Call it about once a second. Returns whether to save the note.
   bool tick(Time now, std::chrono::sys_seconds calendar);
 
-  // A write may have reached only some of the holders, and may be too old for `recent_writes`.
-  void note_uneven() { uneven_ = true; }
-  bool uneven() const { return uneven_; }
-  bool may_be_uneven() const { return uneven_ || recent_.overflowed(); }
-  void begin_comparison() { uneven_ = false; }
   // When to compare the whole copy with the other holders' next.
   void plan_comparison(Time when) { holding_.compare_at = when; }
   std::optional<Time> compare_at() const { return holding_.compare_at; }
@@ -134,6 +136,7 @@ class Replica {
   // This peer's dealings with one member, in one epoch.
   struct Tie {
     Time known_since{};
+    Time tried_through = known_since;
     // This peer accepts no proposal that drops the member before then.
     Time promised_until{};
     // A proposal to drop the member is waiting, so it gets no new promise before then.
@@ -157,13 +160,8 @@ class Replica {
 
   // Durable.
   Config config_;
-  bool outdated_ = false;
-  Ballot promised_;
-  Ballot accepted_ballot_;
-  std::optional<wire::Successors> accepted_;
-  bool consented_ = false;
-  // When the copy was last kept up to date, by the calendar and to within minutes.
-  std::optional<std::chrono::sys_seconds> copy_current_at_;
+  // The rest of the note. Its `copy_current_at` is when the copy was last kept up to date, to within minutes.
+  wire::ReplicaNote noted_;
 
   // For this epoch.
   std::optional<size_t> place_;
@@ -171,6 +169,7 @@ class Replica {
   Time learned_at_{};
   Time last_contact_{};
   Time contested_until_{};
+  bool is_newly_admitted_ = false;
   bool resigned_ = false;
 
   Holding holding_;
@@ -178,7 +177,6 @@ class Replica {
   // For as long as the copy lasts in this run.
   RecentWrites recent_;
   std::optional<Epoch> whole_through_;
-  bool uneven_ = false;
   bool intact_ = true;
 };
 

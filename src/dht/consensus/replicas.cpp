@@ -107,10 +107,11 @@ void Replicas::adopt(const Config& config) {
   }
   std::optional<Replica> earlier = carve(config.range);
   const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
-  const Epoch admitted_before = earlier && earlier->holds() ? earlier->me()->admitted : 0;
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
-  if (replica.holds() && replica.me()->admitted != admitted_before) {
-    drop_stale_copy(replica);
+  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten. A wrong
+  // calendar costs a longer fill or some dead postings, and nothing that recovery needs.
+  if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
+    drop_copy(replica);
   }
   save(replica);
   publish_route(replica);
@@ -141,6 +142,15 @@ Replica& Replicas::install(Replica replica) {
 
 void Replicas::save(const Replica& replica) {
   context_.store.put_note(note_name(replica.config().range.first), replica.note().SerializeAsString());
+}
+
+bool Replicas::store(Replica& replica, const Batch& entries) {
+  const bool is_stored = entries.empty() || context_.store.apply(entries);
+  if (!is_stored) {
+    context_.store_failed_at = context_.now();
+    replica.set_unfit(true);
+  }
+  return is_stored;
 }
 
 void Replicas::tick() {
@@ -175,13 +185,6 @@ void Replicas::drop_unneeded_data(Replica& replica) {
   const bool may_hold = mine && (config.members[*mine].holds() || config.members[*mine].suspended ||
                                  config.count(Role::serving) < kHolders);
   if (!may_hold) {
-    drop_copy(replica);
-  }
-}
-
-void Replicas::drop_stale_copy(Replica& replica) {
-  // A wrong calendar costs a longer fill or some dead postings, and nothing that recovery needs.
-  if (replica.is_stale(context_.clock().calendar_time())) {
     drop_copy(replica);
   }
 }

@@ -37,6 +37,8 @@ class Replicas : public ReplicaView {
   wire::Verdict answer_mismatch(Range range, Epoch epoch, wire::Configs& newer) const;
   // Durable after the store's next sync.
   void save(const Replica& replica);
+  // False if the store refuses the entries, which makes a holder unfit.
+  bool store(Replica& replica, const Batch& entries);
 
   // Call it about once a second.
   void tick();
@@ -56,9 +58,6 @@ class Replicas : public ReplicaView {
   void load_notes();
   void publish_route(const Replica& replica);
   void drop_unneeded_data(Replica& replica);
-  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
-  // REQUIRES: this peer has acknowledged nothing since its admission.
-  void drop_stale_copy(Replica& replica);
   // Unless recovery may need it.
   void drop_copy(Replica& replica);
   // Replies only if the configurations are on disk.

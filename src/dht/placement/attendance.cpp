@@ -15,8 +15,11 @@ constexpr Duration kUnseatAfter = 5s;
 // Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
 constexpr Duration kReplaceSilentAfter = 20s;
 constexpr Duration kReplaceSuspendedAfter = 120s;
+// That counts from when it last kept up with its trials, since its copy was then up to date. But its ranges can neither
+// split nor move meanwhile, so the count starts no later than this.
+constexpr Duration kLongestReprieve = 13min;
 constexpr Duration kRelapseWithin = 10min;
-// Each makes the wait for a return four times as long, so that a peer which keeps failing is soon replaced instead.
+// Each makes the wait for a return four times as long, so that a peer which keeps failing stays out.
 constexpr uint32_t kMostRelapses = 2;
 
 // From 0 to 1, and always the same for one value.
@@ -63,16 +66,19 @@ bool Attendance::may_return(const Replica& replica, size_t member) const {
   const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
                                    Lateness::kMemory * (1 << (2 * std::min(out.suspensions - 1, kMostRelapses))));
   const Duration out_for = context_.now() - replica.known_since(member);
+  const std::optional<Duration> on_time = lateness_.on_time_for(out.peer.incarnation);
   const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;
-  return (is_no_worse ? out_for : std::min(out_for, lateness_.on_time_for(out.peer.incarnation))) >= probation;
+  return on_time && out_for >= probation && (*on_time >= probation || is_no_worse);
 }
 
 ConfigDraft Attendance::draft_of(const Replica& replica) const {
   ConfigDraft draft(replica.config());
-  for (size_t member = 0; member < replica.config().members.size(); ++member) {
-    if (replica.leads() &&
-        context_.now() - replica.known_since(member) >=
-            kReplaceSuspendedAfter + silence_to_replace(replica.config().range) - kReplaceSilentAfter) {
+  for (size_t member = 0; member < replica.config().members.size() && replica.leads(); ++member) {
+    const Time out_since = replica.known_since(member);
+    const Time caught_up_at = std::clamp(lateness_.last_kept_up(replica.config().members[member].peer.incarnation),
+                                         out_since, out_since + kLongestReprieve);
+    if (context_.now() - caught_up_at >=
+        kReplaceSuspendedAfter + silence_to_replace(replica.config().range) - kReplaceSilentAfter) {
       draft.give_up_on(member);
     }
   }

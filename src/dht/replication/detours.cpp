@@ -1,7 +1,6 @@
 #include "dht/replication/detours.h"
 
 #include <algorithm>
-#include <chrono>
 #include <span>
 #include <utility>
 
@@ -23,10 +22,6 @@ constexpr Duration kInquiryTime = 6s;
 constexpr size_t kMaxKeysInInquiry = 16;
 constexpr size_t kMaxSilences = 1024;
 constexpr size_t kMaxAsked = 1024;
-
-uint32_t milliseconds(Duration span) {
-  return static_cast<uint32_t>(std::chrono::floor<std::chrono::milliseconds>(span).count());
-}
 
 bool has_other_first_holder(const Directory& directory, Key key, const PeerInfo& holder) {
   const std::optional<Route> route = directory.route(key);
@@ -155,8 +150,8 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   *relay.mutable_to() = to_wire(errand.holder);
   relay.set_method(errand.method.id);
   relay.set_body(body->data(), body->size());
-  relay.set_timeout_ms(milliseconds(options.timeout));
-  relay.set_expected_hold_ms(milliseconds(options.expected_hold));
+  relay.set_timeout_ms(options.timeout / 1ms);
+  relay.set_expected_hold_ms(options.expected_hold / 1ms);
   const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
     if (reply) {
       reply->from = trip.errand.holder.incarnation;
@@ -213,10 +208,9 @@ Task<> Detours::pass_on(wire::Relay relay, std::function<void(std::string)> repl
     co_return;
   }
   const PeerInfo holder = from_wire(relay.to());
-  std::optional<transport::Reply> answer =
-      co_await context_.rpc.call(holder.contact(), *method, std::move(*relay.mutable_body()),
-                                 {.timeout = std::chrono::milliseconds(relay.timeout_ms()),
-                                  .expected_hold = std::chrono::milliseconds(relay.expected_hold_ms())});
+  std::optional<transport::Reply> answer = co_await context_.rpc.call(
+      holder.contact(), *method, std::move(*relay.mutable_body()),
+      {.timeout = relay.timeout_ms() * 1ms, .expected_hold = relay.expected_hold_ms() * 1ms});
   // The asker takes the reply for that very run's. A later run at its address may have lost what this one synced.
   if (answer && answer->from == holder.incarnation) {
     reply(std::move(answer->body));

@@ -1,7 +1,6 @@
 #include "dht/replication/difference.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "dht/common_wire.h"
 #include "runtime/hash.h"
@@ -26,22 +25,46 @@ uint64_t hash_of(const Entry& entry) {
   return hash64(entry.name, hash64(bytes_of(entry.version), static_cast<uint64_t>(entry.key)));
 }
 
-template <typename Place>
-wire::Position position_of(const Place& place) {
-  wire::Position position;
-  position.set_key(static_cast<uint64_t>(place.key));
-  position.set_name(std::string(place.name));
-  return position;
+// Visits the entries between `from` and the request's end, for at most that many stretches, and until `visit` returns
+// false. Returns where it stopped, if that was before the end.
+std::optional<wire::Position> walk(Store& store, const wire::DifferenceRequest& request, const wire::Position& from,
+                                   size_t stretches, const Store::Visitor& visit) {
+  const std::tuple end(Key{request.until().key()}, std::string_view(request.until().name()));
+  std::optional<wire::Position> next;
+  size_t entries = 0;
+  size_t bytes = 0;
+  store.scan(Key{from.key()}, from.name(), from_wire(request.at().range()).last(), [&](const Entry& entry) {
+    if (request.has_until() && std::tuple(entry.key, entry.name) >= end) {
+      return false;
+    }
+    if (entries++ == stretches * kStretchEntries || bytes >= stretches * kStretchBytes || !visit(entry)) {
+      next.emplace().set_key(static_cast<uint64_t>(entry.key));
+      next->set_name(std::string(entry.name));
+    }
+    bytes += entry.name.size() + entry.value.size();
+    return !next;
+  });
+  return next;
 }
 
-Difference::Cursor cursor_at(const wire::Position& position) { return {Key{position.key()}, position.name()}; }
-
-std::optional<Difference::Cursor> end_of(const wire::DifferenceRequest& request) {
-  return request.has_until() ? std::optional(cursor_at(request.until())) : std::nullopt;
-}
-
-bool is_before(const Entry& entry, const std::optional<Difference::Cursor>& end) {
-  return !end || std::tuple(entry.key, entry.name) < std::tuple(end->key, std::string_view(end->name));
+void find_missing(Store& store, const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
+  std::vector<uint64_t> held;
+  for (ByteReader reader(request.hashes()); !reader.done();) {
+    held.push_back(reader.read<uint64_t>());
+  }
+  std::ranges::sort(held);
+  Batch missing;
+  const std::optional<wire::Position> next = walk(store, request, request.from(), 2, [&](const Entry& entry) {
+    const bool has_room = missing.bytes().size() < kPageBytes;
+    if (has_room && !std::ranges::binary_search(held, hash_of(entry))) {
+      missing.add(entry);
+    }
+    return has_room;
+  });
+  if (next) {
+    *reply.mutable_resume() = *next;
+  }
+  reply.set_entries(missing.bytes());
 }
 
 // A range that keeps all its copies is only being moved for balance, and searches should not notice that. A peer that
@@ -66,54 +89,21 @@ Difference::Difference(Context& context, Replicas& replicas) : context_(context)
   });
 }
 
-Difference::Stretch Difference::read_stretch(Range range, const Cursor& from, const std::optional<Cursor>& until) {
-  Stretch stretch;
-  context_.store.scan(from.key, from.name, range.last(), [&](const Entry& entry) {
-    if (!is_before(entry, until)) {
-      return false;
-    }
-    if (stretch.hashes.size() == kStretchEntries || stretch.bytes >= kStretchBytes) {
-      stretch.next = {entry.key, std::string(entry.name)};
-      return false;
-    }
-    stretch.hashes.push_back(hash_of(entry));
-    stretch.bytes += entry.name.size() + entry.value.size();
-    return true;
-  });
-  return stretch;
-}
-
-Task<Difference::Digest> Difference::digest(Range range, Cursor from, std::optional<Cursor> until, size_t stretches) {
-  Digest digest{.next = std::move(from)};
-  for (size_t done = 0; done < stretches && digest.next; ++done) {
+Task<Difference::Span> Difference::read(wire::DifferenceRequest request) {
+  Span span{.next = request.from()};
+  for (size_t done = 0; done < std::clamp<size_t>(request.stretches(), 1, kMaxStretches) && span.next; ++done) {
     if (done > 0) {
       co_await Sleep(context_.clock(), 0s);
     }
-    Stretch stretch = read_stretch(range, *digest.next, until);
-    digest = {std::reduce(stretch.hashes.begin(), stretch.hashes.end(), digest.sum), std::move(stretch.next),
-              digest.bytes + stretch.bytes};
+    span.next = walk(context_.store, request, *span.next, 1, [&](const Entry& entry) {
+      const uint64_t hash = hash_of(entry);
+      span.digest += hash;
+      span.bytes += entry.name.size() + entry.value.size();
+      span.hashes += request.stretches() == 0 ? bytes_of(hash) : std::string_view();
+      return true;
+    });
   }
-  co_return digest;
-}
-
-Task<Difference::Digest> Difference::describe(Range range, Cursor cursor, size_t stretches,
-                                              wire::DifferenceRequest& request) {
-  Digest held;
-  if (stretches == 0) {
-    Stretch stretch = read_stretch(range, cursor, std::nullopt);
-    request.set_hashes(std::string(bytes_of_all<uint64_t>(stretch.hashes)));
-    held = {.next = std::move(stretch.next), .bytes = stretch.bytes};
-  } else {
-    held = co_await digest(range, cursor, std::nullopt, stretches);
-    request.set_digest(held.sum);
-  }
-  request.set_stretches(stretches);
-  *request.mutable_from() = position_of(cursor);
-  request.clear_until();
-  if (held.next) {
-    *request.mutable_until() = position_of(*held.next);
-  }
-  co_return held;
+  co_return span;
 }
 
 Duration Difference::rest_after_reading(const Replica& replica, size_t bytes) {
@@ -126,7 +116,7 @@ Duration Difference::rest_after_reading(const Replica& replica, size_t bytes) {
   return bytes > 0 ? read_until_ - now : 0s;
 }
 
-Replica* Difference::still_pulling(const Config& config, transport::Contact from, wire::Verdict verdict) {
+Replica* Difference::take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries) {
   const Epoch admitted = config.members[*config.place_of(context_.self.incarnation)].admitted;
   Replica* replica = replicas_.containing(config.range.first);
   if (replica->config().range != config.range || !replica->holds() || replica->me()->admitted != admitted) {
@@ -135,20 +125,12 @@ Replica* Difference::still_pulling(const Config& config, transport::Contact from
   if (verdict == wire::BEHIND && !replica->outdated()) {
     replicas_.teach(from, *replica);
   }
-  return verdict == wire::GRANTED ? replica : nullptr;
+  bytes_received_ += entries.size();
+  const std::optional<Batch> batch = Batch::parse(std::move(entries));
+  return verdict == wire::GRANTED && batch && replicas_.store(*replica, *batch) ? replica : nullptr;
 }
 
-bool Difference::store(Replica& replica, const Batch& entries) {
-  if (!entries.empty() && !context_.store.apply(entries)) {
-    context_.store_failed_at = context_.now();
-    replica.set_unfit(true);
-    return false;
-  }
-  bytes_received_ += entries.bytes().size();
-  return true;
-}
-
-Task<std::optional<Difference::Recent>> Difference::pull_recent(Config config, transport::Contact from, Epoch since) {
+Task<std::optional<wire::RecentReply>> Difference::pull_recent(Config config, transport::Contact from, Epoch since) {
   wire::RecentRequest request;
   *request.mutable_at() = range_epoch(config);
   request.set_since(since);
@@ -159,14 +141,12 @@ Task<std::optional<Difference::Recent>> Difference::pull_recent(Config config, t
   }
   std::ranges::sort(*request.mutable_held());
   while (auto reply = co_await context_.rpc.ask<wire::RecentReply>(from, method::kRecent, request, kPageTimeout)) {
-    Replica* replica = still_pulling(config, from, reply->verdict());
-    const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
-    if (replica == nullptr || !entries || !store(*replica, *entries)) {
+    if (take(config, from, reply->verdict(), std::move(*reply->mutable_entries())) == nullptr) {
       break;
     }
     // A source that has restarted, or has forgotten a batch since the first page, says on the last that it lacks some.
     if (reply->resume() == 0) {
-      co_return Recent{reply->complete(), reply->uneven()};
+      co_return reply;
     }
     request.set_from(reply->resume());
   }
@@ -202,50 +182,55 @@ wire::RecentReply Difference::answer(const wire::RecentRequest& request) const {
   reply.set_entries(page.bytes());
   reply.set_verdict(replica->holds() && replica->config().range == range ? wire::GRANTED : wire::REFUSED);
   reply.set_complete(replica->recent_writes().has_all_after(request.since()));
-  reply.set_uneven(replica->may_be_uneven());
+  reply.set_uneven(replica->recent_writes().overflowed());
   return reply;
 }
 
-Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from, Source source,
-                                               Cursor& cursor) {
+Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transport::Contact> from,
+                                               wire::Position* cursor) {
+  wire::Position start;
+  wire::Position& at = cursor != nullptr ? *cursor : start;
+  at.set_key(std::max(at.key(), static_cast<uint64_t>(config.range.first)));
   wire::DifferenceRequest request;
   *request.mutable_at() = range_epoch(config);
-  request.set_history_since(source == Source::listed_disk ? config.history_since : 0);
+  request.set_history_since(config.first_holder() == nullptr ? config.history_since : 0);
   std::optional<PeerInfo> supplier;
-  // For the next digest to cover. With none, hashes are sent instead.
-  size_t stretches = 0;
   size_t unsynced_bytes = 0;
   while (true) {
-    const Digest held = co_await describe(config.range, cursor, stretches, request);
-    const std::optional<Cursor>& until = held.next;
+    *request.mutable_from() = at;
+    request.clear_until();
+    request.clear_held();
+    Span held = co_await read(request);
+    request.stretches() == 0 ? request.set_hashes(std::move(held.hashes)) : request.set_digest(held.digest);
+    if (held.next) {
+      *request.mutable_until() = *held.next;
+    }
     auto reply =
         co_await context_.rpc.ask<wire::DifferenceReply>(from.front(), method::kDifference, request, kPageTimeout);
-    Replica* replica = reply ? still_pulling(config, from.front(), reply->verdict()) : nullptr;
-    if (replica == nullptr) {
+    if (!reply) {
       co_return std::nullopt;
     }
-    const std::optional<Batch> entries = Batch::parse(std::move(*reply->mutable_entries()));
     const PeerInfo answering = from_wire(reply->source());
-    if (!entries || supplier.value_or(answering) != answering || !store(*replica, *entries)) {
+    const size_t bytes = reply->entries().size();
+    const Replica* replica = take(config, from.front(), reply->verdict(), std::move(*reply->mutable_entries()));
+    if (replica == nullptr || std::exchange(supplier, answering).value_or(answering) != answering) {
       co_return std::nullopt;
     }
-    supplier = answering;
     if (from.size() > 1 && !can_wait(replica->config(), context_.directory)) {
       std::ranges::rotate(from, from.begin() + 1);
       supplier.reset();
     }
-    unsynced_bytes += entries->bytes().size();
-    const bool agreed = !reply->differs() && entries->empty();
-    stretches =
-        agreed ? std::clamp<size_t>(2 * stretches, 1, replica->is_whole() ? kStretchesOfAComparison : kMaxStretches)
-               : 0;
+    unsynced_bytes += bytes;
+    const size_t most = replica->is_whole() ? kStretchesOfAComparison : kMaxStretches;
+    request.set_stretches(reply->differs() || bytes > 0 ? 0
+                                                        : std::clamp(size_t{2} * request.stretches(), size_t{1}, most));
     // The source paces a full page, and the rest of the stretch is then described again.
     const Duration rest = rest_after_reading(*replica, reply->has_resume() ? 0 : held.bytes);
 
     if (reply->has_resume()) {
-      cursor = cursor_at(reply->resume());
-    } else if (!reply->differs() && until) {
-      cursor = *until;
+      at = reply->resume();
+    } else if (!reply->differs() && held.next) {
+      at = *held.next;
     } else if (!reply->differs()) {
       co_return DiskRead{answering, reply->intact()};
     }
@@ -274,36 +259,6 @@ wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) con
   return has_data && replica->config().range == range ? wire::GRANTED : wire::REFUSED;
 }
 
-void Difference::find_missing(const wire::DifferenceRequest& request, wire::DifferenceReply& reply) {
-  std::vector<uint64_t> held;
-  for (ByteReader reader(request.hashes()); !reader.done();) {
-    held.push_back(reader.read<uint64_t>());
-  }
-  std::ranges::sort(held);
-
-  Batch missing;
-  const std::optional<Cursor> until = end_of(request);
-  size_t entries = 0;
-  size_t bytes = 0;
-  const Key last = from_wire(request.at().range()).last();
-  context_.store.scan(Key{request.from().key()}, request.from().name(), last, [&](const Entry& entry) {
-    if (!is_before(entry, until)) {
-      return false;
-    }
-    if (entries == 2 * kStretchEntries || bytes >= 2 * kStretchBytes || missing.bytes().size() >= kPageBytes) {
-      *reply.mutable_resume() = position_of(entry);
-      return false;
-    }
-    ++entries;
-    bytes += entry.value.size();
-    if (!std::ranges::binary_search(held, hash_of(entry))) {
-      missing.add(entry);
-    }
-    return true;
-  });
-  reply.set_entries(missing.bytes());
-}
-
 Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) {
   wire::DifferenceReply reply;
   *reply.mutable_source() = to_wire(context_.self);
@@ -312,11 +267,10 @@ Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) 
     co_return reply;
   }
   if (request.has_hashes()) {
-    find_missing(request, reply);
+    find_missing(context_.store, request, reply);
   } else {
-    const Digest held = co_await digest(from_wire(request.at().range()), cursor_at(request.from()), end_of(request),
-                                        std::min<size_t>(request.stretches(), kMaxStretches));
-    reply.set_differs(held.next || held.sum != request.digest());
+    const Span held = co_await read(request);
+    reply.set_differs(held.next || held.digest != request.digest());
   }
   // Asked again, because the scan may have found damage, or the range may have been given up meanwhile.
   reply.set_verdict(may_supply(request));

@@ -9,8 +9,6 @@ constexpr Duration kFirstRetryPause = 100ms;
 constexpr Duration kLongestRetryPause = 2s;
 // The first try fails harmlessly if a source has yet to hear of the epoch.
 constexpr int kTriesWithAllSources = 2;
-// A holder that was suspended takes batches for this long before it serves. Until then it can be dropped at once.
-constexpr Duration kTrial = 3s;
 constexpr Duration kEvenOutAfter = 1s;
 constexpr Duration kRoutineComparison = 6h;
 // A first holder that dies leaves writes half passed on. The wait lets its replacement fill first.
@@ -23,8 +21,7 @@ Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_fi
 
 void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
   const Range range = replica.config().range;
-  if (replica.holds() && replica.me()->role == Role::filling && !replica.filled() &&
-      fills_.emplace(range, replica.me()->admitted).second) {
+  if (replica.is_newly_admitted()) {
     tasks_.spawn(fill(range, replica.me()->admitted));
   }
   if (!replica.is_whole()) {
@@ -50,7 +47,7 @@ void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlie
     if (config.members[*place].peer == lost.second) {
       tasks_.spawn(even_out(config, {lost.second}));
     } else if (config.members[*place].role == Role::serving) {
-      compare_soon(replica);
+      compare_soon(range);
     } else {
       return false;
     }
@@ -62,31 +59,33 @@ Task<> Filler::even_out(Config config, std::vector<PeerInfo> holders) {
   // By then the others have heard of the epoch.
   co_await Sleep(context_.clock(), context_.runtime.random.jitter(kEvenOutAfter));
   std::erase(holders, context_.self);
-  bool is_even = true;
+  bool is_even = !replicas_.containing(config.range.first)->recent_writes().overflowed();
   for (const PeerInfo& holder : holders) {
-    const std::optional<Difference::Recent> recent = co_await difference_.pull_recent(config, holder.contact(), 0);
-    is_even &= recent && !recent->may_be_uneven;
+    const std::optional<wire::RecentReply> recent = co_await difference_.pull_recent(config, holder.contact(), 0);
+    is_even &= recent && !recent->uneven();
   }
-  for (auto& [first, replica] : replicas_.all()) {
-    if (replica.is_whole() && replica.config().range.overlaps(config.range) && (!is_even || replica.may_be_uneven())) {
-      compare_soon(replica);
-    }
+  if (!is_even) {
+    compare_soon(config.range);
   }
 }
 
 Task<bool> Filler::catch_up(Config config, Epoch whole_through) {
   for (const PeerInfo& holder : config.peers(Role::serving)) {
-    const std::optional<Difference::Recent> recent =
+    const std::optional<wire::RecentReply> recent =
         co_await difference_.pull_recent(config, holder.contact(), whole_through);
-    if (recent && recent->complete) {
+    if (recent && recent->complete()) {
       co_return true;
     }
   }
   co_return false;
 }
 
-void Filler::compare_soon(Replica& replica) {
-  replica.plan_comparison(context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash));
+void Filler::compare_soon(Range range) {
+  for (auto& [first, replica] : replicas_.all()) {
+    if (replica.is_whole() && replica.config().range.overlaps(range)) {
+      replica.plan_comparison(context_.now() + context_.runtime.random.jitter(kComparisonAfterCrash));
+    }
+  }
 }
 
 Replica* Filler::filling(Range range, Epoch admitted) {
@@ -98,13 +97,11 @@ Replica* Filler::filling(Range range, Epoch admitted) {
 }
 
 Task<> Filler::fill(Range range, Epoch admitted) {
-  const Replica* admitting = filling(range, admitted);
-  const bool is_on_trial = admitting != nullptr && admitting->me()->suspensions > 0 &&
-                           admitting->config().count(Role::serving) >= kMinCopies;
-  co_await Sleep(context_.clock(), is_on_trial ? kTrial : 0s);
+  // The caller is in the middle of adopting the epoch.
+  co_await Sleep(context_.clock(), 0s);
   bool may_catch_up = true;
   Duration pause = kFirstRetryPause;
-  Difference::Cursor cursor{range.first, {}};
+  wire::Position cursor;
   std::vector<DiskRead> disks_read;
   Epoch disks_read_in = 0;
   int tries = 0;
@@ -127,7 +124,7 @@ Task<> Filler::fill(Range range, Epoch admitted) {
                                                     : sources.size());
       std::vector<transport::Contact> contacts;
       std::ranges::transform(sources, std::back_inserter(contacts), &PeerInfo::contact);
-      complete = (co_await difference_.pull(config, contacts, Difference::Source::serving_holder, cursor)).has_value();
+      complete = (co_await difference_.pull(config, contacts, &cursor)).has_value();
     }
     if (complete && co_await context_.store.sync()) {
       if (Replica* filled = filling(range, admitted)) {
@@ -139,7 +136,6 @@ Task<> Filler::fill(Range range, Epoch admitted) {
     co_await Sleep(context_.clock(), context_.runtime.random.jitter(pause));
     pause = std::min(pause * 3 / 2, kLongestRetryPause);
   }
-  fills_.erase({range, admitted});
 }
 
 Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
@@ -160,7 +156,7 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
       });
       if (is_holder == holders &&
           std::ranges::none_of(read, [&](const DiskRead& disk) { return disk.peer.address == contact.address; })) {
-        pulls.push_back(pull_all(config, contact, Difference::Source::listed_disk));
+        pulls.push_back(difference_.pull(config, {contact}));
       }
     }
     for (const std::optional<DiskRead>& disk : co_await when_all(context_.clock(), std::move(pulls))) {
@@ -175,11 +171,6 @@ Task<bool> Filler::read_history(Config config, std::vector<DiskRead>& read) {
   co_return false;
 }
 
-Task<std::optional<DiskRead>> Filler::pull_all(Config config, transport::Contact from, Difference::Source source) {
-  Difference::Cursor cursor{config.range.first, {}};
-  co_return co_await difference_.pull(std::move(config), std::vector(1, from), source, cursor);
-}
-
 void Filler::tick() {
   const Time now = context_.now();
   for (auto& [first, replica] : replicas_.all()) {
@@ -192,7 +183,6 @@ void Filler::tick() {
       replica.plan_comparison(now + context_.runtime.random.jitter(kRoutineComparison));
     }
     if (is_due) {
-      replica.begin_comparison();
       tasks_.spawn(compare_with_holders(replica.config()));
     }
   }
@@ -200,15 +190,9 @@ void Filler::tick() {
 
 Task<> Filler::compare_with_holders(Config config) {
   comparing_ = true;
-  bool complete = true;
   for (const PeerInfo& holder : config.peers(Role::serving)) {
-    if (holder != context_.self) {
-      complete &= (co_await pull_all(config, holder.contact(), Difference::Source::serving_holder)).has_value();
-    }
-  }
-  for (auto& [first, replica] : replicas_.all()) {
-    if (!complete && replica.is_whole() && replica.config().range.overlaps(config.range)) {
-      compare_soon(replica);
+    if (holder != context_.self && !co_await difference_.pull(config, std::vector(1, holder.contact()))) {
+      compare_soon(config.range);
     }
   }
   comparing_ = false;

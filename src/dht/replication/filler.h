@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "dht/replication/difference.h"
 
@@ -27,19 +26,18 @@ class Filler {
   Task<> fill(Range range, Epoch admitted);
   // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.
   Task<bool> read_history(Config config, std::vector<DiskRead>& read);
-  Task<std::optional<DiskRead>> pull_all(Config config, transport::Contact from, Difference::Source source);
   // Whether the recent batches of a serving holder have made a returning holder's copy whole.
   Task<bool> catch_up(Config config, Epoch whole_through);
   // Takes the recent batches of those holders, or plans a whole comparison if that may not be enough.
   Task<> even_out(Config config, std::vector<PeerInfo> holders);
   Task<> compare_with_holders(Config config);
-  void compare_soon(Replica& replica);
+  // Or the parts that it has split into.
+  void compare_soon(Range range);
 
   Context& context_;
   Replicas& replicas_;
   std::function<void()> on_filled_;
   Difference difference_;
-  std::set<std::pair<Range, Epoch>> fills_;
   // Former first holders, which may come back with writes that they never passed on.
   std::multimap<Key, PeerInfo> lost_first_holders_;
   bool comparing_ = false;

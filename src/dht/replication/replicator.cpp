@@ -16,6 +16,7 @@ constexpr size_t kMaxBytesInFlight = size_t{16} << 20;
 // For the reasons in one reply, and again for its routes. Either can be far larger than the entry that it answers.
 constexpr size_t kExplanationBytes = size_t{64} * 1024;
 constexpr Duration kForwardTimeout = 6s;
+constexpr std::string_view kTrialNote = "probe";
 
 Haste haste_of(const wire::WriteRequest& request) {
   if (request.patient()) {
@@ -75,25 +76,22 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
       outcome.set_status(wire::WriteReply::EPOCH_OVER);
       return {};
     }
-    if (replica == nullptr || !replica->leads() || replica->config().epoch < only_in_epoch) {
-      excluded.insert(entry.key);
+    const bool leads = replica != nullptr && replica->leads() && replica->config().epoch >= only_in_epoch;
+    std::optional<std::string> reason;
+    for (auto guard = guards_.begin(); leads && !part.past_guards() && !reason && guard != guards_.end(); ++guard) {
+      reason = (*guard)(entry);
+    }
+    if (reason && reason_bytes < kExplanationBytes) {
+      reason_bytes += reason->size();
+      wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
+      refusal.set_key(static_cast<uint64_t>(entry.key));
+      refusal.set_reason(*reason);
+    } else if (reason || !leads) {
       outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
+    } else {
       continue;
     }
-    for (const WriteGuard& guard : guards_) {
-      if (std::optional<std::string> reason = part.past_guards() ? std::nullopt : guard(entry)) {
-        excluded.insert(entry.key);
-        if (reason_bytes >= kExplanationBytes) {
-          outcome.add_unsaved_keys(static_cast<uint64_t>(entry.key));
-          break;
-        }
-        reason_bytes += reason->size();
-        wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
-        refusal.set_key(static_cast<uint64_t>(entry.key));
-        refusal.set_reason(std::move(*reason));
-        break;
-      }
-    }
+    excluded.insert(entry.key);
   }
   std::map<Key, Batch> by_range;
   for (const Entry& entry : batch) {
@@ -152,9 +150,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
 }
 
 bool Replicator::apply(Replica& replica, const Batch& batch) {
-  if (!context_.store.apply(batch)) {
-    context_.store_failed_at = context_.now();
-    replica.set_unfit(true);
+  if (!replicas_.store(replica, batch)) {
     return false;
   }
   lateness_.note_demand();
@@ -197,6 +193,10 @@ void Replicator::epoch_changed(Range range) {
 
 Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
   wire::ForwardReply reply;
+  const size_t trial_bytes = forward.trial() ? forward.ByteSizeLong() : 0;
+  if (forward.trial()) {
+    context_.store.put_note(kTrialNote, bytes_of(context_.runtime.random()));
+  }
   for (wire::Forward::Part& part : *forward.mutable_parts()) {
     const Range range = from_wire(part.at().range());
     Replica* replica = replicas_.at(range, part.at().epoch());
@@ -204,17 +204,15 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
       reply.add_verdicts(replicas_.answer_mismatch(range, part.at().epoch(), *reply.mutable_newer()));
       continue;
     }
-    if (part.uneven()) {
-      replica->note_uneven();
-    }
     const std::optional<Batch> batch = Batch::parse(std::move(*part.mutable_entries()));
-    const bool stored = replica->holds() && batch && apply(*replica, *batch);
+    const bool is_meant = forward.trial() ? replica->place() && replica->me()->suspended : replica->holds();
+    const bool stored = is_meant && batch && apply(*replica, *batch);
     if (stored) {
       replica->note_batch(part.at().epoch(), *batch, context_.now());
     }
     reply.add_verdicts(stored ? wire::GRANTED : wire::REFUSED);
   }
-  if (std::ranges::count(reply.verdicts(), wire::GRANTED) > 0) {
+  if (forward.trial() || std::ranges::count(reply.verdicts(), wire::GRANTED) > 0) {
     const Promise<bool> synced(context_.clock());
     awaiting_sync_.push_back(synced);
     schedule_flush(forward.patient() ? Haste::passed_on : Haste::prompt);
@@ -222,6 +220,8 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
       std::ranges::fill(*reply.mutable_verdicts(), wire::REFUSED);
     }
   }
+  // The field's tag and length make up the rest.
+  reply.mutable_padding()->resize(context_.store_is_failing() ? 0 : std::max<size_t>(trial_bytes, 3) - 3);
   co_return reply;
 }
 
@@ -237,33 +237,25 @@ void Replicator::flush() {
   pace_.count_flush();
   bytes_since_flush_ = 0;
 
-  struct Outgoing {
-    PeerInfo holder;
-    Rounds rounds;
-    size_t bytes = 0;
-  };
-  std::map<Incarnation, Outgoing> messages;
+  std::map<Incarnation, Message> messages;
   const auto race = std::make_shared<Lateness::Race>(lateness_);
   Rounds rounds = std::exchange(gathering_, {});
   for (const std::shared_ptr<Round>& round : rounds) {
     replicas_.containing(round->config.range.first)->note_batch(round->config.epoch, round->entries, context_.now());
     round->holders_waiting = round->config.holder_count();
-    const size_t bytes = round->entries.bytes().size();
     for (const Member& member : round->config.members) {
-      if (!member.holds() || member.peer == context_.self) {
-        continue;
+      if (member.holds() && member.peer != context_.self) {
+        Message& message = messages.try_emplace(member.peer.incarnation, member.peer).first->second;
+        if (message.bytes > 0 && message.bytes + round->entries.bytes().size() > kForwardBytes) {
+          tasks_.spawn(pass_on(std::exchange(message, {.holder = member.peer}), race));
+        }
+        message.rounds.push_back(round);
+        message.bytes += round->entries.bytes().size();
       }
-      Outgoing& message = messages.try_emplace(member.peer.incarnation, Outgoing{.holder = member.peer}).first->second;
-      if (message.bytes > 0 && message.bytes + bytes > kForwardBytes) {
-        tasks_.spawn(pass_on(message.holder, std::exchange(message.rounds, {}), race));
-        message.bytes = 0;
-      }
-      message.rounds.push_back(round);
-      message.bytes += bytes;
     }
   }
   for (auto& [incarnation, message] : messages) {
-    tasks_.spawn(pass_on(message.holder, std::move(message.rounds), race));
+    tasks_.spawn(pass_on(std::move(message), race));
   }
   tasks_.spawn(sync(std::move(rounds), std::exchange(awaiting_sync_, {}), race));
 }
@@ -286,22 +278,16 @@ Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std
   }
 }
 
-Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Lateness::Race> race) {
+Task<> Replicator::pass_on(Message message, std::shared_ptr<Lateness::Race> race) {
+  const auto& [holder, rounds, bytes] = message;
   const bool patient = std::ranges::all_of(rounds, &Round::patient);
-  std::string body;
-  {
-    wire::Forward forward;
-    forward.set_patient(patient);
-    for (const std::shared_ptr<Round>& round : rounds) {
-      wire::Forward::Part& part = *forward.add_parts();
-      *part.mutable_at() = range_epoch(round->config);
-      part.set_entries(round->entries.bytes());
-      const Replica* replica = replicas_.at(round->config);
-      part.set_uneven(replica != nullptr && replica->uneven());
-    }
-    body = forward.SerializeAsString();
+  wire::Forward forward;
+  forward.set_patient(patient);
+  for (const std::shared_ptr<Round>& round : rounds) {
+    wire::Forward::Part& part = *forward.add_parts();
+    *part.mutable_at() = range_epoch(round->config);
+    part.set_entries(round->entries.bytes());
   }
-  const size_t bytes = body.size();
   const Detours::Errand errand{.holder = holder,
                                .key = rounds.front()->config.range.first,
                                .method = method::kForward,
@@ -309,7 +295,8 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Laten
                                .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
   bytes_in_flight_ += bytes;
   race->enter(holder.incarnation);
-  const std::optional<transport::Reply> reply = co_await detours_.call(errand, std::move(body));
+  const std::optional<transport::Reply> reply =
+      co_await detours_.call(errand, std::exchange(forward, {}).SerializeAsString());
   bytes_in_flight_ -= bytes;
 
   wire::ForwardReply answered;
@@ -322,8 +309,6 @@ Task<> Replicator::pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Laten
     const bool synced = verdict == wire::GRANTED && reply->from == holder.incarnation;
     if (Replica* replica = replicas_.at(rounds[i]->config); replica != nullptr && verdict == wire::BEHIND) {
       replicas_.teach(holder.contact(), *replica);
-    } else if (replica != nullptr && !synced) {
-      replica->note_uneven();
     }
     rounds[i]->count_holder(synced);
   }

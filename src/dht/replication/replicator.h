@@ -40,6 +40,11 @@ class Replicator {
     void count_holder(bool synced);
   };
   using Rounds = std::vector<std::shared_ptr<Round>>;
+  struct Message {
+    PeerInfo holder;
+    Rounds rounds;
+    size_t bytes = 0;
+  };
 
   Task<wire::WriteReply> take_write(wire::WriteRequest request);
   // Sorts the entries that this peer may store by range, and explains the rest in `outcome`. `reason_bytes` counts
@@ -52,7 +57,7 @@ class Replicator {
   void schedule_flush(Haste haste);
   void flush();
   Task<> sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race);
-  Task<> pass_on(PeerInfo holder, Rounds rounds, std::shared_ptr<Lateness::Race> race);
+  Task<> pass_on(Message message, std::shared_ptr<Lateness::Race> race);
 
   Context& context_;
   Replicas& replicas_;

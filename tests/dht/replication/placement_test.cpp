@@ -122,8 +122,7 @@ double time_to_leave(bool searches_queue) {
   }
   const auto alone = static_cast<double>(holders.back()->running->store.bytes_in({})) / kRate;
   const Time began = network.world.now();
-  // Copying gently from every holder takes 25 s by itself.
-  EXPECT_EQ(leave(network, *holders.back(), searches_queue ? 45s : 30s), std::nullopt);
+  EXPECT_EQ(leave(network, *holders.back()), std::nullopt);
   const std::chrono::duration<double> taken = network.world.now() - began;
   network.expect_nothing_lost();
   return taken.count() / alone;

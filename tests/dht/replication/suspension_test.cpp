@@ -125,6 +125,59 @@ TEST(Suspension, StrikesNobodyIfEveryLineOrDiskIsSlow) {
   EXPECT_EQ(sum(network, &Status::epochs_decided), before);
 }
 
+// Its line carries a full datagram each second with ease, but not the range's writes.
+TEST(Suspension, NoWriteWaitsForAHolderOnTrial) {
+  TestNetwork network(4);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  holders[3]->host.line().set_quality({.bytes_per_second_down = 30'000, .longest_queue = 2s});
+  keep_writing(network, *holders[0], 15s, 40'000);
+  ASSERT_EQ(range_at(*holders[0]).suspended, std::vector{holders[3]->dht().self()});
+  for (int write = 0; write < 300; ++write) {
+    ASSERT_LT(keep_writing(network, *holders[0], 1ms, 10'000), 100ms) << write;
+  }
+  EXPECT_EQ(range_at(*holders[0]).suspended, std::vector{holders[3]->dht().self()});
+}
+
+// Heartbeats pass all along, so a new first holder has long found it on time.
+TEST(Suspension, AHolderThatDropsLargeDatagramsStaysOutWhenWritesEndOrAnotherPeerLeads) {
+  TestNetwork network(6);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  const auto stays_out_for = [&](Duration length) {
+    for (const Time until = network.world.now() + length; network.world.now() < until; network.world.run_for(10ms)) {
+      const RangeStatus range = range_at(*holders[1]);
+      if (std::ranges::count(range.suspended, holders[3]->dht().self()) == 0) {
+        return false;
+      }
+    }
+    return true;
+  };
+  holders[3]->host.line().set_quality({.mtu = 1200});
+  keep_writing(network, *holders[1], 10s, 2000);
+  EXPECT_TRUE(stays_out_for(60s));
+  holders[0]->kill();
+  holders[0]->start();
+  EXPECT_TRUE(stays_out_for(30s));
+}
+
+TEST(Suspension, AHolderThatNowAndThenCatchesUpIsReplacedOnlyAfterAQuarterOfAnHour) {
+  TestNetwork network(8);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  const auto flap_for = [&](Duration length) {
+    for (const Time until = network.world.now() + length; network.world.now() < until;) {
+      delay(network, {holders[3]});
+      keep_writing(network, *holders[0], 15s);
+      delay(network, {});
+      keep_writing(network, *holders[0], 25s);
+    }
+  };
+  flap_for(10min);
+  EXPECT_EQ(range_at(*holders[0]).suspended, std::vector{holders[3]->dht().self()});
+  EXPECT_TRUE(holders[3]->stores(std::prev(network.saved.end(), 10)->first));
+  flap_for(7min);
+  EXPECT_EQ(range_at(*holders[0]).serving.size(), 4);
+  EXPECT_NE(range_at(*holders[3]).role, "serving");
+}
+
 TEST(Suspension, AHolderThatStaysSlowIsReplacedAndThenLeftInPeace) {
   TestNetwork network(8);
   TestPeer& writer = network.stranger_to(kKey);
@@ -261,6 +314,17 @@ TEST_F(Return, TakesTheLargestBatchAfterAnAlmostFullPage) {
   network.world.run(when_all(first.host.clock(), std::move(writes)));
   delay(network, {});
   keep_writing(network, first, 20s);
+  expect_has_everything(network, *holders[3]);
+}
+
+TEST_F(Return, TakesTheBatchesThatItsStoreRefusedOnTrial) {
+  suspend(holders[3]);
+  holders[3]->running->store.full = true;
+  delay(network, {});
+  keep_writing(network, *holders[1], 25s);
+  EXPECT_EQ(range_at(*holders[3]).role, "suspended");
+  holders[3]->running->store.full = false;
+  keep_writing(network, *holders[1], 50s);
   expect_has_everything(network, *holders[3]);
 }
 

@@ -16,7 +16,7 @@ TEST(SixPeers, OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.pee
 TEST(SixPeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 6}); }
 TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
-TEST(SixPeers, DISABLED_LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
+TEST(SixPeers, LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
 TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
 
 TEST(SevenPeers, FourGoToSleep) { expect_passes("sleepers", {}); }
