@@ -14,9 +14,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from many_peers import PUBLISHES_EACH, SEARCHES_EACH
@@ -29,11 +30,14 @@ from local_network import REPOSITORY, Network, Peer, running_network
 KINDS = ("search", "publish")
 CALM_S = 15
 NOTICE_S = 10
+WARM_UP_S = 30  # Until then, the network is still tidying and balancing what was preloaded.
 PUBLISH_LIMIT_US = 5e6
 BUCKETS_PER_DOUBLING = 64  # Of the histograms in a report of `mosaic load`.
 HEADER_BYTES = 42  # Of Ethernet, IP and UDP, which a queue on loopback counts.
 
 Fault = AbstractContextManager[object]
+# Of its victims, and of the bytes a second that each of them carries when calm.
+Ailment = Callable[[Sequence[Peer], dict[str, float]], Fault]
 
 
 def run(command: str, text: str = "") -> None:
@@ -57,36 +61,49 @@ class Spell:
     def metric(self, name: str) -> float:
         return float(self.summary["peers"]["metric_sums"][name])
 
-    def search_p99_ms(self) -> float:
-        return float(self.summary["search"]["p99_ms"] or math.inf)
+    def search_waits_ms(self) -> list[float]:
+        return [wait_us / 1000 for second in self._seconds for wait_us in self._waits_us(second, "search")]
 
     def goodput(self) -> float:
         return float(sum(self.summary[kind]["complete"] for kind in KINDS) / self.summary["seconds"])
 
-    def percent_served(self, kind: str, first_second: int = 0) -> float:
-        counts = [self._served_and_sent(second, kind) for second in self._seconds[first_second:]]
-        return 100 * sum(served for served, _ in counts) / max(1, sum(sent for _, sent in counts))
+    def served_and_sent(self, kind: str, first_second: int = 0) -> list[tuple[int, int]]:
+        """For each second."""
+        return [
+            (
+                sum(wait <= PUBLISH_LIMIT_US for wait in self._waits_us(second, kind)),
+                second["counts"].get(f"{kind}.sent", 0),
+            )
+            for second in self._seconds[first_second:]
+        ]
 
     def seconds_until_service(self) -> int:
-        def falls_short(second: Any) -> bool:
-            return any(served < sent for served, sent in map(partial(self._served_and_sent, second), KINDS))
-
-        return max((number + 1 for number, second in enumerate(self._seconds) if falls_short(second)), default=0)
+        seconds = [second for kind in KINDS for second in enumerate(self.served_and_sent(kind), 1)]
+        return max((number for number, (served, sent) in seconds if served < sent), default=0)
 
     @staticmethod
-    def _served_and_sent(second: Any, kind: str) -> tuple[int, int]:
+    def _waits_us(second: Any, kind: str) -> list[float]:
         buckets = second["waits"].get(f"{kind}.complete", {"buckets": []})["buckets"]
-        served = sum(count for bucket, count in buckets if 2 ** (bucket / BUCKETS_PER_DOUBLING) <= PUBLISH_LIMIT_US)
-        return served, second["counts"].get(f"{kind}.sent", 0)
+        return [2 ** (bucket / BUCKETS_PER_DOUBLING) for bucket, count in buckets for _ in range(count)]
+
+
+def percent_served(spells: Sequence[Spell], kind: str, first_second: int = 0) -> float:
+    counts = [count for spell in spells for count in spell.served_and_sent(kind, first_second)]
+    return 100 * sum(served for served, _ in counts) / max(1, sum(sent for _, sent in counts))
+
+
+def search_p99_ms(spells: Sequence[Spell]) -> float:
+    waits = sorted(wait for spell in spells for wait in spell.search_waits_ms())
+    return waits[len(waits) * 99 // 100] if waits else math.inf
 
 
 class Trial:
-    """A settled network with a seeded vocabulary. Its last peers are the victims."""
+    """A settled network with a seeded vocabulary. Each round of a slow fault has victims of its own."""
 
-    def __init__(self, network: Network, victims: int, seconds: int) -> None:
+    def __init__(self, network: Network, seconds: int, rounds: int) -> None:
         self.network = network
         self.seconds = seconds
-        self.healthy, self.victims = network.peers[:-victims], network.peers[-victims:]
+        self.rounds = rounds
         peers = len(network.peers)
         self.rates = (max(20, SEARCHES_EACH * peers), max(4, PUBLISHES_EACH * peers))
         self._images = max(200, 3 * peers)
@@ -98,28 +115,38 @@ class Trial:
         network.peers[0].run("words", "--import", seed)
         network.settle()
         network.load("preload", "--images", self._images)
-        self.load(NOTICE_S, network.peers)
+        self.load(WARM_UP_S, network.peers)
 
-    def load(self, seconds: int, at: Sequence[Peer] = (), times: float = 1) -> Spell:
+    def victims(self, round_: int) -> list[Peer]:
+        peers = self.network.peers[::-1]
+        count = max(1, len(peers) // 20)
+        return peers[round_ * count :][:count]
+
+    def healthy(self, round_: int) -> list[Peer]:
+        victims = self.victims(round_)
+        return [peer for peer in self.network.peers if peer not in victims]
+
+    def load(self, seconds: int, at: Sequence[Peer], times: float = 1) -> Spell:
         """Raises CommandFailed if an answer was wrong."""
         self._runs += 1
         report = self.network.folder / "report.json"
         summary = self.network.load(
-            *("--only", ",".join(peer.name for peer in at or self.healthy), "--images", self._images),
+            *("--only", ",".join(peer.name for peer in at), "--images", self._images),
             *("--searches", self.rates[0] * times, "--publishes", self.rates[1] * times, "--removals", 0),
             *("--duration", seconds, "--run", self._runs, "--out", report),
         )
         return Spell(summary, json.loads(report.read_text()))
 
-    def bytes_of_victims(self) -> list[float]:
-        """Sent and received by the mean victim so far, with headers."""
-        lines = [line.split() for peer in self.victims for line in peer.request("GET", "/metrics").body.splitlines()]
 
-        def total(name: str) -> float:
-            return sum(float(line[1]) for line in lines if line[:1] == [f"mosaic_{name}_total".encode()])
+def bytes_carried(peers: Sequence[Peer]) -> dict[str, float]:
+    """Sent (`sport`) and received (`dport`) by the mean peer so far, with headers."""
+    lines = [line.split() for peer in peers for line in peer.request("GET", "/metrics").body.splitlines()]
 
-        ways = ("sent", "received")
-        return [(total(f"bytes_{w}") + HEADER_BYTES * total(f"datagrams_{w}")) / len(self.victims) for w in ways]
+    def total(name: str) -> float:
+        return sum(float(line[1]) for line in lines if line[:1] == [f"mosaic_{name}_total".encode()])
+
+    ways = {"sport": "sent", "dport": "received"}
+    return {way: (total(f"bytes_{w}") + HEADER_BYTES * total(f"datagrams_{w}")) / len(peers) for way, w in ways.items()}
 
 
 @contextmanager
@@ -155,14 +182,18 @@ def capped(victims: Sequence[Peer], bytes_per_second: dict[str, float]) -> Itera
         run("tc qdisc delete dev lo root")
 
 
-def describe(spell: Spell, calm: Spell, grace_s: int) -> str:
+def describe(spells: Sequence[Spell], calms: Sequence[Spell], grace_s: int) -> str:
+    def over_calm(what: str) -> float:
+        return mean(spell.cost(what) for spell in spells) / mean(calm.cost(what) for calm in calms)
+
+    p99 = search_p99_ms(spells)
+    rounds = ", ".join(f"{search_p99_ms([a]):.1f}/{search_p99_ms([b]):.1f}" for a, b in zip(spells, calms, strict=True))
     return (
-        f"publishes within 5 s {spell.percent_served('publish', grace_s):.1f}%, "
-        f"searches complete {spell.percent_served('search'):.2f}%, "
-        f"p99 {spell.search_p99_ms():.1f} ms, {spell.search_p99_ms() / calm.search_p99_ms():.2f} of calm; "
-        f"datagrams {spell.cost('datagrams') / calm.cost('datagrams'):.2f} "
-        f"and CPU {spell.cost('cpu_ms') / calm.cost('cpu_ms'):.2f} of calm; "
-        f"repair {spell.metric('mosaic_repair_bytes_received_total') / 1e6:.1f} MB"
+        f"publishes within 5 s {percent_served(spells, 'publish', grace_s):.1f}%, "
+        f"searches complete {percent_served(spells, 'search'):.2f}%, "
+        f"p99 {p99:.1f} ms, {p99 / search_p99_ms(calms):.2f} of calm ({rounds}); "
+        f"datagrams {over_calm('datagrams'):.2f} and CPU {over_calm('cpu_ms'):.2f} of calm; "
+        f"repair {sum(spell.metric('mosaic_repair_bytes_received_total') for spell in spells) / 1e6:.1f} MB"
     )
 
 
@@ -172,63 +203,73 @@ def recovery(trial: Trial, calm: Spell, at: Sequence[Peer]) -> str:
     return f"service is back after {back_s} s, and after 20 s datagrams are {datagrams:.2f} of calm"
 
 
-def slow(trial: Trial, fault: Callable[[Sequence[Peer]], Fault], grace_s: int = NOTICE_S) -> str:
-    calm = trial.load(CALM_S)
-    with fault(trial.victims):
-        return describe(trial.load(trial.seconds), calm, grace_s)
+def slow(trial: Trial, fault: Ailment, grace_s: int = NOTICE_S) -> str:
+    """Calm and fault take turns and last equally long, so that both meet the same noise of the machine."""
+    calms, spells = [], []
+    for round_ in range(trial.rounds):
+        victims, healthy = trial.victims(round_), trial.healthy(round_)
+        trial.network.settle()
+        before = bytes_carried(victims)
+        calms.append(trial.load(trial.seconds, healthy))
+        needs = {way: (total - before[way]) / trial.seconds for way, total in bytes_carried(victims).items()}
+        with fault(victims, needs):
+            spells.append(trial.load(trial.seconds, healthy))
+    return describe(spells, calms, grace_s)
 
 
-def thin_line(trial: Trial, **shares_of_need: float) -> str:
-    before = trial.bytes_of_victims()
-    calm = trial.load(CALM_S)
-    needs = {
-        way: (b - a) / CALM_S for way, a, b in zip(("sport", "dport"), before, trial.bytes_of_victims(), strict=True)
-    }
-    with capped(trial.victims, {way: share * needs[way] for way, share in shares_of_need.items()}):
-        return describe(trial.load(trial.seconds), calm, NOTICE_S)
+def thin_line(trial: Trial, **shares: float) -> str:
+    return slow(trial, lambda victims, needs: capped(victims, {way: shares[way] * needs[way] for way in shares}))
 
 
 def loss(percent: int, victims: Sequence[Peer]) -> Fault:
     return dropping_at(victims, f"numgen random mod 100 < {percent}")
 
 
+def lossy(trial: Trial, percent: int) -> str:
+    return slow(trial, lambda victims, _: loss(percent, victims))
+
+
 def stutter(trial: Trial, stopped_s: float, running_s: float) -> str:
     return slow(
-        trial, lambda victims: recurring(partial(stopped, [p.pid for p in victims]), stopped_s, running_s), grace_s=0
+        trial, lambda victims, _: recurring(partial(stopped, [p.pid for p in victims]), stopped_s, running_s), 0
     )
 
 
 def narrow(trial: Trial, mtu: int) -> str:
-    return slow(trial, partial(dropping_at, condition=f"ip length > {mtu}"))
+    return slow(trial, lambda victims, _: dropping_at(victims, f"ip length > {mtu}"))
 
 
 def slow_disk(trial: Trial) -> str:
-    """The victims move to a disk that takes writes only once a second."""
-    disk = Disk(trial.network.folder / "slow-disk")
-    for peer in trial.victims:
-        peer.kill()
-        run(f"mv {peer.data} {disk.folder}")
-        peer.data.mkdir()
-        run(f"mount --bind {disk.folder / peer.data.name} {peer.data}")
-        trial.network.cluster("up")
-    trial.network.settle()
-    try:
-        return slow(trial, lambda _: recurring(disk.stalled, 1, 0.005))
-    finally:
-        trial.network.cluster("down")
-        run(f"umount {' '.join(str(peer.data) for peer in trial.victims)} {disk.folder}")
+    """Each round's victims move to a disk that can be made to take writes only once a second."""
+    disks = {}
+    with ExitStack() as mounts:
+        for round_ in range(trial.rounds):
+            disk = Disk(trial.network.folder / f"slow-disk-{round_}")
+            mounts.callback(run, f"umount {disk.folder}")
+            for peer in trial.victims(round_):
+                disks[peer.name] = disk
+                peer.kill()
+                run(f"mv {peer.data} {disk.folder}")
+                peer.data.mkdir()
+                run(f"mount --bind {disk.folder / peer.data.name} {peer.data}")
+                mounts.callback(run, f"umount {peer.data}")
+                trial.network.cluster("up")
+            trial.network.settle()
+        mounts.callback(trial.network.cluster, "down")
+        return slow(trial, lambda victims, _: recurring(disks[victims[0].name].stalled, 1, 0.005))
 
 
 def recurring_loss(trial: Trial) -> str:
     """Ten minutes, each of which begins with 30 s of loss."""
-    calm = trial.load(CALM_S)
+    healthy = trial.healthy(0)
+    calm = trial.load(trial.seconds, healthy)
     lines = []
     for _ in range(10):
-        with loss(50, trial.victims):
-            spell = trial.load(30)
-        peers = trial.load(30).summary["peers"]
+        with loss(50, trial.victims(0)):
+            spell = trial.load(30, healthy)
+        peers = trial.load(30, healthy).summary["peers"]
         debt, memory = peers["metric_sums"]["mosaic_records_to_tidy"], peers["most_private_mib"]
-        lines.append(f"\n  {describe(spell, calm, NOTICE_S)}; then {debt:.0f} to tidy, at most {memory:.1f} MiB")
+        lines.append(f"\n  {describe([spell], [calm], NOTICE_S)}; then {debt:.0f} to tidy, at most {memory:.1f} MiB")
     return "".join(lines)
 
 
@@ -263,7 +304,7 @@ def partition(trial: Trial, share: float) -> str:
     calm = trial.load(CALM_S, everyone)
     with dropping(f"udp sport {{ {few} }} udp dport {{ {many} }}", f"udp sport {{ {many} }} udp dport {{ {few} }}"):
         apart = trial.load(trial.seconds, everyone)
-    return f"{describe(apart, calm, NOTICE_S)}; {recovery(trial, calm, everyone)}"
+    return f"{describe([apart], [calm], NOTICE_S)}; {recovery(trial, calm, everyone)}"
 
 
 def sleepers(trial: Trial) -> str:
@@ -274,15 +315,15 @@ def sleepers(trial: Trial) -> str:
         os.kill(peer.pid, signal.SIGSTOP)
         time.sleep(5)
     with stopped([peer.pid for peer in sleepy]):
-        return describe(trial.load(trial.seconds, steady), calm, 0)
+        return describe([trial.load(trial.seconds, steady)], [calm], 0)
 
 
 ROWS: dict[str, Callable[[Trial], str]] = {
-    "calm": partial(slow, fault=partial(loss, 0)),
+    "calm": partial(lossy, percent=0),
     "capped": partial(thin_line, sport=0.75, dport=0.75),
     "thin_uplink": partial(thin_line, sport=0.25),
-    "loss_20": partial(slow, fault=partial(loss, 20)),
-    "loss_50": partial(slow, fault=partial(loss, 50)),
+    "loss_20": partial(lossy, percent=20),
+    "loss_50": partial(lossy, percent=50),
     "slow_disk": slow_disk,
     "stutter_10": partial(stutter, stopped_s=0.3, running_s=2.7),
     "stutter_75": partial(stutter, stopped_s=1.5, running_s=0.5),
@@ -303,6 +344,7 @@ def main() -> None:
     parser.add_argument("rows", nargs="+", choices=ROWS, metavar="ROW", help=", ".join(ROWS))
     parser.add_argument("--peers", type=int, default=12, help="5%% of them are slow, and at least one")
     parser.add_argument("--seconds", type=int, default=30, help="for which a fault lasts")
+    parser.add_argument("--rounds", type=int, default=4, help="of calm and a slow fault in turn; at most the peers")
     options = parser.parse_args()
     if os.getpid() != 1:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv])
@@ -311,7 +353,7 @@ def main() -> None:
     for row in options.rows:
         peers = 7 if row == "sleepers" else options.peers
         with running_network(peers, peer_options=["--freeze-vocabulary"]) as network:
-            trial = Trial(network, max(1, peers // 20), options.seconds)
+            trial = Trial(network, options.seconds, options.rounds)
             print(f"{row}, {peers} peers: {ROWS[row](trial)}", flush=True)
 
 
