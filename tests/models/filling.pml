@@ -209,7 +209,7 @@ init {
        :: !has_restarted -> restart(); has_restarted = RETURNS
        :: !acknowledged -> store()
        :: FILLING(peer) -> fill()
-       :: RETURNS && write_epoch != NEVER && NAMED(peer, known[peer]) && !(holders[known[peer]] & BIT(peer)) -> take_trial()
+       :: acknowledged && whole_through[peer] != NEVER && !(holders[known[peer]] & BIT(peer)) -> take_trial()
        :: in_recent[peer] -> forget_recent()
        :: else
        fi;
