@@ -32,6 +32,8 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
     if (result.status != dht::WriteResult::Status::saved) {
       co_return false;
     }
+    // The few that were refused should not wait a second time.
+    options.through_hubs = false;
     std::set<Word> refused;
     for (const dht::Refusal& refusal : result.refusals) {
       refused.insert(refusal.key);
