@@ -35,9 +35,9 @@ keypoints that matched.
 the logo did not come first in 94 of its 96 searches. With them it does in all.
 
 **A wrong guess.** We first read only `k` + 10 of the images found. With 400 others that each add one descriptor to the
-logo, more than that have the very same ordinals, and only their records can tell. Now all that tie for first are read,
-up to 200.
+logo, more than that have the very same ordinals, and only their records can tell. Now all that tie for first are read.
 
-**What remains.** The promise cannot be kept among more than 200 such ties, or more than 1,024 images that are within two
-descriptors of the query. The answer is then full of images that are as near to the query as the original, give or take
-one descriptor.
+**What remains.** At first we read at most 200 ties and stopped paging at 1,024 images, both in silence. `ImagesThatTie`
+lost the original among 1,000 ties. Now the only limit is the second, and an answer that it cuts short is `partial`. Such
+a search reads up to 27 MB of records. Reading summaries first, to pick the images of the query's size, would cut that to
+a hundredth. It needs a further kind of round, for a case that we have seen only in tests, so we did not build it.

@@ -99,8 +99,7 @@ SearchRun::Round SearchRun::round_for_twins() const {
   if (!twins_ || !twins_->page().empty()) {
     return {.twins = twins_.has_value()};
   }
-  return {.records = shortlist_.unread_among_first(twins_->likeliest_first(),
-                                                   std::min(twins_->equally_likely(), kMaxResults))};
+  return {.records = shortlist_.unread_among_first(twins_->likeliest_first(), twins_->equally_likely())};
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {

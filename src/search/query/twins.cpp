@@ -8,7 +8,7 @@
 namespace mosaic::search {
 namespace {
 
-// Among so many images that are all but equal to the query, a further one has no better claim to be returned.
+// Bounds the records that a search reads. If there are more, its answer is partial.
 constexpr size_t kMaxTwins = 1024;
 
 // The positions of the query's descriptors, by ordinal.
@@ -66,7 +66,8 @@ void TwinSearch::turn_page() {
       twins_.emplace(-tally.merit, image);
     }
   }
-  if (!end || failed_ || twins_.size() >= kMaxTwins) {
+  failed_ = failed_ || (end && twins_.size() >= kMaxTwins);
+  if (!end || failed_) {
     page_.clear();
     return;
   }

@@ -117,6 +117,22 @@ TEST_F(PruningTest, AFewPromisingDescriptorsDoNotTakeTheWholeBudget) {
   EXPECT_LT(choose(budget).size(), 60);
 }
 
+TEST_F(PruningTest, ASmallQueryAsksNoMoreThanAnExhaustiveSearch) {
+  grow(index::kFirstWord, 4);
+  for (const size_t size : {100, 5}) {
+    query.codes.resize(size);
+    EXPECT_LE(count_lookups(choose(budget_for(query, {}, 250'000))),
+              count_lookups(choose(budget_for(query, {.exhaustive = true}, 250'000))));
+  }
+}
+
+TEST_F(PruningTest, MaxWordsHoldsInAVocabularyOfAnySize) {
+  grow(index::kFirstWord, 4);
+  for (const size_t words : {1, 250'000}) {
+    EXPECT_EQ(choose(budget_for(query, {.max_words = 80}, words)).size(), 80);
+  }
+}
+
 TEST_F(PruningTest, ADatagramHoldsItsLookupsAndTheirAnswers) {
   constexpr size_t kMostFraming = 11;
   std::string answer;
@@ -161,8 +177,8 @@ TEST_F(PruningTest, PrefersDescriptorsFarFromBorders) {
     }
     split(plan.successor(i), around);
   }
-  const std::vector<PlacedDescriptor> chosen = choose({.lookups = kCertainDescriptors + 12});
-  ASSERT_GT(chosen.size(), kCertainDescriptors + 8);
+  const std::vector<PlacedDescriptor> chosen = choose({.lookups = kCertainDescriptors + 20});
+  ASSERT_GE(chosen.size(), kCertainDescriptors + 18);
   const auto is_near_borders = [](const PlacedDescriptor& one) { return one.position < 30; };
   EXPECT_LT(std::ranges::count_if(std::span(chosen).subspan(kCertainDescriptors), is_near_borders), 2);
 }
@@ -174,6 +190,7 @@ TEST_F(PruningTest, FurtherWordsFindOriginalsBeyondBorders) {
     return std::ranges::count_if(choose(budget), [&](const auto& one) { return asks(one, originals[one.position]); });
   };
   EXPECT_GT(found({.lookups = 450, .exhaustive = true}), found({.lookups = 300, .exhaustive = true}) * 6 / 5);
+  EXPECT_GT(found({.lookups = 450}), found({.lookups = 300, .least_descriptors = 300}) * 6 / 5);
 }
 
 TEST_F(PruningTest, UneditedDescriptorsAreAskedInTheirOwnWords) {

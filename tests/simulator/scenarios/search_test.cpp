@@ -185,6 +185,35 @@ INSTANTIATE_TEST_SUITE_P(Of, ALogoInManyImages,
                                          Sharers{"SeveralPagesInTheSamePlaces", 400, 1}),
                          [](const auto& test) { return test.param.name; });
 
+// Each has one more descriptor, which sorts last. So only their records tell them from the logo.
+class ImagesThatTie : public Searching {
+ protected:
+  void publish_ties(int count) {
+    for (int i = 0; i < count; ++i) {
+      Descriptors own = fresh(1);
+      own[0][0] = own[0][1] = 255;
+      publish(vision::joined(logo, own));
+    }
+  }
+  SearchAnswer ask_for_copy_of(Descriptors image) {
+    image[3][77] ^= 1;
+    return *ask(image);
+  }
+
+  const Descriptors logo = fresh(24);
+};
+
+TEST_F(ImagesThatTie, HideNoOriginalFromACompleteAnswer) {
+  publish_ties(1000);
+  const ImageId id = publish(logo);
+  const SearchAnswer answer = ask_for_copy_of(logo);
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(answer.results.at(0).record.id, id);
+
+  publish_ties(500);
+  EXPECT_TRUE(ask_for_copy_of(logo).partial());
+}
+
 TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
   for (int i = 0; i < 30; ++i) {
     publish(copy_of(original, 1), 0);
@@ -365,13 +394,21 @@ TEST_F(SearchingManyWords, OneCopyHidesNoOther) {
 }
 
 TEST_F(SearchingManyWords, AsksTheSameWhateverItFinds) {
-  publish(copy_of(query));
-  simulation.require_settling();
-  for (const size_t k : {1, 10}) {
-    const SearchAnswer answer = *ask(query, {.k = k});
-    EXPECT_EQ(answer.results.size(), 1);
-    EXPECT_EQ(answer.words.answered, chosen().size());
-  }
+  const auto expect_results = [&](const std::vector<ImageId>& ids) {
+    simulation.require_settling();
+    for (const size_t k : {1, 10}) {
+      const SearchAnswer answer = *ask(query, {.k = k});
+      ASSERT_EQ(answer.results.size(), ids.size());
+      EXPECT_TRUE(std::ranges::equal(answer.results, ids, {}, [](const auto& result) { return result.record.id; }));
+      EXPECT_EQ(answer.words.answered, chosen().size());
+      EXPECT_FALSE(answer.partial());
+    }
+  };
+  const ImageId copy = publish(copy_of(query));
+  expect_results({copy});
+  ASSERT_TRUE(simulation.world.run(node().publisher().remove(copy, std::nullopt, soon())));
+  expect_results({});
+  expect_results({publish(query)});
 }
 
 TEST_F(SearchingManyWords, CountsAsFailedAndNotAsPrunedWhenTimeRunsOut) {
