@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import glob
 import http.client
 import json
 import os
@@ -94,9 +93,12 @@ class Peer:
         wait_for(lambda: not self.is_running(), f"{self.name} to die")
 
     def is_running(self) -> bool:
-        # The descriptors, and so the ports, are the last thing that a dying process gives up.
-        # Its threads vanish while they are listed, which `glob` allows for and `Path.glob` does not.
-        return bool(glob.glob(f"/proc/{self.pid}/task/*/fd/*"))  # noqa: PTH207
+        # A dying process has its ports and locks until its last thread has ended, though /proc lists no descriptors.
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        return not ("State:\tZ" in status and "Threads:\t1\n" in status)
 
 
 class Network:

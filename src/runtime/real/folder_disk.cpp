@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "runtime/real/folders.h"
 
@@ -124,9 +125,13 @@ std::shared_ptr<const Descriptor> open_and_lock(const std::filesystem::path& pat
   if (!folder->valid() || access(path.c_str(), W_OK) != 0) {
     throw std::runtime_error(fmt::format("cannot use the data folder {}: {}", path.string(), last_error()));
   }
-  if (flock(folder->handle(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error(fmt::format("cannot lock the data folder {}: {}", path.string(),
-                                         errno == EWOULDBLOCK ? "another peer is using it" : last_error()));
+  // A peer that was killed a moment ago still has the lock, and its ports.
+  for (int tries_left = 100; flock(folder->handle(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
+    if (errno != EWOULDBLOCK || tries_left == 0) {
+      throw std::runtime_error(fmt::format("cannot lock the data folder {}: {}", path.string(),
+                                           errno == EWOULDBLOCK ? "another peer is using it" : last_error()));
+    }
+    std::this_thread::sleep_for(10ms);
   }
   return folder;
 }
