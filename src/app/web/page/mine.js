@@ -20,6 +20,7 @@ const ORDERS = {
 let collection = [];
 let isWhole = false;
 let loading = new AbortController();
+let loadWarning = null;
 let cardsWanted = CARDS_AT_A_TIME;
 
 const say = (...notices) => byId("mine-status").replaceChildren(...notices);
@@ -80,10 +81,12 @@ export async function loadCollection() {
         show();
       }
     } while (after);
-    say();
+    // What was said of an edit or a removal meanwhile stays.
+    loadWarning?.remove();
   } catch (error) {
     if (signal.aborted) return;
-    say(notice("warning", "This list may be incomplete or out of date. ", describeError(error), button("Try again", loadCollection)));
+    loadWarning = notice("warning", "This list may be incomplete or out of date. ", describeError(error), button("Try again", loadCollection));
+    say(loadWarning);
   } finally {
     if (loading.signal === signal) loading.abort();
   }
