@@ -1,6 +1,5 @@
 """Makes a set like make_set.py's, of the copies that need a closer look. See docs/matching.md."""
 
-import argparse
 from dataclasses import dataclass
 from itertools import islice
 from multiprocessing import Pool
@@ -9,7 +8,7 @@ from pathlib import Path
 import cv2
 import edits
 import numpy as np
-from make_set import Maker, Search, large_enough, shuffled_photos, write_searches
+from make_set import Maker, Search, set_parser, shuffled_photos, write_searches
 from numpy.random import Generator
 
 CELL_WIDTH, CELL_HEIGHT = 400, 300
@@ -88,19 +87,14 @@ class HardMaker(Maker):
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("out", type=Path)
+    parser = set_parser(__doc__)
     parser.add_argument("photos", type=Path, nargs="+", help="folders of JPEGs, all with different names")
     parser.add_argument("--edited", type=int, default=100, help="photographs that get each edit")
     parser.add_argument("--unpublished", type=int, default=300, help="these match nothing, and fill the collages")
     parser.add_argument("--others", type=int, default=1000, help="at most this many are published as they are")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=8)
     args = parser.parse_args()
 
-    photos = filter(large_enough, shuffled_photos(args.photos, args.seed))
-    for folder in ("published", "queries"):
-        (args.out / folder).mkdir(parents=True)
+    photos = shuffled_photos(args.photos, args.seed)
     maker = HardMaker(args.out, args.seed, list(islice(photos, args.unpublished)))
     with Pool(args.jobs, cv2.setNumThreads, (1,)) as pool:
         groups = pool.map(maker.hard, islice(photos, args.edited))

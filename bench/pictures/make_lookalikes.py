@@ -8,7 +8,6 @@ SOURCE holds these folders of JPEGs. docs/matching.md says where to get them.
   photos/          photographs to show in them
 """
 
-import argparse
 from collections.abc import Iterable
 from itertools import islice
 from multiprocessing import Pool
@@ -16,8 +15,7 @@ from pathlib import Path
 
 import cv2
 import edits
-import numpy as np
-from make_set import Maker, Search, large_enough, write_searches
+from make_set import Maker, Search, set_parser, shuffled_photos, write_searches
 
 PHOTOS_PER_PAGE = 4
 MARKED_PHOTOS = 300
@@ -96,21 +94,15 @@ class LookalikeMaker(Maker):
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("out", type=Path)
+    parser = set_parser(__doc__)
     parser.add_argument("source", type=Path)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=8)
     args = parser.parse_args()
 
     def inside(folder: str) -> list[Path]:
         return sorted((args.source / folder).iterdir())
 
-    for folder in ("published", "queries"):
-        (args.out / folder).mkdir(parents=True)
     maker = LookalikeMaker(args.out, args.seed)
-    found = inside("photos")
-    photos = filter(large_enough, (found[i] for i in np.random.default_rng(args.seed).permutation(len(found))))
+    photos = shuffled_photos([args.source / "photos"], args.seed)
     with Pool(args.jobs, cv2.setNumThreads, (1,)) as pool:
         documents = pool.apply_async(maker.documents, [inside("documents")])
         groups = pool.map(maker.scene, inside("scenes")) + pool.map(maker.flat, inside("flat"))

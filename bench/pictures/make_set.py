@@ -5,6 +5,7 @@ Writes OUT/published/*, OUT/queries/* and OUT/searches.json. See docs/matching.m
 
 import argparse
 import json
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from itertools import islice
 from multiprocessing import Pool
@@ -38,6 +39,10 @@ class Maker:
 
     out: Path
     seed: int
+
+    def __post_init__(self) -> None:
+        for folder in ("published", "queries"):
+            (self.out / folder).mkdir(parents=True)
 
     def rng(self, photo: Path) -> np.random.Generator:
         return np.random.default_rng([self.seed, *photo.name.encode()])
@@ -100,27 +105,32 @@ def large_enough(photo: Path) -> bool:
     return bool(min(cv2.imread(str(photo), cv2.IMREAD_REDUCED_GRAYSCALE_8).shape) * 8 >= MIN_SIDE)
 
 
-def shuffled_photos(folders: list[Path], seed: int) -> list[Path]:
+def shuffled_photos(folders: list[Path], seed: int) -> Iterator[Path]:
+    """Those that are large enough."""
     found = sorted(path for folder in folders for path in folder.rglob("*.[jJ][pP]*[gG]"))
-    return [found[i] for i in np.random.default_rng(seed).permutation(len(found))]
+    return filter(large_enough, (found[i] for i in np.random.default_rng(seed).permutation(len(found))))
+
+
+def set_parser(description: str) -> argparse.ArgumentParser:
+    """With the arguments that every maker of a set takes."""
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=8)
+    return parser
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("out", type=Path)
+    parser = set_parser(__doc__)
     parser.add_argument("photos", type=Path, nargs="+", help="folders of JPEGs, all with different names")
     parser.add_argument("--edited", type=int, default=200, help="photographs that get each edit")
     parser.add_argument("--overlaid", type=int, default=40, help="other photographs that get each overlay")
     parser.add_argument("--unpublished", type=int, default=1000, help="photographs that should match nothing")
     parser.add_argument("--much-copied", type=int, default=3, help="photographs with 200 published copies")
     parser.add_argument("--others", type=int, default=3000, help="at most this many are published as they are")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=8)
     args = parser.parse_args()
 
-    photos = filter(large_enough, shuffled_photos(args.photos, args.seed))
-    for folder in ("published", "queries"):
-        (args.out / folder).mkdir(parents=True)
+    photos = shuffled_photos(args.photos, args.seed)
     maker = Maker(args.out, args.seed)
     with Pool(args.jobs, cv2.setNumThreads, (1,)) as pool:
         edited = list(islice(photos, args.edited))
