@@ -61,10 +61,8 @@ def join():
         yield start
 
 
-def publish(peer, descriptors):
-    return peer.request(
-        "POST", "/v1/images?deadline_ms=3000", descriptors.tobytes(), "application/x-descriptors"
-    ).status
+def publish(peer, descriptors, query=""):
+    return peer.request("POST", f"/v1/images?{query}", descriptors.tobytes(), "application/x-descriptors").status
 
 
 @contextmanager
@@ -90,7 +88,7 @@ def test_a_network_without_its_quorum_is_unavailable(join, new_descriptors):
         gone = sorted(peer.address for peer in holders[2:])
         health = await_health([*holders[:2], client], state="unavailable", gone=gone)
         assert health["copies"] <= 2 and "recover" not in str(health)
-        assert publish(client, new_descriptors()) == 503
+        assert publish(client, new_descriptors(), "deadline_ms=3000") == 503
         assert_told_everywhere(network, holders[0], "unavailable", gone[0])
         words = holders[0].request("GET", "/v1/words?deadline_ms=500").json()
         assert not {holder for word in words["largest"] for holder in word["holders"]} & set(gone)
@@ -129,7 +127,7 @@ def test_full_peers_are_named_with_what_helps(join, new_descriptors):
         await_health(
             [network.peers[1], client], state="unavailable", full=[full.address], gone=[network.peers[0].address]
         )
-        assert publish(client, new_descriptors()) == 503
+        assert publish(client, new_descriptors(), "deadline_ms=3000") == 503
 
 
 def test_a_slow_peer_is_named(join, new_descriptors):
