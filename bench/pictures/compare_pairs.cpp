@@ -31,6 +31,9 @@ struct Coded {
   std::vector<vision::Keypoint> keypoints;
   uint32_t width = 0;
   uint32_t height = 0;
+  std::vector<vision::Inset> insets;
+
+  vision::CodedPicture view() const { return {codes, keypoints, width, height, insets}; }
 };
 
 // Empty for a picture that is refused.
@@ -47,6 +50,7 @@ Coded load(app::Extractor& extractor, const std::string& picture, const std::fil
     coded.keypoints = features->keypoints;
     coded.width = features->width;
     coded.height = features->height;
+    coded.insets = features->insets;
   }
   return coded;
 }
@@ -79,8 +83,7 @@ void load_all(std::map<std::string, Coded>& pictures, const std::filesystem::pat
 
 std::string report(const Coded& query, const Coded& stored) {
   const auto start = std::chrono::steady_clock::now();
-  const vision::Evidence evidence = vision::compare({query.codes, query.keypoints, query.width, query.height},
-                                                    {stored.codes, stored.keypoints, stored.width, stored.height});
+  const vision::Evidence evidence = vision::compare(query.view(), stored.view());
   const std::chrono::duration<double, std::micro> took = std::chrono::steady_clock::now() - start;
   std::vector<uint16_t> distances(stored.codes.size());
   const auto close = std::ranges::count_if(query.codes, [&](const vision::Code& code) {

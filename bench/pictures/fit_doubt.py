@@ -74,10 +74,11 @@ class Way:
     # One for each column, and then the constant.
     weights: Numbers
 
+    def sign_names(self) -> list[str]:
+        return [f"k{SIGNS[column]}" for column in self.columns]
+
     def __str__(self) -> str:
-        terms = (
-            f"{{k{SIGNS[column]}, {weight:.2f}}}" for column, weight in zip(self.columns, self.weights, strict=False)
-        )
+        terms = (f"{{{name}, {weight:.2f}}}" for name, weight in zip(self.sign_names(), self.weights, strict=False))
         return f"const float {self.name} = odds({self.weights[-1]:.2f}, {{{', '.join(terms)}}});"
 
 
@@ -91,7 +92,7 @@ def present_ways() -> list[Way]:
     return ways
 
 
-def refit(ways: list[Way], samples: Samples) -> list[Way]:
+def refit(ways: list[Way], samples: Samples, only: list[str]) -> list[Way]:
     """A logistic fit of the greatest of the ways' sums, by damped Gauss-Newton steps on a soft maximum."""
     differ, costs = samples.differ, samples.weights()
     inputs = [np.c_[samples.signs[:, way.columns], np.ones(len(costs))] for way in ways]
@@ -99,6 +100,9 @@ def refit(ways: list[Way], samples: Samples) -> list[Way]:
     barred = np.array([no_gap & way.name.startswith("gap_") for way in ways])
     ridge = RIDGE * np.hstack(inputs).var(0) + 1e-6
     weights, ends = np.concatenate([way.weights for way in ways]), np.cumsum([len(way.weights) for way in ways])[:-1]
+    free = np.array(
+        [not only or way.name in only or name in only for way in ways for name in [*way.sign_names(), "constant"]]
+    )
     for _ in range(150):
         sums = SHARPNESS * np.array([x @ part for x, part in zip(inputs, np.split(weights, ends), strict=True)])
         sums[barred] = -np.inf
@@ -107,7 +111,7 @@ def refit(ways: list[Way], samples: Samples) -> list[Way]:
         slopes = np.hstack([x * share[:, None] for x, share in zip(inputs, np.exp(sums - greatest), strict=True)])
         gradient = slopes.T @ (costs * (chance - differ)) + ridge * weights
         curvature = slopes.T @ (slopes * (costs * chance * (1 - chance))[:, None]) + np.diag(ridge)
-        weights = weights - 0.1 * np.linalg.solve(curvature, gradient)
+        weights[free] -= 0.1 * np.linalg.solve(curvature[np.ix_(free, free)], gradient[free])
     return [Way(way.name, way.columns, part) for way, part in zip(ways, np.split(weights, ends), strict=True)]
 
 
@@ -115,9 +119,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sets", type=Path, nargs="+")
     parser.add_argument("--caches", type=Path, required=True, help="holds a cache for each set, under the set's name")
+    parser.add_argument("--only", nargs="+", default=[], help="the signs and lines to fit; the other weights stay")
     args = parser.parse_args()
 
-    print(*refit(present_ways(), read_samples(args.sets, args.caches)), sep="\n")
+    print(*refit(present_ways(), read_samples(args.sets, args.caches), args.only), sep="\n")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "extractor/colour_profile.h"
+#include "extractor/insets.h"
 #include "extractor/sift/descriptors.h"
 #include "vision/mirror.h"
 
@@ -84,7 +85,7 @@ vision::Keypoint to_keypoint(const sift::Point& point, cv::Size picture) {
 vision::Features describe_grey(const cv::Mat& grey) {
   const sift::ScaleSpace space(grey, /*first_octave=*/-1, sift::supported_kernels().front());
   const std::vector<sift::Point> points = choose(sift::find_points(space, kCandidates), grey.size());
-  vision::Features features{.descriptors = sift::describe_points(grey, space, points)};
+  vision::Features features{.descriptors = sift::describe_points(grey, space, points), .insets = find_insets(grey)};
   for (size_t i = 0; i < points.size(); ++i) {
     features.descriptors[i] = vision::mirror_canonical(features.descriptors[i]);
     features.keypoints.push_back(to_keypoint(points[i], grey.size()));

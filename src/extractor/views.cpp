@@ -111,7 +111,8 @@ Picture from_afar(const Picture& picture) {
 }
 
 Features negative_of(const Features& features) {
-  Features negative{.keypoints = features.keypoints, .width = features.width, .height = features.height};
+  Features negative{
+      .keypoints = features.keypoints, .insets = features.insets, .width = features.width, .height = features.height};
   for (const vision::Descriptor& descriptor : features.descriptors) {
     negative.descriptors.push_back(vision::mirror_canonical(vision::negative(descriptor)));
   }

@@ -5,6 +5,8 @@
 #include <bitset>
 #include <cmath>
 
+#include "vision/shared_insets.h"
+
 // The loops over all pairs of keypoints take a quarter of the time if their sums may be made in any order.
 #pragma clang fp reassociate(on)
 
@@ -22,6 +24,9 @@ constexpr uint16_t kMostUnrepeatedKin = 2;
 // Means count this many more keypoints, of value zero, so that a few say little.
 constexpr float kInlierPrior = 10;
 constexpr float kGapPrior = 5;
+// Of an inset's sides. Keypoints on its outline may match whatever it holds.
+constexpr float kInsetMargin = 0.05;
+constexpr float kSureLack = 1.5;
 
 // By coordinate, so that loops over them use vector instructions.
 struct Points {
@@ -33,6 +38,13 @@ struct Points {
   void add(Point point) {
     x.push_back(point.x);
     y.push_back(point.y);
+  }
+  float count_within(const Box& box) const {
+    float count = 0;
+    for (size_t i = 0; i < size(); ++i) {
+      count += x[i] > box.low.x && x[i] < box.high.x && y[i] > box.low.y && y[i] < box.high.y ? 1 : 0;
+    }
+    return count;
   }
   float squared_distance_to_nearest(Point point) const {
     // Floats that are not negative are ordered like their bits, and only integers have a vector minimum.
@@ -85,7 +97,10 @@ class Differences {
     signs_[kHighDistance] = log_distance(inliers_.size() * 85 / 100);
     compare_neighbours(measure_misfits());
     measure_print();
-    measure_gaps();
+    const Unmatched in_query = unmatched_in(query_);
+    const Unmatched in_stored = unmatched_in(stored_);
+    measure_gaps(in_query, in_stored);
+    measure_insets(in_query.places, in_stored.places);
     return signs_;
   }
 
@@ -224,9 +239,7 @@ class Differences {
   }
 
   // REQUIRES: print has been measured.
-  void measure_gaps() {
-    const Unmatched in_query = unmatched_in(query_);
-    const Unmatched in_stored = unmatched_in(stored_);
+  void measure_gaps(const Unmatched& in_query, const Unmatched& in_stored) {
     const Gaps a = gaps_around(in_query, in_stored);
     const Gaps b = gaps_around(in_stored, in_query);
     const float in_gaps = std::min(a.keypoints, b.keypoints);
@@ -237,6 +250,31 @@ class Differences {
     signs_[kGapBlankness] = std::min(a.blankness, b.blankness);
     signs_[kMostGapBlankness] = std::max(a.blankness, b.blankness);
     signs_[kMostGapSquareness] = std::max(a.squareness, b.squareness);
+  }
+
+  // The inliers that the box would have if it matched like the rest, against those that it has.
+  float lack_within(const Box& box, const Points& in_query, const Points& in_stored) const {
+    const Point margin = box.size() * kInsetMargin;
+    const Box inner{box.low + margin, box.high - margin};
+    const float found = places_.count_within(inner);
+    const float missed = (in_query.count_within(inner) + in_stored.count_within(inner)) / 2;
+    const float missed_elsewhere = ((in_query.size() + in_stored.size()) / 2.0F) - missed;
+    const float rate = (count_ - found) / (1 + count_ - found + missed_elsewhere);
+    return std::log((2 + (rate * (found + missed))) / (2 + (3 * found)));
+  }
+
+  void measure_insets(const Points& in_query, const Points& in_stored) {
+    float pasted_lack = 0;
+    for (const PlacedInset& inset : pair_up_insets(query_.insets, stored_.insets, placement_)) {
+      const float lack = lack_within(inset.box, in_query, in_stored);
+      if (inset.shared_clarity > 0 && lack > signs_[kSwappedLack]) {
+        signs_[kSwappedLack] = lack;
+        signs_[kSwappedClarity] = std::min(lack, kSureLack) * inset.shared_clarity;
+      } else if (inset.shared_clarity == 0 && lack > pasted_lack) {
+        pasted_lack = lack;
+        signs_[kPasted] = std::min(lack, kSureLack) / (0.5F + inset.in_other_picture);
+      }
+    }
   }
 
   const ComparedPicture& query_;

@@ -25,6 +25,7 @@ struct Likeness {
 struct ComparedPicture {
   std::span<const Code> codes;
   Layout layout;
+  std::span<const Inset> insets;
   // For each code, how many of the other picture's resemble it.
   std::vector<uint16_t> kin;
 };
@@ -67,6 +68,13 @@ enum Sign : uint8_t {
   kGapBlankness,
   kMostGapBlankness,
   kMostGapSquareness,
+
+  // Of the inset that most lacks inliers, among those that both pictures have: a photograph was swapped for another.
+  kSwappedLack,
+  kSwappedClarity,
+  // The same among those of one picture only, the more so the fewer the other has: something was pasted on.
+  // All three are zero unless both pictures' insets are known, and lie square to each other.
+  kPasted,
 
   kSignCount,
 };

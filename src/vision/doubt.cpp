@@ -45,14 +45,18 @@ float doubt_from(const Signs& signs) {
                                              {kHighDistance, -1.96},
                                              {kMostGapBlankness, -12.20},
                                              {kMostGapSquareness, -3.37},
-                                             {kSpareSpread, -10.94}});
+                                             {kSpareSpread, -10.94},
+                                             {kSwappedClarity, 4.51},
+                                             {kPasted, -5.56}});
   const float gap_in_page = odds(-31.20, {{kLargestGap, 10.50},
                                           {kKin, -4.27},
                                           {kLowDistance, 3.90},
                                           {kUnrepeated, -14.24},
                                           {kLostInGaps, -4.95},
                                           {kMostGapSquareness, 8.53},
-                                          {kLargestSureGap, 1.00}});
+                                          {kLargestSureGap, 1.00},
+                                          {kSwappedClarity, 1.92},
+                                          {kPasted, -0.52}});
   const float another_print = odds(-114.78, {{kUsualMisfit, 4.89},
                                              {kSquareness, 25.12},
                                              {kUnrepeated, -17.93},
@@ -69,7 +73,9 @@ float doubt_from(const Signs& signs) {
                                                {kLowDistance, 5.70},
                                                {kPatchyDistance, 17.15},
                                                {kInliers, 3.16},
-                                               {kLostInGaps, 1.34}});
+                                               {kLostInGaps, 1.34},
+                                               {kSwappedClarity, 7.07},
+                                               {kPasted, -1.76}});
   const float shared_overlay = odds(-24.15, {{kSpareSpread, -57.40},
                                              {kUnrepeated, -7.87},
                                              {kInliers, 2.89},
@@ -81,8 +87,10 @@ float doubt_from(const Signs& signs) {
                                              {kLargestSureGap, 1.05},
                                              {kSquareness, 5.74},
                                              {kKin, 1.02},
-                                             {kDrift, 29.26}});
-  const float anywhere = std::max({another_shot, moved_thing, another_print, shared_overlay});
+                                             {kDrift, 29.26},
+                                             {kSwappedClarity, 8.42}});
+  const float swapped_inset = odds(-31.29, {{kSwappedLack, 3.07}, {kSwappedClarity, 8.92}, {kInliers, 3.07}});
+  const float anywhere = std::max({another_shot, moved_thing, another_print, shared_overlay, swapped_inset});
   const bool has_gap = signs[kLargestGap] >= kLeastGapSign;
   return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries}) : anywhere;
 }

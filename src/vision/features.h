@@ -14,6 +14,7 @@ namespace mosaic::vision {
 inline constexpr size_t kDimensions = 128;
 inline constexpr size_t kMaxDescriptors = 1024;
 inline constexpr size_t kMaxViews = 63;
+inline constexpr size_t kMaxInsets = 16;
 inline constexpr size_t kMaxThumbnailBytes = size_t{16} * 1024;
 
 // SIFT, with values from 0 to 255.
@@ -33,6 +34,19 @@ struct Keypoint {
   bool operator==(const Keypoint&) const = default;
 };
 
+// An upright rectangle that straight seams set apart, such as a photograph in a page or a label on a photograph.
+struct Inset {
+  // In 255ths of the picture's longer side, from the top left corner.
+  uint8_t left = 0;
+  uint8_t top = 0;
+  uint8_t right = 0;
+  uint8_t bottom = 0;
+  // In 255ths: how much of its outline is a seam.
+  uint8_t clarity = 0;
+
+  bool operator==(const Inset&) const = default;
+};
+
 // Which page of its file a picture is, counted from 1. An animation's frames count as pages.
 struct Paging {
   uint32_t page = 1;
@@ -46,6 +60,8 @@ struct Features {
   std::vector<Descriptor> descriptors;
   // One for each descriptor, or none.
   std::vector<Keypoint> keypoints;
+  // Only with keypoints. The first is the whole picture, so there are none only if nobody has looked for them.
+  std::vector<Inset> insets;
   // Of the upright picture, in pixels. Zero if unknown.
   uint32_t width = 0;
   uint32_t height = 0;

@@ -15,8 +15,10 @@ namespace {
 constexpr std::string_view kMagic = "MOSF";
 constexpr std::string_view kJpegStart = "\xFF\xD8\xFF";
 constexpr uint32_t kVersion = 1;
-// Holds several in the first version's form.
+// Holds several in the form of the other versions.
 constexpr uint32_t kVersionWithViews = 2;
+// The first version, and then insets.
+constexpr uint32_t kVersionWithInsets = 3;
 constexpr double kAreaUnits = 65535;
 
 struct ViewHeader {
@@ -38,9 +40,9 @@ static_assert(kMagic.size() + sizeof(Header) == kFeaturesHeaderBytes);
 
 // Empty if the header can be believed.
 std::string fault_in(const Header& header, size_t body_bytes) {
-  if (header.version != kVersion) {
-    return fmt::format("the features have format version {}, and this program reads versions {} and {}", header.version,
-                       kVersion, kVersionWithViews);
+  if (header.version != kVersion && header.version != kVersionWithInsets) {
+    return fmt::format("the features have format version {}, and this program reads versions {} to {}", header.version,
+                       kVersion, kVersionWithInsets);
   }
   if (header.descriptors == 0 || header.descriptors > kMaxDescriptors) {
     return fmt::format("the features hold {} descriptors; send from 1 to {}", header.descriptors, kMaxDescriptors);
@@ -54,7 +56,7 @@ std::string fault_in(const Header& header, size_t body_bytes) {
   }
   const size_t announced =
       (header.descriptors * sizeof(Descriptor)) + (header.keypoints * sizeof(Keypoint)) + header.thumbnail_bytes;
-  if (announced != body_bytes) {
+  if (header.version == kVersion ? announced != body_bytes : announced >= body_bytes) {
     return fmt::format("the features' header announces {} bytes, but {} follow it", announced, body_bytes);
   }
   return {};
@@ -62,7 +64,7 @@ std::string fault_in(const Header& header, size_t body_bytes) {
 
 std::string serialize_plain(const Features& features) {
   std::string out(kMagic);
-  append(out, Header{.version = kVersion,
+  append(out, Header{.version = features.insets.empty() ? kVersion : kVersionWithInsets,
                      .width = features.width,
                      .height = features.height,
                      .descriptors = static_cast<uint16_t>(features.descriptors.size()),
@@ -71,6 +73,10 @@ std::string serialize_plain(const Features& features) {
   out += bytes_of_all(std::span(features.descriptors));
   out += bytes_of_all(std::span(features.keypoints));
   out += features.thumbnail;
+  if (!features.insets.empty()) {
+    append(out, static_cast<uint8_t>(features.insets.size()));
+    out += bytes_of_all(std::span(features.insets));
+  }
   return out;
 }
 
@@ -89,9 +95,17 @@ std::variant<Features, MalformedFeatures> parse_plain(std::string_view bytes) {
   std::ranges::generate(features.descriptors, [&] { return reader.read<Descriptor>(); });
   features.keypoints.resize(header.keypoints);
   std::ranges::generate(features.keypoints, [&] { return reader.read<Keypoint>(); });
-  features.thumbnail = reader.rest();
+  features.thumbnail = reader.take(header.thumbnail_bytes);
   if (!features.thumbnail.empty() && !features.thumbnail.starts_with(kJpegStart)) {
     return MalformedFeatures{"the thumbnail is not a JPEG"};
+  }
+  if (header.version == kVersionWithInsets) {
+    features.insets.resize(reader.read<uint8_t>());
+    std::ranges::generate(features.insets, [&] { return reader.read<Inset>(); });
+    if (!reader.ok() || !reader.done() || features.insets.size() > kMaxInsets || features.keypoints.empty()) {
+      return MalformedFeatures{fmt::format(
+          "the features must end with as many insets as they announce, at most {}, and have keypoints", kMaxInsets)};
+    }
   }
   return features;
 }

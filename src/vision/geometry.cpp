@@ -106,7 +106,10 @@ ComparedPicture ready_to_compare(const CodedPicture& picture) {
     const auto longer = static_cast<float>(std::max(picture.width, picture.height));
     layout.extent = {.low = {0, 0}, .high = {picture.width / longer, picture.height / longer}};
   }
-  return {.codes = picture.codes, .layout = std::move(layout), .kin = std::vector<uint16_t>(picture.codes.size())};
+  return {.codes = picture.codes,
+          .layout = std::move(layout),
+          .insets = picture.insets,
+          .kin = std::vector<uint16_t>(picture.codes.size())};
 }
 
 Area area_of(const Box& box) {

@@ -31,6 +31,8 @@ struct CodedPicture {
   // if they are unknown, or if the keypoints are those of a part only.
   uint32_t width = 0;
   uint32_t height = 0;
+  // As in Features.
+  std::span<const Inset> insets{};
 };
 
 // In the unit of keypoints: 65,536ths of the picture's longer side.

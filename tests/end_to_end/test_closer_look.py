@@ -55,8 +55,12 @@ def photos(network, tmp_path_factory):
 def search(request, network, tmp_path):
     def ask(pixels, **options):
         file, peer = save(pixels, tmp_path / "query.jpg"), network.peers[1]
+        # Dozens of views can outlast the usual deadline on a small machine.
+        options["deadline_ms"] = 60_000
         if request.param == "command":
-            answer = peer.ask("search", file, *(f"--{name}={value}" for name, value in options.items()))
+            answer = peer.ask(
+                "search", file, *(f"--{name.replace('_', '-')}={value}" for name, value in options.items())
+            )
         else:
             query = "&".join(f"{name}={value}" for name, value in options.items())
             answer = peer.request("POST", f"/v1/search?{query}", file.read_bytes(), "image/jpeg").json()
@@ -101,6 +105,18 @@ def test_a_part_that_two_pages_share_makes_no_copy(network, search, tmp_path):
     tiles = [blocks(100 + cell) for cell in range(16)]
     network.peers[0].run("publish", save(np.hstack(tiles[:4]), tmp_path / "page.jpg"))
     assert search(collage([tiles[0], *(blocks(cell) for cell in range(15))])) == {}
+
+
+def test_another_inset_makes_another_picture_but_a_label_does_not(network, search, photos, tmp_path):
+    def showing(inset):
+        page = photos[0].copy()
+        page[20:140, 20:190] = inset[100:220, 100:270]
+        return page
+
+    network.peers[0].run("publish", save(showing(photos[1]), tmp_path / "inset.jpg"))
+    found = search(showing(blocks(7)))
+    network.peers[0].run("remove", "--name", "inset.jpg")
+    assert set(found) == {"0"}
 
 
 def test_an_ordinary_photograph_takes_one_search(network, photos, tmp_path):

@@ -115,5 +115,23 @@ TEST_F(Lookalikes, ALabelOnAPhotographLeavesItACopy) {
   EXPECT_TRUE(compare_features(features(labelled), features(photograph_)).is_copy());
 }
 
+// The page is itself a picture, so only the outline that both have tells this from a label on a photograph.
+TEST_F(Lookalikes, TwoPhotographsAtOnePlaceInAPictureAreTwoButEachLeavesItACopy) {
+  const auto showing = [&](uint32_t seed) {
+    cv::Mat page = photograph_.clone();
+    const cv::Rect place(60, 50, 230, 160);
+    grey_of(discs(seed))(place).copyTo(page(place));
+    return features(page);
+  };
+  const vision::Features plain = features(photograph_);
+  vision::Features one = showing(2);
+  const vision::Features other = showing(3);
+  EXPECT_FALSE(compare_features(one, other).is_copy());
+  EXPECT_TRUE(compare_features(one, plain).is_copy());
+  EXPECT_TRUE(compare_features(plain, other).is_copy());
+  one.insets.clear();
+  EXPECT_TRUE(compare_features(one, other).is_copy());
+}
+
 }  // namespace
 }  // namespace mosaic::extractor

@@ -72,8 +72,8 @@ inline vision::Evidence compare_features(const vision::Features& query, const vi
     std::ranges::transform(features.descriptors, codes.begin(), vision::encode);
     return codes;
   };
-  return vision::compare({codes_of(query), query.keypoints, query.width, query.height},
-                         {codes_of(stored), stored.keypoints, stored.width, stored.height});
+  return vision::compare({codes_of(query), query.keypoints, query.width, query.height, query.insets},
+                         {codes_of(stored), stored.keypoints, stored.width, stored.height, stored.insets});
 }
 
 }  // namespace mosaic::extractor

@@ -73,6 +73,25 @@ TEST(FeaturesFormat, RefusesEveryOtherLength) {
   EXPECT_NE(fault_in(whole + "x"), "");
 }
 
+TEST(FeaturesFormat, InsetsFollowTheRestInVersion3) {
+  Features sent = two_features();
+  std::string expected = serialize_features(sent) + "\2\1\2\3\4\5\6\7\x08\x09\xFF";
+  expected[4] = 3;
+  sent.insets = {{1, 2, 3, 4, 5}, {6, 7, 8, 9, 255}};
+  ASSERT_EQ(serialize_features(sent), expected);
+  const auto got = std::get<Features>(parse_features(expected));
+  EXPECT_EQ(got.insets, sent.insets);
+  EXPECT_EQ(got.thumbnail, sent.thumbnail);
+
+  for (size_t length = 0; length < expected.size(); ++length) {
+    EXPECT_NE(fault_in(expected.substr(0, length)), "") << length;
+  }
+  EXPECT_NE(fault_in(expected + "x"), "");
+  EXPECT_NE(fault_in(serialize_features({.descriptors = sent.descriptors, .insets = sent.insets})), "");
+  sent.insets.resize(kMaxInsets + 1);
+  EXPECT_NE(fault_in(serialize_features(sent)), "");
+}
+
 TEST(FeaturesFormat, NamesTheFault) {
   const auto fault_after = [](auto change) {
     Features features = two_features();
@@ -87,8 +106,8 @@ TEST(FeaturesFormat, NamesTheFault) {
   EXPECT_EQ(fault_after([](Features& f) { f.thumbnail = "<svg/>"; }), "the thumbnail is not a JPEG");
 
   std::string newer = serialize_features(two_features());
-  newer[4] = 3;
-  EXPECT_EQ(fault_in(newer), "the features have format version 3, and this program reads versions 1 and 2");
+  newer[4] = 4;
+  EXPECT_EQ(fault_in(newer), "the features have format version 4, and this program reads versions 1 to 3");
 }
 
 TEST(ExtractorAnswer, NonsenseIsARefusal) {

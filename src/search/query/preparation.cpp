@@ -17,6 +17,7 @@ Outcome<QueryImage> describe(vision::Features features) {
   image.body.codes.resize(features.descriptors.size());
   std::ranges::transform(features.descriptors, image.body.codes.begin(), vision::encode);
   image.body.keypoints = std::move(features.keypoints);
+  image.body.insets = std::move(features.insets);
   image.descriptors = std::move(features.descriptors);
   return image;
 }

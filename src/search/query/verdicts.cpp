@@ -70,8 +70,8 @@ Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   if (query.body.keypoints.empty() || body.keypoints.empty()) {
     compared.matches = vision::match_codes(query.body.codes, body.codes);
   } else {
-    compared.geometry =
-        vision::compare(query.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height});
+    compared.geometry = vision::compare(
+        query.coded(), {body.codes, body.keypoints, compared.record.width, compared.record.height, body.insets});
   }
   return compared;
 }

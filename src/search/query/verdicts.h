@@ -25,7 +25,9 @@ struct QueryImage {
   // The body is that of a region only.
   bool cropped = false;
 
-  vision::CodedPicture coded() const { return {body.codes, body.keypoints, cropped ? 0 : width, cropped ? 0 : height}; }
+  vision::CodedPicture coded() const {
+    return {body.codes, body.keypoints, cropped ? 0 : width, cropped ? 0 : height, body.insets};
+  }
 };
 
 // In fractions of a picture of this size in pixels. One of unknown size counts as square.

@@ -56,7 +56,8 @@ std::optional<Objection> object_to_geometry(const Arrival& arrival) {
   if (!record.summary) {
     return std::nullopt;
   }
-  layout::Geometry stored{*record.summary, record.read_any_body(arrival.store).keypoints};
+  Body body = record.read_any_body(arrival.store);
+  layout::Geometry stored{*record.summary, std::move(body.keypoints), std::move(body.insets)};
   stored.summary.keypoint_count = static_cast<uint16_t>(stored.keypoints.size());
   if (stored.tag() == layout::Tag{arrival.statement.geometry()}) {
     return std::nullopt;
@@ -120,6 +121,9 @@ Objection Objection::parse(std::string_view reason) {
   for (ByteReader reader(encoded.keypoints()); !reader.done();) {
     objection.geometry.keypoints.push_back(reader.read<vision::Keypoint>());
   }
+  for (ByteReader reader(encoded.insets()); !reader.done();) {
+    objection.geometry.insets.push_back(reader.read<vision::Inset>());
+  }
   return objection;
 }
 
@@ -129,6 +133,7 @@ std::string Objection::reason() const {
   encoded.set_filing(filing.bytes());
   encoded.set_summary(std::string(bytes_of(geometry.summary)));
   encoded.set_keypoints(std::string(bytes_of_all(std::span(geometry.keypoints))));
+  encoded.set_insets(std::string(bytes_of_all(std::span(geometry.insets))));
   encoded.set_version(static_cast<uint64_t>(version));
   encoded.set_label(layout::encode_label(label));
   encoded.set_thumbnail(thumbnail);

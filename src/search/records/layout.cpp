@@ -75,21 +75,33 @@ std::optional<Summary> Summary::parse(std::string_view bytes) {
   return sound ? std::optional(summary) : std::nullopt;
 }
 
-Tag Geometry::tag() const { return tag_of(std::string(bytes_of(summary)).append(bytes_of_all(std::span(keypoints)))); }
+Tag Geometry::tag() const {
+  return tag_of(std::string(bytes_of(summary))
+                    .append(bytes_of_all(std::span(keypoints)))
+                    .append(bytes_of_all(std::span(insets))));
+}
 
 std::string encode_body(const Body& body) {
-  return std::string(bytes_of_all(std::span(body.codes))).append(bytes_of_all(std::span(body.keypoints)));
+  return std::string(bytes_of_all(std::span(body.codes)))
+      .append(bytes_of_all(std::span(body.keypoints)))
+      .append(bytes_of_all(std::span(body.insets)));
 }
 
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary) {
   const size_t code_bytes = summary.descriptor_count * sizeof(vision::Code);
-  if (bytes.size() != code_bytes &&
-      bytes.size() != code_bytes + (summary.descriptor_count * sizeof(vision::Keypoint))) {
+  const size_t keypoint_bytes = summary.descriptor_count * sizeof(vision::Keypoint);
+  const std::string_view insets = bytes.substr(std::min(bytes.size(), code_bytes + keypoint_bytes));
+  const bool has_keypoints = bytes.size() >= code_bytes + keypoint_bytes;
+  if ((bytes.size() != code_bytes && !has_keypoints) || insets.size() % sizeof(vision::Inset) != 0 ||
+      insets.size() > vision::kMaxInsets * sizeof(vision::Inset)) {
     return std::nullopt;
   }
-  return Body{
-      unpack_all<vision::Code>(bytes.substr(0, code_bytes)),
-      unpack_all<vision::Keypoint>(bytes.substr(code_bytes, summary.keypoint_count * sizeof(vision::Keypoint)))};
+  Body body{.codes = unpack_all<vision::Code>(bytes.substr(0, code_bytes))};
+  if (summary.keypoint_count > 0) {
+    body.keypoints = unpack_all<vision::Keypoint>(bytes.substr(code_bytes, keypoint_bytes));
+    body.insets = unpack_all<vision::Inset>(insets);
+  }
+  return body;
 }
 
 std::string encode_label(const Label& label) {

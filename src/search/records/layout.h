@@ -67,6 +67,7 @@ struct Summary {
 struct Geometry {
   Summary summary;
   std::vector<vision::Keypoint> keypoints;
+  std::vector<vision::Inset> insets;
 
   Tag tag() const;
   // Higher with keypoints than with a size alone, and zero with neither.
@@ -75,7 +76,7 @@ struct Geometry {
 
 std::string encode_body(const Body& body);
 // Nothing unless the bytes hold as many codes as the summary gives. A torn write can pair the summary of one publish
-// with the body of another. Their codes are the same, but keypoints are given only if both have them.
+// with the body of another. Their codes are the same, but keypoints and insets are given only if both have keypoints.
 std::optional<Body> parse_body(std::string_view bytes, const Summary& summary);
 
 std::string encode_label(const Label& label);

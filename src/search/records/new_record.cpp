@@ -16,6 +16,7 @@ NewRecord NewRecord::of(vision::Features features) {
   NewRecord draft{.id = ImageId::of(features.descriptors),
                   .summary = {features.width, features.height, static_cast<uint16_t>(features.descriptors.size()),
                               static_cast<uint16_t>(features.keypoints.size())},
+                  .body = {.insets = std::move(features.insets)},
                   .thumbnail = std::move(features.thumbnail)};
   for (const size_t index : order) {
     draft.body.codes.push_back(vision::encode(features.descriptors[index]));

@@ -19,7 +19,7 @@ struct NewRecord {
 
   // REQUIRES: 1 to vision::kMaxDescriptors descriptors, with a keypoint each or none.
   static NewRecord of(vision::Features features);
-  layout::Geometry geometry() const { return {summary, body.keypoints}; }
+  layout::Geometry geometry() const { return {summary, body.keypoints, body.insets}; }
   // The part of the record that its listings share.
   void add_to(dht::Batch& batch, dht::Version version) const;
 };

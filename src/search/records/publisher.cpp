@@ -107,6 +107,7 @@ struct Publisher::Job {
         }
         record.summary = objection.geometry.summary;
         record.body.keypoints = std::move(objection.geometry.keypoints);
+        record.body.insets = std::move(objection.geometry.insets);
         return std::nullopt;
       case Objection::Kind::in_debt:
         return Failure{Failure::Kind::busy,

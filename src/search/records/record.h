@@ -59,6 +59,8 @@ struct Body {
   std::vector<vision::Code> codes;
   // One for each code, or none.
   std::vector<vision::Keypoint> keypoints;
+  // As in vision::Features.
+  std::vector<vision::Inset> insets;
 };
 
 // Unless `live`, only `cleaned_at` and `ended_slots` mean anything.

@@ -193,6 +193,17 @@ TEST_F(Amendments, OnlyASolePublisherCanChangeTheKeypointsAndTheSize) {
   EXPECT_EQ(record.body.keypoints, NewRecord::of(image).body.keypoints);
 }
 
+TEST_F(Amendments, InsetsAreAddedByASolePublisherAndOutlastEditsAndOtherPublishes) {
+  vision::Features with_insets = image;
+  with_insets.insets = {{0, 0, 255, 191, 0}, {10, 20, 110, 120, 200}};
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  ASSERT_TRUE(network.publish(kOurs, with_insets, {.name = "a"}));
+  ASSERT_TRUE(network.publish(kOurs, made_up_image(1), {.name = "a"}));
+  ASSERT_TRUE(amend({.name = "a", .title = "new"}));
+  ASSERT_TRUE(network.publish(kTheirs, image));
+  EXPECT_EQ(network.read(id, Extra::body).body.insets, with_insets.insets);
+}
+
 TEST_F(Amendments, ABarePublishThatRacesOneWithKeypointsLeavesThem) {
   for (uint32_t step = 0; step < 30; ++step) {
     const vision::Features bare = made_up_image(100 + step);
