@@ -89,7 +89,7 @@ are a fit to correlated measures, and their signs need not make sense one by one
 | microseconds to compare an easy copy: medians of three runs on a busy machine | 218 to 288 | 294 to 392 |
 
 Searches on four peers gave the same 0, 67 and 9. Pairs that lack the spread cost what they did. We aimed for under 2% of queries with a false copy in each kind, and reached
-that only for receipts. Shots reach it by pairs, and screenshots by neither count.
+that only for receipts. Shots reach it by pairs, and screenshots by neither count until [insets](insets.md).
 
 **Wrong guesses.**
 
