@@ -89,7 +89,8 @@ uint32_t HolderChoice::candidate_for(PeerId id) {
   if (slot == kNobody) {
     if (const PeerRow* row = directory_.peers().find(id)) {
       const Duration expected = id == directory_.self().id ? 0us : latency_.expected(row->info);
-      const auto luck = static_cast<uint32_t>(kLeastLuck + random_.below(kLeastLuck));
+      const auto luck = static_cast<uint32_t>(static_cast<double>(kLeastLuck + random_.below(kLeastLuck)) *
+                                              latency_.favour(row->info));
       slot = candidates_.size();
       candidates_.push_back(
           {.info = row->info, .expected = expected + (row->gone() ? kGonePenalty : 0us), .luck = luck});

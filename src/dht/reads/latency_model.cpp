@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace mosaic::dht {
 namespace {
@@ -21,6 +22,11 @@ constexpr Duration kFirstAvoidance = 20ms;
 constexpr int kMaxStrikes = 5;
 // A peer that is being avoided is still better than one across an ocean, unless it is late again and again.
 constexpr Duration kPenaltyForEachStrike = 50ms;
+
+constexpr float kRememberedVolleyMessages = 12;
+// Twice the usual share of stragglers, and four times. Heeding smaller differences would unbalance the teams.
+constexpr float kLeastHeededShare = 0.25;
+constexpr float kMostHeededShare = 0.5;
 
 }  // namespace
 
@@ -101,6 +107,15 @@ void LatencyModel::failed(const PeerInfo& peer) {
     known.strikes = std::min(known.strikes + 1, kMaxStrikes);
     known.avoid_until = clock_.now() + (kFirstAvoidance * (1 << (2 * (known.strikes - 1))));
   }
+}
+
+void LatencyModel::ended_volley_message(const PeerInfo& peer, bool was_straggler) {
+  float& share = straggling_[peer.machine % straggling_.size()];
+  share = std::min(kMostHeededShare, std::lerp(share, was_straggler ? 1.F : 0.F, 1 / kRememberedVolleyMessages));
+}
+
+double LatencyModel::favour(const PeerInfo& peer) const {
+  return 1 - std::max(0.F, straggling_[peer.machine % straggling_.size()] - kLeastHeededShare);
 }
 
 }  // namespace mosaic::dht

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -23,7 +24,7 @@ class RunningQuantile {
 };
 
 // What this peer has learned about how quickly others answer reads. In a large network it seldom asks the same peer
-// twice, so most is learned for each region, and only the exceptions for single peers.
+// twice, so most is learned for regions and machines, and only the exceptions for single peers.
 class LatencyModel {
  public:
   LatencyModel(const Clock& clock, const transport::Rpc& rpc, uint32_t own_region)
@@ -46,6 +47,12 @@ class LatencyModel {
   void answered(const PeerInfo& peer, bool in_time, Duration queue_delay);
   // It was late, or declined. It is passed over for a while, which grows fourfold until it answers in time.
   void failed(const PeerInfo& peer);
+
+  // Tells of the peer's machine, which an asker meets far more often than any one peer of it. A place in a volley does
+  // not depend on the asker's own delays. See journal/slowest-searches.md.
+  void ended_volley_message(const PeerInfo& peer, bool was_straggler);
+  // From 1 down to 0.75 for a machine that often straggles. That is enough to ask it seldom, and to notice it recover.
+  double favour(const PeerInfo& peer) const;
 
  private:
   struct Region {
@@ -75,6 +82,8 @@ class LatencyModel {
   std::vector<Region> regions_;
   // Peers that were late, or had a queue.
   std::map<PeerId, Peer> exceptions_;
+  // Running shares of stragglers, by the machine's label. Machines that are too many to tell apart share the places.
+  std::array<float, 2048> straggling_{};
 };
 
 }  // namespace mosaic::dht

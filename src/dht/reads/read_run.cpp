@@ -164,7 +164,7 @@ void ReadRun::move_on(uint32_t index) {
   Attempt& attempt = attempts_[index];
   const bool is_rare = !volleys_.empty() && (!attempt.volley || volleys_[*attempt.volley].awaits_only_stragglers());
   attempt.due = Time::max();
-  attempt.volley.reset();
+  leave_volley(attempt, true);
   if (attempt.holder) {
     context_.latency.failed(*attempt.holder);
   }
@@ -383,8 +383,15 @@ const Volley* ReadRun::volley_awaiting(uint32_t index) const {
   return volley ? &volleys_[*volley] : nullptr;
 }
 
+void ReadRun::leave_volley(Attempt& attempt, bool as_straggler) {
+  if (std::exchange(attempt.volley, std::nullopt) && attempt.holder) {
+    context_.latency.ended_volley_message(*attempt.holder, as_straggler);
+  }
+}
+
 void ReadRun::on_reply(uint32_t index, std::string_view reply) {
-  if (const std::optional<uint32_t> volley = std::exchange(attempts_[index].volley, std::nullopt)) {
+  if (const std::optional<uint32_t> volley = attempts_[index].volley) {
+    leave_volley(attempts_[index], volleys_[*volley].awaits_only_stragglers());
     volleys_[*volley].note_reply(attempts_[index].place_in_volley, context_.clock.now());
   }
   will_advance_ = true;

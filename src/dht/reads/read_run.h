@@ -102,6 +102,7 @@ class ReadRun : public std::enable_shared_from_this<ReadRun> {
   void send(uint32_t attempt, Duration patience, bool in_volley);
   // Null if the attempt went alone, or is already late.
   const Volley* volley_awaiting(uint32_t attempt) const;
+  void leave_volley(Attempt& attempt, bool as_straggler);
   Time due(const Attempt& attempt) const;
   void answer_locally(uint32_t attempt);
   std::span<const uint32_t> reads_of(const Attempt& attempt) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "tests/dht/routing/routing_network.h"
 
@@ -303,6 +304,37 @@ TEST_F(WideReads, AreSeldomHedgedWhenAllHoldersHaveQueues) {
   delay_replies([this](Address) { return network.world().random().between(0ms, 15ms); });
   slowest_of(network, 0, 20);
   EXPECT_LT(counters().hedge_messages, counters().messages / 20);
+}
+
+TEST_F(WideReads, TurnFromMachinesThatAreALittleSlowAndBackWhenTheyRecover) {
+  constexpr size_t kEvery = 10;
+  const auto share_of_the_slow = [this] {
+    const auto served = [this](size_t step) {
+      double reads = 0;
+      for (size_t index = 1; index < network.size(); index += step) {
+        reads += static_cast<double>(network[index].reads.counters().reads_served);
+      }
+      return reads;
+    };
+    const double slow_before = served(kEvery);
+    const double all_before = served(1);
+    slowest_of(network, 0, 200);
+    return (served(kEvery) - slow_before) / (served(1) - all_before);
+  };
+  std::set<Address> slow;
+  delay_replies(
+      [&](Address from) { return network.world().random().between(1ms, 2ms) + (slow.contains(from) ? 800us : 0us); });
+  const double usual = share_of_the_slow();
+
+  for (size_t index = 1; index < network.size(); index += kEvery) {
+    slow.insert(network.address(index));
+  }
+  share_of_the_slow();
+  EXPECT_LT(share_of_the_slow(), 0.8 * usual);
+
+  slow.clear();
+  share_of_the_slow();
+  EXPECT_GT(share_of_the_slow(), 0.9 * usual);
 }
 
 TEST_F(WideReads, SayOnceThatTheyAreNearlyDoneAndAwaitWhatIsAddedThen) {
