@@ -11,6 +11,11 @@ constexpr Duration kLongestPatience = 1s;
 // Even a short call gets a few tries.
 constexpr int kLeastTries = 4;
 
+// The callee's clock may run fast, so it can be below zero.
+Duration round_trip_of(const Frame& frame, Runtime& runtime) {
+  return Duration(static_cast<int32_t>(stamp_of(runtime.clock.now() - runtime.network.waited()) - frame.stamp));
+}
+
 }  // namespace
 
 uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply) {
@@ -160,9 +165,7 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   if (frame.ends_burst != 0) {
-    // The callee's clock may run fast, so the difference can be below zero.
-    const Duration round_trip(
-        static_cast<int32_t>(stamp_of(runtime_.clock.now() - runtime_.network.waited()) - frame.stamp));
+    const Duration round_trip = round_trip_of(frame, runtime_);
     channel_.routes().add_round_trip(call.to.address, round_trip);
     // Later classes wait for an upload limit on purpose.
     if (call.method.priority <= Priority::search) {
@@ -228,7 +231,8 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
     }
     ++channel_.counters().received[index_of(call.method.priority)].messages;
     retries_.earn(RetryAccount::kForEachReply * frame.fragments);
-    finish(call.id, Reply{.from = call.to.incarnation, .body = call.reply.take(), .queue_delay = Duration(frame.wait)});
+    finish(call.id,
+           Reply{call.to.incarnation, call.reply.take(), Duration(frame.wait), round_trip_of(frame, runtime_)});
     return;
   }
   if (frame.ends_burst != 0) {

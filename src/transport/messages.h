@@ -41,6 +41,8 @@ struct Reply {
   std::string body;
   // The replier's `Rpc::queue_delay` as it replied.
   Duration queue_delay{};
+  // Without the time spent at either end.
+  Duration round_trip{};
   // The peer is alive but overloaded, and no handler saw the request. Only with `CallOptions::tell_busy`.
   bool busy = false;
 };

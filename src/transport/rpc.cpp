@@ -95,6 +95,10 @@ void Rpc::watch_congestion(std::function<void()> on_change) { parts_->meter.watc
 
 void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
 
+void Rpc::note_call_from(Address caller, Duration queue_delay, Duration round_trip) {
+  parts_->meter.add_reply(caller, queue_delay, round_trip);
+}
+
 RetryAccount& Rpc::retries() { return parts_->retries; }
 
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }

@@ -71,6 +71,8 @@ class Rpc {
   void watch_congestion(std::function<void()> on_change);
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
   void note_wait(Duration waited);
+  // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.
+  void note_call_from(Address caller, Duration queue_delay, Duration round_trip);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
   const Counters& counters() const;

@@ -1,11 +1,14 @@
 /* One holder asks three voters for leases, while they decide epochs, of which the last drops it, and restart.
  * Claim: once the drop is decided, and so writes go on without it, the holder has no lease.
  *
+ * A promise runs from when the voter heard the asking, though a listener is told of it only in the next heartbeat. The
+ * worst case is modelled: the asking was heard at once, however late the answer.
+ *
  * Which proposal wins is settled in voting.pml. Here each epoch has one. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, STOP_RENEWING, RESTARTED_GRANT_NOTHING, WAIT_FOR_PROMISE, LEARNING_IS_A_PROMISE,
-         STARTING_IS_A_PROMISE, COUNT_FROM_ASKING};
+         STARTING_IS_A_PROMISE, COUNT_FROM_ASKING, PROMISE_FROM_THAT_ASKING};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -14,6 +17,7 @@ mtype = {NONE, STOP_RENEWING, RESTARTED_GRANT_NOTHING, WAIT_FOR_PROMISE, LEARNIN
 #define MAJORITY 2
 #define LEASE 2
 #define DROPPING_EPOCH 1
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 byte decided_epoch;
 
@@ -39,7 +43,8 @@ inline grant() {
   if
   :: asking && epoch[voter] == asked_epoch && !(granted_by & (1 << voter)) &&
      (!accepted[voter] || BROKEN == STOP_RENEWING) && (!restarted[voter] || BROKEN == RESTARTED_GRANT_NOTHING) ->
-     promise[voter] = LEASE; granted_by = granted_by | (1 << voter); grants++
+     promise[voter] = MAX(promise[voter], LEASE - asked_age - (BROKEN == PROMISE_FROM_THAT_ASKING));
+     granted_by = granted_by | (1 << voter); grants++
   :: else
   fi
 }
@@ -86,7 +91,7 @@ init {
        :: asking = true; asked_age = 0; granted_by = 0; grants = 0; select (asked_epoch : 0 .. DROPPING_EPOCH)
        :: grants >= MAJORITY ->
           asked_age = (BROKEN == COUNT_FROM_ASKING -> 0 : asked_age);
-          lease = (LEASE - asked_age > lease -> LEASE - asked_age : lease)
+          lease = MAX(lease, LEASE - asked_age)
        :: decided_epoch <= DROPPING_EPOCH && (unrestarted_accepts >= MAJORITY || accepts == VOTERS) ->
           decided_epoch++; accepts = 0; unrestarted_accepts = 0; accepted_by = 0
        fi;

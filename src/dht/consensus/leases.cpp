@@ -9,6 +9,8 @@ namespace {
 
 // Co-holders normally make up the majority. Witnesses are asked when one of them is this late.
 constexpr Duration kLate = 300ms;
+// A listener's promises are a beat old when they come. This leaves it time to ask for itself if the next do not.
+constexpr Duration kListenFor = (2 * kHeartbeatInterval) + 200ms;
 constexpr Duration kFirstRetry = 20ms;
 constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
@@ -29,9 +31,15 @@ Leases::Leases(Context& context, Replicas& replicas, Lateness& lateness, LoadExc
       metronome_(context.clock()) {
   context_.rpc.serve(method::kHeartbeat, [this](const transport::Request& request) {
     if (wire::Heartbeat heartbeat; heartbeat.ParseFromString(request.body)) {
-      request.reply(answer(request.from.incarnation, heartbeat).SerializeAsString());
+      request.reply(answer(request.from, heartbeat).SerializeAsString());
     }
   });
+}
+
+const Leases::Neighbour& Leases::known(Incarnation run) const {
+  static constexpr Neighbour kStranger;
+  const auto found = neighbours_.find(run);
+  return found == neighbours_.end() ? kStranger : found->second;
 }
 
 Time Leases::last_heard(const Replica& replica, size_t member) const {
@@ -39,20 +47,13 @@ Time Leases::last_heard(const Replica& replica, size_t member) const {
   if (member == replica.place() || now - last_beat_ > 2 * kHeartbeatInterval) {
     return now;
   }
-  const auto found = neighbours_.find(replica.config().members[member].peer.incarnation);
   return std::max(
-      {awake_since_, replica.known_since(member), found == neighbours_.end() ? Time{} : found->second.heard});
+      {awake_since_, replica.known_since(member), known(replica.config().members[member].peer.incarnation).heard});
 }
 
 Duration Leases::unanswered_for(const Member& member) const {
-  const auto found = neighbours_.find(member.peer.incarnation);
-  const Time now = context_.now();
-  return found == neighbours_.end() ? 0s : now - std::max(awake_since_, found->second.unanswered_since.value_or(now));
-}
-
-std::optional<Time> Leases::full_since(const Member& member) const {
-  const auto found = neighbours_.find(member.peer.incarnation);
-  return found == neighbours_.end() ? std::nullopt : found->second.full_since;
+  const std::optional<Time> since = known(member.peer.incarnation).unanswered_since;
+  return since ? context_.now() - std::max(awake_since_, *since) : 0s;
 }
 
 void Leases::beat() {
@@ -62,34 +63,43 @@ void Leases::beat() {
   }
   last_beat_ = now;
   std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
+  hear(context_.self.contact(), lateness_.own_strikes(), loads_.own());
 
   Round round;
+  caller_.reset();
   for (auto& [first, replica] : replicas_.all()) {
     add_routine_claims(round, replica);
   }
   send(std::move(round));
-  if (!retry_.pending()) {
-    retry_.set(now + lateness_.stretch(kLate), [this] { renew_short_leases(); });
+  if (!caller_ && next_retry_ < now) {
+    next_retry_ = now + lateness_.stretch(kLate);
   }
+  watch_leases();
 }
 
 void Leases::add_routine_claims(Round& round, Replica& replica) {
   const Config& config = replica.config();
   const Time now = context_.now();
   if (replica.holds() && !replica.outdated()) {
+    size_t promising = 0;
     for (size_t i = 0; i < config.members.size(); ++i) {
       const Member& member = config.members[i];
-      const bool needs_check =
-          member.suspended || unanswered_for(member) > 0s || now - last_heard(replica, i) > kWitnessCheckInterval;
-      if (member.holds() ? member.votes : replica.leads() && needs_check) {
+      const Duration unanswered = unanswered_for(member);
+      const bool makes_majority = member.votes && !member.suspended && unanswered < kHeartbeatInterval * 3 / 2 &&
+                                  ++promising <= config.majority();
+      const auto needs_check = [&] {
+        return member.suspended || unanswered > 0s || now - last_heard(replica, i) > kWitnessCheckInterval;
+      };
+      if (can_listen_to(replica, i)) {
+        caller_ = std::min(caller_.value_or(member.peer.incarnation), member.peer.incarnation);
+      } else if (makes_majority || (member.holds() ? member.votes : replica.leads() && needs_check())) {
         claim(round, replica, member.peer.contact());
       }
       // Batches try the lines of all the other holders.
-      if (!replica.leads() && &member == config.first_holder() && unanswered_for(member) < kLease) {
+      if (!replica.leads() && &member == config.first_holder() && unanswered < kLease) {
         lateness_.probe(member);
       }
     }
-    add_witness_claims(round, replica);
     if (now - replica.last_contact() < kOrphanedAfter) {
       return;
     }
@@ -107,55 +117,74 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
   }
 }
 
-void Leases::add_witness_claims(Round& round, const Replica& replica) {
-  size_t asked = 0;
-  for (const Member& member : replica.config().members) {
-    if (member.votes && !member.suspended && unanswered_for(member) < kHeartbeatInterval * 3 / 2 &&
-        ++asked <= replica.config().majority()) {
-      claim(round, replica, member.peer.contact());
+// With a smaller majority the lease would not miss a silent holder, and so nothing else would.
+bool Leases::can_listen_to(const Replica& replica, size_t member) const {
+  const Member& voter = replica.config().members[member];
+  const Neighbour& caller = known(voter.peer.incarnation);
+  return caller.promised_from && voter.holds() && !caller.unanswered_since && last_beat_ >= caller.suspect_until &&
+         last_beat_ < *caller.promised_from + kListenFor && replica.granted_at(member) >= caller.promised_from &&
+         replica.config().majority() >= kHolders && lateness_.stretch(kListenFor) < kTrustedLease;
+}
+
+void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
+  const Config& config = replica.config();
+  const Incarnation self = context_.self.incarnation;
+  if (to.incarnation == self) {
+    if (const Time now = context_.now(); !replica.outdated() && replica.promise(self, now)) {
+      replica.count_grant(self, now);
     }
+    return;
   }
+  const auto [place, is_new] = round.try_emplace(to.address, to);
+  auto& [listener, heartbeat] = place->second;
+  if (!is_new && from_wire(heartbeat.claims().rbegin()->range()) == config.range) {
+    return;
+  }
+  *heartbeat.add_claims() = range_epoch(config);
+  // The promise runs from the reply that asked for it, so a holder that has died since is waited for no longer.
+  const std::optional<Time> asked = known(listener.incarnation).replied_at;
+  heartbeat.add_promises(self < listener.incarnation && asked && !replica.outdated() &&
+                         replica.promise(listener.incarnation, *asked));
 }
 
-void Leases::claim(Round& round, const Replica& replica, transport::Contact to) {
-  Message& message = round.try_emplace(to.address, Message{to, {}}).first->second;
-  if (message.claims.empty() || message.claims.back().range != replica.config().range) {
-    message.claims.push_back({replica.config().range, replica.config().epoch});
-  }
+Time Leases::short_from(const Replica& replica) const {
+  const Duration usual_age = caller_ ? kListenFor : lateness_.stretch(kHeartbeatInterval + kLate);
+  return replica.holds() && !replica.outdated() && !replica.resigned()
+             ? replica.lease_until() - kTrustedLease + std::min(usual_age, kListenFor)
+             : Time::max();
 }
 
-bool Leases::is_short(const Replica& replica) const {
-  return replica.holds() && !replica.outdated() && !replica.resigned() &&
-         replica.lease_until() <
-             std::max(last_beat_, context_.now() - kHeartbeatInterval) + kTrustedLease - (kHeartbeatInterval / 2);
+// The next heartbeats put the timer off again, so it wakes nobody while all is well.
+void Leases::watch_leases() {
+  Time due = Time::max();
+  for (const auto& [first, replica] : replicas_.all()) {
+    due = std::min(due, short_from(replica));
+  }
+  due == Time::max() ? retry_.cancel() : retry_.set(std::max(due, next_retry_), [this] { renew_short_leases(); });
 }
 
 void Leases::hurry() {
   retry_after_ = kFirstRetry;
-  retry_.set(std::max(context_.now(), last_hurried_ + kFirstRetry), [this] { renew_short_leases(); });
+  next_retry_ = std::max(context_.now(), last_retry_ + kFirstRetry);
+  watch_leases();
 }
 
 void Leases::renew_short_leases() {
+  last_retry_ = context_.now();
+  retry_after_ = std::min<Duration>(retry_after_ * 2, kHeartbeatInterval);
+  next_retry_ = last_retry_ + lateness_.stretch(retry_after_);
   Round round;
   for (auto& [first, replica] : replicas_.all()) {
+    const bool is_short = short_from(replica) <= last_retry_;
     for (const Member& member : replica.config().members) {
-      if (member.votes && is_short(replica)) {
+      // Asking a slow voter again would only make it slower.
+      if (is_short && member.votes && last_retry_ >= known(member.peer.incarnation).awaited_until) {
         claim(round, replica, member.peer.contact());
       }
     }
   }
-  if (round.empty()) {
-    return;
-  }
-  last_hurried_ = context_.now();
-  retry_after_ = std::min<Duration>(retry_after_ * 2, kHeartbeatInterval);
-  retry_.set(last_hurried_ + lateness_.stretch(retry_after_), [this] { renew_short_leases(); });
-  // Asking a slow voter again would only make it slower.
-  std::erase_if(round, [this](const auto& entry) {
-    const auto voter = neighbours_.find(entry.second.to.incarnation);
-    return voter != neighbours_.end() && last_hurried_ < voter->second.awaited_until;
-  });
   send(std::move(round));
+  watch_leases();
 }
 
 void Leases::send(Round round) {
@@ -165,83 +194,98 @@ void Leases::send(Round round) {
 }
 
 Task<> Leases::exchange(Message message) {
+  auto& [to, heartbeat] = message;
   const Time asked_at = context_.now();
-  Neighbour& neighbour = neighbours_[message.to.incarnation];
+  Neighbour& neighbour = neighbours_[to.incarnation];
   neighbour.last_used = asked_at;
-  neighbour.awaited_until = asked_at + lateness_.stretch(kLate);
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
-  wire::Heartbeat heartbeat;
   heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
+  neighbour.awaited_until = asked_at + lateness_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kLate);
+  heartbeat.set_listener(static_cast<uint64_t>(to.incarnation));
+  heartbeat.set_stamp(neighbour.stamp);
+  heartbeat.set_queue_delay(context_.rpc.queue_delay() / 1us);
+  heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
   *heartbeat.mutable_strikes() = lateness_.own_strikes();
-  for (const Claim& claimed : message.claims) {
-    wire::RangeEpoch& added = *heartbeat.add_claims();
-    *added.mutable_range() = to_wire(claimed.range);
-    added.set_epoch(claimed.epoch);
-  }
+  *heartbeat.mutable_load() = loads_.own();
 
   const std::optional<transport::Reply> reply =
-      co_await lateness_.timed_call(message.to, method::kHeartbeat, heartbeat.SerializeAsString());
+      co_await lateness_.timed_call(to, method::kHeartbeat, heartbeat.SerializeAsString());
   wire::HeartbeatReply answered;
-  if (!reply || !answered.ParseFromString(reply->body) ||
-      std::cmp_not_equal(answered.verdicts_size(), message.claims.size())) {
+  if (!reply || !answered.ParseFromString(reply->body) || answered.verdicts_size() != heartbeat.claims_size()) {
     co_return;
   }
   Neighbour& replier = neighbours_[reply->from];
-  replier.heard = replier.last_used = context_.now();
+  replier.replied_at = replier.heard = context_.now();
+  replier.stamp = answered.stamp();
+  replier.round_trip = reply->round_trip;
   replier.unanswered_since.reset();
   replier.awaited_until = {};
-  replier.full_since = answered.load().full() ? std::optional(replier.full_since.value_or(asked_at)) : std::nullopt;
-  lateness_.hear(reply->from, answered.strikes());
-  loads_.heard(message.to.address, answered.load());
+  hear({to.address, reply->from}, answered.strikes(), answered.load());
   replicas_.adopt(answered.newer());
-  for (size_t i = 0; i < message.claims.size(); ++i) {
-    Replica* replica = replicas_.at(message.claims[i].range, message.claims[i].epoch);
-    const wire::Verdict verdict = answered.verdicts(static_cast<int>(i));
-    if (replica != nullptr && verdict == wire::GRANTED) {
+  for (int i = 0; i < heartbeat.claims_size(); ++i) {
+    Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
+    if (replica != nullptr && answered.verdicts(i) == wire::GRANTED) {
       replica->count_grant(reply->from, asked_at);
-    } else if (replica != nullptr && verdict == wire::BEHIND) {
-      replicas_.teach(message.to, *replica);
+      replica->note_contact(replier.heard);
+    } else if (replica != nullptr && answered.verdicts(i) == wire::BEHIND) {
+      replicas_.teach(to, *replica);
     }
   }
-  // An idle peer whose leases are all renewed has no reason to wake again before the next beat.
-  if (std::ranges::none_of(replicas_.all(), [this](const auto& entry) { return is_short(entry.second); })) {
-    retry_.cancel();
+  watch_leases();
+}
+
+void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load) {
+  Neighbour& neighbour = neighbours_[from.incarnation];
+  const Time now = neighbour.last_used = context_.now();
+  neighbour.full_since = load.full() ? std::optional(neighbour.full_since.value_or(now)) : std::nullopt;
+  // A holder is judged by all the others, so each times it for itself once it has been late for one.
+  for (const wire::Strikes::Count& count : strikes.counts()) {
+    const Incarnation late{count.incarnation()};
+    const auto suspect = neighbours_.find(late == context_.self.incarnation ? from.incarnation : late);
+    if (count.line() > 0 && suspect != neighbours_.end()) {
+      suspect->second.suspect_until = now + kListenFor;
+    }
   }
+  lateness_.hear(from.incarnation, strikes);
+  loads_.heard(from.address, load);
 }
 
-bool Leases::leads_team(Incarnation neighbour) {
-  const auto held = std::ranges::find_if(replicas_.all(), [](const auto& entry) { return entry.second.holds(); });
-  const Member* first = held == replicas_.all().end() ? nullptr : held->second.config().first_holder();
-  return context_.has_teams() && first != nullptr && first->peer.incarnation == neighbour &&
-         neighbour != context_.self.incarnation;
-}
-
-wire::HeartbeatReply Leases::answer(Incarnation from, const wire::Heartbeat& heartbeat) {
+wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbeat& heartbeat) {
   const Time now = context_.now();
+  hear(from, heartbeat.strikes(), heartbeat.load());
+  Neighbour& caller = neighbours_[from.incarnation];
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
-  if (!heartbeat.deaf()) {
-    Neighbour& neighbour = neighbours_[from];
-    neighbour.heard = neighbour.last_used = now;
-  }
-  if (leads_team(from)) {
-    metronome_.hear_leader();
-  }
-  lateness_.hear(from, heartbeat.strikes());
+  caller.heard = heartbeat.deaf() ? caller.heard : now;
+  // Another run's clock has nothing to do with this one's.
+  const bool is_for_this_run = Incarnation{heartbeat.listener()} == context_.self.incarnation;
+  const Time asked_at = std::min(Time(Duration(heartbeat.stamp())), now);
   wire::HeartbeatReply reply;
-  *reply.mutable_strikes() = lateness_.own_strikes();
-  for (const wire::RangeEpoch& claimed : heartbeat.claims()) {
-    const Range range = from_wire(claimed.range());
-    Replica* replica = replicas_.at(range, claimed.epoch());
+  for (int i = 0; i < heartbeat.claims_size(); ++i) {
+    const Range range = from_wire(heartbeat.claims(i).range());
+    Replica* replica = replicas_.at(range, heartbeat.claims(i).epoch());
     if (replica == nullptr) {
-      reply.add_verdicts(replicas_.answer_mismatch(range, claimed.epoch(), *reply.mutable_newer()));
+      reply.add_verdicts(replicas_.answer_mismatch(range, heartbeat.claims(i).epoch(), *reply.mutable_newer()));
       continue;
     }
-    const bool granted = !heartbeat.deaf() && replica->promise(from, now);
-    if (granted && from != context_.self.incarnation) {
+    if (is_for_this_run && i < heartbeat.promises_size() && heartbeat.promises(i)) {
+      replica->count_grant(from.incarnation, asked_at);
+      caller.promised_from = asked_at;
+    }
+    const bool granted = !heartbeat.deaf() && replica->promise(from.incarnation, now);
+    if (granted) {
       replica->note_contact(now);
     }
     reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
   }
+  if (caller.promised_from == asked_at && caller_) {
+    context_.rpc.note_call_from(from.address, heartbeat.queue_delay() * 1us, heartbeat.round_trip() * 1us);
+  }
+  if (from.incarnation == caller_ && context_.has_teams()) {
+    metronome_.hear_leader();
+  }
+  watch_leases();
+  reply.set_stamp(now.time_since_epoch().count());
+  *reply.mutable_strikes() = lateness_.own_strikes();
   *reply.mutable_load() = loads_.own();
   return reply;
 }

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "dht/consensus/lateness.h"
 #include "dht/consensus/metronome.h"
@@ -13,9 +12,12 @@ namespace mosaic::dht {
 
 // Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
 // silent, and brings whichever of them is behind up to date.
+//
+// While all are on time, only the one of two holders with the lower incarnation calls. The other listens: its reply
+// asks for promises too, and the next heartbeat brings them.
 class Leases {
  public:
-  // Replies carry the replier's load, since neighbours are a free sample of the network.
+  // Heartbeats carry loads both ways, since neighbours are a free sample of the network.
   struct LoadExchange {
     std::function<wire::Load()> own;
     std::function<void(Address, const wire::Load&)> heard;
@@ -34,16 +36,12 @@ class Leases {
   // How long heartbeats to the member have gone unanswered. Only the first holder sends them to every witness.
   Duration unanswered_for(const Member& member) const;
   // Nothing unless its last heartbeat said that it has no room.
-  std::optional<Time> full_since(const Member& member) const;
+  std::optional<Time> full_since(const Member& member) const { return known(member.peer.incarnation).full_since; }
 
  private:
-  struct Claim {
-    Range range;
-    Epoch epoch;
-  };
   struct Message {
     transport::Contact to;
-    std::vector<Claim> claims;
+    wire::Heartbeat heartbeat;
   };
   using Round = std::map<Address, Message>;
   struct Neighbour {
@@ -52,18 +50,28 @@ class Leases {
     std::optional<Time> unanswered_since;
     Time awaited_until{};
     std::optional<Time> full_since;
+    // Its last reply: when it was sent by the neighbour's clock, when it came, and its time on the way.
+    uint64_t stamp = 0;
+    Duration round_trip{};
+    std::optional<Time> replied_at;
+    // When this peer sent the reply that the neighbour's last promises were for.
+    std::optional<Time> promised_from;
+    Time suspect_until{};
   };
 
+  const Neighbour& known(Incarnation run) const;
   void add_routine_claims(Round& round, Replica& replica);
-  // Asks as many witnesses as it takes to make up a majority.
-  void add_witness_claims(Round& round, const Replica& replica);
-  void claim(Round& round, const Replica& replica, transport::Contact to);
+  // Whether the member's next heartbeat can be relied on to renew its promise in time.
+  bool can_listen_to(const Replica& replica, size_t member) const;
+  void claim(Round& round, Replica& replica, transport::Contact to);
+  // When the lease will be so old that a heartbeat must have gone missing.
+  Time short_from(const Replica& replica) const;
+  void watch_leases();
   void renew_short_leases();
-  bool is_short(const Replica& replica) const;
   void send(Round round);
   Task<> exchange(Message message);
-  bool leads_team(Incarnation neighbour);
-  wire::HeartbeatReply answer(Incarnation from, const wire::Heartbeat& heartbeat);
+  void hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load);
+  wire::HeartbeatReply answer(transport::Contact from, const wire::Heartbeat& heartbeat);
 
   Context& context_;
   Replicas& replicas_;
@@ -72,7 +80,10 @@ class Leases {
   std::map<Incarnation, Neighbour> neighbours_;
   Time last_beat_;
   Time awake_since_;
-  Time last_hurried_{};
+  // The lowest of the neighbours that the last beat left to call.
+  std::optional<Incarnation> caller_;
+  Time last_retry_{};
+  Time next_retry_{};
   Duration retry_after_;
   Timer retry_;
   Metronome metronome_;

@@ -104,14 +104,14 @@ void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
   }
 }
 
-bool Replica::promise(Incarnation holder, Time now) {
+bool Replica::promise(Incarnation holder, Time heard) {
   const std::optional<size_t> asker = config_.place_of(holder);
   // A restarted voter has no place, and may have forgotten what it accepted.
   if (!place_ || noted_.has_accepted() || !asker || !config_.members[*asker].holds() ||
-      now < ties_[*asker].withheld_until) {
+      heard < ties_[*asker].withheld_until) {
     return false;
   }
-  ties_[*asker].promised_until = now + kLease;
+  ties_[*asker].promised_until = std::max(ties_[*asker].promised_until, heard + kLease);
   return true;
 }
 

@@ -87,9 +87,10 @@ class Replica {
 
   // Leases.
 
-  // Whether this voter promises the holder not to drop it for kLease.
-  bool promise(Incarnation holder, Time now);
+  // Whether this voter promises the holder not to drop it until kLease after its asking was `heard`.
+  bool promise(Incarnation holder, Time heard);
   void count_grant(Incarnation voter, Time asked_at);
+  std::optional<Time> granted_at(size_t voter) const { return ties_[voter].granted_at; }
   Time lease_until() const { return holding_.lease_until; }
   // Gives up the lease for the rest of the epoch, so that this holder can be dropped at once.
   void resign();

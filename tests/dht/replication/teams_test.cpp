@@ -438,6 +438,25 @@ TEST(Teams, ADeadHolderIsReplacedWhileEverySyncTakesSeconds) {
   network.settle(90s);
 }
 
+TEST(Teams, AnIdlePeerSendsUnderFiveDatagramsASecondAndKeepsItsLeasesWhenItsCallerDies) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(30s);
+  const uint64_t before = network.world.fabric().datagrams_sent();
+  network.world.run_for(20s);
+  EXPECT_LT(network.world.fabric().datagrams_sent() - before, 5 * 20 * kPeers);
+
+  std::vector<TestPeer*> team = network.holders(Key{});
+  std::ranges::sort(team, std::greater(), [](const TestPeer* peer) { return peer->dht().self().incarnation; });
+  team.back()->kill();
+  team.pop_back();
+  for (int look = 0; look < 500; ++look) {
+    network.world.run_for(20ms);
+    for (const TestPeer* mate : team) {
+      ASSERT_TRUE(std::ranges::all_of(held_by(*mate), &RangeStatus::answers_reads)) << look;
+    }
+  }
+}
+
 TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);

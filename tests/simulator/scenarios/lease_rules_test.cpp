@@ -1,3 +1,4 @@
+#include "dht/consensus/metronome.h"
 #include "dht/placement/config_draft.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
@@ -54,6 +55,56 @@ TEST_F(LeaseRules, LeaseEndsBeforeThePromiseDespiteSlowRepliesAndDrift) {
   // A voter whose clock is fast may accept the holder's drop from this moment.
   world.run_for(last_promised + std::chrono::ceil<Duration>(kLease / (1 + kDrift)) - world.now());
   EXPECT_FALSE(answers_reads());
+}
+
+TEST_F(LeaseRules, ListenersLeaseCountsFromItsReplyAndOnlyForItsOwnRun) {
+  const Config current = config(1, 1);
+  announce(current);
+  world.run_for(10s);
+  const Time replied = world.now();
+  wire::Heartbeat beat;
+  *beat.add_claims() = range_epoch(current);
+  beat.add_promises(true);
+  beat.set_stamp(heartbeat(puppets[0], current).stamp());
+  world.run_for(kHeartbeatInterval);
+  for (const Incarnation listener : {puppets[3].info.incarnation, node->dht().self().incarnation}) {
+    EXPECT_FALSE(answers_reads());
+    beat.set_listener(static_cast<uint64_t>(listener));
+    for (size_t i = 0; i < 3; ++i) {
+      ask<wire::HeartbeatReply>(puppets[i], method::kHeartbeat, beat);
+    }
+  }
+  EXPECT_TRUE(answers_reads());
+  world.run_for(replied + kLease - world.now());
+  EXPECT_FALSE(answers_reads());
+}
+
+TEST_F(LeaseRules, DropOfAListenerWaitsForALeaseFromItsLastReplyAndNoLonger) {
+  while (node->dht().self().incarnation > puppets[0].info.incarnation) {
+    restart_after_power_cut();
+  }
+  const Config current = config(1, 1);
+  announce(current);
+  std::optional<Time> replied;
+  bool was_promised = false;
+  world.run_for(10s);
+  puppets[0].rpc.serve(method::kHeartbeat, [&](const transport::Request& request) {
+    wire::Heartbeat beat;
+    ASSERT_TRUE(beat.ParseFromString(request.body));
+    if (!replied) {
+      replied = world.now();
+      wire::HeartbeatReply reply;
+      reply.add_verdicts(wire::GRANTED);
+      reply.set_stamp(7);
+      request.reply(reply.SerializeAsString());
+    }
+    was_promised |= beat.promises(0) && beat.stamp() == 7;
+  });
+  world.run_for(kLease - 100ms);
+  ASSERT_TRUE(was_promised);
+  ASSERT_TRUE(propose(proposal(current, 1, successor_without(current, puppets[0].info))).granted());
+  EXPECT_GE(world.now(), replied.value() + kLease);
+  EXPECT_LE(world.now(), replied.value() + kLease + 100ms);
 }
 
 TEST_F(LeaseRules, VoterPromisesNothingOnceItHasAccepted) {
