@@ -47,7 +47,7 @@ void print_traffic(simulated::World& world, std::string_view label, Work work) {
 void measure_start(size_t peers) {
   RoutingNetwork network(1);
   check(network.grow(peers), "all peers meet");
-  const auto sent = [&](size_t index) { return network[index].gossip.counters().bytes_sent / 1024; };
+  const auto sent = [&](size_t index) { return network[index].bytes_sent() / 1024; };
   uint64_t total = 0;
   uint64_t most = 0;
   for (size_t index = 0; index < peers; ++index) {
@@ -89,7 +89,7 @@ class LightPeer : public Topic, public Partners {
 
   static uint64_t place_of(uint32_t number) { return hash64(bytes_of(number)); }
   static std::string fact_of(uint32_t number) { return std::string(bytes_of(number)).append(kFactBytes - 4, 'x'); }
-  const Gossip::Counters& counters() const { return gossip_.counters(); }
+  uint64_t facts_received() const { return gossip_.facts_received(); }
 
   void merge(std::string_view fact) override {
     const auto number = ByteReader(fact).read<uint32_t>();
@@ -168,7 +168,7 @@ void measure_news(size_t count) {
   const uint64_t expected = record.made.size() * count;
   uint64_t received = 0;
   for (const LightPeer& peer : peers) {
-    received += peer.counters().facts_received;
+    received += peer.facts_received();
   }
   fmt::print("{} facts, each received {:.2f} times by a peer; share of peers reached:", record.made.size(),
              static_cast<double>(received) / static_cast<double>(expected));
@@ -209,7 +209,7 @@ void measure_tables(size_t peers) {
   check(network.world().run_until([&] { return joiner.gossip.caught_up(); }), "the joiner catches up");
   fmt::print("{} peers and {} routes: {:.1f} MiB in the joiner, {:.1f} MiB fetched in {:.2f} s for {:.2f} s of CPU\n",
              joiner.directory.peer_count(), joiner.directory.routes().rows().size(), heap_mib() - heap_before,
-             static_cast<double>(network[0].gossip.counters().bytes_sent) / (1 << 20),
+             static_cast<double>(network[0].bytes_sent()) / (1 << 20),
              seconds(network.world().now().time_since_epoch()), cpu_seconds() - cpu_before);
 }
 

@@ -6,8 +6,7 @@ namespace mosaic::dht {
 
 // A change of format takes a new id.
 inline constexpr transport::Method kNewsMethod{25, transport::Priority::control};
-inline constexpr transport::Method kCompareMethod{21, transport::Priority::background};
-inline constexpr transport::Method kFetchMethod{22, transport::Priority::background};
+inline constexpr transport::Method kFetchMethod{26, transport::Priority::background};
 inline constexpr transport::Method kFindRouteMethod{23, transport::Priority::search};
 inline constexpr transport::Method kReadMethod{24, transport::Priority::search};
 

@@ -21,9 +21,9 @@ constexpr Duration kPingTime = 1s;
 constexpr Duration kLocateTime = 2 * kPingTime;
 constexpr size_t kHelpers = 4;
 
-uint64_t datagrams_received(const transport::Rpc& rpc) {
+uint64_t datagrams(const std::array<transport::Traffic, transport::kPriorities>& classes) {
   uint64_t count = 0;
-  for (const transport::Traffic& traffic : rpc.counters().received) {
+  for (const transport::Traffic& traffic : classes) {
     count += traffic.datagrams;
   }
   return count;
@@ -55,9 +55,12 @@ AddressWatch::AddressWatch(Runtime& runtime, boost::asio::io_context& io, search
 
 Task<> AddressWatch::watch() {
   for (Duration pause = kSilence;;) {
-    const uint64_t received = datagrams_received(node_.rpc());
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(pause));
-    if (datagrams_received(node_.rpc()) != received) {
+    const transport::Counters& counters = node_.rpc().counters();
+    const uint64_t sent = datagrams(counters.sent);
+    const uint64_t received = datagrams(counters.received);
+    co_await Sleep(runtime_.clock, runtime_.random.jitter(pause), kSlackOfChores);
+    // A spare may well neither send nor receive for this long.
+    if (datagrams(counters.received) != received || datagrams(counters.sent) == sent) {
       pause = kSilence;
     } else if (const std::optional<Place> found = co_await locate(choose_helpers())) {
       on_move_(*found);

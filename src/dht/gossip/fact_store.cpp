@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kFillingTime = 3min;
 
+size_t slice_of(Key place) { return static_cast<uint64_t>(place) >> (64 - kSliceDepth); }
+
 }  // namespace
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact) {
@@ -24,20 +26,20 @@ uint32_t short_hash(std::string_view fact) { return static_cast<uint32_t>(hash64
 
 void FactStore::added(TopicId id, Key place, std::string_view fact) {
   Shelf& shelf = (*this)[static_cast<size_t>(id)];
-  const uint64_t hash = hash64(fact);
-  shelf.digests.toggle(place, hash);
+  const uint32_t hash = short_hash(fact);
+  shelf.digests.at(slice_of(place)) ^= hash;
   const bool grows = ++shelf.count > shelf.highest_count;
   shelf.highest_count = std::max(shelf.highest_count, shelf.count);
   if (shelf.count >= 2 * shelf.count_when_doubled) {
     shelf.count_when_doubled = shelf.count;
     shelf.filling_until = clock_.now() + kFillingTime;
   }
-  shelf.log.add({place, static_cast<uint32_t>(hash), source_of(fact), grows && is_filling(static_cast<size_t>(id))});
+  shelf.log.add({place, hash, source_of(fact), grows && is_filling(static_cast<size_t>(id))});
 }
 
 void FactStore::removed(TopicId id, Key place, std::string_view fact) {
   Shelf& shelf = (*this)[static_cast<size_t>(id)];
-  shelf.digests.toggle(place, hash64(fact));
+  shelf.digests.at(slice_of(place)) ^= short_hash(fact);
   --shelf.count;
 }
 
@@ -46,19 +48,18 @@ void FactStore::announce(TopicId id, Key place, std::string_view fact) {
 }
 
 size_t FactStore::merge(std::string_view packed, transport::Incarnation source) {
-  size_t merged = 0;
+  const uint64_t before = merged_;
   merging_source_ = source_tag(source);
   for (ByteReader reader(packed); !reader.done();) {
     Topic* owner = topic(reader.read<uint8_t>());
     merging_ = reader.take(reader.read<uint16_t>());
     if (owner != nullptr && reader.ok() && merging_.size() <= kMaxFactBytes) {
-      ++merged;
+      ++merged_;
       owner->merge(merging_);
     }
   }
   merging_ = {};
-  counters_.facts_received += merged;
-  return merged;
+  return merged_ - before;
 }
 
 }  // namespace mosaic::dht

@@ -6,13 +6,15 @@
 #include <string>
 #include <string_view>
 
-#include "dht/gossip/digest_tree.h"
 #include "dht/gossip/gossip.h"
 #include "dht/gossip/news_log.h"
 
 namespace mosaic::dht {
 
 using Topics = std::bitset<kTopicCount>;
+
+inline constexpr uint8_t kSliceDepth = 10;
+inline constexpr size_t kSlices = size_t{1} << kSliceDepth;
 
 void pack_fact(std::string& out, TopicId topic, std::string_view fact);
 
@@ -25,7 +27,8 @@ uint32_t short_hash(std::string_view fact);
 struct Shelf {
   // Null until the topic's owner has registered it.
   Topic* topic = nullptr;
-  DigestTree digests;
+  // For each slice of the ring, the XOR of its facts' hashes.
+  std::array<uint32_t, kSlices> digests{};
   NewsLog log;
   size_t count = 0;
   size_t highest_count = 0;
@@ -53,8 +56,7 @@ class FactStore {
 
   // Hands packed facts to their topics, and returns how many there were.
   size_t merge(std::string_view packed, transport::Incarnation source);
-
-  Gossip::Counters& counters() { return counters_; }
+  uint64_t merged() const { return merged_; }
 
  private:
   uint32_t source_of(std::string_view fact) const { return fact == merging_ ? merging_source_ : 0; }
@@ -63,7 +65,7 @@ class FactStore {
   std::array<Shelf, kTopicCount> shelves_;
   std::string_view merging_;
   uint32_t merging_source_ = 0;
-  Gossip::Counters counters_;
+  uint64_t merged_ = 0;
 };
 
 }  // namespace mosaic::dht

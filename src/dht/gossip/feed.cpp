@@ -10,16 +10,11 @@ namespace {
 constexpr size_t kFactsInAMessage = 512;
 constexpr size_t kBytesInAMessage = size_t{48} * 1024;
 // Enough for the routes of a lost machine to pass at once.
-constexpr double kSecondsOfCredit = 10;
+constexpr Duration kSavings = 10s;
 // Enough for the news that follows a change in what is popular.
-constexpr double kSecondsOfReserve = 180;
+constexpr Duration kUrgentSavings = 3min;
 
 }  // namespace
-
-struct Feed::Room {
-  size_t facts = kFactsInAMessage;
-  bool used_up = false;
-};
 
 void Feed::meet(transport::Incarnation run) {
   if (std::exchange(run_, run) != run) {
@@ -54,73 +49,45 @@ void Feed::withhold(wire::News& news) const {
   }
 }
 
-void Feed::earn(Time now) {
-  const double most_credit = kSecondsOfCredit * allowance_;
-  const double most_reserve = kSecondsOfReserve * allowance_;
-  if (earned_at_ == Time::min()) {
-    credit_bytes_ = allowance_;
-    reserve_bytes_ = most_reserve;
-  } else {
-    credit_bytes_ += std::chrono::duration<double>(now - earned_at_).count() * allowance_;
-  }
-  reserve_bytes_ = std::min(reserve_bytes_ + std::max(credit_bytes_ - most_credit, 0.0), most_reserve);
-  credit_bytes_ = std::min(credit_bytes_, most_credit);
-  earned_at_ = now;
-}
-
 bool Feed::tell(FactStore& facts, Time now, wire::News& news) {
-  if (allowance_ != 0) {
-    earn(now);
-  }
   withhold(news);
-  Room room;
-  for (size_t turn = 0; turn < kTopicCount; ++turn) {
-    const size_t topic = (first_topic_ + turn) % kTopicCount;
-    Shelf& shelf = facts[topic];
+  std::string& out = *news.mutable_facts();
+  size_t room = kFactsInAMessage;
+  const auto share = static_cast<uint32_t>(1 + (allowance_ / std::max<size_t>(behind_.count(), 1)));
+  for (size_t topic = 0; topic < kTopicCount; ++topic) {
+    const Shelf& shelf = facts[topic];
     uint64_t& told = told_.at(topic);
     wire::News::Span& span = *news.mutable_spans(static_cast<int>(topic));
     if (!shelf.log.reaches(told)) {
       told = shelf.log.end();
       span.set_from(told);
       span.set_skipped(true);
-    } else if (!shelf.in_bulk) {
-      pack(shelf, topic, room, *news.mutable_facts());
-      news.set_is_behind(news.is_behind() || told < shelf.log.end());
+    }
+    for (; told < shelf.log.end() && !shelf.in_bulk && room > 0; ++told) {
+      const NewsLog::Item& item = shelf.log.at(told);
+      if (item.source == source_tag(run_)) {
+        continue;
+      }
+      const bool is_charged = allowance_ != 0 && !item.fills;
+      if (is_charged && budgets_.at(topic).paid_at > now) {
+        break;
+      }
+      const size_t before = out.size();
+      shelf.topic->recall(item.place, [&](std::string_view fact) {
+        // A table with a hole is worse than a stale one, so what has replaced a filling fact goes in its turn.
+        if ((item.fills || short_hash(fact) == item.hash) && out.size() < 2 * kBytesInAMessage) {
+          pack_fact(out, static_cast<TopicId>(topic), fact);
+        }
+      });
+      room = out.size() < kBytesInAMessage ? room - 1 : 0;
+      budgets_.at(topic).spend(is_charged ? out.size() - before : 0, share,
+                               now - (shelf.topic->is_urgent() ? kUrgentSavings : kSavings));
     }
     span.set_to(told);
+    behind_[topic] = told < shelf.log.end() && !shelf.in_bulk;
   }
-  first_topic_ = (first_topic_ + 1) % kTopicCount;
-  return room.used_up;
-}
-
-void Feed::pack(Shelf& shelf, size_t topic, Room& room, std::string& out) {
-  const NewsLog::Item* item = nullptr;
-  const Topic::Visitor take = [&](std::string_view fact) {
-    // A table with a hole is worse than a stale one, so what has replaced a filling fact goes in its turn.
-    if ((item->fills || short_hash(fact) == item->hash) && out.size() < 2 * kBytesInAMessage) {
-      pack_fact(out, static_cast<TopicId>(topic), fact);
-    }
-  };
-  for (uint64_t& told = told_.at(topic); told < shelf.log.end(); ++told) {
-    item = &shelf.log.at(told);
-    if (item->source == source_tag(run_)) {
-      continue;
-    }
-    const bool is_charged = allowance_ != 0 && !item->fills;
-    const bool has_reserve = shelf.topic->is_urgent() && reserve_bytes_ > 0;
-    double& purse = has_reserve ? reserve_bytes_ : credit_bytes_;
-    if (is_charged && purse <= 0) {
-      return;
-    }
-    if (room.facts == 0 || out.size() >= kBytesInAMessage) {
-      room.used_up = true;
-      return;
-    }
-    --room.facts;
-    const size_t before = out.size();
-    shelf.topic->recall(item->place, take);
-    purse -= is_charged ? static_cast<double>(out.size() - before) : 0;
-  }
+  news.set_is_behind(behind_.any());
+  return room == 0;
 }
 
 Topics Feed::hear(FactStore& facts, const wire::News& news) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "dht/gossip/budget.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
 
@@ -30,23 +31,15 @@ class Feed {
   void start_again() { told_ = {}; }
 
  private:
-  struct Room;
-
-  void earn(Time now);
-  void pack(Shelf& shelf, size_t topic, Room& room, std::string& out);
-
   transport::Incarnation run_{};
   // Zero is nowhere.
   std::array<uint64_t, kTopicCount> heard_{};
   std::array<uint64_t, kTopicCount> told_{};
-  // Topics take turns to go first, so that a flood in one does not stop the others.
-  size_t first_topic_ = 0;
   // In bytes a second. Zero is no limit.
   uint32_t allowance_ = 0;
-  double credit_bytes_ = 0;
-  // For urgent topics alone. It is refilled by credit that goes unused.
-  double reserve_bytes_ = 0;
-  Time earned_at_ = Time::min();
+  std::array<Budget, kTopicCount> budgets_;
+  // These had news left after the last message, and share the allowance.
+  Topics behind_;
 };
 
 }  // namespace mosaic::dht

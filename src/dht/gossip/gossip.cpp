@@ -68,18 +68,18 @@ class Gossip::Engine {
 
  private:
   Time now() const { return runtime_.clock.now(); }
-  // Between the messages of a bulk transfer.
-  Duration extra_rest() const { return rpc_.is_congested() ? 2 * rpc_.congestion() : 0us; }
 
+  // In a large network it can wait a little for a wake-up that has another cause.
   void wake_by(Time when) {
     if (!timer_.pending() || when < wake_at_) {
       wake_at_ = when;
-      timer_.set(when, [this] { advance(); });
+      timer_.set_loosely(when, links_->is_large() ? std::max(when - now(), 0us) / 4 : 0s, [this] { advance(); });
     }
   }
 
   // Does all that is due, and sleeps until something else is.
   void advance() {
+    timer_.cancel();
     Time next = links_->review();
     for (auto& [address, link] : links_->all()) {
       if (const Time due = link.call ? Time::max() : call_due(link); due <= now()) {
@@ -101,14 +101,14 @@ class Gossip::Engine {
           needed = std::min(needed, told);
         }
       }
-      log.forget_before(needed);
+      log.keep_from(needed);
     }
   }
 
   Duration news_gap(const Link& link) const {
     const Duration usual = kNewsGap.at(links_->network_size());
     if (link.told_in_full) {
-      return links_->is_large() ? kGapInBulk + extra_rest() : usual;
+      return links_->is_large() ? kGapInBulk + rest_in_bulk(rpc_) : usual;
     }
     return links_->shares_machine() ? std::min(usual, link.is_mate ? kGapBetweenMates : kGapBetweenGateways) : usual;
   }
@@ -157,12 +157,6 @@ class Gossip::Engine {
     in_exchange_ = false;
   }
 
-  std::string encode(const wire::News& news) {
-    std::string bytes = news.SerializeAsString();
-    facts_.counters().bytes_sent += bytes.size();
-    return bytes;
-  }
-
   void call(Link& link) {
     wire::News news = tell(link, !link.feed.has_heard(), link.failures > 0);
     if (client_only_ || link.purpose == Link::Purpose::probe) {
@@ -175,9 +169,10 @@ class Gossip::Engine {
     news.set_heard_run(static_cast<uint64_t>(link.contact.incarnation));
     link.last_called = now();
     unanswered_since_ = unanswered_since_.value_or(now());
-    ++facts_.counters().calls;
+    const bool patient = links_->is_large() && link.is_mate && link.healthy() && !link.told_in_full;
     link.call.emplace(
-        rpc_.start(link.contact, kNewsMethod, encode(news), {kCallTimeout, !link.is_long_shot()},
+        rpc_.start(link.contact, kNewsMethod, news.SerializeAsString(),
+                   {kCallTimeout, !link.is_long_shot(), patient ? 2 * kLongestPatientWait : 0s, patient},
                    [this, &link](const std::optional<transport::Reply>& reply) { on_reply(link, reply); }));
   }
 
@@ -226,25 +221,14 @@ class Gossip::Engine {
     if (news.link() == wire::News::KEEP && (is_refused || (is_new && links_->is_large()))) {
       partners_->refer(news.machine(), peer_packer(reply));
     }
-    request.reply(encode(reply));
+    request.reply(reply.SerializeAsString());
     advance();
-  }
-
-  std::optional<Reconciler::Pace> pull_pace() const {
-    if (!links_->is_large()) {
-      return std::nullopt;
-    }
-    const bool serves_mates = links_->shares_machine() && !links_->wants_parent();
-    return Reconciler::Pace{serves_mates ? kSharedAllowance : kPullAllowance, extra_rest()};
   }
 
   // Returns when to look again.
   Time pull_if_due() {
-    reconciler_.set_pace(pull_pace());
     // The links that this peer relies on go first, and otherwise they take turns.
-    const auto turn = [this](const Link& link) {
-      return std::pair(links_->is_secondary(link), link.contact.address <= last_source_);
-    };
+    const auto turn = [this](const Link& link) { return std::pair(links_->is_secondary(link), link.last_pulled); };
     Link* chosen = nullptr;
     Time next = Time::max();
     for (auto& [address, link] : links_->all()) {
@@ -259,7 +243,7 @@ class Gossip::Engine {
       }
     }
     if (chosen != nullptr) {
-      last_source_ = chosen->contact.address;
+      chosen->last_pulled = now();
       chosen->is_pulled = true;
       tasks_.spawn(pull(chosen->contact, std::exchange(chosen->gaps, {})));
     }
@@ -268,7 +252,8 @@ class Gossip::Engine {
 
   Task<> pull(Contact source, Topics topics) {
     pulling_ = true;
-    const bool complete = co_await reconciler_.pull(source, topics);
+    const uint32_t allowance = links_->shares_machine() && !links_->wants_parent() ? kSharedAllowance : kPullAllowance;
+    const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? allowance : 0);
     pulling_ = false;
     caught_up_ = caught_up_ || complete;
     next_pull_ = now() + (kNewsGap.at(links_->network_size()) / 4);
@@ -294,7 +279,6 @@ class Gossip::Engine {
 
   bool pulling_ = false;
   bool caught_up_ = false;
-  Address last_source_;
   Time next_pull_ = Time::min();
 
   Time wake_at_;
@@ -322,6 +306,6 @@ void Gossip::removed(TopicId id, Key place, std::string_view fact) { engine_->fa
 void Gossip::start(Partners& partners) { engine_->start(partners); }
 bool Gossip::caught_up() const { return engine_->caught_up(); }
 Duration Gossip::unanswered_for() const { return engine_->unanswered_for(); }
-const Gossip::Counters& Gossip::counters() const { return engine_->facts().counters(); }
+uint64_t Gossip::facts_received() const { return engine_->facts().merged(); }
 
 }  // namespace mosaic::dht

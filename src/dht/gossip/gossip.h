@@ -32,18 +32,12 @@ class Topic {
   virtual void scan(Range places, const Visitor& visit) const = 0;
   // Visits the facts at one place, to pass them on as news. It may visit others too.
   virtual void recall(Key place, const Visitor& visit) const { scan(Range::around(place, Range::kMaxDepth), visit); }
-  // Whether its news may draw on a reserve, so that a burst of it need not wait for a link's allowance.
+  // Whether its news may save up a link's allowance for long, so that a burst of it need not wait.
   virtual bool is_urgent() const { return false; }
 };
 
 class Gossip {
  public:
-  struct Counters {
-    uint64_t calls = 0;
-    uint64_t bytes_sent = 0;
-    uint64_t facts_received = 0;
-  };
-
   // Nobody calls a client: it asks for its news.
   Gossip(Runtime& runtime, transport::Rpc& rpc, bool client_only);
   ~Gossip();
@@ -63,7 +57,7 @@ class Gossip {
   bool caught_up() const;
   // How long this peer has been calling others without any reply.
   Duration unanswered_for() const;
-  const Counters& counters() const;
+  uint64_t facts_received() const;
 
  private:
   class Engine;

@@ -58,6 +58,7 @@ struct Link {
   Feed feed;
   Topics gaps;
   bool is_pulled = false;
+  Time last_pulled = Time::min();
 
   std::optional<transport::Rpc::Call> call;
   Time last_told;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <deque>
 
@@ -21,20 +20,29 @@ class NewsLog {
     bool fills : 1;
   };
 
-  void add(Item item);
+  void add(Item item) {
+    items_.push_back(item);
+    keep_from(end(), kMostItems);
+  }
   uint64_t end() const { return first_ + items_.size(); }
   bool reaches(uint64_t position) const { return first_ <= position && position <= end(); }
   // REQUIRES: reaches(position), and it is not the end.
   const Item& at(uint64_t position) const { return items_[position - first_]; }
-  // Keeps a few earlier items, for clients and for messages that were lost.
-  void forget_before(uint64_t position);
+  // Forgets all before the position but the last `spare`, which are for clients and for messages that were lost.
+  void keep_from(uint64_t position, size_t spare = 2048) {
+    for (; first_ + spare < position; ++first_) {
+      items_.pop_front();
+    }
+  }
   // Makes every partner catch up by difference.
-  void cut();
+  void cut() {
+    keep_from(end(), 0);
+    ++first_;
+  }
 
  private:
   // A partner that is further behind than this catches up by difference.
   static constexpr size_t kMostItems = size_t{1} << 18;
-  static constexpr size_t kSpareItems = 2048;
 
   std::deque<Item> items_;
   uint64_t first_ = 1;

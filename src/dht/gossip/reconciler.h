@@ -1,9 +1,6 @@
 #pragma once
 
-#include <cstdint>
-#include <optional>
-#include <vector>
-
+#include "dht/gossip/budget.h"
 #include "dht/gossip/fact_store.h"
 #include "dht/routing.pb.h"
 #include "runtime/task.h"
@@ -11,46 +8,23 @@
 
 namespace mosaic::dht {
 
-// Catching up by difference: compares digest trees with another peer, and fetches the leaves that differ.
+// Catching up by difference: compares digests with another peer, and fetches the slices that differ.
 class Reconciler {
  public:
   Reconciler(Clock& clock, transport::Rpc& rpc, FactStore& facts);
 
-  struct Pace {
-    // Tables that are being filled are exempt.
-    uint32_t bytes_per_second;
-    Duration rest_between_calls;
-  };
-  // Without one, a pull goes as fast as it can.
-  void set_pace(std::optional<Pace> pace) { pace_ = pace; }
-
   // True once every fact of these topics that the source held at the start has been merged. One pull may run at a time.
-  Task<bool> pull(transport::Contact source, Topics topics);
+  // Without an allowance, in bytes a second, it goes as fast as it can. Tables that are being filled are exempt.
+  Task<bool> pull(transport::Contact source, Topics topics, uint32_t allowance);
 
  private:
-  struct Difference {
-    uint32_t topic;
-    uint32_t node;
-    bool empty_at_source;
-  };
-  using Differences = std::vector<Difference>;
-
-  Task<bool> descend(transport::Contact source, Topics topics);
-  Task<bool> fetch(transport::Contact source, Differences leaves);
-  Time pay(Pace pace, uint32_t topic, size_t bytes, Duration rest);
-  Task<std::optional<Differences>> differing_children(transport::Contact source, Differences nodes);
-  wire::Fetch fetch_request(const Differences& leaves, size_t first, size_t count) const;
-
-  Task<wire::Compared> answer(wire::Compare request) const;
-  Task<wire::Fetched> answer(wire::Fetch request);
+  Task<bool> pull_topic(transport::Contact source, uint32_t topic, uint32_t allowance);
+  wire::Fetched answer(wire::Fetch& request);
 
   Clock& clock_;
   transport::Rpc& rpc_;
   FactStore& facts_;
-  std::optional<Pace> pace_;
-  // When the budget will have covered the bytes spent so far.
-  Time paid_at_ = Time::min();
-  TaskScope answering_;
+  Budget budget_;
 };
 
 }  // namespace mosaic::dht

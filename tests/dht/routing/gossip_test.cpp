@@ -63,12 +63,12 @@ TEST(Gossip, ALongAbsentPeerFetchesOnlyTheDifference) {
     network.assign({Key{index << 58}, 14}, 2, {0});
   }
   network.world().run_for(1min);
-  const uint64_t before = network[4].gossip.counters().facts_received;
+  const uint64_t before = network[4].gossip.facts_received();
   network.world().fabric().heal();
   for (uint64_t index = 0; index < 50; ++index) {
     ASSERT_TRUE(network.await_all(has_epoch(Key{index << 58}, 2), 10s));
   }
-  EXPECT_LT(network[4].gossip.counters().facts_received - before, 300);
+  EXPECT_LT(network[4].gossip.facts_received() - before, 300);
 }
 
 TEST(Gossip, ANewPeerDownloadsTheTablesAboutOnce) {
@@ -81,14 +81,14 @@ TEST(Gossip, ANewPeerDownloadsTheTablesAboutOnce) {
   ASSERT_TRUE(network.world().run_until([&] { return joiner.gossip.caught_up(); }, 2s));
   EXPECT_TRUE(joiner.directory.covers_ring());
   network.world().run_for(5s);
-  EXPECT_LT(joiner.gossip.counters().facts_received, (1 << 14) * 11 / 10);
+  EXPECT_LT(joiner.gossip.facts_received(), (1 << 14) * 11 / 10);
 }
 
 TEST(Gossip, TheContactOfACrowdIsNoHotSpot) {
   RoutingNetwork network(6);
   ASSERT_TRUE(network.grow(300));
   network.world().run_for(10s);
-  const auto bytes = [&](size_t index) { return network[index].gossip.counters().bytes_sent; };
+  const auto bytes = [&](size_t index) { return network[index].bytes_sent(); };
   uint64_t total = 0;
   for (size_t index = 0; index < network.size(); ++index) {
     total += bytes(index);
@@ -151,7 +151,7 @@ TEST(Gossip, SurvivesMalformedMessages) {
   for (int round = 0; round < 500; ++round) {
     std::string junk(random.below(24), '\0');
     std::ranges::generate(junk, [&] { return static_cast<char>(random.below(40)); });
-    for (const auto method : {kNewsMethod, kCompareMethod, kFetchMethod, kFindRouteMethod, kReadMethod}) {
+    for (const auto method : {kNewsMethod, kFetchMethod, kFindRouteMethod, kReadMethod}) {
       network.world().run(network[1].rpc.call(network.info(0).contact(), method, junk, {1ms}));
     }
   }

@@ -371,8 +371,8 @@ TEST(Reads, AStalePeerFindsAKeyWhoseKnownHoldersAreAllDead) {
   network.assign({}, 1, {1, 2, 3, 4});
   ASSERT_TRUE(network.await_all([](RoutingPeer& peer) { return peer.directory.covers_ring(); }, 3s));
   // Just after one of its polls, so that gossip cannot be what tells it.
-  const uint64_t polls = network[stale].gossip.counters().calls;
-  ASSERT_TRUE(network.world().run_until([&] { return network[stale].gossip.counters().calls > polls; }));
+  const uint64_t polls = network[stale].rpc.counters().sent.front().messages;
+  ASSERT_TRUE(network.world().run_until([&] { return network[stale].rpc.counters().sent.front().messages > polls; }));
   network.world().fabric().isolate(network.address(stale));
   for (const size_t dead : {1, 2, 3, 4}) {
     network.crash(dead);

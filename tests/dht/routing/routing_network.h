@@ -54,6 +54,13 @@ struct RoutingPeer : ReplicaView {
     return std::ranges::any_of(held, [key](Range range) { return range.contains(key); });
   }
   void count_read(Key /*key*/) override { ++reads_counted; }
+  uint64_t bytes_sent() const {
+    uint64_t bytes = 0;
+    for (const transport::Traffic& sent : rpc.counters().sent) {
+      bytes += sent.bytes;
+    }
+    return bytes;
+  }
 
   size_t reads_counted = 0;
   std::vector<Range> held;

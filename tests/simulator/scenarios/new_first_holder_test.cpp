@@ -21,8 +21,7 @@ void expect_publish_within_five_seconds(size_t peers, const std::function<void(P
                                  [key](const dht::RangeStatus& range) { return range.range.contains(key); }) +
            (peer->answers_for(key) ? 1 : 0);
   });
-  for (const transport::Method method :
-       {dht::kNewsMethod, dht::kCompareMethod, dht::kFetchMethod, dht::kFindRouteMethod}) {
+  for (const transport::Method method : {dht::kNewsMethod, dht::kFetchMethod, dht::kFindRouteMethod}) {
     simulation.censor.forbid({.method = method, .to = writer.host.address()});
     simulation.censor.forbid({.method = method, .from = writer.host.address()});
   }
