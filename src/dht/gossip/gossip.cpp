@@ -31,7 +31,8 @@ constexpr Duration kCongestionThatHalvesNews = 60ms;
 
 constexpr Period kNewsGap{4ms, 20ms, 2s, 48};
 constexpr Duration kGapBetweenMates = 1s;
-constexpr Duration kGapBetweenGateways = 250ms;
+// A gateway that serves many can afford to be quicker.
+constexpr Duration kGatewaysGapOverMates = 15s;
 // After a full message. It lets 10,000 facts or a megabyte pass in a second.
 constexpr Duration kGapInBulk = 50ms;
 // A secondary link may end at once, or its other end may still be fetching, so a pull waits for this long.
@@ -105,12 +106,19 @@ class Gossip::Engine {
     }
   }
 
-  Duration news_gap(const Link& link) const {
+  Duration news_gap(const Link& link) {
     const Duration usual = kNewsGap.at(links_->network_size());
     if (link.told_in_full) {
       return links_->is_large() ? kGapInBulk + rest_in_bulk(rpc_) : usual;
     }
-    return links_->shares_machine() ? std::min(usual, link.is_mate ? kGapBetweenMates : kGapBetweenGateways) : usual;
+    // A stale route costs only a redirect, but peers that start together are waiting to meet.
+    const auto peers = static_cast<size_t>(TopicId::peers);
+    const auto mates = static_cast<int64_t>(std::max<size_t>(partners_->mate_count(), 1));
+    const Duration longest = link.is_mate
+                                 ? kGapBetweenMates
+                                 : std::clamp(kGatewaysGapOverMates / mates, kGapBetweenMates / 4, kGapBetweenMates);
+    const Duration gap = link.feed.told(peers) < facts_[peers].log.end() ? std::min(usual, longest) : longest;
+    return links_->shares_machine() ? gap : usual;
   }
 
   Time call_due(Link& link) {
