@@ -20,6 +20,12 @@ constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
 
+// A first holder need not gather again what a hub has collected for so long. Anything less waits for company there, or
+// each peer with a wrong calendar would cause hundreds of syncs.
+Haste haste_after(const Context& context, Duration collected_for) {
+  return 2 * collected_for >= flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
+}
+
 // What peers must agree on to meet at the same hubs. It changes only when their number passes a power of two.
 struct Schedule {
   explicit Schedule(const Context& context) {
@@ -29,17 +35,14 @@ struct Schedule {
     // At the load that peers are built for, a hub then collects at most 350 KB.
     hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 64'000'000us / std::lround(root)), 40ms,
                                 1s);
-    // If the hub has waited about as long as a first holder would, that need not wait again.
-    haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
-    usual_time = hold + Writer::usual_time(context, haste, peers / kHolders / zones);
+    usual_time = hold + Writer::usual_time(context, haste_after(context, hold * 3 / 4), peers / kHolders / zones);
     limit = usual_time + kRoundTrip + 2 * context.rpc.congestion();
   }
 
   // First holders are divided into so many by their ids, and each zone has one hub at a time.
   size_t zones;
-  // The longest that a hub collects.
+  // How long a hub collects in a busy network.
   Duration hold;
-  Haste haste;
   // So long after it began to collect, a hub has usually answered, and so long after, it gives up.
   Duration usual_time;
   Duration limit;
@@ -70,8 +73,19 @@ struct Hubs::Collection {
     }
   };
 
+  // Soon after the end of the turn, whose middle is the mean arrival even if a few senders are early. In a quiet
+  // network there is nobody to wait for.
+  Time closing_time() const {
+    const Duration hold = schedule.hold;
+    return began + std::min({sum_of_arrivals / shares + hold * 9 / 16, last_arrival + hold / 4, hold * 5 / 4});
+  }
+
   Schedule schedule;
   Time began;
+  int64_t shares = 0;
+  // Both count from `began`.
+  Duration last_arrival{};
+  Duration sum_of_arrivals{};
   Batch entries;
   std::map<Key, UnderKey> keys;
 };
@@ -155,6 +169,9 @@ Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
   const std::shared_ptr<Collection> collection = open_;
   const auto sender = std::make_shared<Sender>(Promise<>(context_.clock()));
   bytes_held_ += batch->bytes().size();
+  ++collection->shares;
+  collection->last_arrival = context_.now() - collection->began;
+  collection->sum_of_arrivals += collection->last_arrival;
   collection->entries.add(*batch);
   for (const Entry& entry : *batch) {
     collection->keys[entry.key].senders.push_back(sender);
@@ -163,9 +180,7 @@ Task<wire::WriteReply::Outcome> Hubs::take(wire::HubWrite request) {
   if (collection->entries.bytes().size() >= kFullCollectionBytes) {
     close();
   } else {
-    // In a quiet network there is nobody to wait for.
-    const Duration hold = collection->schedule.hold;
-    closing_.set(std::min(collection->began + hold, context_.now() + hold / 4), [this] { close(); });
+    closing_.set(collection->closing_time(), [this] { close(); });
   }
   co_await sender->answered.future();
   outcome.set_status(wire::WriteReply::SAVED);
@@ -185,6 +200,7 @@ void Hubs::close() {
 Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
   ++counters_.collections;
   const size_t bytes = collection->entries.bytes().size();
+  const Haste haste = haste_after(context_, collection->last_arrival);
   // A refusal may be meant for another sender's entry, so it only counts as unsaved. Each then hears its own directly.
   const auto on_answer = [collection](Key key, bool is_saved) {
     Collection::UnderKey& under = collection->keys.at(key);
@@ -194,7 +210,7 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
     }
   };
   co_await writer_.write(std::move(collection->entries), {.deadline = collection->began + collection->schedule.limit},
-                         {.haste = collection->schedule.haste, .on_answer = on_answer});
+                         {.haste = haste, .on_answer = on_answer});
   for (auto& [key, under] : collection->keys) {
     if (under.answered < under.senders.size()) {
       under.release();

@@ -37,9 +37,6 @@ bool leaves_unsaved(const wire::WriteReply::Outcome& outcome, Key key) {
          std::ranges::find(outcome.unsaved_keys(), static_cast<uint64_t>(key)) != outcome.unsaved_keys().end();
 }
 
-// In a smaller network, patient datagrams would be most of a publish's time.
-bool wakes_nobody(const Context& context, Haste haste) { return flush_gap(context, haste) >= 2 * kLongestPatientWait; }
-
 }  // namespace
 
 // One call of `write`.
@@ -92,8 +89,7 @@ Batch Writer::unsaved_of(const Batch& sent, const wire::WriteReply::Outcome& out
 Duration Writer::usual_time(const Context& context, Haste haste, size_t first_holders) {
   // A write waits for one flush at the first holder, and for another at each of the rest.
   return kWaveGap * static_cast<int64_t>(first_holders / kParcelsInAWave) + flush_gap(context, haste) +
-         flush_gap(context, haste == Haste::patient ? Haste::passed_on : Haste::prompt) +
-         (wakes_nobody(context, haste) ? 2 * kLongestPatientWait : 0s);
+         flush_gap(context, haste == Haste::patient ? Haste::passed_on : Haste::prompt);
 }
 
 Task<WriteResult> Writer::write(Batch batch, WriteOptions options, Extras extras) {
@@ -238,7 +234,8 @@ bool Writer::dispose_of(const Parcel& parcel, bool has_failed) {
 Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   Detours::Errand errand{.holder = parcels.front().to,
                          .key = (*parcels.front().batch.begin()).key,
-                         .method = background ? method::kBackgroundWrite : method::kWrite};
+                         .method = background ? method::kBackgroundWrite : method::kWrite,
+                         .patient = true};
   wire::WriteRequest request;
   Haste haste = Haste::patient;
   for (const Parcel& parcel : parcels) {
@@ -249,6 +246,7 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
     part.set_past_guards(job->options.past_guards);
     part.set_wants_version(job->extras.wants_version);
     haste = std::min(haste, job->options.urgent ? Haste::prompt : job->haste);
+    errand.patient &= !job->extras.haste;
     errand.timeout = std::max(errand.timeout, std::min(kCallTimeout, job->options.deadline - context_.now()));
     for (const auto& [range, went_by] : parcel.routes) {
       if (std::ranges::none_of(errand.led_keys, [&range](Key key) { return range.contains(key); })) {
@@ -258,8 +256,9 @@ Task<bool> Writer::send(std::vector<Parcel> parcels, bool background) {
   }
   request.set_patient(haste == Haste::patient);
   request.set_crowded(haste == Haste::crowded);
-  errand.usual_hold = usual_time(context_, haste, 1);
-  errand.patient = wakes_nobody(context_, haste);
+  // In a smaller network, that would be most of a publish's time.
+  errand.patient &= flush_gap(context_, haste) >= 2 * kLongestPatientWait;
+  errand.usual_hold = usual_time(context_, haste, 1) + (errand.patient ? 2 * kLongestPatientWait : 0s);
   const std::optional<transport::Reply> answer =
       co_await detours_.call(std::move(errand), std::exchange(request, {}).SerializeAsString());
 

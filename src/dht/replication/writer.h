@@ -17,7 +17,8 @@ class Writer {
   struct Extras {
     // Nothing is stored, and the result has a version for the batch's key.
     bool wants_version = false;
-    // Otherwise it follows from the options and the width.
+    // For a write that has waited already, so its datagrams are not patient. Otherwise the width and the options
+    // decide.
     std::optional<Haste> haste;
     // Runs once for each entry that is saved or refused before the write ends.
     std::function<void(Key key, bool is_saved)> on_answer;
