@@ -228,8 +228,10 @@ class Trial {
 
   std::vector<search::PlacedDescriptor> plan(const search::Body& query) const {
     const index::Vocabulary& vocabulary = index_.vocabulary();
-    return search::choose_descriptors(
+    search::LookupPlan plan = search::plan_lookups(
         query.codes, search::budget_for(query, options_.search, vocabulary.rough_word_count()), vocabulary);
+    search::pack_by_team(plan, [this](index::Word word) { return team_of(word); });
+    return search::descriptors_of(plan);
   }
 
   Tally search_for(const tools::load::EditedCopy& copy) const {

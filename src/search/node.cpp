@@ -15,7 +15,7 @@ struct Node::Parts {
         catalogues(dht.reads(), store),
         finisher(runtime, dht, store, index),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
-        searcher(runtime, dht.admission(), dht.reads(), index, records) {
+        searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
-#include <utility>
 
 #include "vision/near_pairs.h"
 
@@ -68,7 +68,11 @@ std::vector<Prospect> prospects_of(std::span<const vision::Code> codes) {
     prospects[i].chance =
         std::exp(promises[i] + (kKindredWeight * static_cast<float>(std::min(better_kindred[i], kMostKindred))));
   }
-  std::ranges::sort(prospects, {}, [](const Prospect& one) { return std::pair(-one.chance, one.position); });
+  const auto rank = [](const Prospect& one) {
+    return (uint64_t{~std::bit_cast<uint32_t>(one.chance)} << 16) | one.position;
+  };
+  boost::sort::pdqsort_branchless(prospects.begin(), prospects.end(),
+                                  [&](const Prospect& a, const Prospect& b) { return rank(a) < rank(b); });
   return prospects;
 }
 

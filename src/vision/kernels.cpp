@@ -185,24 +185,29 @@ MOSAIC_AVX512 inline __m512i add_pairs(__m512i a, __m512i b) {
   return _mm512_madd_epi16(_mm512_packs_epi32(a, b), _mm512_set1_epi16(1));
 }
 
-// Each 128 bits of the result hold a quarter of each of the four distances.
-MOSAIC_AVX512 inline __m512i quarters_of_four(const Query512& query, const Code* others) {
-  return add_pairs(add_pairs(query.to(others[0]), query.to(others[1])),
-                   add_pairs(query.to(others[2]), query.to(others[3])));
+// Each 128 bits of the result hold a quarter of each of the four distances. `last` stands in for any code beyond it.
+MOSAIC_AVX512 inline __m512i quarters_of_four(const Query512& query, const Code* others, size_t last = 3) {
+  return add_pairs(add_pairs(query.to(others[0]), query.to(others[std::min<size_t>(1, last)])),
+                   add_pairs(query.to(others[std::min<size_t>(2, last)]), query.to(others[std::min<size_t>(3, last)])));
+}
+
+MOSAIC_AVX512 inline __m128i eight_distances(__m512i first_four, __m512i second_four) {
+  const __m512i quarters = _mm512_packs_epi32(first_four, second_four);
+  const __m256i halves = _mm256_add_epi16(_mm512_castsi512_si256(quarters), _mm512_extracti64x4_epi64(quarters, 1));
+  return _mm_add_epi16(_mm256_castsi256_si128(halves), _mm256_extracti128_si256(halves, 1));
 }
 
 MOSAIC_AVX512 void distances_avx512(const Code& code, const Code* others, size_t count, uint16_t* out) {
   const Query512 query(code);
   size_t i = 0;
   for (; i + 8 <= count; i += 8) {
-    const __m512i quarters =
-        _mm512_packs_epi32(quarters_of_four(query, others + i), quarters_of_four(query, others + i + 4));
-    const __m256i halves = _mm256_add_epi16(_mm512_castsi512_si256(quarters), _mm512_extracti64x4_epi64(quarters, 1));
     _mm_storeu_si128(reinterpret_cast<__m128i*>(out + i),
-                     _mm_add_epi16(_mm256_castsi256_si128(halves), _mm256_extracti128_si256(halves, 1)));
+                     eight_distances(quarters_of_four(query, others + i), quarters_of_four(query, others + i + 4)));
   }
-  for (; i < count; ++i) {
-    out[i] = static_cast<uint16_t>(_mm512_reduce_add_epi32(query.to(others[i])));
+  if (const size_t rest = count - i; rest > 0) {
+    const __m512i first_four = quarters_of_four(query, others + i, rest - 1);
+    const __m512i second_four = rest > 4 ? quarters_of_four(query, others + i + 4, rest - 5) : first_four;
+    _mm_mask_storeu_epi16(out + i, (1U << rest) - 1, eight_distances(first_four, second_four));
   }
 }
 

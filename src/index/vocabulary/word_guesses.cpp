@@ -16,17 +16,23 @@ namespace {
 
 // The odds that a copy lies beyond a border fall by a factor of e with each such distance from it, in steps of a code's
 // level.
-constexpr float kTypicalDrift = 1.3F;
+constexpr float kTypicalDrift = 1.15F;
 // A border is never crossed at lower odds than these.
-constexpr float kLeastOdds = 0.03F;
-// The borders on a path say less about a word than the distance to its own centre does. A word weighs the chance of its
-// path to this power, and less by a factor of e for each such squared distance.
-constexpr float kPathPower = 0.3F;
+constexpr float kLeastOdds = 0.08F;
+// A word weighs the chance of its path to this power, and less by a factor of e for each such squared distance to its
+// own centre.
+constexpr float kPathPower = 0.7F;
 constexpr float kTypicalDistance = 45.0F;
 // Words that weigh less than this share of their code's heaviest are left out.
-constexpr float kLeastShare = 0.02F;
+constexpr float kLeastShare = 0.04F;
 // Each step at a split waits for the one before it, so it is taken for so many paths side by side.
 constexpr size_t kPathsAtOnce = 8;
+// Enough to overlap their reads of centres, and so few that their paths stay in the nearest cache.
+constexpr uint32_t kCodesAtOnce = 32;
+// For each code.
+constexpr size_t kUsualPaths = 6;
+constexpr size_t kUsualEnds = 16;
+constexpr size_t kUsualGuesses = 6;
 
 constexpr size_t kLanes = 4;
 using Floats = float __attribute__((vector_size(kLanes * sizeof(float))));
@@ -38,7 +44,7 @@ constexpr float kBitsForEachE = (1 << 23) / std::numbers::ln2_v<float>;
 constexpr auto kBitsOfOne = static_cast<float>(std::bit_cast<int32_t>(1.0F));
 
 float rough_log(float value) {
-  return (static_cast<float>(std::bit_cast<int32_t>(value)) - kBitsOfOne) / kBitsForEachE;
+  return (static_cast<float>(std::bit_cast<int32_t>(value)) - kBitsOfOne) * (1 / kBitsForEachE);
 }
 
 // These two take powers of at most zero.
@@ -67,6 +73,8 @@ struct Path {
   uint16_t distance = 0;
   bool own = true;
   bool striped = false;
+  // It has passed a merge, so another path may end in the same word.
+  bool merged = false;
 };
 
 // A path at a split.
@@ -88,28 +96,32 @@ struct Crossing {
 class Walk {
  public:
   Walk(const Vocabulary& vocabulary, std::span<const vision::Code> codes, std::span<const float> least_chances)
-      : vocabulary_(vocabulary), codes_(codes), least_chances_(least_chances) {}
+      : vocabulary_(vocabulary), codes_(codes), least_chances_(least_chances) {
+    level_.reserve(kUsualPaths * kCodesAtOnce);
+    next_level_.reserve(kUsualPaths * kCodesAtOnce);
+    ends_.reserve(kUsualEnds * kCodesAtOnce);
+  }
 
-  // The paths that have reached a live or striped word, in no order.
-  std::vector<Path> ends() && {
-    std::vector<Path> level(codes_.size(), {kFirstWord, vocabulary_.unchecked_retirement_of(kFirstWord)});
-    for (uint32_t position = 0; position < level.size(); ++position) {
-      level[position].position = position;
+  // The paths of the codes from `first` to before `last` that have reached a live or striped word, in no order. Valid
+  // until the next call.
+  std::span<const Path> ends(uint32_t first, uint32_t last) {
+    ends_.clear();
+    level_.clear();
+    for (uint32_t position = first; position < last; ++position) {
+      level_.push_back({kFirstWord, vocabulary_.unchecked_retirement_of(kFirstWord), 1, position});
     }
-    ends_.reserve(8 * codes_.size());
-    for (size_t depth = 0; !level.empty() && depth < Vocabulary::kMaxSteps; ++depth) {
-      next_level_.reserve(2 * level.size());
-      for (std::span<const Path> rest = level; !rest.empty();) {
+    for (size_t depth = 0; !level_.empty() && depth < Vocabulary::kMaxSteps; ++depth) {
+      for (std::span<const Path> rest = level_; !rest.empty();) {
         const std::span<const Path> some = rest.first(std::min(rest.size(), kPathsAtOnce));
         rest = rest.subspan(some.size());
         std::ranges::for_each(rest.first(std::min(rest.size(), kPathsAtOnce)), prefetch_centres);
         follow(some);
       }
-      level.swap(next_level_);
+      level_.swap(next_level_);
       next_level_.clear();
     }
-    ends_.insert(ends_.end(), level.begin(), level.end());
-    return std::move(ends_);
+    ends_.insert(ends_.end(), level_.begin(), level_.end());
+    return ends_;
   }
 
  private:
@@ -126,6 +138,7 @@ class Walk {
     for (Path path : paths) {
       if (path.plan == nullptr || path.plan->rule() != Rule::split || !path.plan->intact()) {
         const Vocabulary::Fork fork = vocabulary_.next_fork(path.word);
+        path.merged |= fork.word != path.word;
         path.word = fork.word;
         path.plan = fork.split;
         path.striped = fork.striped;
@@ -186,7 +199,7 @@ class Walk {
       if (plan == nullptr || is_nearest || chance >= least_chances_[path.position]) {
         __builtin_prefetch(plan);
         (plan == nullptr ? ends_ : next_level_).emplace_back() = {
-            word, plan, chance, path.position, crossing.from_code[i], path.own && is_nearest};
+            word, plan, chance, path.position, crossing.from_code[i], path.own && is_nearest, false, path.merged};
       }
     }
   }
@@ -196,38 +209,52 @@ class Walk {
   std::span<const float> least_chances_;
   const vision::Kernels& kernels_ = vision::fastest_kernels();
   std::array<Crossing, kPathsAtOnce> crossings_;
+  std::vector<Path> level_;
   std::vector<Path> next_level_;
   std::vector<Path> ends_;
 };
 
 float log_weight_of(const Path& end) {
-  return (kPathPower * rough_log(end.chance)) - (static_cast<float>(end.distance) / kTypicalDistance);
+  return (kPathPower * rough_log(end.chance)) - (static_cast<float>(end.distance) * (1 / kTypicalDistance));
+}
+
+// Leaves one guess for each word among those from `first` on.
+void unite_repeats(std::vector<WordGuess>& guesses, size_t first) {
+  auto kept = guesses.begin() + static_cast<ptrdiff_t>(first);
+  for (const auto begin = kept; const WordGuess guess : std::span(guesses).subspan(first)) {
+    if (const auto same = std::ranges::find(begin, kept, guess.word, &WordGuess::word); same == kept) {
+      *kept++ = guess;
+    } else {
+      same->weight += guess.weight;
+      same->own |= guess.own;
+    }
+  }
+  guesses.erase(kept, guesses.end());
 }
 
 // Appends the guesses for all the ends of one code's paths.
 void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
   float most = -INFINITY;
   float all_chances = 0;
+  bool any_merged = false;
   for (const Path* end : ends) {
     all_chances += end->chance;
     most = std::max(most, log_weight_of(*end));
+    any_merged |= end->merged;
   }
-  const auto first = std::ssize(guesses);
+  const size_t first = guesses.size();
+  size_t kept = first;
+  guesses.resize(first + ends.size());
   float all_weights = 0;
   for (const Path* end : ends) {
-    const WordGuess guess{end->word, rough_exp(log_weight_of(*end) - most), end->striped, end->own};
-    all_weights += guess.weight;
-    if (guess.weight < kLeastShare && !guess.own) {
-      continue;
-    }
-    // Several paths lead to a word that others have merged into.
-    const auto same = std::ranges::find(guesses.begin() + first, guesses.end(), guess.word, &WordGuess::word);
-    if (same == guesses.end()) {
-      guesses.push_back(guess);
-    } else {
-      same->weight += guess.weight;
-      same->own |= guess.own;
-    }
+    const float weight = rough_exp(log_weight_of(*end) - most);
+    all_weights += weight;
+    guesses[kept] = {end->word, weight, end->striped, end->own};
+    kept += weight >= (end->own ? 0 : kLeastShare) ? 1 : 0;
+  }
+  guesses.resize(kept);
+  if (any_merged) {
+    unite_repeats(guesses, first);
   }
   const std::span<WordGuess> mine = std::span(guesses).subspan(first);
   std::swap(mine.front(), *std::ranges::max_element(mine, {}, &WordGuess::weight));
@@ -240,24 +267,28 @@ void weigh(std::span<const Path* const> ends, std::vector<WordGuess>& guesses) {
 
 WordGuesses::WordGuesses(const Vocabulary& vocabulary, std::span<const vision::Code> codes,
                          std::span<const float> least_chances) {
-  const std::vector<Path> ends = Walk(vocabulary, codes, least_chances).ends();
-  // A counting sort by position, which leaves each code's start in `bounds`.
-  std::vector<uint32_t> bounds(codes.size() + 1);
-  for (const Path& end : ends) {
-    ++bounds[end.position];
-  }
-  std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
-  std::vector<const Path*> sorted(ends.size());
-  for (const Path& end : ends) {
-    sorted[--bounds[end.position]] = &end;
-  }
-
-  guesses_.reserve(ends.size());
-  starts_.reserve(bounds.size());
+  guesses_.reserve(kUsualGuesses * codes.size());
+  starts_.reserve(codes.size() + 1);
   starts_.push_back(0);
-  for (size_t position = 0; position < codes.size(); ++position) {
-    weigh(std::span(sorted).subspan(bounds[position], bounds[position + 1] - bounds[position]), guesses_);
-    starts_.push_back(static_cast<uint32_t>(guesses_.size()));
+  Walk walk(vocabulary, codes, least_chances);
+  std::vector<const Path*> sorted;
+  for (uint32_t first = 0; first < codes.size(); first += kCodesAtOnce) {
+    const uint32_t count = std::min<uint32_t>(kCodesAtOnce, codes.size() - first);
+    const std::span<const Path> ends = walk.ends(first, first + count);
+    // A counting sort by position, which leaves each code's start in `bounds`.
+    std::array<uint32_t, kCodesAtOnce + 1> bounds{};
+    for (const Path& end : ends) {
+      ++bounds[end.position - first];
+    }
+    std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
+    sorted.resize(ends.size());
+    for (const Path& end : ends) {
+      sorted[--bounds[end.position - first]] = &end;
+    }
+    for (size_t i = 0; i < count; ++i) {
+      weigh(std::span(sorted).subspan(bounds[i], bounds[i + 1] - bounds[i]), guesses_);
+      starts_.push_back(static_cast<uint32_t>(guesses_.size()));
+    }
   }
 }
 

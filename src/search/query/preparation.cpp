@@ -62,7 +62,7 @@ Task<std::optional<Outcome<PreparedQuery>>> prepare_query(Runtime& runtime, cons
     PreparedQuery query{.image = std::move(*image)};
     const Body& body = query.image.body;
     loan.read([&](const index::Vocabulary& vocabulary) {
-      query.chosen = choose_descriptors(body.codes, budget_for(body, options, words), vocabulary);
+      query.plan = plan_lookups(body.codes, budget_for(body, options, words), vocabulary);
     });
     return query;
   };

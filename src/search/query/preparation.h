@@ -2,7 +2,6 @@
 #pragma once
 
 #include <variant>
-#include <vector>
 
 #include "index/index.h"
 #include "search/outcome.h"
@@ -13,7 +12,7 @@ namespace mosaic::search {
 
 struct PreparedQuery {
   QueryImage image;
-  std::vector<PlacedDescriptor> chosen;
+  LookupPlan plan;
 };
 
 // Describes the features, crops to the options' region and chooses the lookups, on a spare core if that helps.

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
-#include <functional>
-#include <utility>
 
 #include "index/vocabulary/word_guesses.h"
 #include "search/prospects.h"
@@ -19,39 +17,30 @@ constexpr size_t kBreadthWithKeypoints = 192;
 // Large queries look up at least this share, so that a small image inside them is still met.
 constexpr size_t kLeastShareAsked = 4;
 // Of the breadth. A descriptor's chance is only a guess, so a few that look good must not take the whole budget.
-constexpr size_t kSurePercent = 75;
-// With the usual breadth that is 144 datagrams, which among 2,400 peers go to about 128 teams. A larger vocabulary
-// needs more for the same recall: about 190 among 60,000 peers, where 128 would find over a point less.
-constexpr size_t kDatagramsBeyondBreadth = 64;
-constexpr size_t kDatagramsForEachDoubling = 11;
+constexpr size_t kLeastDescriptorsPercent = 75;
+// With the usual breadth that is 132 datagrams before packing. A larger vocabulary needs more for the same recall.
+constexpr size_t kDatagramsBeyondBreadth = 52;
+constexpr size_t kDatagramsForEachDoubling = 14;
 constexpr size_t kLargeVocabulary = 2048;
 // Lookups over breadth. Borders hide originals, so it rises with each doubling of the vocabulary beyond a small one.
 constexpr double kLeastLookups = 1.1;
 constexpr double kMostLookups = 3.2;
 constexpr double kLookupsForEachDoubling = 0.7;
 constexpr double kSmallVocabulary = 40;
+// The more words there are, the fewer spare lookups find their team asked, until it no longer pays to look for them.
+constexpr double kSparesForEachWord = 0.5;
+constexpr size_t kMostSparesForEachLookup = 2;
+constexpr size_t kMostWordsForSpares = 8192;
 
 // These bound the work of choosing. For each lookup of the budget, so many descriptors are weighed, and so many lookups
 // count towards the ranks of datagrams.
 constexpr double kWeighedForEachLookup = 1.5;
 constexpr size_t kContendersForEachLookup = 3;
+constexpr size_t kUsualWords = 6;
 // The mean descriptor's paths are followed down to this chance, and a likelier one's further.
-constexpr float kLeastChance = 1.0F / 8;
+constexpr float kLeastChance = 1.0F / 16;
 
-struct Lookup {
-  index::Word word{};
-  // Its chance to find an original, give or take a factor.
-  float worth = 0;
-  uint16_t position = 0;
-  uint16_t datagram = 0;
-};
-
-// The lookups that a search might make.
-struct Choices {
-  // One for each of the likeliest descriptors, made whatever it is worth.
-  std::vector<Lookup> sure;
-  std::vector<Lookup> others;
-};
+using Role = PlannedLookup::Role;
 
 index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<const vision::Code> all_codes,
                                const index::Vocabulary& vocabulary) {
@@ -68,87 +57,84 @@ index::WordGuesses guess_words(std::span<const Prospect> prospects, std::span<co
   return {vocabulary, codes, least_chances};
 }
 
-// Weighs the words of the likeliest descriptors, and goes on to others where those are repeats or stop words.
-Choices list_choices(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
+// The lookups that a search might make: those that are not certain are still spare. Weighs the words of the likeliest
+// descriptors, and goes on to others where those are repeats or stop words.
+LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
   const std::vector<Prospect> prospects = prospects_of(codes);
-  const size_t certain =
+  const size_t most_certain =
       budget.exhaustive ? codes.size() : std::min(kCertainDescriptors, budget.descriptors.value_or(SIZE_MAX));
-  size_t wanted = std::max(certain, static_cast<size_t>(kWeighedForEachLookup * static_cast<double>(budget.lookups)));
+  size_t wanted =
+      std::max(most_certain, static_cast<size_t>(kWeighedForEachLookup * static_cast<double>(budget.lookups)));
 
-  Choices choices;
-  choices.others.reserve(4 * std::min(wanted, codes.size()));
-  std::vector<Lookup> stop_words;
+  LookupPlan certain;
+  LookupPlan choices;
+  choices.reserve(kUsualWords * std::min(wanted, codes.size()));
+  LookupPlan stop_words;
   for (std::span<const Prospect> rest = prospects; !rest.empty() && wanted > 0;) {
     const std::span<const Prospect> batch = rest.first(std::min(wanted, rest.size()));
     rest = rest.subspan(batch.size());
     const index::WordGuesses guesses = guess_words(batch, codes, vocabulary);
     for (size_t i = 0; i < batch.size(); ++i) {
-      const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess) {
-        return Lookup{guess.word, prospect.chance * guess.weight, prospect.position};
+      const auto lookup_of = [&prospect = batch[i]](const index::WordGuess& guess, Role role) {
+        return PlannedLookup{guess.word, prospect.chance * guess.weight, prospect.position, role};
       };
       const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
-      const bool is_certain = choices.sure.size() < certain;
+      const bool is_certain = certain.size() < most_certain;
       if (own.striped && !budget.exhaustive) {
-        stop_words.push_back(lookup_of(own));
+        stop_words.push_back(lookup_of(own, Role::certain));
       } else if (is_certain || !batch[i].repeat) {
         --wanted;
-        const index::WordGuess& heaviest = guesses.of(i).front();
-        const index::WordGuess& first = is_certain || heaviest.striped ? own : heaviest;
-        const bool is_asked = is_certain || choices.sure.size() < budget.least_descriptors;
         for (const index::WordGuess& guess : guesses.of(i)) {
-          if (is_asked && &guess == &first) {
-            choices.sure.push_back(lookup_of(guess));
+          if (is_certain && guess.own) {
+            certain.push_back(lookup_of(guess, Role::certain));
           } else if (!guess.striped) {
-            choices.others.push_back(lookup_of(guess));
+            choices.push_back(lookup_of(guess, Role::spare));
           }
         }
       }
     }
   }
-  stop_words.resize(std::min(stop_words.size(), certain - std::min(certain, choices.sure.size())));
-  choices.sure.insert(choices.sure.end(), stop_words.begin(), stop_words.end());
+  boost::sort::pdqsort_branchless(choices.begin(), choices.end(),
+                                  [](const PlannedLookup& a, const PlannedLookup& b) { return a.worth > b.worth; });
+  stop_words.resize(std::min(stop_words.size(), most_certain - certain.size()));
+  certain.insert(certain.end(), stop_words.begin(), stop_words.end());
+  choices.insert(choices.begin(), certain.begin(), certain.end());
   return choices;
 }
 
-// Keeps the `count` worthiest, in order.
-void keep_worthiest(std::vector<Lookup>& lookups, size_t count) {
-  if (count < lookups.size()) {
-    std::ranges::nth_element(lookups, lookups.begin() + static_cast<ptrdiff_t>(count), std::greater(), &Lookup::worth);
-    lookups.resize(count);
-  }
-  std::ranges::sort(lookups, std::greater(), &Lookup::worth);
-}
+// Marks the choices that the budget pays for as wanted, and returns which descriptors are then looked up.
+std::vector<bool> spend(LookupBudget budget, size_t codes, LookupPlan& choices) {
+  std::vector<bool> is_asked(codes);
+  size_t descriptors = 0;
+  size_t lookups = 0;
+  const auto take = [&](PlannedLookup& lookup) {
+    lookup.role = std::min(lookup.role, Role::wanted);
+    descriptors += is_asked[lookup.position] ? 0 : 1;
+    is_asked[lookup.position] = true;
+    ++lookups;
+  };
 
-// Leaves of the `others`, which must be in order, only those that the `count` worthiest datagrams have room for.
-void keep_worthiest_datagrams(Choices& choices, size_t count) {
-  struct Filling {
-    uint32_t lookups = 0;
-    uint16_t datagram = 0;
-  };
-  boost::unordered_flat_map<index::Word, Filling, std::hash<index::Word>> by_word(choices.others.size());
-  std::vector<float> worths;
-  worths.reserve(choices.sure.size() + choices.others.size());
-  const auto pack = [&](Lookup& lookup, float worth) {
-    Filling& filling = by_word[lookup.word];
-    if (filling.lookups++ % kLookupsInDatagram == 0) {
-      filling.datagram = static_cast<uint16_t>(worths.size());
-      worths.push_back(0);
+  const auto contenders = std::span(choices).first(
+      std::min(choices.size(), kCertainDescriptors + (kContendersForEachLookup * budget.lookups)));
+  const std::vector<bool> has_room =
+      budget.datagrams ? in_worthiest_datagrams(contenders, *budget.datagrams) : std::vector(contenders.size(), true);
+  const size_t reserved = std::min(budget.descriptors.value_or(0), codes);
+  for (size_t place = 0; place < contenders.size(); ++place) {
+    PlannedLookup& lookup = contenders[place];
+    const size_t still_reserved = reserved - std::min(reserved, descriptors);
+    const bool is_affordable = is_asked[lookup.position]
+                                   ? lookups + still_reserved < budget.lookups
+                                   : lookups < budget.lookups && (!budget.descriptors || still_reserved > 0);
+    if (lookup.role == Role::certain || (has_room[place] && is_affordable)) {
+      take(lookup);
     }
-    lookup.datagram = filling.datagram;
-    worths[filling.datagram] += worth;
-  };
-  for (Lookup& lookup : choices.sure) {
-    pack(lookup, INFINITY);
   }
-  for (Lookup& lookup : choices.others) {
-    pack(lookup, lookup.worth);
+  for (auto lookup = choices.begin(); lookup != choices.end() && descriptors < budget.least_descriptors; ++lookup) {
+    if (!is_asked[lookup->position]) {
+      take(*lookup);
+    }
   }
-  if (worths.size() > count) {
-    std::vector<float> ranked = worths;
-    const auto first_left_out = ranked.begin() + static_cast<ptrdiff_t>(count);
-    std::ranges::nth_element(ranked, first_left_out, std::greater());
-    std::erase_if(choices.others, [&](const Lookup& lookup) { return worths[lookup.datagram] <= *first_left_out; });
-  }
+  return is_asked;
 }
 
 }  // namespace
@@ -168,45 +154,47 @@ LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t 
   }
   const size_t datagrams = breadth + kDatagramsBeyondBreadth +
                            (kDatagramsForEachDoubling * std::bit_width(vocabulary_words / kLargeVocabulary));
-  return {.lookups = lookups,
-          .least_descriptors = breadth * kSurePercent / 100,
-          .descriptors = options.max_words,
-          .datagrams = datagrams < vocabulary_words ? std::optional(datagrams) : std::nullopt};
+  LookupBudget budget{.lookups = lookups,
+                      .least_descriptors = breadth * kLeastDescriptorsPercent / 100,
+                      .descriptors = options.max_words};
+  if (datagrams < vocabulary_words) {
+    budget.datagrams = datagrams;
+    if (vocabulary_words <= kMostWordsForSpares) {
+      budget.spares = std::min(static_cast<size_t>(kSparesForEachWord * static_cast<double>(vocabulary_words)),
+                               kMostSparesForEachLookup * lookups);
+    }
+  }
+  return budget;
 }
 
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
-                                                 const index::Vocabulary& vocabulary) {
-  Choices choices = list_choices(codes, budget, vocabulary);
-  keep_worthiest(choices.others,
-                 budget.lookups * (budget.datagrams || budget.descriptors ? kContendersForEachLookup : 1));
-  if (budget.datagrams) {
-    keep_worthiest_datagrams(choices, *budget.datagrams);
+LookupPlan plan_lookups(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary) {
+  LookupPlan plan = list_choices(codes, budget, vocabulary);
+  const std::vector<bool> is_asked = spend(budget, codes.size(), plan);
+  size_t kept = 0;
+  for (size_t spares = 0; const PlannedLookup lookup : plan) {
+    const bool is_spare = lookup.role == Role::spare && is_asked[lookup.position] && spares < budget.spares;
+    spares += is_spare ? 1 : 0;
+    plan[kept] = lookup;
+    kept += is_spare || lookup.role != Role::spare ? 1 : 0;
   }
+  plan.resize(kept);
+  return plan;
+}
 
+std::vector<PlacedDescriptor> descriptors_of(const LookupPlan& plan) {
   constexpr uint16_t kNowhere = UINT16_MAX;
-  std::vector<uint16_t> places(codes.size(), kNowhere);
-  std::vector<PlacedDescriptor> chosen;
-  chosen.reserve(std::min(codes.size(), budget.lookups));
-  size_t lookups = 0;
-  const auto take = [&](const Lookup& lookup) {
+  std::vector<uint16_t> places(std::ranges::max(plan, {}, &PlannedLookup::position).position + 1, kNowhere);
+  std::vector<PlacedDescriptor> descriptors;
+  descriptors.reserve(std::min(places.size(), plan.size()));
+  for (const PlannedLookup& lookup : plan) {
     uint16_t& place = places[lookup.position];
     if (place == kNowhere) {
-      place = static_cast<uint16_t>(chosen.size());
-      chosen.push_back({.position = lookup.position});
+      place = static_cast<uint16_t>(descriptors.size());
+      descriptors.push_back({.position = lookup.position});
     }
-    chosen[place].words.push_back(lookup.word);
-    ++lookups;
-  };
-  std::ranges::for_each(choices.sure, take);
-  const size_t reserved = std::min(budget.descriptors.value_or(0), codes.size());
-  for (const Lookup& lookup : choices.others) {
-    const size_t still_reserved = reserved - std::min(reserved, chosen.size());
-    if (places[lookup.position] != kNowhere ? lookups + still_reserved < budget.lookups
-                                            : lookups < budget.lookups && (!budget.descriptors || still_reserved > 0)) {
-      take(lookup);
-    }
+    descriptors[place].words.push_back(lookup.word);
   }
-  return chosen;
+  return descriptors;
 }
 
 }  // namespace mosaic::search

@@ -15,22 +15,22 @@
 
 #include "index/vocabulary/vocabulary.h"
 #include "search/anchors.h"
+#include "search/query/packing.h"
 #include "search/query/query.h"
 
 namespace mosaic::search {
 
-// So many questions fit one datagram on any path, and so do their first answers.
-inline constexpr size_t kLookupsInDatagram = 8;
-
 // The lookups of certain descriptors and of `least_descriptors` are made even beyond its limits.
 struct LookupBudget {
   size_t lookups = 0;
-  // So many of the likeliest get a lookup, however little they promise.
+  // So many descriptors get a lookup, however little they promise.
   size_t least_descriptors = 0;
   // If given, a lookup is kept for each of them.
   std::optional<size_t> descriptors;
   // A word counts as one for every kLookupsInDatagram of its lookups, or part of that.
   std::optional<size_t> datagrams;
+  // Further lookups of the chosen descriptors, which may go where datagrams have room.
+  size_t spares = 0;
   // Every descriptor is certain, repeats and stop words too.
   bool exhaustive = false;
 };
@@ -38,6 +38,10 @@ struct LookupBudget {
 // About how many descriptors a search of a small vocabulary looks up. Every budget grows with it.
 size_t breadth_of(const Body& query, const SearchOptions& options);
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words);
+
+// The descriptors and words likeliest to find an original from its edited copy. Only certain lookups are of repeats or
+// stop words. REQUIRES: at least one code.
+LookupPlan plan_lookups(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary);
 
 struct PlacedDescriptor {
   using Words = boost::container::small_vector<index::Word, 4>;
@@ -48,9 +52,7 @@ struct PlacedDescriptor {
   Words words;
 };
 
-// The descriptors and words likeliest to find an original from its edited copy. The certain descriptors come first, and
-// then the others, likeliest first and without repeats or stop words. REQUIRES: at least one code.
-std::vector<PlacedDescriptor> choose_descriptors(std::span<const vision::Code> codes, LookupBudget budget,
-                                                 const index::Vocabulary& vocabulary);
+// In the order of their first lookups.
+std::vector<PlacedDescriptor> descriptors_of(const LookupPlan& plan);
 
 }  // namespace mosaic::search

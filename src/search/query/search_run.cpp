@@ -31,10 +31,11 @@ SearchRun::SearchRun(Runtime& runtime, dht::Reads& reads, index::Index& index, P
       index_(index),
       shared_query_(std::make_shared<QueryImage>(std::move(query.image))),
       options_(options) {
-  findings_.reserve(query.chosen.size());
-  asked_.reserve(query.chosen.size());
-  const size_t breadth = std::min(query.chosen.size(), breadth_of(query_.body, options_));
-  for (PlacedDescriptor& descriptor : query.chosen) {
+  std::vector<PlacedDescriptor> chosen = descriptors_of(query.plan);
+  findings_.reserve(chosen.size());
+  asked_.reserve(chosen.size());
+  const size_t breadth = std::min(chosen.size(), breadth_of(query_.body, options_));
+  for (PlacedDescriptor& descriptor : chosen) {
     const uint8_t effort = kEfforts[std::min(4 * asked_.size() / breadth, kEfforts.size() - 1)];
     findings_.push_back({.descriptor = descriptor.position, .wanted_hits = kFirstHits});
     asked_.push_back(

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "dht/directory/directory.h"
+#include "dht/directory/route_table.h"
 #include "search/query/search_run.h"
 #include "search/records/record_reader.h"
 
@@ -33,11 +35,29 @@ std::optional<Failure> check_options(const SearchOptions& options) {
   return std::nullopt;
 }
 
+// Whatever the order of the holders. A word without a route is a team of its own.
+uint64_t team_of(index::Word word, const dht::RouteTable& routes) {
+  const dht::RouteRow* route = routes.find(word);
+  if (route == nullptr) {
+    return static_cast<uint64_t>(word);
+  }
+  uint64_t team = 0;
+  for (const dht::PeerId holder : routes.holders(*route)) {
+    team += static_cast<uint64_t>(holder);
+  }
+  return team;
+}
+
 }  // namespace
 
-Searcher::Searcher(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index,
-                   RecordReader& records)
-    : runtime_(runtime), admission_(admission), reads_(reads), index_(index), records_(records) {}
+Searcher::Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
+                   index::Index& index, RecordReader& records)
+    : runtime_(runtime),
+      admission_(admission),
+      directory_(directory),
+      reads_(reads),
+      index_(index),
+      records_(records) {}
 
 Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
@@ -69,6 +89,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (!prepared) {
     co_return prepared.failure();
   }
+  pack_by_team(prepared->plan, [&routes = directory_.routes()](index::Word word) { return team_of(word, routes); });
 
   SearchRun run(runtime_, reads_, index_, std::move(*prepared), query.options);
   Outcome<SearchAnswer> answer = co_await run.answer(deadline);

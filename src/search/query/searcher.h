@@ -7,6 +7,7 @@
 #include "search/query/query.h"
 
 namespace mosaic::dht {
+class Directory;
 class Reads;
 }  // namespace mosaic::dht
 
@@ -22,7 +23,8 @@ struct QueryImage;
 
 class Searcher {
  public:
-  Searcher(Runtime& runtime, dht::Admission& admission, dht::Reads& reads, index::Index& index, RecordReader& records);
+  Searcher(Runtime& runtime, dht::Admission& admission, const dht::Directory& directory, dht::Reads& reads,
+           index::Index& index, RecordReader& records);
 
   // Passes the door itself. Fails with `busy` if it is refused there or if every lookup fails, `not_found` for an id
   // that is not published, `no_features` for a region without descriptors, and `bad_request` for bad options.
@@ -37,6 +39,7 @@ class Searcher {
 
   Runtime& runtime_;
   dht::Admission& admission_;
+  const dht::Directory& directory_;
   dht::Reads& reads_;
   index::Index& index_;
   RecordReader& records_;

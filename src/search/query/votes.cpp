@@ -1,6 +1,7 @@
 #include "search/query/votes.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <tuple>
 
 #include "vision/geometry.h"
@@ -38,7 +39,7 @@ float nearness(uint16_t distance, float limit) {
   return own < limit ? 1 - (own / limit) : 0;
 }
 
-// Keeps the strongest vote for each stored descriptor, so that a repeated texture counts once. Sorted by image.
+// Sorted by image.
 std::vector<Vote> collect_votes(std::span<const Findings> findings) {
   std::vector<Vote> votes;
   votes.reserve(findings.size() * 4);
@@ -60,13 +61,19 @@ std::vector<Vote> collect_votes(std::span<const Findings> findings) {
                        .keypoint = hit.keypoint});
     }
   }
-  std::ranges::sort(votes, [](const Vote& a, const Vote& b) {
-    return std::tie(a.image, a.ordinal, b.weight, a.descriptor) < std::tie(b.image, b.ordinal, a.weight, b.descriptor);
-  });
-  const auto repeats = std::ranges::unique(
-      votes, [](const Vote& a, const Vote& b) { return a.image == b.image && a.ordinal == b.ordinal; });
-  votes.erase(repeats.begin(), repeats.end());
+  boost::sort::pdqsort_branchless(votes.begin(), votes.end(),
+                                  [](const Vote& a, const Vote& b) { return a.image < b.image; });
   return votes;
+}
+
+// Of one image's votes, the strongest for each stored descriptor, so that a repeated texture counts once.
+std::span<Vote> without_repeats(std::span<Vote> votes) {
+  if (votes.size() == 1) {
+    return votes;
+  }
+  std::ranges::sort(votes, {},
+                    [](const Vote& vote) { return std::tuple(vote.ordinal, -vote.weight, vote.descriptor); });
+  return {votes.begin(), std::ranges::unique(votes, {}, &Vote::ordinal).begin()};
 }
 
 float votes_for_agreement(std::span<Vote> votes, std::span<const vision::Keypoint> keypoints) {
@@ -90,15 +97,19 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
   if (background == 0) {
     background = their_background;
   }
-  const bool first = hits.empty();
-  hits.insert(hits.end(), more.begin(), more.end());
-  if (!first) {
-    std::ranges::sort(hits, {},
-                      [](const storage::Hit& hit) { return std::tuple(hit.image, hit.distance, hit.ordinal); });
-    hits.erase(std::ranges::unique(hits, {}, &storage::Hit::image).begin(), hits.end());
-    std::ranges::sort(hits, {}, [](const storage::Hit& hit) { return std::pair(hit.distance, hit.image); });
+  const auto rank = [](const storage::Hit& hit) { return std::tuple(hit.distance, hit.image, hit.ordinal); };
+  for (const storage::Hit& hit : more) {
+    auto place = std::ranges::find(hits, hit.image, &storage::Hit::image);
+    if (place == hits.end() && !full()) {
+      place = hits.insert(place, hit);
+    } else if (place = std::min(place, hits.end() - 1); rank(*place) <= rank(hit)) {
+      continue;
+    }
+    for (; place != hits.begin() && rank(hit) < rank(place[-1]); --place) {
+      *place = place[-1];
+    }
+    *place = hit;
   }
-  hits.resize(std::min<size_t>(hits.size(), wanted_hits));
 }
 
 float Findings::distinction(const storage::Hit& hit) const {
@@ -116,21 +127,23 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
                                    float least_votes) {
   std::vector<Vote> votes = collect_votes(findings);
   std::vector<Candidate> candidates;
-  for (auto first = votes.begin(); first != votes.end();) {
+  candidates.reserve(votes.size());
+  for (auto first = votes.begin(), end = first; first != votes.end(); first = end) {
     Candidate candidate{.image = first->image};
-    auto end = first;
-    for (; end != votes.end() && end->image == candidate.image; ++end) {
-      candidate.distinct_votes += end->distinct_weight;
-      candidate.votes += end->weight;
+    end = std::find_if(first, votes.end(), [&](const Vote& vote) { return vote.image != candidate.image; });
+    const std::span<Vote> counted = without_repeats({first, end});
+    for (const Vote& vote : counted) {
+      candidate.distinct_votes += vote.distinct_weight;
+      candidate.votes += vote.weight;
     }
-    candidate.votes += votes_for_agreement({first, end}, keypoints);
+    candidate.votes += votes_for_agreement(counted, keypoints);
     if (candidate.votes >= least_votes) {
       candidates.push_back(candidate);
     }
-    first = end;
   }
-  std::ranges::sort(candidates, {},
-                    [](const Candidate& candidate) { return std::pair(-candidate.votes, candidate.image); });
+  boost::sort::pdqsort_branchless(candidates.begin(), candidates.end(), [](const Candidate& a, const Candidate& b) {
+    return a.votes == b.votes ? a.image < b.image : a.votes > b.votes;
+  });
   return candidates;
 }
 

@@ -23,7 +23,7 @@ class PruningTest : public testing::Test {
   index::Vocabulary vocabulary;
 
   std::vector<PlacedDescriptor> choose(LookupBudget budget) const {
-    return choose_descriptors(query.codes, budget, vocabulary);
+    return descriptors_of(plan_lookups(query.codes, budget, vocabulary));
   }
   ptrdiff_t chosen_below(uint16_t position, size_t budget) const {
     return std::ranges::count_if(choose({.lookups = budget}),
@@ -88,7 +88,7 @@ TEST_F(PruningTest, LookupsGrowWithTheVocabularyUpToALimit) {
 
 TEST_F(PruningTest, DatagramsGrowOnlySlowlyWithTheVocabulary) {
   EXPECT_FALSE(budget_for(query, {}, 100).datagrams);
-  EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 144);
+  EXPECT_EQ(budget_for(query, {}, 1000).datagrams, 132);
   EXPECT_EQ(budget_for(query, {}, 30'000).datagrams, 188);
   EXPECT_FALSE(budget_for(query, {.exhaustive = true}, 40'000).datagrams);
 }
@@ -98,6 +98,25 @@ TEST_F(PruningTest, ALimitOnDatagramsIsSpentAndSharedAmongDescriptors) {
   const std::vector<PlacedDescriptor> chosen = choose({.lookups = 256, .datagrams = 64});
   EXPECT_EQ(count_datagrams(chosen), 64);
   EXPECT_GT(count_lookups(chosen), 2 * 64);
+}
+
+TEST_F(PruningTest, SpareLookupsAddNoDescriptorAndSaveTeams) {
+  grow(index::kFirstWord, 3);
+  const auto team_of = [](index::Word word) { return (static_cast<uint64_t>(word) >> 32) % 320; };
+  const auto descriptors_and_teams = [&](size_t spares) {
+    LookupPlan plan = plan_lookups(query.codes, {.lookups = 256, .datagrams = 100, .spares = spares}, vocabulary);
+    pack_by_team(plan, team_of);
+    std::pair<std::set<uint16_t>, std::set<uint64_t>> asked;
+    for (const PlannedLookup& lookup : plan) {
+      asked.first.insert(lookup.position);
+      asked.second.insert(team_of(lookup.word));
+    }
+    return asked;
+  };
+  const auto [descriptors_without, teams_without] = descriptors_and_teams(0);
+  const auto [descriptors_with, teams_with] = descriptors_and_teams(400);
+  EXPECT_EQ(descriptors_with, descriptors_without);
+  EXPECT_LT(teams_with.size(), teams_without.size() * 9 / 10);
 }
 
 TEST_F(PruningTest, AQueryThatFallsInFewWordsStillSpendsItsBudget) {

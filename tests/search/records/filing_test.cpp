@@ -86,7 +86,7 @@ TEST(FilingChoice, LetsASearchMeetMoreOfAnEditedCopysPostings) {
         levels ^= random() & 0x11;
       }
     }
-    for (const PlacedDescriptor& asked : choose_descriptors(copy, {.lookups = 100}, vocabulary)) {
+    for (const PlacedDescriptor& asked : descriptors_of(plan_lookups(copy, {.lookups = 100}, vocabulary))) {
       const vision::Code& code = codes[asked.position];
       met_if_moved += std::ranges::count(asked.words, vocabulary.word_for(code, {}, filing.word_of(asked.position)));
       met_if_not += std::ranges::count(asked.words, vocabulary.word_for(code, {}));
@@ -114,7 +114,7 @@ TEST(FilingChoice, LeavesWhatACopyAsksForCertainWhereEveryVocabularyLeads) {
       copy.descriptors[changed] = made_up_image(100 + changed, 1).descriptors.front();
       std::ranges::transform(copy.descriptors, std::back_inserter(copy.body.codes), vision::encode);
       for (const Vocabulary& searchers : vocabularies) {
-        const auto chosen = choose_descriptors(copy.body.codes, {.lookups = 100}, searchers);
+        const auto chosen = descriptors_of(plan_lookups(copy.body.codes, {.lookups = 100}, searchers));
         for (const PlacedDescriptor& certain : std::span(chosen).first(kCertainDescriptors)) {
           EXPECT_TRUE(is_met(copy.body.codes[certain.position], certain.words.front()));
         }

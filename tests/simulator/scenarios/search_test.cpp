@@ -369,7 +369,7 @@ class SearchingManyWords : public SearchingWithHoldersDown {
   const index::Vocabulary& vocabulary() { return node(2).index().vocabulary(); }
   search::LookupBudget budget() { return search::budget_for(body, {}, vocabulary().rough_word_count()); }
   std::vector<search::PlacedDescriptor> chosen() {
-    return search::choose_descriptors(body.codes, budget(), vocabulary());
+    return search::descriptors_of(search::plan_lookups(body.codes, budget(), vocabulary()));
   }
 
   Descriptors query = fresh(300);
