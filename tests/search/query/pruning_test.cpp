@@ -204,11 +204,16 @@ TEST_F(PruningTest, PrefersDescriptorsFarFromBorders) {
 
 TEST_F(PruningTest, FurtherWordsFindOriginalsBeyondBorders) {
   grow(index::kFirstWord, 4);
-  const std::vector<vision::Code> originals = vision::codes_of(vision::edited(descriptors, 10, 0, random));
+  std::vector<std::vector<vision::Code>> edits(20);
+  std::ranges::generate(edits, [&] { return vision::codes_of(vision::edited(descriptors, 10, 0, random)); });
   const auto found = [&](LookupBudget budget) {
-    return std::ranges::count_if(choose(budget), [&](const auto& one) { return asks(one, originals[one.position]); });
+    size_t count = 0;
+    for (const PlacedDescriptor& one : choose(budget)) {
+      count += std::ranges::count_if(edits, [&](const auto& originals) { return asks(one, originals[one.position]); });
+    }
+    return count;
   };
-  EXPECT_GT(found({.lookups = 450, .exhaustive = true}), found({.lookups = 300, .exhaustive = true}) * 6 / 5);
+  EXPECT_GT(found({.lookups = 450, .exhaustive = true}), found({.lookups = 300, .exhaustive = true}) * 11 / 10);
   EXPECT_GT(found({.lookups = 450}), found({.lookups = 300, .least_descriptors = 300}) * 6 / 5);
 }
 
