@@ -118,7 +118,7 @@ std::vector<bool> spend(LookupBudget budget, size_t codes, LookupPlan& choices) 
       std::min(choices.size(), kCertainDescriptors + (kContendersForEachLookup * budget.lookups)));
   const std::vector<bool> has_room =
       budget.datagrams ? in_worthiest_datagrams(contenders, *budget.datagrams) : std::vector(contenders.size(), true);
-  const size_t reserved = std::min(budget.descriptors.value_or(0), codes);
+  const size_t reserved = std::min(budget.descriptors.value_or(budget.least_descriptors), codes);
   for (size_t place = 0; place < contenders.size(); ++place) {
     PlannedLookup& lookup = contenders[place];
     const size_t still_reserved = reserved - std::min(reserved, descriptors);
