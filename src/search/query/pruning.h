@@ -1,9 +1,8 @@
 // Chooses which of a query's descriptors to look up, and in which words. It looks only at the query and the
 // vocabulary, never at load, routes or failures.
 //
-// In a large network nearly every word that a search asks has a team of its own, and costs a datagram each way. A
-// further lookup in that word costs only a scan. So words are ranked by all that their lookups promise. See
-// journal/one-look.md.
+// In a large network most words that a search asks cost a datagram each way. A further lookup in such a word costs only
+// a scan. So words are ranked by all that their lookups promise. See journal/one-look.md.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
