@@ -98,7 +98,7 @@ struct Dht::Parts {
       lateness.tick();
       self_check.tick();
       leases.beat();
-      send_trials(replicas, leases, lateness);
+      send_trials(replicas, lateness);
       filler.tick();
       balancer.tick();
       reconfigurer.review_soon();
@@ -224,6 +224,7 @@ Status Dht::status() const {
     const Config& config = replica.config();
     const std::optional<size_t> mine = config.seat_of(self());
     caught_up &= parts_->has_caught_up(replica);
+    status.recent_write_bytes += replica.recent_writes().bytes();
     if (!mine) {
       continue;
     }

@@ -140,6 +140,8 @@ struct Status {
   size_t repairs_in_progress = 0;
   uint64_t epochs_decided = 0;
   uint64_t repair_bytes_received = 0;
+  // Kept in memory for holders that may have missed them.
+  size_t recent_write_bytes = 0;
   std::vector<RangeStatus> ranges;
   // One of its ranges has for some seconds been unable to take writes.
   bool stalled = false;

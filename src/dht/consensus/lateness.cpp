@@ -10,6 +10,10 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kLate = 500ms;
+// A return needs a line with room to spare, or it would be undone at once: no heartbeat may queue for this long.
+constexpr Duration kQueueOnTrial = 200ms;
+// For each round of heartbeats, so that a path which has become longer is no queue for good.
+constexpr Duration kLeastRoundTripGrows = 2ms;
 // A reply this late renews no lease, but it tells a slow neighbour from a dead one.
 constexpr Duration kReplyTimeout = 8s;
 constexpr Duration kProbeInterval = 4s;
@@ -84,6 +88,7 @@ void Lateness::tick() {
   for (auto& [run, known] : neighbours_) {
     std::erase_if(known.line, is_forgiven);
     std::erase_if(known.batches, is_forgiven);
+    known.least_round_trip += kLeastRoundTripGrows;
     known.stall = known.stall > kLate ? known.stall - (known.stall / kStallFadesBy) : 0s;
   }
 }
@@ -102,15 +107,21 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   overdue.set(asked_at + stretch(kLate), [&] { strike(to.incarnation, &Neighbour::line); });
   std::optional<transport::Reply> reply =
       co_await context_.rpc.call(to, method, std::move(body), {.timeout = kReplyTimeout, .resend = false});
-  if (const Duration took = context_.now() - asked_at; reply && took > kLate) {
-    Duration& stall = neighbour(to.incarnation).stall;
-    stall = std::max(stall, took);
+  if (!reply) {
+    co_return reply;
   }
-  if (reply && !overdue.pending()) {
+  const Duration took = context_.now() - asked_at;
+  Neighbour& replier = neighbour(to.incarnation);
+  replier.stall = std::max(replier.stall, took > kLate ? took : 0s);
+  replier.least_round_trip = std::min(replier.least_round_trip, took);
+  if (method.id == method::kHeartbeat.id && took > replier.least_round_trip + stretch(kQueueOnTrial)) {
+    replier.on_time_since = context_.now();
+  }
+  if (to.address != context_.self.address) {
+    quickest_ = std::min(quickest_.value_or(took), took);
+  }
+  if (!overdue.pending()) {
     strike(to.incarnation, &Neighbour::line);
-  }
-  if (reply && to.address != context_.self.address) {
-    quickest_ = std::min(quickest_.value_or(Duration::max()), context_.now() - asked_at);
   }
   co_return reply;
 }
@@ -248,9 +259,12 @@ bool Lateness::is_late(const Member& holder, const std::vector<Judge>& judges) {
       }
     }
   }
-  // A slow holder finds everyone late, and is found late by everyone. So the kindest opinion of it is the true one.
+  // A slow holder is found late by everyone, so the kindest opinion of it is the true one. It also finds everyone late.
+  const auto accused = std::ranges::find(judges, &holder, &Judge::member);
   const auto blames_line = [&](const Judge& judge) {
-    return count_of(judge.said, holder).line() >= kStrikesOnLine + (kTimesTheBest * *best_pair);
+    const size_t bar = kStrikesOnLine + (kTimesTheBest * *best_pair);
+    return count_of(judge.said, holder).line() >= bar ||
+           (accused != judges.end() && strikes_between(judge, *accused) >= bar * 3 / 2);
   };
   // Only a first holder sees batches, so its word stands alone unless the fault may be its own.
   const auto blames_batches = [&](const Judge& judge) {

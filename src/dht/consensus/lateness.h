@@ -68,9 +68,10 @@ class Lateness {
   Duration doubt(const Config& config) const;
   // Whether every pair of serving holders has lately seen a stall.
   bool all_stall(const Config& config) const { return common_stall(config, judges(config)) > 0s; }
-  // For how long the neighbour has answered trials without a strike. Nothing if it has lately answered none.
+  // For how long the neighbour has answered trials with no strike or queue. Nothing if it has lately answered none.
   std::optional<Duration> on_time_for(Incarnation neighbour) const;
-  // When that was last kMemory or more.
+  Time last_answered_trial(Incarnation neighbour) const { return known(neighbour).trial_answered_at; }
+  // When it had last been on time for kMemory.
   Time last_kept_up(Incarnation neighbour) const { return known(neighbour).kept_up_at; }
   // Whether this peer finds most of its neighbours on time.
   bool is_calm() const;
@@ -83,6 +84,7 @@ class Lateness {
     std::deque<Time> line;
     std::deque<Time> batches;
     Duration stall{};
+    Duration least_round_trip = kMemory;
     Time next_probe{};
     Time on_time_since{};
     Time trial_answered_at = Time::min();

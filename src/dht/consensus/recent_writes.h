@@ -51,6 +51,7 @@ class RecentWrites {
 
   // Oldest first.
   const std::list<Write>& all() const { return writes_; }
+  size_t bytes() const { return bytes_; }
   // Whether it has every write that was acknowledged in a later epoch. REQUIRES: its peer is a holder.
   bool has_all_after(Epoch epoch) const { return complete_from_ <= epoch + 1; }
   // It had no room for even the last kKeptFor.

@@ -33,6 +33,11 @@ Duration Attendance::silence(const Replica& replica, size_t member) const {
   return context_.now() - leases_.last_heard(replica, member);
 }
 
+Duration Attendance::unanswered_for(const Member& witness) const {
+  const Time now = context_.now();
+  return now - std::max(now - leases_.unanswered_for(witness), lateness_.last_answered_trial(witness.peer.incarnation));
+}
+
 // A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
 bool Attendance::has_silent_voter(const Replica& replica) const {
   return std::ranges::any_of(replica.config().members, [this](const Member& member) {
@@ -91,7 +96,7 @@ void Attendance::suspend(ConfigDraft& draft, const Replica& replica, size_t memb
 
 bool Attendance::has_member_to_dismiss(const Replica& replica) const {
   return std::ranges::any_of(replica.config().members, [&](const Member& member) {
-    const Duration silence = member.holds() ? 0s : leases_.unanswered_for(member);
+    const Duration silence = member.holds() ? 0s : unanswered_for(member);
     return silence > kUnseatAfter &&
            silence > (member.votes ? silence_to_unseat(replica) : silence_to_replace(replica.config().range));
   });
@@ -156,7 +161,7 @@ void Attendance::note_absence(const Survey& survey, const Replica& replica, size
                               Findings& findings) const {
   const Config& config = replica.config();
   const Member& member = config.members[place];
-  const Duration silent_for = member.holds() ? silence(replica, place) : leases_.unanswered_for(member);
+  const Duration silent_for = member.holds() ? silence(replica, place) : unanswered_for(member);
   const bool has_stopped = member.holds() && survey.finds_dead(config, place) &&
                            (lateness_.doubt(config) == 0s || silent_for >= silence_to_suspend(replica));
   if (has_stopped) {

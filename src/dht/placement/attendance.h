@@ -39,6 +39,8 @@ class Attendance {
 
  private:
   Duration silence(const Replica& replica, size_t member) const;
+  // Of a member that holds nothing. A suspended one on a lossy line has its trials to answer as well.
+  Duration unanswered_for(const Member& witness) const;
   Duration silence_to_suspend(const Replica& replica) const;
   Duration silence_to_unseat(const Replica& replica) const;
   Duration silence_to_replace(Range range) const;

@@ -90,7 +90,6 @@ void Detours::watch(Trip& trip) {
   const Time now = context_.now();
   if (std::ranges::any_of(errand.led_keys,
                           [&](Key key) { return has_other_first_holder(context_.directory, key, errand.holder); })) {
-    silences_.erase(errand.holder.incarnation);
     trip.end(std::nullopt, context_.rpc.retries());
     return;
   }
@@ -123,13 +122,17 @@ void Detours::inquire(Trip& trip, Silence& silence) {
   for (const Key key : std::span(errand.led_keys).first(std::min(errand.led_keys.size(), kMaxKeysInInquiry))) {
     inquiry.add_led_keys(static_cast<uint64_t>(key));
   }
-  const PeerInfo other = others[silence.inquiries++ % others.size()];
-  const auto on_reply = [this, &trip, other](const std::optional<transport::Reply>& reply) {
+  const size_t turn = silence.inquiries++ % others.size();
+  const PeerInfo other = others[turn];
+  const auto on_reply = [this, &trip, other, turn](const std::optional<transport::Reply>& reply) {
     if (wire::InquiryReply news; reply && news.ParseFromString(reply->body)) {
       std::ranges::for_each(news.routes(), [this](const std::string& route) { context_.directory.absorb(route); });
+      Silence& known = silences_[trip.errand.holder.incarnation];
       if (news.reachable() && trip.is_unheard()) {
-        silences_[trip.errand.holder.incarnation] = {
-            .go_between = other, .next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap};
+        known = {.go_between = other, .next_inquiry = context_.now() + trip.errand.usual_hold + kInquiryGap};
+      } else if (!news.routes().empty()) {
+        // The holder's other ranges are about to move too, and the same peer will know first.
+        known = {.inquiries = turn};
       }
       trip.timer.set(context_.now(), [this, &trip] { watch(trip); });
     }

@@ -30,11 +30,11 @@ void add_missed(Replica& replica, size_t member, size_t allowed, wire::Forward& 
 
 }  // namespace
 
-void send_trials(Replicas& replicas, const Leases& leases, Lateness& lateness) {
+void send_trials(Replicas& replicas, Lateness& lateness) {
   std::map<std::pair<Address, Incarnation>, wire::Forward> trials;
   for (auto& [first, replica] : replicas.all()) {
     for (size_t place = 0; place < replica.config().members.size() && replica.leads(); ++place) {
-      if (const Member& out = replica.config().members[place]; out.suspended && leases.unanswered_for(out) < kLease) {
+      if (const Member& out = replica.config().members[place]; out.suspended) {
         add_missed(replica, place, allowance(lateness.on_time_for(out.peer.incarnation).value_or(0s)),
                    trials[{out.peer.address, out.peer.incarnation}]);
       }

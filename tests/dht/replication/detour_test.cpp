@@ -73,12 +73,19 @@ TEST(Detours, ASwampedHolderGetsOneProbeAtATimeFromEachOtherHolder) {
   network.world.fabric().set_links([slow = first.host.address()](Address /*from*/, Address to) {
     return to == slow ? simulated::Link{.delay = 600ms} : simulated::Link{};
   });
-  // Team-mates try each other's lines whether or not anybody writes. Those messages are not counted.
+  // Team-mates also try a first holder's line, once for each heartbeat at most, however many writers ask about it.
   uint64_t line_probes = 0;
   for (const TestPeer& peer : network.peers) {
     peer.running->rpc.serve(method::kProbe, [&](const transport::Request&) { line_probes += &peer == &first ? 1 : 0; });
   }
   const auto& received = first.running->rpc.counters().received[static_cast<size_t>(transport::Priority::write)];
+  std::set<PeerId> mates;
+  for (const RangeStatus& range : first.dht().status().ranges) {
+    for (const PeerInfo& holder : range.serving) {
+      mates.insert(range.serving.front() == first.dht().self() ? holder.id : first.dht().self().id);
+    }
+  }
+  const Time began = network.world.now();
   const uint64_t before = received.messages;
   std::vector<Task<std::optional<Version>>> asking;
   asking.reserve(writers.size());
@@ -90,6 +97,7 @@ TEST(Detours, ASwampedHolderGetsOneProbeAtATimeFromEachOtherHolder) {
   }
   network.world.run_for(2s);
   EXPECT_LE(received.messages - before - line_probes, writers.size() + kHolders - 1);
+  EXPECT_LE(line_probes, (mates.size() - 1) * ((network.world.now() - began) / 1s));
 }
 
 TEST(Detours, AreFoundPastASecondBrokenPathAndThenTakenAtOnce) {

@@ -138,6 +138,17 @@ TEST(Suspension, NoWriteWaitsForAHolderOnTrial) {
   EXPECT_EQ(range_at(*holders[0]).suspended, std::vector{holders[3]->dht().self()});
 }
 
+// Every reply is a little sooner than would count as late, so the least more load would have it suspended again.
+TEST(Suspension, LastsWhileTheLineHasAStandingQueue) {
+  TestNetwork network(6);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  delay(network, {holders[3]});
+  keep_writing(network, *holders[0], 10s);
+  delay(network, {holders[3]}, 450ms);
+  EXPECT_LT(keep_writing(network, *holders[0], 60s), 100ms);
+  EXPECT_EQ(range_at(*holders[0]).suspended, std::vector{holders[3]->dht().self()});
+}
+
 // Heartbeats pass all along, so a new first holder has long found it on time.
 TEST(Suspension, AHolderThatDropsLargeDatagramsStaysOutWhenWritesEndOrAnotherPeerLeads) {
   TestNetwork network(6);

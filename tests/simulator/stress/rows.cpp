@@ -175,6 +175,14 @@ void coming_and_going(const Ailment& ailment, Trial& trial, Report& report) {
   // The collection grows threefold from the first half to the second, and so would copies of whole ranges.
   report.at_most("repair in the second half, kB a second", trial.per_second(&Counters::repair_bytes, late) / 1000,
                  (1.5 * trial.per_second(&Counters::repair_bytes, early) / 1000) + 1);
+  const auto most_kept = [&](const Spells& spells) {
+    double most = 0;
+    for (Time time = spells.front().from; time <= spells.back().to; time += 1s) {
+      most = std::max(most, trial.counters_at(time).recent_write_bytes / 1e6);
+    }
+    return most;
+  };
+  report.at_most("most writes in memory in the second half, MB", most_kept(late), 1.5 * most_kept(early));
   const auto debt = [&](const Spells& spells) { return trial.counters_at(spells.back().to).records_to_tidy; };
   report.at_most("records to tidy at the end", debt(late),
                  (1.5 * debt(early)) + (trial.usual_rates().publishes * seconds_of(kTimeToNotice)));

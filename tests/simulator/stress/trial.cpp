@@ -118,6 +118,7 @@ void Trial::count() {
       const dht::Status status = peer->node->dht().status();
       sums.datagrams_sent += static_cast<double>(peer->host.datagrams_sent());
       sums.repair_bytes += static_cast<double>(status.repair_bytes_received);
+      sums.recent_write_bytes += static_cast<double>(status.recent_write_bytes);
       sums.epochs += static_cast<double>(status.epochs_decided);
       sums.records_to_tidy += static_cast<double>(peer->node->records_to_tidy());
     }

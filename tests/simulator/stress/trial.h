@@ -43,6 +43,7 @@ class Trial {
     double repair_bytes = 0;
     double epochs = 0;
     double records_to_tidy = 0;
+    double recent_write_bytes = 0;
     // Over all machines: datagrams sent and received.
     double processor_work = 0;
   };
