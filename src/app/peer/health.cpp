@@ -24,6 +24,8 @@ constexpr Duration kCutOffAfter = 8s;
 constexpr Duration kGoneBeforeShort = 15s;
 // A large network always has some range under repair, which says nothing of a peer that went long ago.
 constexpr Duration kLongestRepair = 10min;
+// A slow peer's ranges stay short for minutes, and a lost one's are replaced within this.
+constexpr Duration kUsualRepair = 30s;
 // A change of state is logged at once, and other news at most this often.
 constexpr Duration kLogInterval = 10s;
 constexpr size_t kMostPeersNamed = 5;
@@ -148,7 +150,8 @@ std::vector<dht::PeerInfo> HealthWatch::gone_that_matter(const dht::CopyCounter:
     whole_at_ = now;
   }
   const bool has_replacements = node_.dht().directory().peer_count() >= dht::kHolders + count.full.size();
-  const Duration lately = std::min(now - whole_at_ + kGoneBeforeShort, kLongestRepair);
+  const Duration lately =
+      std::min(now - whole_at_ + kGoneBeforeShort, count.are_short_of_slow_peers ? kUsualRepair : kLongestRepair);
   std::vector<dht::PeerInfo> gone;
   for (const dht::CopyCounter::Lost& lost : count.lost) {
     if (lost.is_missed || !count.stalled.empty() ||

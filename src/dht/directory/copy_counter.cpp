@@ -55,6 +55,8 @@ void CopyCounter::count_part(std::vector<PeerInfo> silent, size_t routes) {
     }
     // Hearsay may be months old.
     std::erase_if(counting_.lost, [](const Lost& lost) { return lost.row.stamp == 0 && !lost.is_missed; });
+    counting_.are_short_of_slow_peers =
+        counting_.short_ranges * peers_.count() <= counting_.slow.size() * counting_.ranges * kHolders * 5 / 4;
     last_ = std::move(counting_);
     next_row_.reset();
   }

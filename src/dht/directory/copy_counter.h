@@ -28,6 +28,8 @@ class CopyCounter {
     // Three if no fourth peer is alive or lost.
     size_t wanted_copies = 0;
     size_t short_ranges = 0;
+    // The slow peers' usual share of the ranges is about as many. Routes do not say whom they lack.
+    bool are_short_of_slow_peers = false;
     // They have lost holders, and have too few left to take a write.
     size_t broken_ranges = 0;
     // They have too few holders with room to take a write.
