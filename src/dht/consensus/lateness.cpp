@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kLate = 500ms;
 // A return needs a line with room to spare, or it would be undone at once: no heartbeat may queue for this long.
 constexpr Duration kQueueOnTrial = 200ms;
-// For each round of heartbeats, so that a path which has become longer is no queue for good.
+// With each trial, so that a path which has become longer is no queue for good.
 constexpr Duration kLeastRoundTripGrows = 2ms;
 // A reply this late renews no lease, but it tells a slow neighbour from a dead one.
 constexpr Duration kReplyTimeout = 8s;
@@ -88,7 +88,6 @@ void Lateness::tick() {
   for (auto& [run, known] : neighbours_) {
     std::erase_if(known.line, is_forgiven);
     std::erase_if(known.batches, is_forgiven);
-    known.least_round_trip += kLeastRoundTripGrows;
     known.stall = known.stall > kLate ? known.stall - (known.stall / kStallFadesBy) : 0s;
   }
 }
@@ -168,6 +167,7 @@ Task<> Lateness::send_trial(transport::Contact suspended, std::string trial) {
     const Duration on_time = on_time_for(suspended.incarnation).value_or(0s);
     Neighbour& tried = neighbour(suspended.incarnation);
     tried.trial_answered_at = context_.now();
+    tried.least_round_trip += kLeastRoundTripGrows;
     tried.on_time_since = context_.now() - on_time;
     tried.kept_up_at = on_time >= kMemory ? context_.now() : tried.kept_up_at;
   }
