@@ -65,12 +65,12 @@ TEST(CopyCounter, TellsWhetherSlowPeersAccountForTheShortRanges) {
   RoutingNetwork network(3);
   ASSERT_TRUE(network.grow(8));
   network.assign(Range{}.lower_half(), 1, {0, 1, 2});
-  network.assign(Range{}.upper_half(), 1, {4, 5, 6, 7});
-  EXPECT_FALSE(count_at(network[3]).are_short_of_slow_peers);
-  network[3].directory.declare({.slow = true});
-  EXPECT_TRUE(count_at(network[3]).are_short_of_slow_peers);
-  network.assign(Range{}.upper_half(), 2, {4, 5, 6});
-  EXPECT_FALSE(count_at(network[3]).are_short_of_slow_peers);
+  network.assign(Range{}.upper_half(), 1, {0, 5, 6, 7});
+  EXPECT_FALSE(count_at(network[0]).are_short_of_slow_peers);
+  network[0].directory.declare({.slow = true});
+  EXPECT_TRUE(count_at(network[0]).are_short_of_slow_peers);
+  network.assign(Range{}.upper_half(), 2, {0, 5, 6});
+  EXPECT_FALSE(count_at(network[0]).are_short_of_slow_peers);
 }
 
 TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
