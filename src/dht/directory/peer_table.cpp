@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kFewGone = 256;
 constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
+// A mass outage takes more than a few peers, and more than one in so many, within this time.
+constexpr size_t kFewLost = 4;
+constexpr size_t kPeersForEachLost = 16;
+constexpr Duration kOutageMemory = 90s;
 constexpr RingOrder kRingEnd{std::numeric_limits<uint64_t>::max(), 1};
 
 enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16 };
@@ -112,6 +116,10 @@ void PeerTable::store(const PeerRow& row) {
   if (const PeerRow* old = find(row.info.id); old != nullptr && old->alive()) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(old->info);
+    if (row.gone() && !row.condition.leaving) {
+      losses_.push_front(runtime_.clock.now());
+      losses_.resize(std::min(losses_.size(), kFewLost + 1 + (rows_.size() / kPeersForEachLost)));
+    }
   }
   if (row.gone()) {
     gossip_.announce(TopicId::peers, place_of(row), row.fact());
@@ -123,6 +131,11 @@ void PeerTable::store(const PeerRow& row) {
   if (on_change_) {
     on_change_();
   }
+}
+
+bool PeerTable::has_mass_outage() const {
+  const size_t bearable = std::max(kFewLost, alive_ / kPeersForEachLost);
+  return losses_.size() > bearable && runtime_.clock.now() < losses_[bearable] + kOutageMemory;
 }
 
 void PeerTable::count_in(const PeerInfo& peer) {

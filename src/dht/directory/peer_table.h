@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -70,6 +71,9 @@ class PeerTable : public Topic {
   // Zero if it is not gone.
   Duration gone_for(const PeerRow& row) const { return row.gone() ? 1s * (age_seconds() + 1 - row.gone_at) : 0s; }
 
+  // Whether so many peers have lately gone without leaving that a partition is the likeliest cause.
+  bool has_mass_outage() const;
+
   // These leave out peers that are not alive.
   size_t count() const { return alive_; }
   std::vector<PeerInfo> near(Key key, size_t count) const;
@@ -107,6 +111,8 @@ class PeerTable : public Topic {
   std::function<void()> on_change_;
   RingTable<PeerRow> rows_;
   size_t alive_ = 0;
+  // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
+  std::deque<Time> losses_;
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   Mates mates_;
 };

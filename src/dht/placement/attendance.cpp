@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/directory/peer_table.h"
 #include "runtime/hash.h"
 
 namespace mosaic::dht {
@@ -14,6 +15,8 @@ constexpr Duration kTurn = 500ms;
 constexpr Duration kUnseatAfter = 5s;
 // Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
 constexpr Duration kReplaceSilentAfter = 20s;
+// Most mass outages end sooner than this, and copying for them would be wasted and would scatter the teams.
+constexpr Duration kReplaceInOutageAfter = 60s;
 constexpr Duration kReplaceSuspendedAfter = 120s;
 // That counts from when it last kept up with its trials, since its copy was then up to date. But its ranges can neither
 // split nor move meanwhile, so the count starts no later than this.
@@ -59,7 +62,8 @@ Duration Attendance::silence_to_unseat(const Replica& replica) const {
 }
 
 Duration Attendance::silence_to_replace(Range range) const {
-  return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), kReplaceSilentAfter));
+  const Duration usual = context_.directory.peers().has_mass_outage() ? kReplaceInOutageAfter : kReplaceSilentAfter;
+  return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), usual));
 }
 
 bool Attendance::may_return(const Replica& replica, size_t member) const {
@@ -108,13 +112,6 @@ Time Attendance::turn_to_suspend(const Replica& replica, std::optional<Time>& sl
   const std::vector<size_t> slow = lateness_.slow_holders(config);
   const auto is_slow = [&](size_t member) { return std::ranges::count(slow, member) > 0; };
   slow_since = slow.empty() || is_slow(*replica.place()) ? std::nullopt : std::optional(slow_since.value_or(now));
-  // On the small side of a partition, surveys would only be sent in vain.
-  const size_t unreachable = std::ranges::count_if(config.members, [this](const Member& member) {
-    return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
-  });
-  if (config.voter_count() - unreachable < config.majority()) {
-    return Time::max();
-  }
   Duration longest_silence{};
   int turns_before_mine = 0;
   for (size_t member = 0; member < config.holder_count(); ++member) {

@@ -79,7 +79,9 @@ void Reconfigurer::review() {
     if (peers_joined) {
       efforts.next_routine = now;
     }
-    const std::optional<Time> wanted = efforts.under_way ? std::nullopt : due(replica, efforts);
+    // On the small side of a partition nobody tries. Restarted members look silent too, but they act for themselves.
+    const bool is_in_vain = !reaches_quorum(replica) && !has_own_business(replica);
+    const std::optional<Time> wanted = efforts.under_way || is_in_vain ? std::nullopt : due(replica, efforts);
     if (!wanted) {
       continue;
     }
@@ -97,6 +99,13 @@ void Reconfigurer::review() {
   for (Config& config : to_attend) {
     tasks_.spawn(attend(std::move(config), {}));
   }
+}
+
+bool Reconfigurer::reaches_quorum(const Replica& replica) const {
+  const size_t answering = std::ranges::count_if(replica.config().members, [this](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) <= lateness_.stretch(kHeartbeatInterval);
+  });
+  return !replica.holds() || answering >= replica.config().majority();
 }
 
 std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {

@@ -51,6 +51,7 @@ class Reconfigurer {
   using EpochOfRange = std::pair<Range, Epoch>;
 
   void review();
+  bool reaches_quorum(const Replica& replica) const;
   // When this peer should next act for the seat, if nothing changes.
   std::optional<Time> due(const Replica& replica, Efforts& efforts) const;
   // The same for what only the first holder watches: witnesses, suspended members and the range's shape.

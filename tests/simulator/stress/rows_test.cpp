@@ -27,7 +27,7 @@ TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.pee
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
-TEST(TwelvePeers, DISABLED_HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
+TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
 TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
 TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
