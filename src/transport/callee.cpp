@@ -44,26 +44,24 @@ Duration Callee::queue_delay() const {
 }
 
 Callee::Exchange* Callee::open(Contact from, const Frame& frame) {
-  Usage& usage = usage_[index_of(frame.priority)];
-  const size_t assembly_bytes = frame.fragments > 1 ? frame.fragments * kFragmentBytes : 0;
+  size_t& open_fragments = open_fragments_[index_of(frame.priority)];
   // A request that would spend half of its time in queues is better taken elsewhere.
   const Duration backlog = queue_.backlog(frame.priority) + channel_.upload_limit().backlog(frame.priority);
-  if (!queue_.serves(frame.method) || 2 * backlog > Duration(frame.wait) || usage.open_exchanges >= kMaxOpenExchanges ||
-      usage.assembly_bytes + assembly_bytes > kMaxAssemblyBytes) {
+  if (!queue_.serves(frame.method) || 2 * backlog > Duration(frame.wait) ||
+      open_fragments + frame.fragments > kMaxOpenFragments) {
     if (frame.ends_burst != 0) {
       ++channel_.counters().requests_dropped[index_of(frame.priority)];
       respond(from, frame, FrameKind::busy);
     }
     return nullptr;
   }
-  ++usage.open_exchanges;
-  usage.assembly_bytes += assembly_bytes;
+  open_fragments += frame.fragments;
   const ExchangeId id{.caller = from.incarnation, .call = frame.call};
   Exchange& exchange = exchanges_.try_emplace(id, runtime_.clock).first->second;
   exchange.id = id;
   exchange.caller = from.address;
   exchange.priority = frame.priority;
-  exchange.assembly_bytes = assembly_bytes;
+  exchange.open_fragments = frame.fragments;
   return &exchange;
 }
 
@@ -98,7 +96,6 @@ void Callee::on_receipt(Exchange& exchange, const Frame& receipt, std::string_vi
 }
 
 void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
-  usage_[index_of(exchange.priority)].assembly_bytes -= std::exchange(exchange.assembly_bytes, 0);
   ++channel_.counters().received[index_of(exchange.priority)].messages;
   exchange.expires = arrived + Duration(frame.wait);
   const ExchangeId id = exchange.id;
@@ -110,9 +107,8 @@ void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
                           .deadline = exchange.expires};
   if (exchange.priority == Priority::control) {
     queue_.handle_now(Priority::control, std::move(item));
-  } else if (!queue_.add(exchange.priority, std::move(item))) {
-    respond(exchange.contact(), frame, FrameKind::busy);
-    forget(id);
+  } else {
+    queue_.add(exchange.priority, std::move(item));
   }
 }
 
@@ -130,13 +126,13 @@ void Callee::reply(ExchangeId id, std::string body) {
     forget(id);
     return;
   }
-  --usage_[index_of(exchange.priority)].open_exchanges;
+  open_fragments_[index_of(exchange.priority)] -= std::exchange(exchange.open_fragments, 0);
   reply_bytes_ += message.bytes();
   exchange.reply = std::move(message);
   exchange.edition = ++last_edition_;
-  exchange.place_among_replies = replies_.insert(replies_.end(), id);
+  replies_.push_back(id);
   send_due(exchange);
-  while (replies_.size() > kMaxKeptReplies || reply_bytes_ > kMaxKeptReplyBytes) {
+  for (; replies_.size() > kMaxKeptReplies || reply_bytes_ > kMaxKeptReplyBytes; replies_.pop_front()) {
     forget(replies_.front());
   }
 }
@@ -175,17 +171,11 @@ void Callee::respond(Contact to, const Frame& answered, FrameKind kind, std::str
 }
 
 void Callee::forget(ExchangeId id) {
-  const auto found = exchanges_.find(id);
-  const Exchange& exchange = found->second;
-  if (exchange.reply) {
-    reply_bytes_ -= exchange.reply->bytes();
-    replies_.erase(exchange.place_among_replies);
-  } else {
-    Usage& usage = usage_[index_of(exchange.priority)];
-    --usage.open_exchanges;
-    usage.assembly_bytes -= exchange.assembly_bytes;
+  if (const auto forgotten = exchanges_.extract(id)) {
+    const Exchange& exchange = forgotten.mapped();
+    reply_bytes_ -= exchange.reply ? exchange.reply->bytes() : 0;
+    open_fragments_[index_of(exchange.priority)] -= exchange.open_fragments;
   }
-  exchanges_.erase(found);
 }
 
 void Callee::forget_expired(Time now) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <deque>
 #include <unordered_map>
 
 #include "transport/congestion_meter.h"
@@ -13,9 +13,8 @@ namespace mosaic::transport {
 // they were lost. An exchange is forgotten once its caller has stopped waiting.
 class Callee {
  public:
-  // Both for each priority, of requests that are not yet answered.
-  static constexpr size_t kMaxOpenExchanges = 8192;
-  static constexpr size_t kMaxAssemblyBytes = size_t{4} << 20;
+  // For each priority, of the requests that are being assembled, wait or are not yet answered. About 4.5 MiB.
+  static constexpr size_t kMaxOpenFragments = 4096;
   // The oldest replies make room. Their requests, if repeated, are handled again.
   static constexpr size_t kMaxKeptReplies = 1024;
   static constexpr size_t kMaxKeptReplyBytes = size_t{2} << 20;
@@ -52,15 +51,10 @@ class Callee {
     // The caller's clock minus ours, as of its latest frame and but for the time that took to arrive.
     uint32_t stamp_offset = 0;
     Incoming request;
-    size_t assembly_bytes = 0;
+    size_t open_fragments = 0;
     std::optional<Outgoing> reply;
     uint16_t edition = 0;
-    std::list<ExchangeId>::iterator place_among_replies;
     Timer next_burst;
-  };
-  struct Usage {
-    size_t open_exchanges = 0;
-    size_t assembly_bytes = 0;
   };
 
   Exchange* open(Contact from, const Frame& frame);
@@ -79,9 +73,9 @@ class Callee {
   RequestQueue& queue_;
   const CongestionMeter& meter_;
   std::unordered_map<ExchangeId, Exchange, HashId> exchanges_;
-  std::array<Usage, kPriorities> usage_;
-  // Oldest first.
-  std::list<ExchangeId> replies_;
+  std::array<size_t, kPriorities> open_fragments_{};
+  // The latest that were kept, oldest first. Some may have been forgotten since.
+  std::deque<ExchangeId> replies_;
   size_t reply_bytes_ = 0;
   uint16_t last_edition_ = 0;
   Time next_sweep_;

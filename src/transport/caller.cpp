@@ -43,12 +43,11 @@ uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions 
 void Caller::call_self(Call& call, std::string body) {
   auto reply = [this, id = call.id](std::string answer) {
     check(answer.size() <= kMaxMessageBytes, "a reply has at most kMaxMessageBytes");
-    Reply local{.from = channel_.self().incarnation, .body = std::move(answer), .queue_delay = meter_.own_wait()};
-    runtime_.clock.post([alive = std::weak_ptr(alive_), id, local = std::move(local)]() mutable {
-      if (const auto caller = alive.lock()) {
-        (*caller)->finish(id, std::move(local));
-      }
-    });
+    if (const auto open = calls_.find(id); open != calls_.end()) {
+      Reply local{.from = channel_.self().incarnation, .body = std::move(answer), .queue_delay = meter_.own_wait()};
+      open->second.timer.set(runtime_.clock.now(),
+                             [this, id, local = std::move(local)]() mutable { finish(id, std::move(local)); });
+    }
   };
   queue_.add(call.method.priority, {.method = call.method.id,
                                     .request = {.from = channel_.self(), .body = std::move(body), .reply = reply},
@@ -169,7 +168,7 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     channel_.routes().add_round_trip(call.to.address, round_trip);
     // Later classes wait for an upload limit on purpose.
     if (call.method.priority <= Priority::search) {
-      meter_.add_reply(call.to.address, Duration(frame.wait), round_trip);
+      meter_.add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
     }
   }
   if (frame.kind == FrameKind::reply) {

@@ -71,8 +71,6 @@ class Caller {
   RetryAccount& retries_;
   std::unordered_map<uint32_t, Call> calls_;
   uint32_t last_id_ = 0;
-  // Posted callbacks cannot be cancelled, so they hold this weakly.
-  std::shared_ptr<Caller*> alive_ = std::make_shared<Caller*>(this);
 };
 
 }  // namespace mosaic::transport

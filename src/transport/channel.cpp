@@ -29,9 +29,11 @@ bool well_formed(const Frame& frame, std::string_view payload) {
 
 }  // namespace
 
-Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Receiver receiver)
+Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, const CongestionMeter& meter,
+                 Receiver receiver)
     : runtime_(runtime),
       self_{.address = self, .incarnation = Incarnation{std::max<uint64_t>(runtime.random(), 1)}},
+      meter_(meter),
       receiver_(std::move(receiver)),
       cipher_(secret),
       sessions_(runtime.clock),
@@ -44,9 +46,11 @@ Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Re
 }
 
 void Channel::send(Contact to, Frame frame, std::string_view payload) {
-  if (upload_limit_.admit(to, frame, payload)) {
-    add_to_batch(to.incarnation, sessions_.next_to(to.incarnation), frame, payload);
+  if (upload_limit_.applies_to(frame)) {
+    upload_limit_.add(to, frame, payload);
+    return;
   }
+  add_to_batch(to.incarnation, sessions_.next_to(to.incarnation), frame, payload);
   if (frame.ends_burst != 0) {
     flush(to.address);
   }
@@ -55,6 +59,7 @@ void Channel::send(Contact to, Frame frame, std::string_view payload) {
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
   frame.host = self_.address.host;
   frame.port = self_.address.port;
+  frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
   const size_t start = batch_.size();
   cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
   batch_[start] = static_cast<char>(batch_[start] | (frame.patient != 0 ? kPatientBit : 0));
@@ -64,10 +69,8 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
 }
 
 void Channel::flush(Address to) {
-  if (!batch_.empty()) {
-    runtime_.network.send(to, batch_);
-    batch_.clear();
-  }
+  runtime_.network.send(to, batch_);
+  batch_.clear();
 }
 
 void Channel::receive(Address source, std::string_view datagram) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "runtime/runtime.h"
+#include "transport/congestion_meter.h"
 #include "transport/frame.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
@@ -16,7 +17,7 @@ class Channel {
   // Gets only well-formed frames. The payload is valid during the call.
   using Receiver = std::function<void(Contact from, const Frame& frame, std::string_view payload)>;
 
-  Channel(Runtime& runtime, const NetworkSecret& secret, Address self, Receiver receiver);
+  Channel(Runtime& runtime, const NetworkSecret& secret, Address self, const CongestionMeter& meter, Receiver receiver);
   ~Channel() { runtime_.network.set_receiver({}); }
 
   // The frames of a burst leave together, in one system call, when the one that ends it is sent.
@@ -36,6 +37,7 @@ class Channel {
 
   Runtime& runtime_;
   Contact self_;
+  const CongestionMeter& meter_;
   Receiver receiver_;
   Cipher cipher_;
   Sessions sessions_;

@@ -8,32 +8,39 @@ namespace mosaic::transport {
 namespace {
 
 constexpr Duration kPeriod = 50ms;
-// A report counts until the next heartbeat is due, and its peer is remembered for a few more.
+// A sample counts until the next heartbeat is due.
 constexpr Duration kMemory = 1200ms;
-constexpr Duration kForgetAfter = 3500ms;
-constexpr size_t kMaxPeers = 32;
-// Round trips vary this much on a healthy home line.
-constexpr Duration kOrdinaryJitter = 30ms;
-// A change of route may add this much. A queue of that length does no harm either, unless it overflows.
+// Peers that have fallen quiet count as content, or the last few that speak would be a majority.
+constexpr Duration kQuietPeersCount = 30s;
+constexpr size_t kMaxPaths = 32;
+// A queue changes from one round trip to the next, if they are this far apart, and a path that has become longer does
+// not. A steady excess counts only beyond what a change of route may add, or while more is lost than can be paid for.
+constexpr Duration kTripGap = 200ms;
+constexpr int kQueueForEachChange = 4;
 constexpr Duration kDetour = 250ms;
+constexpr Duration kCreepTime = 30s;
+// A search needs every range, so it is the busier peers that count: a fifth of them, and enough more that a sample
+// seldom has as many by chance where only one machine of twelve is slow. A majority is always enough.
+constexpr size_t kReportsForEachBusy = 5;
+constexpr size_t kBusyByChance = 4;
+// Their reports come late. If they were forgotten at once, each lull would let a new flood in.
+constexpr Duration kMostRemembered = 160ms;
+constexpr int kTimeForEachFade = 14;
 constexpr Duration kCongested = 30ms;
-// A path that has become longer for good is excused in steps, since a full queue looks the same at first.
-constexpr Duration kDistanceWindow = 4s;
-constexpr Duration kLongestStep = 100ms;
 
-using Delays = boost::container::static_vector<Duration, kMaxPeers>;
+using Delays = boost::container::static_vector<Duration, kMaxPaths>;
 
-Duration lower_median(Delays& delays) {
-  std::ranges::sort(delays);
-  return delays.empty() ? 0us : delays[(delays.size() - 1) / 2];
+// The longest that `enough` of them reach, or a majority. One alone says nothing.
+Duration reached_by(Delays& delays, size_t enough = kMaxPaths) {
+  std::ranges::sort(delays, std::greater());
+  return delays.size() < 2 ? 0us : std::max(delays[std::min(delays.size() / 2, enough - 1)], 0us);
 }
 
 }  // namespace
 
 void CongestionMeter::add_own_wait(Duration waited) {
   const Time now = clock_.now();
-  const bool begins_period = now >= period_began_ + kPeriod;
-  if (begins_period) {
+  if (now >= period_began_ + kPeriod) {
     end_period(now);
     // If nothing waited for a while in between, these are two stalls and no standing queue.
     earlier_wait_ = now - waited > last_wait_at_ + kPeriod ? 0us : earlier_wait_;
@@ -41,71 +48,83 @@ void CongestionMeter::add_own_wait(Duration waited) {
   last_wait_at_ = now;
   period_sum_ += waited;
   ++period_waits_;
-  if (begins_period && on_change_) {
-    on_change_();
-  }
 }
 
-void CongestionMeter::add_reply(Address from, Duration queue_delay, Duration round_trip) {
+void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_regular) {
   const Time now = clock_.now();
-  const auto known = peers_.find(from);
-  if (known == peers_.end()) {
-    const Duration wait = std::min(queue_delay, std::exchange(last_strangers_wait_, queue_delay));
-    if (peers_.size() < kMaxPeers) {
-      peers_[from] = {now, queue_delay, wait, round_trip, std::nullopt, round_trip, round_trip, now};
+  const auto known = paths_.find(to);
+  if (known == paths_.end()) {
+    if (is_regular) {
+      if (paths_.size() == kMaxPaths) {
+        paths_.erase(std::ranges::min_element(paths_, {}, [](const auto& entry) { return entry.second.last.taken; }));
+      }
+      paths_[to] = {.last = {now, round_trip}, .distance = round_trip, .excess = Duration::min()};
     }
     return;
   }
-  Peer& peer = known->second;
-  peer.heard_at = now;
-  peer.wait = std::min(queue_delay, std::exchange(peer.last_wait, queue_delay));
-  peer.trip = std::min(round_trip, std::exchange(peer.last_trip, round_trip));
-  peer.quickest_in_window = std::min(peer.quickest_in_window, round_trip);
-  peer.distance = std::min(peer.distance, round_trip);
-  if (now >= peer.window_began + kDistanceWindow) {
+  Path& path = known->second;
+  path.distance = std::min(path.distance, round_trip);
+  if (now >= path.last.taken + kTripGap) {
+    const Sample before = std::exchange(path.last, {now, round_trip});
+    const Duration quicker = std::min(before.delay, round_trip);
+    // Round trips vary by a third or a half on a healthy home line.
+    path.excess = quicker - (path.distance * 3 / 2);
+    path.queue = std::min(path.excess, kQueueForEachChange * (abs(round_trip - before.delay) - (quicker / 3)));
     // A longer path loses nothing, and a queue that overflows does.
-    const Duration step = retries_.is_short() ? 0us : kLongestStep;
-    peer.distance = std::min(std::exchange(peer.quickest_in_window, round_trip), peer.distance + step);
-    peer.window_began = now;
+    const Duration creep = std::min(round_trip - path.distance, kDetour) *
+                           (std::min(now - before.taken, kMemory) / 1ms) / (kCreepTime / 1ms);
+    path.distance += retries_.is_short() ? 0us : creep;
   }
 }
 
 void CongestionMeter::end_period(Time now) {
   earlier_wait_ = std::exchange(period_sum_, {}) / std::max<int64_t>(std::exchange(period_waits_, 0), 1);
-  period_began_ = now;
+  const Duration elapsed = now - std::exchange(period_began_, now);
 
-  Delays waits;
-  Delays on_the_way;
-  peers_.erase(std::remove_if(peers_.begin(), peers_.end(),
-                              [now](const auto& entry) { return now > entry.second.heard_at + kForgetAfter; }),
-               peers_.end());
-  for (const auto& [address, peer] : peers_) {
-    if (now <= peer.heard_at + kMemory) {
-      waits.push_back(peer.wait);
-      if (peer.trip) {
-        on_the_way.push_back(*peer.trip - peer.distance);
-      }
+  Delays reports;
+  for (const Sample& report : reports_) {
+    if (now <= report.taken + kQuietPeersCount) {
+      reports.push_back(now <= report.taken + kMemory ? report.delay : 0us);
     }
   }
-  elsewhere_ = lower_median(waits);
-  on_the_way_ = lower_median(on_the_way);
+  elsewhere_ = std::max(reached_by(reports, kBusyByChance + (reports.size() / kReportsForEachBusy)),
+                        std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
+
+  Delays excesses;
+  Delays queues;
+  for (const auto& [address, path] : paths_) {
+    if (now <= path.last.taken + kMemory + kDetour && path.excess != Duration::min()) {
+      excesses.push_back(path.excess);
+      queues.push_back(path.queue);
+    }
+  }
+  path_excess_ = reached_by(excesses);
+  path_queue_ = reached_by(queues);
 }
+
+bool CongestionMeter::is_stale() const { return period_waits_ == 0 || clock_.now() > period_began_ + kMemory; }
 
 Duration CongestionMeter::own_wait() const {
   return period_waits_ > 0 && clock_.now() < period_began_ + (2 * kPeriod) ? period_sum_ / period_waits_ : 0us;
 }
 
-Duration CongestionMeter::congestion() const { return queues(retries_.is_short() ? kOrdinaryJitter : kDetour); }
+// What a stall has held up drains within one period.
+Duration CongestionMeter::standing_wait() const { return std::min(earlier_wait_, period_sum_ / period_waits_); }
 
-bool CongestionMeter::is_congested() const { return queues(kOrdinaryJitter) >= kCongested; }
+Duration CongestionMeter::on_the_way() const {
+  return path_excess_ > 0us && retries_.is_short() ? path_excess_ : std::max(path_excess_ - kDetour, 0us);
+}
 
-Duration CongestionMeter::queues(Duration excused_on_the_way) const {
-  if (period_waits_ == 0 || clock_.now() > period_began_ + kMemory) {
-    return 0us;
-  }
-  // What a stall has held up drains within one period.
-  return std::max(std::min(earlier_wait_, period_sum_ / period_waits_), elsewhere_) +
-         std::max(on_the_way_ - excused_on_the_way, Duration::zero());
+Duration CongestionMeter::report() const {
+  return period_waits_ == 0 ? 0us : standing_wait() + std::max(path_queue_, on_the_way());
+}
+
+Duration CongestionMeter::congestion() const {
+  return is_stale() ? 0us : std::max(standing_wait() + on_the_way(), elsewhere_);
+}
+
+bool CongestionMeter::is_congested() const {
+  return !is_stale() && std::max(standing_wait() + path_excess_ - kCongested, congestion()) >= kCongested;
 }
 
 }  // namespace mosaic::transport

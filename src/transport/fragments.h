@@ -42,7 +42,6 @@ class Outgoing {
 
   uint16_t bursts_sent() const { return bursts_sent_; }
   std::string_view body() const { return body_; }
-  size_t fragments() const { return carried_by_.size(); }
   size_t bytes() const { return body_.size(); }
 
  private:

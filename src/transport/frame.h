@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "transport/cipher.h"
@@ -28,8 +29,10 @@ struct Frame {
   // know its address, and gives host 0 to be answered at the packet's source.
   uint32_t host = 0;
   uint16_t port = 0;
-  FrameKind kind = FrameKind::request;
-  Priority priority = Priority::control;
+  FrameKind kind : 4 = FrameKind::request;
+  Priority priority : 4 = Priority::control;
+  // The queue that stands at the sender, as `queue_code` gives it.
+  uint8_t queue = 0;
   uint8_t method = 0;
   uint8_t fragment = 0;
   uint8_t fragments = 0;
@@ -55,6 +58,12 @@ static_assert(kMaxFragments <= UINT8_MAX);
 inline uint32_t stamp_of(Time time) { return static_cast<uint32_t>(time.time_since_epoch().count()); }
 
 inline uint32_t wait_of(Duration wait) { return std::clamp<int64_t>(wait.count(), 0, UINT32_MAX); }
+
+// A root, so that one byte tells milliseconds apart and still reaches 4 s.
+inline uint8_t queue_code(Duration queue) {
+  return static_cast<uint8_t>(std::min(std::sqrt(queue.count()) / 8, 255.0));
+}
+inline Duration queue_of(uint8_t code) { return Duration(64 * code * code); }
 
 inline size_t index_of(Priority priority) { return static_cast<size_t>(priority); }
 

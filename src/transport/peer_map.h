@@ -19,10 +19,10 @@ class PeerMap {
   static constexpr size_t kParts = 5;
 
   Part& part_for(Key key) { return parts_[index_for(key)]; }
-  const Value* find(Key key) const {
+  Value get(Key key, Value otherwise = {}) const {
     const Part& part = parts_[index_for(key)];
     const auto found = part.find(key);
-    return found == part.end() ? nullptr : &found->second;
+    return found == part.end() ? otherwise : found->second;
   }
   size_t size() const {
     size_t sum = 0;

@@ -6,20 +6,16 @@ namespace mosaic::transport {
 namespace {
 
 constexpr Duration kSlice = 500us;
+// Ends a slice in the simulator, where work takes no time.
+constexpr size_t kMostInSlice = 4096;
 // One turn in this many goes to the class that is most overdue, if any is.
 constexpr size_t kTurnsForEachOverdue = 4;
 constexpr std::array<Duration, kPriorities> kOverdueAfter = {0ms, 0ms, 50ms, 200ms};
 
 }  // namespace
 
-bool RequestQueue::add(Priority priority, Item item) {
-  Class& waiting = classes_[index_of(priority)];
-  if (waiting.items.size() >= kMaxRequestsInClass || waiting.bytes + item.request.body.size() > kMaxBytesInClass) {
-    ++counters_.requests_dropped[index_of(priority)];
-    return false;
-  }
-  waiting.bytes += item.request.body.size();
-  waiting.items.push_back(std::move(item));
+void RequestQueue::add(Priority priority, Item item) {
+  classes_[index_of(priority)].push_back(std::move(item));
   if (!std::exchange(slice_planned_, true)) {
     clock_.post([alive = std::weak_ptr(alive_)] {
       if (const auto queue = alive.lock()) {
@@ -27,7 +23,6 @@ bool RequestQueue::add(Priority priority, Item item) {
       }
     });
   }
-  return true;
 }
 
 void RequestQueue::handle_now(Priority priority, Item item) {
@@ -42,8 +37,7 @@ void RequestQueue::run_slice() {
   const Time end = clock_.now() + kSlice;
   for (size_t handled = 0;; ++handled) {
     const Time now = clock_.now();
-    // The count ends a slice in the simulator, where work takes no time.
-    if (now >= end || handled == kMaxRequestsInClass) {
+    if (now >= end || handled == kMostInSlice) {
       next_slice_.set(now, [this] { run_slice(); });
       return;
     }
@@ -52,10 +46,8 @@ void RequestQueue::run_slice() {
       slice_planned_ = false;
       return;
     }
-    Class& waiting = classes_[index_of(*priority)];
-    Item item = std::move(waiting.items.front());
-    waiting.items.pop_front();
-    waiting.bytes -= item.request.body.size();
+    Item item = std::move(classes_[index_of(*priority)].front());
+    classes_[index_of(*priority)].pop_front();
     if (priority == Priority::search) {
       meter_.add_own_wait(now - item.arrived);
     }
@@ -68,10 +60,10 @@ std::optional<Priority> RequestQueue::choose_class(Time now) {
   std::optional<Priority> chosen;
   Duration most_overdue{};
   for (size_t index = 0; index < kPriorities; ++index) {
-    if (classes_[index].items.empty()) {
+    if (classes_[index].empty()) {
       continue;
     }
-    const Duration overdue = now - classes_[index].items.front().arrived - kOverdueAfter[index];
+    const Duration overdue = now - classes_[index].front().arrived - kOverdueAfter[index];
     if (!chosen) {
       chosen = static_cast<Priority>(index);
     } else if (overdue_turn && chosen != Priority::control && overdue > most_overdue) {
@@ -83,7 +75,7 @@ std::optional<Priority> RequestQueue::choose_class(Time now) {
 }
 
 Duration RequestQueue::backlog(Priority priority) const {
-  const std::deque<Item>& items = classes_[index_of(priority)].items;
+  const std::deque<Item>& items = classes_[index_of(priority)];
   return items.empty() ? 0us : clock_.now() - items.front().arrived;
 }
 

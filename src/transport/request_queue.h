@@ -14,9 +14,6 @@ namespace mosaic::transport {
 // and more urgent requests are found, in between.
 class RequestQueue {
  public:
-  static constexpr size_t kMaxRequestsInClass = 4096;
-  static constexpr size_t kMaxBytesInClass = size_t{4} << 20;
-
   struct Item {
     uint8_t method;
     Request request;
@@ -30,19 +27,14 @@ class RequestQueue {
   void serve(uint8_t method, std::function<void(Request)> handler) { handlers_[method] = std::move(handler); }
   bool serves(uint8_t method) const { return handlers_[method] != nullptr; }
 
-  // False if the class is full. Runs no handler.
-  bool add(Priority priority, Item item);
+  // Runs no handler. The callee bounds what is added.
+  void add(Priority priority, Item item);
   void handle_now(Priority priority, Item item);
 
   // How long the oldest request of the class has waited.
   Duration backlog(Priority priority) const;
 
  private:
-  struct Class {
-    std::deque<Item> items;
-    size_t bytes = 0;
-  };
-
   void run_slice();
   std::optional<Priority> choose_class(Time now);
 
@@ -50,7 +42,7 @@ class RequestQueue {
   Counters& counters_;
   CongestionMeter& meter_;
   std::array<std::function<void(Request)>, 256> handlers_;
-  std::array<Class, kPriorities> classes_;
+  std::array<std::deque<Item>, kPriorities> classes_;
   size_t turns_ = 0;
   bool slice_planned_ = false;
   Timer next_slice_;

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/bytes.h"
-#include "runtime/hash.h"
-
 namespace mosaic::transport {
 namespace {
 
@@ -12,7 +9,6 @@ constexpr Duration kUnmeasuredPatience = 100ms;
 constexpr Duration kLongestRoundTrip = 2s;
 // One pause must not make a near peer look far for long.
 constexpr Duration kLargestRise = 20ms;
-constexpr uint8_t kResendsForSilence = 8;
 
 }  // namespace
 
@@ -20,11 +16,6 @@ void Routes::heard_from(Contact peer) {
   Route& route = route_to(peer.address);
   route.incarnation = peer.incarnation;
   route.resends_unheard = 0;
-}
-
-void Routes::note_resend(Address to) {
-  uint8_t& resends = route_to(to).resends_unheard;
-  resends = std::min<uint8_t>(resends + 1, kResendsForSilence);
 }
 
 void Routes::add_round_trip(Address to, Duration sample) {
@@ -41,38 +32,25 @@ void Routes::add_round_trip(Address to, Duration sample) {
 }
 
 Incarnation Routes::incarnation_at(Contact contact) const {
-  const Route* route = routes_.find(contact.address.packed());
-  const bool known = route != nullptr && route->incarnation != Incarnation::unknown;
-  return known ? route->incarnation : contact.incarnation;
+  const Incarnation known = routes_.get(contact.address.packed()).incarnation;
+  return known != Incarnation::unknown ? known : contact.incarnation;
 }
 
 std::optional<Duration> Routes::round_trip(Address to) const {
-  const Route* route = routes_.find(to.packed());
-  if (route == nullptr || route->round_trip == 0) {
-    return std::nullopt;
-  }
-  return Duration(route->round_trip);
+  const Duration measured(routes_.get(to.packed()).round_trip);
+  return measured > 0us ? std::optional(measured) : std::nullopt;
 }
 
 Duration Routes::patience(Address to) const {
-  const Route* route = routes_.find(to.packed());
-  if (route == nullptr || route->round_trip == 0) {
-    return kUnmeasuredPatience;
-  }
-  return Duration(route->round_trip + (4 * route->deviation));
-}
-
-bool Routes::is_silent(Address to) const {
-  const Route* route = routes_.find(to.packed());
-  return route != nullptr && route->resends_unheard == kResendsForSilence;
+  const Route route = routes_.get(to.packed());
+  return route.round_trip == 0 ? kUnmeasuredPatience : Duration(route.round_trip + (4 * route.deviation));
 }
 
 Routes::Route& Routes::route_to(Address address) {
   auto& part = routes_.part_for(address.packed());
+  // Busy routes are learned again at once.
   if (part.size() >= kMaxPeersInPart && !part.contains(address.packed())) {
-    // An arbitrary eighth goes. Busy routes are learned again at once.
-    ++evictions_;
-    erase_if(part, [this](const auto& entry) { return hash64(bytes_of(entry.first), evictions_) % 8 == 0; });
+    part.clear();
   }
   return part[address.packed()];
 }

@@ -11,7 +11,7 @@ namespace mosaic::transport {
 class Routes {
  public:
   void heard_from(Contact peer);
-  void note_resend(Address to);
+  void note_resend(Address to) { route_to(to).resends_unheard += is_silent(to) ? 0 : 1; }
   void add_round_trip(Address to, Duration sample);
 
   // First-hand news beats the contact's, which may come from a stale directory.
@@ -20,9 +20,11 @@ class Routes {
   // How long a silence must last before it suggests a loss.
   Duration patience(Address to) const;
   // Whether it has sent nothing at all through more resends than loss would explain.
-  bool is_silent(Address to) const;
+  bool is_silent(Address to) const { return routes_.get(to.packed()).resends_unheard == kResendsForSilence; }
 
  private:
+  static constexpr uint8_t kResendsForSilence = 8;
+
   struct Route {
     Incarnation incarnation = Incarnation::unknown;
     // Both in microseconds. A round trip of zero is unmeasured.
@@ -34,7 +36,6 @@ class Routes {
   Route& route_to(Address address);
 
   PeerMap<uint64_t, Route> routes_;
-  uint64_t evictions_ = 0;
 };
 
 }  // namespace mosaic::transport

@@ -10,13 +10,14 @@ struct Rpc::Parts {
       : clock(runtime.clock),
         retries(runtime.clock),
         meter(runtime.clock, retries),
-        channel(runtime, secret, self,
+        channel(runtime, secret, self, meter,
                 [this, &network = runtime.network](Contact from, const Frame& frame, std::string_view payload) {
                   // The queue tells of a search's whole wait.
                   if (frame.ends_burst != 0 && frame.patient == 0 &&
                       (frame.kind != FrameKind::request || frame.priority != Priority::search)) {
                     note_wait(network.waited());
                   }
+                  meter.add_report(from.address, queue_of(frame.queue));
                   if (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) {
                     callee.receive(from, frame, payload);
                   } else {
@@ -91,12 +92,12 @@ Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
-void Rpc::watch_congestion(std::function<void()> on_change) { parts_->meter.watch(std::move(on_change)); }
+Duration Rpc::congestion_elsewhere() const { return parts_->meter.elsewhere(); }
 
 void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }
 
-void Rpc::note_call_from(Address caller, Duration queue_delay, Duration round_trip) {
-  parts_->meter.add_reply(caller, queue_delay, round_trip);
+void Rpc::note_call_from(Address caller, Duration round_trip) {
+  parts_->meter.add_round_trip(caller, round_trip, true);
 }
 
 RetryAccount& Rpc::retries() { return parts_->retries; }

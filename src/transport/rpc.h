@@ -62,17 +62,17 @@ class Rpc {
   bool is_silent(Address peer) const;
   // How long a search waits at this peer just now, in its socket and its queues. It falls to zero when idle.
   Duration queue_delay() const;
-  // The queue that has stood for a while here, or at a middling other peer and on the way to it. Near zero in a healthy
+  // The queue that has stood for a while here and on this peer's line, or at many other peers. Near zero in a healthy
   // network of any size, even if a few of its peers are slow.
   Duration congestion() const;
   // Whether work that can wait should. Queues on the way count sooner for this than for `congestion`.
   bool is_congested() const;
-  // There is one watcher. It is called up to 20 times a second, and only while datagrams arrive.
-  void watch_congestion(std::function<void()> on_change);
+  // The part of that which other peers report.
+  Duration congestion_elsewhere() const;
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
   void note_wait(Duration waited);
   // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.
-  void note_call_from(Address caller, Duration queue_delay, Duration round_trip);
+  void note_call_from(Address caller, Duration round_trip);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
   const Counters& counters() const;

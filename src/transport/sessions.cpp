@@ -42,8 +42,7 @@ Sessions::Verdict Sessions::accept_from(Incarnation peer, uint64_t sequence) {
 }
 
 uint64_t Sessions::acceptable_from(Incarnation peer) const {
-  const Session* session = sessions_.find(peer);
-  return session == nullptr ? floor_ : start_of_era(session->highest_seen);
+  return start_of_era(sessions_.get(peer, {.next_to_send = floor_, .highest_seen = floor_}).highest_seen);
 }
 
 void Sessions::catch_up(Incarnation peer, uint64_t sequence) {

@@ -23,13 +23,15 @@ class UploadLimit {
       : clock_(clock), release_(std::move(release)), timer_(clock) {}
 
   void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
-  // True if the datagram may leave now. Otherwise it is released later, or lost if too much is waiting.
-  bool admit(Contact to, const Frame& frame, std::string_view payload);
+  bool applies_to(const Frame& frame) const {
+    return bytes_per_second_ != 0 && frame.priority != Priority::control && frame.kind != FrameKind::busy;
+  }
+  // The datagram is released now or later, or lost if too much is waiting.
+  void add(Contact to, const Frame& frame, std::string_view payload);
   // How long the oldest datagram of the class has waited.
   Duration backlog(Priority priority) const;
 
  private:
-  void charge(size_t payload_bytes);
   void release_due();
 
   Clock& clock_;

@@ -1,5 +1,5 @@
 #include "tests/transport/pair.h"
-#include "transport/request_queue.h"
+#include "transport/callee.h"
 
 namespace mosaic::transport {
 namespace {
@@ -68,7 +68,7 @@ TEST_F(Load, NoWorkIsDoneForCallersThatGaveUp) {
 
 TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
   for (int wave = 0; wave < 6; ++wave) {
-    flood(kBackground, RequestQueue::kMaxRequestsInClass / 4);
+    flood(kBackground, Callee::kMaxOpenFragments / 4);
     world.run_for(30ms);
   }
   EXPECT_GT(server->counters().requests_dropped[static_cast<size_t>(Priority::background)], 1000);
@@ -78,9 +78,10 @@ TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
 TEST_F(Load, EveryRequestOfABacklogIsAnsweredOrToldBusy) {
   constexpr size_t kCalls = 400;
   constexpr Method kSlowWrite{.id = 5, .priority = Priority::write};
-  server->serve(kSlowWrite, [this](const Request& request) {
-    server_host.clock().spend(40ms);
-    request.reply("");
+  Time free_at;
+  server->serve(kSlowWrite, [&](Request request) {
+    free_at = std::max(free_at, server_host.clock().now()) + 40ms;
+    server_host.clock().schedule(free_at, [reply = std::move(request.reply)] { reply(""); });
   });
   size_t answered = 0;
   size_t busy = 0;

@@ -55,7 +55,8 @@ class Signal : public ::testing::Test {
     for (int second = 0; second < seconds; ++second, world.run_for(1s)) {
       for (uint32_t peer = 0; peer < 3; ++peer) {
         meter.add_own_wait(0us);
-        meter.add_reply({.host = peer}, of(peer).first, of(peer).second);
+        meter.add_report({.host = peer}, of(peer).first);
+        meter.add_round_trip({.host = peer}, of(peer).second, true);
       }
     }
   }
@@ -91,6 +92,19 @@ TEST_F(Signal, AShortQueueOnTheWayClosesTheDoorOnlyOnceItOverflows) {
   while (retries.spend(RetryAccount::Odds::good)) {
   }
   EXPECT_GT(meter.congestion(), 100ms);
+}
+
+TEST_F(Signal, AShortQueueOnTheWayIsReportedAndALongerPathIsNot) {
+  hear(5, [](uint32_t) { return std::pair(0ms, 1ms); });
+  for (int second = 0; second < 5; ++second) {
+    hear(1, [](uint32_t) { return std::pair(0ms, 150ms); });
+    EXPECT_EQ(meter.report(), 0ms);
+  }
+  hear(3, [](uint32_t) { return std::pair(0ms, 1ms); });
+  for (const Duration trip : {60ms, 110ms, 70ms, 120ms}) {
+    hear(1, [&](uint32_t) { return std::pair(0ms, trip); });
+  }
+  EXPECT_GT(meter.report(), 50ms);
 }
 
 TEST(Tables, HoldEveryPeerOfTheLargestNetwork) {

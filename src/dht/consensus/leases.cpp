@@ -203,7 +203,6 @@ Task<> Leases::exchange(Message message) {
   neighbour.awaited_until = asked_at + lateness_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kLate);
   heartbeat.set_listener(static_cast<uint64_t>(to.incarnation));
   heartbeat.set_stamp(neighbour.stamp);
-  heartbeat.set_queue_delay(context_.rpc.queue_delay() / 1us);
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
   *heartbeat.mutable_strikes() = lateness_.own_strikes();
   *heartbeat.mutable_load() = loads_.own();
@@ -278,7 +277,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
     reply.add_verdicts(granted ? wire::GRANTED : wire::REFUSED);
   }
   if (caller.promised_from == asked_at && caller_) {
-    context_.rpc.note_call_from(from.address, heartbeat.queue_delay() * 1us, heartbeat.round_trip() * 1us);
+    context_.rpc.note_call_from(from.address, heartbeat.round_trip() * 1us);
   }
   if (from.incarnation == caller_ && context_.has_teams()) {
     metronome_.hear_leader();

@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kKeepFewGone = 24h * 7;
 constexpr std::chrono::seconds kKeepManyGone = 1h;
 // A mass outage takes more than a few peers, and more than one in so many, within this time.
 constexpr size_t kFewLost = 4;
-constexpr size_t kPeersForEachLost = 16;
+constexpr size_t kPeersForEachLost = 14;
 constexpr Duration kOutageMemory = 90s;
 constexpr RingOrder kRingEnd{std::numeric_limits<uint64_t>::max(), 1};
 

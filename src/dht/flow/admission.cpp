@@ -8,19 +8,22 @@
 namespace mosaic::dht {
 namespace {
 
-// The share halves at once for each so much congestion above the target, and again for each second that it lasts so
-// far above. The first stops a flood, and the second finds the share that the network can bear.
-constexpr Duration kExcessThatHalvesAtOnce = 20ms;
-constexpr Duration kExcessThatHalvesInASecond = 100ms;
-constexpr Duration kMostExcess = 300ms;
-// Without any queue, the door is wide open again within 4 s.
-constexpr double kMostHalvings = 4.5;
-constexpr double kDoublingsInASecond = 1.2;
+// The share that gets in halves for each so much congestion beyond what each kind bears. Publishes go by the other
+// peers alone: one publish at a time does little to this peer's own queue, which may well have another cause.
+constexpr Duration kSearchesBear = 50ms;
+constexpr Duration kExcessThatHalvesSearches = 30ms;
+constexpr Duration kWritesBear = 15ms;
+constexpr Duration kExcessThatHalvesWrites = 10ms;
 
 constexpr size_t kMaxSearches = 512;
-// A peer that runs many searches is itself a cause of the queues, and a limit acts sooner than a share can.
-constexpr Duration kCrowded = 12ms;
-constexpr size_t kMaxSearchesInQueue = 32;
+// A peer that runs many searches is itself a cause of the queues, and a limit acts sooner than a share can. It holds
+// for their number times the queue.
+constexpr Duration kQueueForOneSearch = 500ms;
+constexpr size_t kFewSearches = 4;
+// The start of a flood looks like a stall, so for this long searches wait and see.
+constexpr Duration kLongestSearchWait = 200ms;
+constexpr Duration kSearchRetry = 10ms;
+constexpr double kSearchesToAverage = 128;
 
 // Publishes wait while a search would notice them: at this congestion, or at a part of it if several run here.
 constexpr Duration kQueueForOneWrite = 20ms;
@@ -49,23 +52,8 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 
 }  // namespace
 
-void Admission::Lane::steer(Duration congestion, Duration elapsed) {
-  const std::chrono::duration<double> excess = std::min(congestion - target, kMostExcess);
-  const double change = excess > 0s ? excess / kExcessThatHalvesInASecond : kDoublingsInASecond * (excess / target);
-  halvings = std::clamp(halvings + (change * seconds(elapsed)), 0.0, kMostHalvings);
-  share = std::exp2(-std::max(halvings + (excess / kExcessThatHalvesAtOnce), 0.0));
-}
-
-Admission::Admission(Runtime& runtime, transport::Rpc& rpc)
-    : clock_(runtime.clock), random_(runtime.random), rpc_(rpc), steered_at_(clock_.now()) {
-  rpc_.watch_congestion([this] { steer(); });
-}
-
-void Admission::steer() {
-  const Time now = clock_.now();
-  const Duration elapsed = now - std::exchange(steered_at_, now);
-  searches_.steer(rpc_.congestion(), elapsed);
-  writes_.steer(rpc_.congestion(), elapsed);
+bool Admission::draws_place(Duration excess, Duration that_halves) {
+  return excess <= 0s || std::uniform_real_distribution()(random_) < std::exp2(-seconds(excess) / seconds(that_halves));
 }
 
 bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) const {
@@ -73,17 +61,32 @@ bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) co
          requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
 }
 
-Ticket Admission::admit_search() {
-  steer();
-  const size_t limit = rpc_.congestion() > kCrowded ? kMaxSearchesInQueue : kMaxSearches;
-  const bool is_full = fills_upload(searches_.running, kBytesPerSecondOfASearch);
-  if (is_full || searches_.running >= limit || std::uniform_real_distribution()(random_) >= searches_.share) {
+Task<Ticket> Admission::admit_search() {
+  if (fills_upload(searches_, kBytesPerSecondOfASearch)) {
     ++counters_.searches_refused;
-    search_refused_at_ = is_full ? search_refused_at_ : clock_.now();
-    return Ticket::refused(is_full ? kUploadIsFull : kOverloaded);
+    co_return Ticket::refused(kUploadIsFull);
+  }
+  const auto has_room = [this] {
+    const Duration queue = std::max(rpc_.congestion(), rpc_.queue_delay());
+    return searches_ < kFewSearches || (searches_ < kMaxSearches && queue * searches_ < kQueueForOneSearch);
+  };
+  bool may_enter = draws_place(rpc_.congestion() - kSearchesBear, kExcessThatHalvesSearches);
+  while (may_enter && !has_room()) {
+    const Time now = clock_.now();
+    crowded_from_ = now > std::exchange(crowded_at_, now) + kLongestSearchWait ? now : crowded_from_;
+    may_enter = now < crowded_from_ + kLongestSearchWait;
+    if (may_enter) {
+      co_await Sleep(clock_, random_.jitter(kSearchRetry));
+    }
+  }
+  if (!may_enter) {
+    ++counters_.searches_refused;
+    search_refused_at_ = clock_.now();
+    co_return Ticket::refused(kOverloaded);
   }
   ++counters_.searches_admitted;
-  return Ticket::counted_in(searches_.running);
+  usual_searches_ += (static_cast<double>(searches_) - usual_searches_) / kSearchesToAverage;
+  co_return Ticket::counted_in(searches_);
 }
 
 // With too many in a slow holder's queue, all miss their deadlines and none is saved.
@@ -94,7 +97,7 @@ void Admission::adapt_write_limit(Time admitted_at) {
   } else if (now - admitted_at > kSlowWrite && admitted_at >= write_limit_cut_at_) {
     // Aims at quick writes, since a queue's wait is in proportion to its length.
     const double share = seconds(kSlowWrite / 2) / seconds(now - admitted_at);
-    write_limit_ = std::max(share * static_cast<double>(writes_.running), kLeastWriteLimit);
+    write_limit_ = std::max(share * static_cast<double>(writes_), kLeastWriteLimit);
     write_limit_cut_at_ = now;
   }
 }
@@ -112,26 +115,27 @@ Task<Ticket> Admission::wait_for_room(Time deadline) {
   if (fills_upload(writes_in_flight(), kBytesPerSecondOfAPublish)) {
     co_return Ticket::refused(kUploadIsFull);
   }
-  steer();
-  const double draw = std::uniform_real_distribution()(random_);
-  const auto must_yield = [&] { return draw >= writes_.share || clock_.now() < search_refused_at_ + kWritesYieldFor; };
   const auto must_wait = [this] {
-    const auto others = static_cast<int64_t>(writes_.running);
+    const auto others = static_cast<int64_t>(writes_);
     const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
-    // The start of a flood looks like a stall, and a publish can afford to wait and see.
-    return rpc_.queue_delay() > kQueueForOneWrite ||
+    // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
+    const bool is_surge = static_cast<double>(searches_) > kFewSearches + (2 * usual_searches_);
+    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge ||
            (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
                            (is_limited && static_cast<double>(others) >= write_limit_)));
   };
+  const auto must_yield = [this] { return clock_.now() < search_refused_at_ + kWritesYieldFor; };
   const Time give_up = clock_.now() + std::min(kLongestWriteWait, (deadline - clock_.now()) / 2);
   const Ticket waiting = Ticket::counted_in(waiting_writes_);
-  while (must_yield() || must_wait()) {
-    if (must_yield() || clock_.now() >= give_up) {
-      co_return Ticket::refused(kWritesYield);
-    }
+  while (!must_yield() && must_wait() && clock_.now() < give_up) {
     co_await Sleep(clock_, random_.jitter(kWriteRetry));
   }
-  co_return Ticket::counted_in(writes_.running, [this, admitted_at = clock_.now()] { adapt_write_limit(admitted_at); });
+  // One at a time gets in at the end of its wait.
+  if (must_yield() || (must_wait() && writes_ > 0) ||
+      !draws_place(rpc_.congestion_elsewhere() - kWritesBear, kExcessThatHalvesWrites)) {
+    co_return Ticket::refused(kWritesYield);
+  }
+  co_return Ticket::counted_in(writes_, [this, admitted_at = clock_.now()] { adapt_write_limit(admitted_at); });
 }
 
 Ticket Admission::admit_removal() {

@@ -22,11 +22,11 @@ class Admission {
     uint64_t writes_refused = 0;
   };
 
-  Admission(Runtime& runtime, transport::Rpc& rpc);
-  ~Admission() { rpc_.watch_congestion({}); }
+  Admission(Runtime& runtime, transport::Rpc& rpc) : clock_(runtime.clock), random_(runtime.random), rpc_(rpc) {}
 
-  // Call it before any work on a search. After a refusal the whole search must be answered `busy`.
-  Ticket admit_search();
+  // Call it before any work on a search. After a refusal the whole search must be answered `busy`. It waits only
+  // while many run here and a queue has just appeared.
+  Task<Ticket> admit_search();
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline);
   // A removal is small and may be urgent, so it yields to nothing.
@@ -38,29 +38,23 @@ class Admission {
   const Counters& counters() const { return counters_; }
 
  private:
-  // Steers the share of one kind of request that gets in, so that the congestion stays near a target.
-  struct Lane {
-    void steer(Duration congestion, Duration elapsed);
-
-    Duration target;
-    size_t running = 0;
-    // How often the share has been halved for the congestion that has lasted.
-    double halvings = 0;
-    double share = 1;
-  };
-
-  void steer();
+  // Lets a share through that halves with each so much excess.
+  bool draws_place(Duration excess, Duration that_halves);
   Task<Ticket> wait_for_room(Time deadline);
-  size_t writes_in_flight() const { return writes_.running + waiting_writes_ + removals_; }
+  size_t writes_in_flight() const { return writes_ + waiting_writes_ + removals_; }
   void adapt_write_limit(Time admitted_at);
   bool fills_upload(size_t requests, uint64_t bytes_per_second_each) const;
 
   Clock& clock_;
   Random& random_;
   transport::Rpc& rpc_;
-  Lane searches_{60ms};
-  Lane writes_{20ms};
-  Time steered_at_;
+  size_t searches_ = 0;
+  // How many have lately been running when one more got in.
+  double usual_searches_ = 0;
+  size_t writes_ = 0;
+  // The first and the latest time of a spell in which searches have found no room.
+  Time crowded_from_ = Time::min();
+  Time crowded_at_ = Time::min();
   Time search_refused_at_ = Time::min();
   size_t waiting_writes_ = 0;
   size_t removals_ = 0;

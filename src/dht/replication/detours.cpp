@@ -146,7 +146,8 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const std::optional<std::string_view> body = trip.direct.request();
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
                                        .expected_hold = errand.usual_hold};
-  if (!body || options.timeout <= 0s) {
+  // A queue on the line looks like a broken path, and a second copy would only lengthen it.
+  if (!body || options.timeout <= 0s || context_.rpc.is_congested() || !context_.rpc.retries().spend(Odds::good)) {
     return;
   }
   wire::Relay relay;
@@ -157,6 +158,7 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   relay.set_expected_hold_ms(options.expected_hold / 1ms);
   const auto on_reply = [this, &trip](std::optional<transport::Reply> reply) {
     if (reply) {
+      context_.rpc.retries().earn(1);
       reply->from = trip.errand.holder.incarnation;
       trip.end(std::move(reply), context_.rpc.retries());
     }

@@ -63,7 +63,7 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
-  const dht::Ticket ticket = admission_.admit_search();
+  const dht::Ticket ticket = co_await admission_.admit_search();
   if (!ticket) {
     co_return Failure{.kind = Failure::Kind::busy, .message = std::string(ticket.reason())};
   }

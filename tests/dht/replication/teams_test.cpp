@@ -399,7 +399,7 @@ TEST(Teams, APeerThatLostItsRangesUnderCongestionTakesSearchesAfterwards) {
   network.world.fabric().set_all_links({});
   network.world.run_for(2s);
   for (int search = 0; search < 50; ++search) {
-    ASSERT_TRUE(dropped.dht().admission().admit_search());
+    ASSERT_TRUE(network.world.run(dropped.dht().admission().admit_search()));
   }
 }
 
@@ -407,13 +407,13 @@ TEST(Teams, AClientShedsSearchesWhileTheHoldersAreCongested) {
   TestNetwork network(kPeers, kMachines);
   TestPeer& client = network.add_client();
   network.world.run_for(20s);
-  EXPECT_TRUE(client.dht().admission().admit_search());
+  EXPECT_TRUE(network.world.run(client.dht().admission().admit_search()));
   network.world.fabric().set_all_links({.delay = 400ms});
   network.world.run_for(20s);
-  EXPECT_FALSE(client.dht().admission().admit_search());
+  EXPECT_FALSE(network.world.run(client.dht().admission().admit_search()));
   network.world.fabric().set_all_links({});
   network.world.run_for(15s);
-  EXPECT_TRUE(client.dht().admission().admit_search());
+  EXPECT_TRUE(network.world.run(client.dht().admission().admit_search()));
 }
 
 TEST(Teams, PathsThatBecomeLongerCloseTheDoorOnlyForSeconds) {

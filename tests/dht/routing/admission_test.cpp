@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "dht/routing_methods.h"
 #include "tests/dht/routing/routing_network.h"
 
 namespace mosaic::dht::testing {
@@ -17,7 +18,7 @@ class AdmissionTest : public ::testing::Test {
   int searches_admitted_of_100() {
     int admitted = 0;
     for (int search = 0; search < 100; ++search) {
-      admitted += admission.admit_search() ? 1 : 0;
+      admitted += world.run(admission.admit_search()) ? 1 : 0;
     }
     return admitted;
   }
@@ -34,14 +35,14 @@ class AdmissionTest : public ::testing::Test {
 
 TEST_F(AdmissionTest, AnUploadLimitBoundsSearchesAndPublishesButNotRemovals) {
   admission.limit_upload(uint64_t{32} * 1024);
-  std::vector<Ticket> running = {admission.admit_search(), world.run(admission.admit_write(Time::max())),
+  std::vector<Ticket> running = {world.run(admission.admit_search()), world.run(admission.admit_write(Time::max())),
                                  world.run(admission.admit_write(Time::max()))};
   EXPECT_TRUE(running[0] && running[1] && running[2]);
-  EXPECT_FALSE(admission.admit_search());
+  EXPECT_FALSE(world.run(admission.admit_search()));
   EXPECT_FALSE(world.run(admission.admit_write(Time::max())));
   EXPECT_TRUE(admission.admit_removal());
   running.clear();
-  EXPECT_TRUE(admission.admit_search());
+  EXPECT_TRUE(world.run(admission.admit_search()));
 }
 
 TEST_F(AdmissionTest, SlowWritesLetFewerInUntilQuickOnesFollow) {
@@ -115,8 +116,54 @@ TEST_F(AdmissionTest, FurtherWritesWaitWhileSearchesAndTheFirstWritesPass) {
   EXPECT_EQ(admitted, true);
 }
 
+TEST_F(AdmissionTest, ALoneWriteIsNotKeptOutForEver) {
+  queue_stands(70ms, 1s);
+  std::optional<bool> admitted;
+  writes.spawn(write(&admitted));
+  queue_stands(70ms, 4s);
+  EXPECT_EQ(admitted, true);
+}
+
+TEST_F(AdmissionTest, TheSearchesThatAStallHeldUpAllGetIn) {
+  queue_stands(100us, 1s);
+  world.run_for(500ms);
+  queue_stands(500ms, 10ms);
+  int admitted = 0;
+  const auto search = [](Admission* door, Clock* clock, int* count) -> Task<> {
+    const Ticket ticket = co_await door->admit_search();
+    *count += ticket ? 1 : 0;
+    co_await Sleep(*clock, 20ms);
+  };
+  for (int held_up = 0; held_up < 100; ++held_up) {
+    writes.spawn(search(&admission, &host.clock(), &admitted));
+  }
+  queue_stands(100us, 300ms);
+  EXPECT_EQ(admitted, 100);
+}
+
+TEST_F(AdmissionTest, APeerThatAsksNothingHearsOfTheOthersQueuesFromTheirRequests) {
+  std::deque<transport::Rpc> others;
+  for (int other = 0; other < 30; ++other) {
+    simulated::Host& added = world.add_host();
+    others.emplace_back(added.runtime(), transport::NetworkSecret{}, added.address());
+  }
+  const auto hear = [&](size_t swamped) {
+    for (const Time end = world.now() + 1s; world.now() < end; world.run_for(20ms)) {
+      for (size_t other = 0; other < others.size(); ++other) {
+        others[other].note_wait(other < swamped ? 900ms : 0ms);
+        (void)others[other].start(rpc.self(), kNewsMethod, "", {}, [](const std::optional<transport::Reply>&) {});
+      }
+    }
+  };
+  hear(5);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+  EXPECT_TRUE(world.run(admission.admit_write(Time::max())));
+  hear(12);
+  EXPECT_LT(searches_admitted_of_100(), 5);
+}
+
 TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
-  queue_stands(200ms, 3s);
+  queue_stands(200ms, 1s);
   EXPECT_LT(searches_admitted_of_100(), 100);
   std::optional<bool> admitted;
   writes.spawn(write(&admitted));
@@ -133,7 +180,7 @@ constexpr size_t kReadsInSearch = 40;
 constexpr Duration kReadCost = 100us;
 
 Task<> search(RoutingNetwork* network, size_t asker, Tally* tally) {
-  const Ticket ticket = (*network)[asker].admission.admit_search();
+  const Ticket ticket = co_await (*network)[asker].admission.admit_search();
   if (!ticket) {
     ++tally->refused;
     co_return;

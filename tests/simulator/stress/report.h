@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <string>
 
 namespace mosaic::simulator {
@@ -17,17 +18,20 @@ class Report {
     add(name, value, fmt::format("at most {:.4g}", limit), value <= limit);
   }
 
-  bool passed() const { return passed_; }
+  bool passed() const { return missed_.empty(); }
+  bool passed_but_for(const std::string& name) const { return missed_.size() == missed_.count(name); }
   const std::string& text() const { return text_; }
 
  private:
   void add(std::string_view name, double value, std::string_view limit, bool met) {
     text_ += fmt::format("  {:<52}{:>10.2f}  {}{}\n", name, value, limit, met ? "" : "  MISSED");
-    passed_ &= met;
+    if (!met) {
+      missed_.emplace(name);
+    }
   }
 
   std::string text_;
-  bool passed_ = true;
+  std::set<std::string> missed_;
 };
 
 }  // namespace mosaic::simulator

@@ -61,15 +61,18 @@ double seconds_until_service(const Trial& trial, Spell afterwards) {
   return seconds_of(last - afterwards.from);
 }
 
-// Until every 5 s that follow have about the calm's datagrams.
+// Until the next 5 s have about the calm's datagrams, and so has all the rest. A single later 5 s may have more, since
+// a range is moved for balance now and then in any network.
 double seconds_until_calm_traffic(const Trial& trial, Spell afterwards, Spell calm) {
   constexpr Duration kWindow = 5s;
-  Time from = afterwards.to - kWindow;
-  while (from >= afterwards.from &&
-         over_calm(trial, &Counters::datagrams_sent, {{from, from + kWindow}}, calm) <= kMostDatagramsOverCalm) {
-    from -= 1s;
+  const auto is_calm = [&](Spell spell) {
+    return over_calm(trial, &Counters::datagrams_sent, {spell}, calm) <= kMostDatagramsOverCalm;
+  };
+  Time from = afterwards.from;
+  while (from + kWindow <= afterwards.to && !(is_calm({from, from + kWindow}) && is_calm({from, afterwards.to}))) {
+    from += 1s;
   }
-  return seconds_of(from + 1s - afterwards.from);
+  return seconds_of(from - afterwards.from);
 }
 
 void require_recovery(const Trial& trial, Spell afterwards, Spell calm, Report& report) {
@@ -188,15 +191,48 @@ void coming_and_going(const Ailment& ailment, Trial& trial, Report& report) {
                  (1.5 * debt(early)) + (trial.usual_rates().publishes * seconds_of(kTimeToNotice)));
 }
 
-void overload(double factor, Trial& trial, Report& report) {
+// The machines are so weak that the usual load takes about a quarter of them, which makes overload cheap to simulate.
+void weaken_processors(Trial& trial) {
   constexpr double kPeersForEachProcessor = 120;
-  constexpr double kStep = 1.4;
-  constexpr Duration kStepTime = 4s;
-  // The machines are so weak that the usual load takes about a quarter of them, which makes overload cheap to simulate.
   const double processors = std::max(1.0 / 3, static_cast<double>(trial.options().peers) / kPeersForEachProcessor);
   for (simulated::Machine* machine : trial.machines()) {
     machine->processor.set_rate(Trial::kProcessorRate * processors / static_cast<double>(trial.options().machines));
   }
+}
+
+// The same for their lines, whose queues no peer sees in its socket.
+void narrow_lines(Trial& trial) {
+  constexpr double kBytesPerSecondInAll = 12e6;
+  const double rate = kBytesPerSecondInAll / static_cast<double>(trial.options().machines);
+  for (simulated::Machine* machine : trial.machines()) {
+    machine->line.set_quality({.bytes_per_second_up = rate, .bytes_per_second_down = rate});
+  }
+}
+
+// The usual load all but fills one machine, and must get through at its peers too.
+void one_full_machine(Trial& trial, Report& report) {
+  constexpr double kRoom = 2;
+  simulated::Machine& machine = *trial.machines().back();
+  const auto used = [&] {
+    return std::array{machine.processor.units_served(), machine.line.bytes_carried(Way::up),
+                      machine.line.bytes_carried(Way::down)};
+  };
+  const auto before = used();
+  const Spell calm = trial.run_calm();
+  const auto rate = [&](size_t of) { return kRoom * static_cast<double>(used()[of] - before.at(of)) / calm.seconds(); };
+  machine.processor.set_rate(rate(0));
+  machine.line.set_quality({.bytes_per_second_up = rate(1), .bytes_per_second_down = rate(2)});
+  const Spell full = trial.run(trial.options().length.value_or(kFaultTime));
+  trial.finish();
+  note_calm(trial, calm, report);
+  require_service(trial, {full}, {full}, report);
+  report.note("search p99, ms", trial.service(kSearch, {full}).milliseconds_at(0.99));
+}
+
+void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& report) {
+  constexpr double kStep = 1.4;
+  constexpr Duration kStepTime = 4s;
+  weaken(trial);
   const Spell calm = trial.run_calm();
   const auto goodput = [&](Spell spell) {
     const auto served = std::ranges::count_if(trial.traffic.requests(), [&](const Request& request) {
@@ -334,8 +370,11 @@ std::vector<Row> make_rows() {
   for (const auto& [name, ailment] : ailments) {
     rows.push_back({name, std::bind_front(slow, ailment)});
   }
-  rows.insert(rows.end(), {{"overload_3", std::bind_front(overload, 3)},
-                           {"overload_10", std::bind_front(overload, 10)},
+  rows.insert(rows.end(), {{"overload_3", std::bind_front(overload, 3, weaken_processors)},
+                           {"overload_10", std::bind_front(overload, 10, weaken_processors)},
+                           {"line_overload_3", std::bind_front(overload, 3, narrow_lines)},
+                           {"line_overload_10", std::bind_front(overload, 10, narrow_lines)},
+                           {"one_full_machine", one_full_machine},
                            {"partition_tenth", std::bind_front(partition, 0.1)},
                            {"partition_half", std::bind_front(partition, 0.5)},
                            {"two_machines_lost", two_machines_lost},

@@ -17,7 +17,7 @@ TEST(SixPeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 6}); 
 TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
-TEST(SixPeers, DISABLED_TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
+TEST(SixPeers, TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
 
 TEST(SevenPeers, FourGoToSleep) { expect_passes("sleepers", {}); }
 
@@ -26,6 +26,11 @@ TEST(TwelvePeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12
 TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
+// A sudden flood shows late on lines, so its goodput varies too widely to be required.
+TEST(TwelvePeers, AnOverloadOfLinesEndsWithItsCause) {
+  const Report report = run_row("line_overload_10", {.peers = 12});
+  EXPECT_TRUE(report.passed_but_for("goodput, % of peak")) << report.text();
+}
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 

@@ -1,0 +1,1 @@
+# A door that hears from every datagram
