@@ -5,11 +5,13 @@
 //   network_scale deal PEERS   only works out the founding configurations
 //   network_scale crowded PEERS   a founding and a bulk publish on machines of limited speed, which stall for seconds
 //   network_scale regions PEERS   publishes after three regions have moved 150 ms apart
+//   network_scale churn PEERS   upkeep at rest, and while 3% of the peers are replaced each hour
 #include <fmt/core.h>
 
 #include <ctime>
 
 #include "dht/config.h"
+#include "dht/gossip/gossip.h"
 #include "dht/placement/deal.h"
 #include "dht/placement/shape.h"
 #include "tests/dht/replication/crowded_machines.h"
@@ -82,6 +84,18 @@ class Swarm {
     for (size_t i = 0; i < kPeersOnAMachine; ++i) {
       peers_.at((machine * kPeersOnAMachine) + i).kill();
     }
+  }
+
+  // Kills a peer and starts a new one at even steps.
+  void churn(size_t count, Duration time) {
+    const Gossip& gossip = peers_.at(kPeersOnAMachine - 1).dht().gossip();
+    const uint64_t before = gossip.facts_received();
+    for (size_t i = 0; i < count; ++i) {
+      peers_.at(kPeersOnAMachine + (i * (founders_ - kPeersOnAMachine) / count)).kill();
+      start(1, time / count);
+    }
+    fmt::print("a peer heard {} facts for each that was replaced\n",
+               (gossip.facts_received() - before) / std::max<size_t>(count, 1));
   }
 
   void cut_off_third_for(Duration time) {
@@ -299,6 +313,18 @@ void measure_regions(size_t peers) {
   }
 }
 
+void measure_churn(size_t peers) {
+  Swarm swarm(peers);
+  swarm.start(peers, 10s);
+  swarm.settle();
+  swarm.run_for(1min);
+  swarm.report("founding");
+  swarm.run_for(1min);
+  swarm.report("idle");
+  swarm.churn(peers / 200, 10min);
+  swarm.report("3% churn an hour");
+}
+
 void measure_dealing(size_t peers) {
   simulated::SeededRandom random(1);
   std::vector<PeerInfo> roster;
@@ -320,12 +346,15 @@ void measure_dealing(size_t peers) {
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): a benchmark may end on an exception.
   using namespace mosaic::dht;     // NOLINT(google-build-using-namespace)
-  const std::map<std::string_view, void (*)(size_t)> modes = {
-      {"", measure}, {"deal", measure_dealing}, {"crowded", measure_crowded}, {"regions", measure_regions}};
+  const std::map<std::string_view, void (*)(size_t)> modes = {{"", measure},
+                                                              {"deal", measure_dealing},
+                                                              {"crowded", measure_crowded},
+                                                              {"regions", measure_regions},
+                                                              {"churn", measure_churn}};
   const size_t peers = argc > 1 ? std::strtoul(argv[argc - 1], nullptr, 10) : 0;
   const auto mode = modes.find(argc == 3 ? argv[1] : "");
   if (peers < 480 || argc > 3 || mode == modes.end()) {
-    fmt::print(stderr, "usage: network_scale [deal|crowded|regions] PEERS, which are 480 or more\n");
+    fmt::print(stderr, "usage: network_scale [deal|crowded|regions|churn] PEERS, which are 480 or more\n");
     return 2;
   }
   mode->second(peers);

@@ -17,6 +17,7 @@ using State = Health::State;
 constexpr Duration kLookInterval = 1s;
 // Longer than a publish may take, so that failures which end together are never all forgotten before the next.
 constexpr size_t kLooksAtAnswers = 12;
+constexpr size_t kLooksForEachCountWhenLarge = 4;
 constexpr uint64_t kFewestBusyAnswers = 3;
 // Every peer calls another at least every 4 s, and tries new ones once two calls of 2 s each have failed.
 constexpr Duration kCutOffAfter = 8s;
@@ -236,11 +237,16 @@ void HealthWatch::judge_answers(Health& health) const {
 Task<> HealthWatch::keep_watching() {
   std::optional<Health> logged;
   Time logged_at;
-  for (;;) {
+  for (size_t look = 0;; ++look) {
     co_await Sleep(runtime_.clock, kLookInterval, kSlackOfChores);
     answers_.emplace_back();
     if (answers_.size() > kLooksAtAnswers) {
       answers_.pop_front();
+    }
+    // A large network is never without news of this kind, and only the log waits for it here.
+    const bool is_small = node_.dht().directory().peer_count() < dht::kLeastPeersForTeams;
+    if (!is_small && look % kLooksForEachCountWhenLarge != 0) {
+      continue;
     }
     const dht::Status status = node_.dht().status();
     const std::optional<dht::CopyCounter::Count>& count = counter_.advance(silent_peers(status));
@@ -249,8 +255,6 @@ Task<> HealthWatch::keep_watching() {
     }
     Health health = judge(status, *count);
     const Time now = runtime_.clock.now();
-    // A large network is never without news of this kind.
-    const bool is_small = node_.dht().directory().peer_count() < dht::kLeastPeersForTeams;
     if (logged && health.state == logged->state &&
         (health.reasons == logged->reasons || now - logged_at < (is_small ? kLogInterval : kLongestRepair))) {
       continue;

@@ -142,9 +142,11 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   }
   *heartbeat.add_claims() = range_epoch(config);
   // The promise runs from the reply that asked for it, so a holder that has died since is waited for no longer.
-  const std::optional<Time> asked = known(listener.incarnation).replied_at;
-  heartbeat.add_promises(self < listener.incarnation && asked && !replica.outdated() &&
-                         replica.promise(listener.incarnation, *asked));
+  const Neighbour& asker = known(listener.incarnation);
+  heartbeat.set_listener(static_cast<uint64_t>(listener.incarnation));
+  heartbeat.set_stamp(asker.stamp);
+  heartbeat.add_promises(self < listener.incarnation && asker.replied_at && !replica.outdated() &&
+                         replica.promise(listener.incarnation, *asker.replied_at));
 }
 
 Time Leases::short_from(const Replica& replica) const {
@@ -201,8 +203,6 @@ Task<> Leases::exchange(Message message) {
   neighbour.unanswered_since = neighbour.unanswered_since.value_or(asked_at);
   heartbeat.set_deaf(asked_at - std::max(awake_since_, *neighbour.unanswered_since) > kLease);
   neighbour.awaited_until = asked_at + lateness_.stretch(heartbeat.deaf() ? kHeartbeatInterval : kLate);
-  heartbeat.set_listener(static_cast<uint64_t>(to.incarnation));
-  heartbeat.set_stamp(neighbour.stamp);
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
   *heartbeat.mutable_strikes() = lateness_.own_strikes();
   *heartbeat.mutable_load() = loads_.own();
