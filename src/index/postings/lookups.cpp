@@ -43,43 +43,49 @@ void gather(storage::Nearest& into, const storage::Nearest& more, size_t wanted_
 Lookups::Lookups(Index& index, dht::ReadSession& session, Handler on_end)
     : vocabulary_(index.shared_vocabulary()), session_(session), on_end_(std::move(on_end)) {}
 
+void Lookups::reserve(size_t lookups) {
+  lookups_.reserve(lookups);
+  progress_.reserve(lookups);
+}
+
 uint32_t Lookups::add(const storage::Lookup& lookup) {
-  const auto number = static_cast<uint32_t>(open_.size());
-  open_.push_back({.lookup = lookup});
+  const auto number = static_cast<uint32_t>(lookups_.size());
+  lookups_.push_back(lookup);
+  progress_.emplace_back();
   // A code is striped because pictures repeat it, and the query may repeat it too.
-  const auto twin = std::ranges::find_if(
-      striped_, [&](uint32_t earlier) { return open_[earlier].reads_waiting > 0 && open_[earlier].lookup == lookup; });
-  if (twin != striped_.end()) {
-    open_[*twin].twins.push_back(number);
-    return number;
+  for (auto& [earlier, gathering] : gatherings_) {
+    if (lookups_[earlier] == lookup) {
+      gathering.twins.push_back(number);
+      return number;
+    }
   }
   ask(number, lookup.word);
-  if (open_[number].reads_sent > 1) {
-    striped_.push_back(number);
+  if (progress_[number].reads_sent > 1) {
+    gatherings_.try_emplace(number);
   }
   return number;
 }
 
 // A word that this lookup has asked before is asked again: postings may have merged into it since.
 void Lookups::ask(uint32_t number, dht::Key word) {
-  Open& open = open_[number];
+  Progress& progress = progress_[number];
   words_.clear();
-  vocabulary_.known().words_for(open.lookup.code, word, words_);
-  const LookupQuestion question(open.lookup);
+  vocabulary_.known().words_for(lookups_[number].code, word, words_);
+  const LookupQuestion question(lookups_[number]);
   for (const Word live : words_) {
-    if (open.reads_sent == kMaxReadsPerLookup) {
-      open.failed = true;
+    if (progress.reads_sent == kMaxReadsPerLookup) {
+      progress.failed = true;
       return;
     }
-    ++open.reads_sent;
-    ++open.reads_waiting;
+    ++progress.reads_sent;
+    ++progress.reads_waiting;
     session_.add(kLookupService, live, question.bytes(), kTagBit | number);
   }
 }
 
 void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   const auto number = static_cast<uint32_t>(tag);
-  Open& open = open_[number];
+  Progress& progress = progress_[number];
   storage::Nearest nearest;
   Redirect redirect;
   if (answer && parse_answer(*answer, nearest, redirect)) {
@@ -90,22 +96,24 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
       ask(number, successor);
     }
   } else {
-    open.failed = true;
+    progress.failed = true;
   }
-  if (open.reads_sent > 1 && !open.failed) {
-    if (!open.gathered) {
-      open.gathered = std::make_unique<storage::Nearest>();
-    }
-    gather(*open.gathered, nearest, open.lookup.wanted_hits);
+  if (progress.reads_sent == 1) {
+    on_end_(number, progress.failed ? nullptr : &nearest);
+    return;
   }
-  if (--open.reads_waiting == 0) {
-    const std::unique_ptr<storage::Nearest> gathered = std::move(open.gathered);
-    const storage::Nearest* whole = gathered ? gathered.get() : &nearest;
-    whole = open.failed ? nullptr : whole;
-    // The handler may add lookups, which moves `open`.
-    const std::vector<uint32_t> twins = std::move(open.twins);
+
+  std::unique_ptr<storage::Nearest>& gathered = gatherings_[number].nearest;
+  if (!gathered) {
+    gathered = std::make_unique<storage::Nearest>();
+  }
+  gather(*gathered, nearest, lookups_[number].wanted_hits);
+  if (--progress.reads_waiting == 0) {
+    // The handler may add lookups, which must not join this one.
+    const Gathering ended = std::move(gatherings_.extract(number).mapped());
+    const storage::Nearest* whole = progress.failed ? nullptr : ended.nearest.get();
     on_end_(number, whole);
-    for (const uint32_t twin : twins) {
+    for (const uint32_t twin : ended.twins) {
       on_end_(twin, whole);
     }
   }

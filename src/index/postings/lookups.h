@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -27,6 +28,7 @@ class Lookups {
 
   Lookups(Index& index, dht::ReadSession& session, Handler on_end);
 
+  void reserve(size_t lookups);
   // Lookups are numbered from zero. `lookup.word` is a word of `Vocabulary::quantize`, best or second.
   uint32_t add(const storage::Lookup& lookup);
 
@@ -36,13 +38,17 @@ class Lookups {
  private:
   static constexpr uint64_t kTagBit = uint64_t{1} << 63;
 
-  struct Open {
-    storage::Lookup lookup;
+  // Apart from the rest of a lookup, since every answer finds the caches cold.
+  struct Progress {
     uint16_t reads_sent = 0;
     uint16_t reads_waiting = 0;
     bool failed = false;
-    // Only for a lookup that takes several reads.
-    std::unique_ptr<storage::Nearest> gathered;
+  };
+
+  // Of a lookup that takes several reads.
+  struct Gathering {
+    // Only once it has an answer, since it is large.
+    std::unique_ptr<storage::Nearest> nearest;
     // Later lookups that are the same as this one, and share its answer.
     std::vector<uint32_t> twins;
   };
@@ -53,9 +59,10 @@ class Lookups {
   SharedVocabulary& vocabulary_;
   dht::ReadSession& session_;
   Handler on_end_;
-  std::vector<Open> open_;
-  // The lookups that went to several stripes.
-  std::vector<uint32_t> striped_;
+  // By number.
+  std::vector<storage::Lookup> lookups_;
+  std::vector<Progress> progress_;
+  std::map<uint32_t, Gathering> gatherings_;
   std::vector<dht::Key> words_;
 };
 

@@ -107,7 +107,11 @@ Task<> SearchRun::run(Round round, Time deadline) {
   const std::span<const storage::Lookup> twin_lookups = twins_ ? twins_->page() : std::span<const storage::Lookup>();
   // For each lookup after those: a descriptor may ask several words.
   std::vector<size_t> owners;
-  owners.reserve(2 * round.lookups.size());
+  size_t words = 0;
+  for (const size_t i : round.lookups) {
+    words += asked_[i].words.size();
+  }
+  owners.reserve(words);
   std::optional<index::Lookups> lookups;
   dht::ReadSession session(reads_, deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
     if (index::Lookups::owns(tag)) {
@@ -133,6 +137,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
       read_record(session, image);
     }
   });
+  lookups->reserve(twin_lookups.size() + words);
 
   if (!round.lookups.empty()) {
     session.when_nearly_done([&] {
