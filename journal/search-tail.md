@@ -42,7 +42,7 @@ The later trace recognizes more of the write path, which the first counted under
 
 | change | p99 without, with, ms | where | kept |
 | --- | --- | --- | --- |
-| a time slice of 0.3 ms for the peer's thread, so that it goes first when it wakes | 5.6, 5.0 to 4.4, 4.2; in a noisier run 8.8 to 8.8 | 6 cores, 350/s | yes |
+| a time slice of 0.3 ms for the peer's thread, so that it goes first when it wakes | 5.6, 5.0 to 4.4, 4.2; in a noisier run 8.8 to 8.8 | 6 cores, 350/s | yes, until it [harmed 60 peers on two cores](slowest-searches.md) |
 | one `sendmmsg` for a search's messages | 9.4 to 8.8, within the noise | the same | yes |
 | helper threads that never preempt (`SCHED_BATCH`) | 8.8 to 8.8 | the same | no |
 | hedging from 0.7 ms past the median instead of 2 | 3.1 to 2.8 | 6 cores, 200/s | yes, at 1 ms |
