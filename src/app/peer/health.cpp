@@ -249,11 +249,7 @@ Task<> HealthWatch::keep_watching() {
       continue;
     }
     const dht::Status status = node_.dht().status();
-    const std::optional<dht::CopyCounter::Count>& count = counter_.advance(silent_peers(status));
-    if (!count) {
-      continue;
-    }
-    Health health = judge(status, *count);
+    Health health = judge(status, counter_.look(silent_peers(status)));
     const Time now = runtime_.clock.now();
     if (logged && health.state == logged->state &&
         (health.reasons == logged->reasons || now - logged_at < (is_small ? kLogInterval : kLongestRepair))) {

@@ -22,8 +22,9 @@ constexpr size_t kChildren = 4;
 // Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
 constexpr Duration kLongestSaveGap = 10min;
 
-// A damaged file counts as none.
-std::vector<Address> load(Disk& disk) {
+}  // namespace
+
+std::vector<Address> AddressBook::saved_addresses(Disk& disk) {
   std::vector<Address> addresses;
   if (const auto file = disk.map(kFileName)) {
     ByteReader reader(file->bytes());
@@ -37,21 +38,17 @@ std::vector<Address> load(Disk& disk) {
   return addresses;
 }
 
-}  // namespace
-
 AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts)
     : runtime_(runtime),
       peers_(peers),
       contacts_(std::move(contacts)),
-      remembered_(load(runtime.disk)),
+      remembered_(saved_addresses(runtime.disk)),
       last_saved_(runtime.clock.now()),
       save_timer_(runtime.clock) {
   std::erase(contacts_, peers.self().address);
   std::ranges::sort(contacts_);
   std::erase(remembered_, peers.self().address);
 }
-
-std::vector<Address> AddressBook::saved_addresses(Disk& disk) { return load(disk); }
 
 void AddressBook::save_soon() {
   if (!save_timer_.pending()) {
@@ -76,9 +73,7 @@ void AddressBook::save() {
     remember(peer.address);
   }
   std::ranges::for_each(remembered_, remember);
-  std::ranges::sort(remembered_);
-  const bool changed = !std::ranges::all_of(
-      addresses, [this](Address address) { return std::ranges::binary_search(remembered_, address); });
+  const bool changed = !std::ranges::is_permutation(addresses, remembered_);
   remembered_ = std::move(addresses);
   if (!changed) {
     return;

@@ -15,7 +15,7 @@ class AddressBook : public Partners {
  public:
   AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts);
 
-  // Some peers that this one has lately known, as its disk has them.
+  // Some peers that this one has lately known, as its disk has them. A damaged file counts as none.
   static std::vector<Address> saved_addresses(Disk& disk);
 
   // Call it when the peers have changed.

@@ -7,105 +7,79 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr size_t kRoutesAtOnce = 4096;
-
-uint16_t low_bits(PeerId id) { return static_cast<uint16_t>(id); }
+constexpr size_t kRoutesForEachLook = 4096;
 
 }  // namespace
 
-const std::optional<CopyCounter::Count>& CopyCounter::advance(std::vector<PeerInfo> silent) {
-  const bool all_is_well = last_ && last_->fewest_copies >= kHolders && last_->full.empty();
-  if (next_row_ || !all_is_well || alarms() != alarms_ || silent != silent_) {
-    count_part(std::move(silent), kRoutesAtOnce);
+const CopyCounter::Count& CopyCounter::look(std::vector<PeerInfo> silent) {
+  const bool all_is_well = count_.fewest_copies >= kHolders && count_.full.empty();
+  if (looks_to_skip_ > 0) {
+    --looks_to_skip_;
+  } else if (!all_is_well || alarms() != alarms_ || silent != silent_) {
+    count_now(std::move(silent));
   }
-  return last_;
+  return count_;
 }
 
 const CopyCounter::Count& CopyCounter::count_now(std::vector<PeerInfo> silent) {
-  if (next_row_) {
-    next_row_.reset();
-    last_.reset();
+  if (changes() == changes_ && silent == silent_) {
+    return count_;
   }
-  count_part(std::move(silent), routes_.rows().size());
-  return *last_;
-}
-
-void CopyCounter::count_part(std::vector<PeerInfo> silent, size_t routes) {
-  if (!next_row_) {
-    if (last_ && changes() == changes_ && silent == silent_) {
-      return;
-    }
-    changes_ = changes();
-    alarms_ = alarms();
-    silent_ = std::move(silent);
-    begin();
-  }
-  size_t counted = 0;
-  const bool is_done = routes_.rows().ascend(*next_row_, [&](const RouteRow& route) {
-    if (counted++ == routes) {
-      next_row_ = route.order();
-      return false;
-    }
+  changes_ = changes();
+  alarms_ = alarms();
+  silent_ = std::move(silent);
+  looks_to_skip_ = routes_.rows().size() / kRoutesForEachLook;
+  count_peers();
+  routes_.rows().ascend({}, [this](const RouteRow& route) {
     count(route);
     return true;
   });
-  if (is_done) {
-    for (Lost& lost : counting_.lost) {
-      lost.is_missed = missed_.contains(lost.row.info.id);
-    }
-    // Hearsay may be months old.
-    std::erase_if(counting_.lost, [](const Lost& lost) { return lost.row.stamp == 0 && !lost.is_missed; });
-    counting_.are_short_of_slow_peers =
-        counting_.short_ranges * peers_.count() <= counting_.slow.size() * counting_.ranges * kHolders * 5 / 4;
-    last_ = std::move(counting_);
-    next_row_.reset();
-  }
+  // Hearsay may be months old, and a peer that starts again on an empty folder has a new id.
+  std::erase_if(count_.lost,
+                [this](const Lost& lost) { return (lost.row.stamp == 0 && !lost.is_missed) || has_successor(lost); });
+  count_.are_short_of_slow_peers =
+      count_.short_ranges * peers_.count() <= count_.slow.size() * count_.ranges * kHolders * 5 / 4;
+  return count_;
 }
 
 std::vector<PeerInfo> CopyCounter::live_among(std::vector<PeerInfo> holders) const {
-  std::erase_if(holders, [this](const PeerInfo& holder) { return dead_.contains(holder.id); });
+  std::erase_if(holders,
+                [this](const PeerInfo& holder) { return unwell_.contains(holder.id) && unwell_.at(holder.id); });
   return holders;
 }
 
-void CopyCounter::begin() {
-  next_row_ = RingOrder{};
-  counting_ = {};
-  may_be_unwell_.reset();
-  dead_.clear();
-  full_.clear();
-  missed_.clear();
+bool CopyCounter::has_successor(const Lost& lost) const {
+  const auto successor = peers_.count() < kLeastPeersForTeams ? peers_.at_address(lost.row.info.address) : std::nullopt;
+  return successor && successor->id != lost.row.info.id;
+}
+
+void CopyCounter::count_peers() {
+  count_ = {};
+  unwell_.clear();
   peers_.rows().ascend({}, [&](const PeerRow& row) {
     if (row.condition.leaving) {
       return true;
     }
     if (!row.alive() || std::ranges::find(silent_, row.info) != silent_.end()) {
-      dead_.insert(row.info.id);
-      may_be_unwell_.set(low_bits(row.info.id));
-      counting_.lost.push_back({row});
+      unwell_[row.info.id] = count_.lost.size();
+      count_.lost.push_back({row});
       return true;
     }
     if (row.condition.slow) {
-      counting_.slow.push_back(row.info);
+      count_.slow.push_back(row.info);
     }
     if (row.condition.full) {
-      counting_.full.push_back(row.info);
-      full_.insert(row.info.id);
-      may_be_unwell_.set(low_bits(row.info.id));
+      count_.full.push_back(row.info);
+      unwell_[row.info.id] = std::nullopt;
     }
     if (row.condition.stalled) {
-      counting_.stalled.push_back(row.info);
+      count_.stalled.push_back(row.info);
     }
     return true;
   });
-  // A peer that starts again on an empty folder has a new id.
-  if (peers_.count() < kLeastPeersForTeams) {
-    std::erase_if(counting_.lost, [this](const Lost& lost) {
-      const std::optional<PeerInfo> successor = peers_.at_address(lost.row.info.address);
-      return successor && successor->id != lost.row.info.id;
-    });
-  }
-  const bool any_gone = std::ranges::any_of(counting_.lost, [](const Lost& lost) { return lost.row.gone(); });
-  counting_.wanted_copies = peers_.count() < kHolders && !any_gone ? kMinCopies : kHolders;
+  const bool any_gone =
+      std::ranges::any_of(count_.lost, [this](const Lost& lost) { return lost.row.gone() && !has_successor(lost); });
+  count_.wanted_copies = peers_.count() < kHolders && !any_gone ? kMinCopies : kHolders;
 }
 
 void CopyCounter::count(const RouteRow& route) {
@@ -115,24 +89,24 @@ void CopyCounter::count(const RouteRow& route) {
   size_t dead = 0;
   size_t full = 0;
   for (const PeerId holder : routes_.holders(route)) {
-    if (!doubts_strangers && !may_be_unwell_[low_bits(holder)]) {
-      continue;
-    }
-    if (dead_.contains(holder) || (doubts_strangers && peers_.find(holder) == nullptr)) {
-      missed_.insert(holder);
+    const auto unwell = unwell_.find(holder);
+    if (unwell == unwell_.end()) {
+      dead += doubts_strangers && peers_.find(holder) == nullptr ? 1 : 0;
+    } else if (const std::optional<size_t> place = unwell->second) {
+      count_.lost[*place].is_missed = true;
       ++dead;
-    } else if (full_.contains(holder)) {
+    } else {
       ++full;
     }
   }
   const size_t copies = route.holder_count - dead;
-  counting_.fewest_copies = counting_.ranges++ == 0 ? copies : std::min(counting_.fewest_copies, copies);
-  counting_.short_ranges += copies < counting_.wanted_copies ? 1 : 0;
+  count_.fewest_copies = count_.ranges++ == 0 ? copies : std::min(count_.fewest_copies, copies);
+  count_.short_ranges += copies < count_.wanted_copies ? 1 : 0;
   // A route leaves out the holders that are filling, and those take writes too.
   if (copies < kMinCopies && (dead > 0 || peers_.count() < kMinCopies)) {
-    ++counting_.broken_ranges;
-  } else if (copies - full < kMinCopies && (full > 0 || peers_.count() < full_.size() + kMinCopies)) {
-    ++counting_.full_ranges;
+    ++count_.broken_ranges;
+  } else if (copies - full < kMinCopies && (full > 0 || peers_.count() < count_.full.size() + kMinCopies)) {
+    ++count_.full_ranges;
   }
 }
 

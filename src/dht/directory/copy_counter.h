@@ -1,7 +1,6 @@
 #pragma once
 
-#include <bitset>
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -10,9 +9,8 @@
 
 namespace mosaic::dht {
 
-// Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. A large
-// directory is counted a part at a time, so that no search waits long behind it, and one that has not
-// changed is not counted again.
+// Counts the live copies of every range in the directory, and finds the peers in trouble. It sends nothing. A
+// directory that has not changed is not counted again.
 class CopyCounter {
  public:
   // A peer that has gone without leaving.
@@ -42,9 +40,9 @@ class CopyCounter {
 
   CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
 
-  // Counts the next part, and returns the last whole count if there is one. `silent` peers count as lost.
-  // While all is well, only news of trouble begins a new count.
-  const std::optional<Count>& advance(std::vector<PeerInfo> silent);
+  // For a watcher that looks once a second. While all is well only news of trouble begins a new count, and a large
+  // directory is counted at most once in many looks. `silent` peers count as lost.
+  const Count& look(std::vector<PeerInfo> silent);
   // The whole directory as it is now, which takes about 4 ms at 60,000 peers.
   const Count& count_now(std::vector<PeerInfo> silent);
   // Leaves out those that the latest count takes for lost.
@@ -54,27 +52,20 @@ class CopyCounter {
   uint64_t changes() const { return peers_.rows().changes() + routes_.rows().changes(); }
   // Leaves out the moves and splits of ranges that keep four holders, of which a large network always has some.
   uint64_t alarms() const { return peers_.rows().changes() + routes_.short_routes_learned(); }
-  void count_part(std::vector<PeerInfo> silent, size_t routes);
-  void begin();
+  bool has_successor(const Lost& lost) const;
+  void count_peers();
   void count(const RouteRow& route);
 
   const PeerTable& peers_;
   const RouteTable& routes_;
-  std::optional<Count> last_;
-
+  Count count_;
+  size_t looks_to_skip_ = 0;
   // What the latest count began with.
-  uint64_t changes_ = 0;
+  std::optional<uint64_t> changes_;
   uint64_t alarms_ = 0;
   std::vector<PeerInfo> silent_;
-
-  // The count that is under way, if there is a next row.
-  std::optional<RingOrder> next_row_;
-  Count counting_;
-  // Set for the low bits of each dead or full peer's id, which spares nearly all holders the two lookups.
-  std::bitset<size_t{1} << 16> may_be_unwell_;
-  boost::unordered_flat_set<PeerId> dead_;
-  boost::unordered_flat_set<PeerId> full_;
-  boost::unordered_flat_set<PeerId> missed_;
+  // The full peers, and the lost ones with their places in the count.
+  boost::unordered_flat_map<PeerId, std::optional<size_t>> unwell_;
 };
 
 }  // namespace mosaic::dht

@@ -1,7 +1,6 @@
 #include "dht/directory/peer_table.h"
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 #include <utility>
 
@@ -18,7 +17,6 @@ constexpr std::chrono::seconds kKeepManyGone = 1h;
 constexpr size_t kFewLost = 4;
 constexpr size_t kPeersForEachLost = 14;
 constexpr Duration kOutageMemory = 90s;
-constexpr RingOrder kRingEnd{std::numeric_limits<uint64_t>::max(), 1};
 
 enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16 };
 
@@ -28,16 +26,17 @@ uint8_t flags_of(const PeerRow& row) {
          (is.leaving ? kLeaving : 0);
 }
 
+// In the order of a fact, which ends with the flags.
+auto fields_of(auto& row) {
+  auto& peer = row.info;
+  return std::tie(peer.id, peer.incarnation, peer.address.host, peer.address.port, peer.machine, peer.region,
+                  row.stamp);
+}
+
 std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   ByteReader reader(fact);
   PeerRow row;
-  row.info.id = reader.read<PeerId>();
-  row.info.incarnation = reader.read<Incarnation>();
-  row.info.address.host = reader.read<uint32_t>();
-  row.info.address.port = reader.read<uint16_t>();
-  row.info.machine = reader.read<uint32_t>();
-  row.info.region = reader.read<uint32_t>();
-  row.stamp = reader.read<uint32_t>();
+  std::apply([&]<typename... Field>(Field&... field) { ((field = reader.read<Field>()), ...); }, fields_of(row));
   const auto has = [flags = reader.read<uint8_t>()](Flag flag) { return (flags & flag) != 0; };
   row.gone_at = has(kGone) ? age_seconds + 1 : 0;
   row.condition = {has(kSlow), has(kFull), has(kStalled), has(kLeaving)};
@@ -56,13 +55,7 @@ Key place_of(const PeerRow& row) { return Key{static_cast<uint64_t>(row.info.id)
 std::string PeerRow::fact() const {
   std::string out;
   out.reserve(sizeof(PeerRow));
-  append(out, info.id);
-  append(out, info.incarnation);
-  append(out, info.address.host);
-  append(out, info.address.port);
-  append(out, info.machine);
-  append(out, info.region);
-  append(out, stamp);
+  std::apply([&](const auto&... field) { (append(out, field), ...); }, fields_of(*this));
   append(out, flags_of(*this));
   return out;
 }
@@ -91,25 +84,17 @@ void PeerTable::consider(PeerRow claim) {
   if (known != nullptr ? rank(claim) <= rank(*known) : claim.gone()) {
     return;
   }
-  if (claim.info.id == self_.id) {
-    answer_claim_about_self(claim);
+  if (claim.info.id == self_.id && !client_only_) {
+    PeerRow own = *known;
+    own.stamp = claim.stamp + 1;
+    store(own);
     return;
   }
-  if (claim.info.address == self_.address && !client_only_) {
+  // An earlier run on this peer's folder or at its address has surely ended.
+  if (client_only_ ? claim.info.id == self_.id : claim.info.address == self_.address) {
     claim.gone_at = age_seconds() + 1;
   }
   store(claim);
-}
-
-void PeerTable::answer_claim_about_self(PeerRow claim) {
-  if (client_only_) {
-    claim.gone_at = age_seconds() + 1;
-    store(claim);
-  } else {
-    PeerRow own = *find(self_.id);
-    own.stamp = claim.stamp + 1;
-    store(own);
-  }
 }
 
 void PeerTable::store(const PeerRow& row) {
@@ -227,43 +212,36 @@ void PeerTable::declare(Condition condition) {
 void PeerTable::forget_long_gone() {
   const std::chrono::seconds keep = rows_.size() - alive_ > kFewGone ? kKeepManyGone : kKeepFewGone;
   const int64_t cutoff = age_seconds() - keep.count();
-  std::vector<RingOrder> expired;
-  rows_.ascend({}, [&](const PeerRow& row) {
-    if (row.gone() && row.gone_at < cutoff && row.info.id != self_.id) {
-      expired.push_back(row.order());
+  for (const PeerRow& row : missing()) {
+    if (row.gone() && row.gone_at < cutoff) {
+      rows_.erase(row.order());
     }
-    return true;
-  });
-  for (const RingOrder order : expired) {
-    rows_.erase(order);
   }
+}
+
+std::vector<PeerRow> PeerTable::missing() const {
+  std::vector<PeerRow> found;
+  rows_.ascend({}, [&](const PeerRow& row) {
+    if (!row.alive() && row.info.id != self_.id) {
+      found.push_back(row);
+    }
+    return found.size() < rows_.size() - alive_;
+  });
+  return found;
 }
 
 std::vector<PeerInfo> PeerTable::near(Key key, size_t count) const {
   count = std::min(count, alive_);
-  const auto place = static_cast<uint64_t>(key);
   std::vector<PeerInfo> peers;
-  size_t wanted = 0;
   const auto take = [&](const PeerRow& row) {
-    if (row.alive() && peers.size() < wanted) {
+    if (row.alive() && peers.size() < count) {
       peers.push_back(row.info);
     }
-    return peers.size() < wanted;
+    return peers.size() < count;
   };
-  wanted = count;
-  if (rows_.ascend({place, 0}, take)) {
+  if (rows_.ascend({static_cast<uint64_t>(key), 0}, take)) {
     rows_.ascend({}, take);
   }
-  // The two walks must not meet.
-  wanted = std::min(2 * count, alive_);
-  if (rows_.descend({place, 0}, take)) {
-    rows_.descend(kRingEnd, take);
-  }
-  std::ranges::sort(peers, {}, [place](const PeerInfo& peer) {
-    const auto id = static_cast<uint64_t>(peer.id);
-    return std::pair(std::min(id - place, place - id), id);
-  });
-  peers.resize(count);
   return peers;
 }
 
@@ -296,21 +274,13 @@ std::optional<PeerInfo> PeerTable::at_address(Address address) const {
 }
 
 std::optional<PeerInfo> PeerTable::sample_missing() const {
-  std::vector<const PeerRow*> missing;
-  if (rows_.size() > alive_) {
-    rows_.ascend({}, [&](const PeerRow& row) {
-      if (!row.alive() && row.info.id != self_.id) {
-        missing.push_back(&row);
-      }
-      return true;
-    });
-  }
-  if (missing.empty()) {
+  const std::vector<PeerRow> rows = missing();
+  if (rows.empty()) {
     return std::nullopt;
   }
-  const PeerRow* one = missing[runtime_.random.below(missing.size())];
-  const PeerRow* other = missing[runtime_.random.below(missing.size())];
-  return (one->gone_at > other->gone_at ? one : other)->info;
+  const PeerRow& one = rows[runtime_.random.below(rows.size())];
+  const PeerRow& other = rows[runtime_.random.below(rows.size())];
+  return (one.gone_at > other.gone_at ? one : other).info;
 }
 
 }  // namespace mosaic::dht

@@ -100,7 +100,8 @@ class PeerTable : public Topic {
   void count_out(const PeerInfo& peer);
   uint32_t age_seconds() const;
   void consider(PeerRow claim);
-  void answer_claim_about_self(PeerRow claim);
+  // The other peers that are not alive.
+  std::vector<PeerRow> missing() const;
   void store(const PeerRow& row);
 
   Runtime& runtime_;

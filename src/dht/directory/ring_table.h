@@ -75,18 +75,14 @@ class RingTable {
     return true;
   }
 
-  // The same for the rows below `order`, going down.
-  template <typename Visit>
-  bool descend(RingOrder order, Visit visit) const {
+  // The last row below `order`, or null.
+  const Row* before(RingOrder order) const {
     for (size_t index = slice_of(order) + 1; index-- > 0;) {
-      const Slice& slice = slices_[index];
-      for (auto row = lower_bound(slice, order); row != slice.begin();) {
-        if (!visit(*--row)) {
-          return false;
-        }
+      if (const auto row = lower_bound(slices_[index], order); row != slices_[index].begin()) {
+        return &*std::prev(row);
       }
     }
-    return true;
+    return nullptr;
   }
 
  private:

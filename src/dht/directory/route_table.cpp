@@ -87,11 +87,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
 
 const RouteRow* RouteTable::deepest_around(Key key, uint8_t max_depth) const {
   while (max_depth >= shallowest_) {
-    const RouteRow* before = nullptr;
-    rows_.descend({static_cast<uint64_t>(key), max_depth + 1}, [&](const RouteRow& row) {
-      before = &row;
-      return false;
-    });
+    const RouteRow* before = rows_.before({static_cast<uint64_t>(key), max_depth + 1});
     if (before == nullptr || before->range().contains(key)) {
       return before;
     }

@@ -127,6 +127,7 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
   const Config& config = replica.config();
   Findings findings{.slow = lateness_.slow_holders(config)};
   std::erase(findings.slow, replica.place());
+  bool one_returns = false;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
     const std::optional<wire::SurveyReply>& reply = survey.replies[place];
@@ -145,10 +146,19 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
       draft.promote(place);
     } else if (replica.leads() && may_return(replica, place)) {
       draft.take_back(place);
+      one_returns = true;
     }
     if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
       draft.dismiss(place, true);
       std::erase(findings.slow, place);
+    }
+  }
+  // Holders that were cut off together return together, or the newcomer that kept three copies would split their team.
+  for (size_t place = 0; place < config.members.size() && one_returns; ++place) {
+    const Member& member = config.members[place];
+    if (member.suspended && member.suspensions == 1 && survey.replies[place] &&
+        lateness_.on_time_for(member.peer.incarnation) >= Lateness::kMemory / 2) {
+      draft.take_back_for_newcomer(place);
     }
   }
   return findings;

@@ -76,6 +76,18 @@ void ConfigDraft::take_back(size_t member) {
   }
 }
 
+void ConfigDraft::take_back_for_newcomer(size_t member) {
+  const auto recruited_in = [](const Slot& slot) {
+    return slot.stays_as_holder() && slot.suspensions == 0 ? slot.admitted : 0;
+  };
+  Slot& newest = *std::ranges::max_element(slots_, {}, recruited_in);
+  if (slots_[member].suspended && staying_holders() == wanted_holders() &&
+      recruited_in(newest) > slots_.front().admitted) {
+    newest.retiring = true;
+  }
+  take_back(member);
+}
+
 void ConfigDraft::dismiss(size_t member, bool for_good) {
   release(member);
   Slot& slot = slots_[member];

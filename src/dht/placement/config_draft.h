@@ -33,6 +33,8 @@ class ConfigDraft {
   void suspend(size_t member, bool is_relapse);
   // A suspended member becomes a holder again, and must fill. Ignored if the range has all its holders.
   void take_back(size_t member);
+  // The same, but if it has none, the holder that was recruited last retires to make room.
+  void take_back_for_newcomer(size_t member);
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
   void note_present(size_t member) { slots_[member].presence = Presence::present; }

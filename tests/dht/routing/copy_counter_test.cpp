@@ -88,19 +88,19 @@ TEST(CopyCounter, AHealthyNetworkIsCountedAgainOnlyForNewsOfTrouble) {
   ASSERT_TRUE(network.grow(5));
   network.assign(Range{}, 1, {0, 1, 2, 3});
   CopyCounter counter(network[0].directory.peers(), network[0].directory.routes());
-  EXPECT_EQ(counter.advance({})->ranges, 1);
+  EXPECT_EQ(counter.look({}).ranges, 1);
   network.assign(Range{}.lower_half(), 2, {0, 1, 2, 4});
   network.assign(Range{}.upper_half(), 2, {0, 1, 2, 3});
-  EXPECT_EQ(counter.advance({})->ranges, 1);
+  EXPECT_EQ(counter.look({}).ranges, 1);
   EXPECT_EQ(counter.count_now({}).ranges, 2);
 
   network.assign(Range{}.lower_half(), 3, {0, 1, 2});
-  EXPECT_EQ(counter.advance({})->short_ranges, 1);
+  EXPECT_EQ(counter.look({}).short_ranges, 1);
   network.assign(Range{}.lower_half(), 4, {0, 1, 2, 3});
-  EXPECT_EQ(counter.advance({})->short_ranges, 0);
+  EXPECT_EQ(counter.look({}).short_ranges, 0);
 }
 
-TEST(CopyCounter, CountsALargeDirectoryInParts) {
+TEST(CopyCounter, AWatcherCountsALargeDirectoryOnlyNowAndThen) {
   constexpr uint8_t kDepth = 14;
   constexpr uint64_t kRanges = uint64_t{1} << kDepth;
   RoutingNetwork network(3);
@@ -114,21 +114,19 @@ TEST(CopyCounter, CountsALargeDirectoryInParts) {
     directory.learn(route);
   }
   CopyCounter counter(directory.peers(), directory.routes());
-  for (int part = 0; part < 3; ++part) {
-    EXPECT_FALSE(counter.advance({}));
-  }
-  const std::optional<CopyCounter::Count> count = counter.advance({});
-  ASSERT_TRUE(count);
-  EXPECT_EQ(count->ranges, kRanges);
-  EXPECT_EQ(count->short_ranges, kRanges / 2);
+  EXPECT_EQ(counter.look({}).ranges, kRanges);
+  EXPECT_EQ(counter.look({}).short_ranges, kRanges / 2);
 
   // In a network this large only the peers that are listed as lost are looked for.
   for (uint32_t index = 0; index < kLeastPeersForTeams; ++index) {
     introduce({.id = PeerId{index}, .address = {index + 1, 9}}, directory);
   }
   directory.report_gone(network.info(1));
-  EXPECT_EQ(counter.advance({}).value().broken_ranges, 0);
-  EXPECT_EQ(counter.count_now({}).broken_ranges, kRanges / 2);
+  EXPECT_EQ(counter.look({}).broken_ranges, 0);
+  for (int look = 0; look < 2; ++look) {
+    counter.look({});
+  }
+  EXPECT_EQ(counter.look({}).broken_ranges, kRanges / 2);
 }
 
 }  // namespace

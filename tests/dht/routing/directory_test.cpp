@@ -62,7 +62,7 @@ TEST(Directory, RoutesMatchAPlainModelInAnyOrder) {
   }
 }
 
-TEST(Directory, NearPeersAreTheNearestAndSamplesAreDistinct) {
+TEST(Directory, NearPeersAreThoseThatFollowTheKeyAndSamplesAreDistinct) {
   RoutingNetwork network(1);
   ASSERT_TRUE(network.grow(20));
   for (const size_t count : {1, 7, 10, 11, 20, 30}) {
@@ -71,9 +71,7 @@ TEST(Directory, NearPeersAreTheNearestAndSamplesAreDistinct) {
     for (size_t index = 0; index < network.size(); ++index) {
       all.push_back(network.info(index));
     }
-    std::ranges::sort(all, {}, [place](const PeerInfo& peer) {
-      return std::min(static_cast<uint64_t>(peer.id) - place, place - static_cast<uint64_t>(peer.id));
-    });
+    std::ranges::sort(all, {}, [place](const PeerInfo& peer) { return static_cast<uint64_t>(peer.id) - place; });
     all.resize(std::min(count, all.size()));
     EXPECT_EQ(network[0].directory.peers_near(Key{place}, count), all);
 
