@@ -143,7 +143,7 @@ No answer was wrong. Three faults came to light, each of which now has a test th
 
 Both aborts come from merging what used to travel alone, and no seed had met either.
 
-`SixPeers.LossComesAndGoes` stays disabled. It passed three seeds at `77a3bba`, and failed four at `7625c76`, where the lossy holder is replaced once, in the second
+`SixPeers.LossComesAndGoes` stayed disabled until [trials](trials.md#a-fault-that-comes-and-goes) were built. It passed three seeds at `77a3bba`, and failed four at `7625c76`, where the lossy holder is replaced once, in the second
 half of the test's 200 s. The row takes that for growing copying. Over the full ten minutes it passes on three seeds.
 
 ## Mistakes
