@@ -256,7 +256,8 @@ def slow_disk(trial: Trial) -> str:
                 trial.network.cluster("up")
             trial.network.settle()
         mounts.callback(trial.network.cluster, "down")
-        return slow(trial, lambda victims, _: recurring(disks[victims[0].name].stalled, 1, 0.005))
+        figures = slow(trial, lambda victims, _: recurring(disks[victims[0].name].stalled, 1, 0.005))
+    return figures
 
 
 def recurring_loss(trial: Trial) -> str:
