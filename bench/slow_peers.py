@@ -61,8 +61,10 @@ class Spell:
     def metric(self, name: str) -> float:
         return float(self.summary["peers"]["metric_sums"][name])
 
-    def search_waits_ms(self) -> list[float]:
-        return [wait_us / 1000 for second in self._seconds for wait_us in self._waits_us(second, "search")]
+    def search_waits_ms(self, first_second: int) -> list[float]:
+        return [
+            wait_us / 1000 for second in self._seconds[first_second:] for wait_us in self._waits_us(second, "search")
+        ]
 
     def goodput(self) -> float:
         return float(sum(self.summary[kind]["complete"] for kind in KINDS) / self.summary["seconds"])
@@ -92,8 +94,8 @@ def percent_served(spells: Sequence[Spell], kind: str, first_second: int = 0) ->
     return 100 * sum(served for served, _ in counts) / max(1, sum(sent for _, sent in counts))
 
 
-def search_p99_ms(spells: Sequence[Spell]) -> float:
-    waits = sorted(wait for spell in spells for wait in spell.search_waits_ms())
+def search_p99_ms(spells: Sequence[Spell], first_second: int = 0) -> float:
+    waits = sorted(wait for spell in spells for wait in spell.search_waits_ms(first_second))
     return waits[len(waits) * 99 // 100] if waits else math.inf
 
 
@@ -191,7 +193,8 @@ def describe(spells: Sequence[Spell], calms: Sequence[Spell], grace_s: int) -> s
     return (
         f"publishes within 5 s {percent_served(spells, 'publish', grace_s):.1f}%, "
         f"searches complete {percent_served(spells, 'search'):.2f}%, "
-        f"p99 {p99:.1f} ms, {p99 / search_p99_ms(calms):.2f} of calm ({rounds}); "
+        f"p99 {p99:.1f} ms, {p99 / search_p99_ms(calms):.2f} of calm ({rounds}), "
+        f"and {search_p99_ms(spells, NOTICE_S):.1f} ms after the first {NOTICE_S} s; "
         f"datagrams {over_calm('datagrams'):.2f} and CPU {over_calm('cpu_ms'):.2f} of calm; "
         f"repair {sum(spell.metric('mosaic_repair_bytes_received_total') for spell in spells) / 1e6:.1f} MB"
     )
