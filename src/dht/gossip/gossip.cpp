@@ -62,7 +62,7 @@ class Gossip::Engine {
   }
 
   void spread_soon() {
-    if (links_ && !in_exchange_) {
+    if (links_) {
       wake_by(now() + kGather);
     }
   }
@@ -160,9 +160,7 @@ class Gossip::Engine {
 
   void hear(Link& link, const wire::News& news) {
     links_->heard(link, news);
-    in_exchange_ = true;
     link.gaps |= link.feed.hear(facts_, news);
-    in_exchange_ = false;
   }
 
   void call(Link& link) {
@@ -240,7 +238,7 @@ class Gossip::Engine {
     Link* chosen = nullptr;
     Time next = Time::max();
     for (auto& [address, link] : links_->all()) {
-      if (pulling_ || link.gaps.none() || !link.healthy()) {
+      if (pulls_.size() > 0 || link.gaps.none() || !link.healthy()) {
         continue;
       }
       const Time due = links_->is_secondary(link) ? std::max(next_pull_, link.made + kProbation) : next_pull_;
@@ -253,16 +251,14 @@ class Gossip::Engine {
     if (chosen != nullptr) {
       chosen->last_pulled = now();
       chosen->is_pulled = true;
-      tasks_.spawn(pull(chosen->contact, std::exchange(chosen->gaps, {})));
+      pulls_.spawn(pull(chosen->contact, std::exchange(chosen->gaps, {})));
     }
     return next;
   }
 
   Task<> pull(Contact source, Topics topics) {
-    pulling_ = true;
     const uint32_t allowance = links_->shares_machine() && !links_->wants_parent() ? kSharedAllowance : kPullAllowance;
     const bool complete = co_await reconciler_.pull(source, topics, links_->is_large() ? allowance : 0);
-    pulling_ = false;
     caught_up_ = caught_up_ || complete;
     next_pull_ = now() + (kNewsGap.at(links_->network_size()) / 4);
     if (const auto link = links_->all().find(source.address); link != links_->all().end()) {
@@ -280,18 +276,15 @@ class Gossip::Engine {
   // Both are null until the start.
   Partners* partners_ = nullptr;
   std::unique_ptr<Links> links_;
-  // An exchange ends by calling `advance`, so the news that it brings needs no wake-up.
-  bool in_exchange_ = false;
 
   std::optional<Time> unanswered_since_;
 
-  bool pulling_ = false;
   bool caught_up_ = false;
   Time next_pull_ = Time::min();
 
   Time wake_at_;
   Timer timer_;
-  TaskScope tasks_;
+  TaskScope pulls_;
 };
 
 Gossip::Gossip(Runtime& runtime, transport::Rpc& rpc, bool client_only)
