@@ -207,9 +207,12 @@ Gossip& Dht::gossip() { return parts_->gossip; }
 
 Load Dht::mean_load() const { return parts_->loads.mean(); }
 
-std::optional<double> Dht::team_reads_per_second() const {
+double Dht::holders_reads_per_second(Key key) const {
+  const Replica* replica = parts_->replicas.containing(key);
   const Loads& loads = parts_->loads;
-  return loads.team().empty() ? std::nullopt : std::optional(loads.share(loads.team()).reads * loads.typical_reads());
+  return replica != nullptr && replica->holds()
+             ? loads.share_of_holders(replica->config()).reads * loads.typical_reads()
+             : 0;
 }
 
 Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }

@@ -184,8 +184,8 @@ class Dht {
   Load mean_load() const;
   // Takes a larger sample at once. The usual one is up to half a minute old.
   Task<> refresh_mean_load();
-  // The mean over this peer and the rest of its team, for a capacity of 1. Nothing in a network too small for teams.
-  std::optional<double> team_reads_per_second() const;
+  // The mean over the key's holders, for a capacity of 1. Zero unless this peer is one of them.
+  double holders_reads_per_second(Key key) const;
   Status status() const;
   const HubCounters& hub_counters() const;
 

@@ -1,164 +1,286 @@
 #include "dht/placement/balancer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 #include "dht/common_wire.h"
-#include "dht/placement/moves.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
 
-// Shares of the mean peer's load. A range averages an eighth at each holder.
+// Shares of the mean peer's load. Reads are noisier than bytes, and hot words split before this.
+constexpr Share kBusy{.data = 1.3, .reads = 1.55};
+// A taker stays under this, or else well under the busiest giver, or the range would only be passed on.
+constexpr double kFairShare = 1.25;
+constexpr double kWellUnder = 0.9;
+// One range's share at each holder.
+constexpr double kHotRange = 1.2;
+constexpr double kSharedOutRange = 0.6;
+constexpr double kCooledRange = 0.15;
 constexpr double kHeavyRange = 0.3;
-constexpr double kHotRange = 0.7;
-constexpr double kCooledRange = 0.2;
-constexpr double kBusyPeer = 1.25;
-constexpr double kFairShare = 1.12;
-constexpr double kSwampedPeer = 1.6;
-constexpr double kIdlePeer = 0.72;
-// A move must be clearly worth its copying, or ranges would follow noise.
-constexpr double kLeastGain = 0.4;
-// Splitting words even out most bursts by themselves, and sooner than ranges can be copied.
-constexpr Duration kPatience = 6s;
-// A busy peer that finds no move worth making probably has a range that is too heavy to move whole.
-constexpr int kTriesBeforeSplit = 3;
-constexpr int kLongestRestSeconds = 10;
+constexpr size_t kMaxExtraHolders = 28;
+// In units of `strain`: what one copy costs, and what it is worth at most that holders share all their ranges.
+constexpr double kCostOfEmptyCopy = 0.1;
+constexpr double kCostOfCopiedShare = 2;
+constexpr double kWorthOfTeam = 8;
+constexpr double kLoosestTie = 0.25;
+// Data that changes by this share is being loaded or handed over, and will be elsewhere soon.
+constexpr double kSharpChange = 0.25;
+// Of their peak. A smoothed rate takes longer than the patience to forget a very hot word that has split.
+constexpr double kSharpFall = 0.6;
+// Each doubles with the scale. Reads outlast a burst, and a word's split, which spreads them without new neighbours.
+constexpr Duration kDataPatience = 5s;
+constexpr Duration kReadPatience = 12s;
+// For each copy, so that a team which has lost a peer waits for a spare before it dissolves.
+constexpr Duration kStrayPatience = 15s;
+constexpr int kMostRestsInOne = 6;
+// One hot key cannot be divided, so splitting for load has to stop somewhere.
+constexpr int kExtraDepth = 3;
 // Roughly, over the whole network.
 constexpr size_t kSplitsASecond = 100;
 
-// Whether the range would be spread over at least as many machines and regions with `successor` in place of `leaver`.
-bool keeps_spread(const Config& config, const PeerInfo& leaver, const PeerInfo& successor) {
-  std::vector<PeerInfo> others = config.peers(Role::serving);
-  std::erase(others, leaver);
-  const auto no_worse = [&](auto label) {
-    return std::ranges::count(others, std::invoke(label, successor), label) == 0 ||
-           std::ranges::count(others, std::invoke(label, successor), label) <=
-               std::ranges::count(others, std::invoke(label, leaver), label);
-  };
-  return no_worse(&PeerInfo::machine) && no_worse(&PeerInfo::region);
+using Team = std::vector<PeerInfo>;
+
+// Grows steeply, so that evening out the largest loads counts for most.
+double strain(Share share) { return std::pow(share.data, 4) + std::pow(share.reads, 4); }
+
+bool includes(const std::vector<PeerInfo>& peers, PeerId id) {
+  return std::ranges::count(peers, id, &PeerInfo::id) > 0;
+}
+
+// From 0 to 1: how many of their ranges two peers hold together, apart from one that `holders` have. Two that hold
+// nothing else could become a team, and so could a larger peer's other mates.
+double tie(const wire::Offer& one, PeerId id, const wire::Load& other, const std::vector<PeerInfo>& holders = {}) {
+  const int mine = includes(holders, from_wire(one.peer()).id) ? 1 : 0;
+  const int its = includes(holders, id) ? 1 : 0;
+  const auto shared = one.ranges_shared_with().find(static_cast<uint64_t>(id));
+  const double most = std::min(one.load().capacity(), other.capacity()) *
+                      std::max((static_cast<double>(one.load().ranges()) - mine) / one.load().capacity(),
+                               (static_cast<double>(other.ranges()) - its) / other.capacity());
+  const double together =
+      shared == one.ranges_shared_with().end() ? 0 : static_cast<double>(shared->second) - (mine * its);
+  return most > 0 ? std::min(1.0, together / most) : 1;
+}
+
+// Each peer with the three that are tied to it most closely.
+std::vector<Team> teams_among(const std::map<PeerId, wire::Offer>& offers) {
+  std::vector<Team> teams;
+  for (const auto& [id, offer] : offers) {
+    std::multimap<double, PeerInfo, std::greater<>> by_tie;
+    for (const auto& [other_id, other] : offers) {
+      by_tie.emplace(other_id == id ? 2 : tie(offer, other_id, other.load()), from_wire(other.peer()));
+    }
+    const auto closest = by_tie | std::views::values;
+    teams.push_back(varied({closest.begin(), closest.end()}, kHolders));
+  }
+  return teams;
 }
 
 }  // namespace
 
-void Balancer::tick() {
-  if (context_.has_teams() && context_.options.balance) {
-    teams_.tick();
-  }
-  if (!wants_to_shed()) {
-    fruitless_tries_ = 0;
-    rest_until_ = context_.now() + kPatience;
-  }
-  const bool moving = shedding_ || std::ranges::any_of(replicas_.all(), [](const auto& entry) {
-                        return entry.second.holds() && entry.second.me()->retiring;
-                      });
-  const std::vector<const Replica*> movable = settled();
-  for (const Replica* replica : movable) {
-    if (const std::optional<Wish> wish = replica->leads() ? reshape(*replica) : std::nullopt) {
-      reconfigurer_.wish(*replica, *wish);
-    }
-  }
-  if (!moving && !movable.empty() && !context_.leaving && context_.now() >= rest_until_) {
-    tasks_.spawn(shed(movable[context_.runtime.random.below(movable.size())]->config()));
-  }
-}
-
-std::optional<Wish> Balancer::reshape(const Replica& replica) const {
-  const Config& config = replica.config();
-  const size_t peers = context_.directory.peer_count();
-  // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
-  if (config.range.depth < natural_depth(peers) && context_.runtime.random.below(1 + (peers / kSplitsASecond)) == 0) {
-    return Wish{.split = true};
-  }
-  if (!context_.options.balance || context_.has_teams()) {
-    return std::nullopt;
-  }
-  const Share share = loads_.share(replica);
-  const size_t holders = config.holder_count();
-  if (config.extra_holders > 0 && share.reads < kCooledRange) {
-    return Wish{.extra_holders = config.extra_holders / 2};
-  }
-  if (share.reads > kHotRange && may_split_for_load(config, peers)) {
-    return Wish{.split = true};
-  }
-  const size_t most = std::min(kHolders + kMaxExtraHolders, peers);
-  // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  if (share.reads > kHotRange && share.data < 1 && holders < most && holders == kHolders + config.extra_holders) {
-    return Wish{.extra_holders = std::min(most, holders + (holders / 2)) - kHolders};
-  }
-  return std::nullopt;
-}
-
-std::vector<const Replica*> Balancer::settled() const {
+std::vector<const Replica*> Balancer::led() const {
   std::vector<const Replica*> found;
   for (const auto& [first, replica] : replicas_.all()) {
-    if (replica.is_settled()) {
+    if (replica.leads() && replica.is_settled()) {
       found.push_back(&replica);
     }
   }
   return found;
 }
 
-double Balancer::own_share() const { return loads_.share(loads_.own()).largest() / context_.options.capacity; }
-
-bool Balancer::wants_to_shed() const {
-  const double own = own_share();
-  const bool uneven = context_.has_teams() ? own > kSwampedPeer && loads_.team().size() < kHolders - 1
-                                           : own > kBusyPeer || (own > 1 && loads_.idlest() < kIdlePeer);
-  return context_.store.room_bytes() == 0 || (context_.options.balance && uneven);
+double Balancer::scale() const {
+  return std::min(1.0, std::pow(static_cast<double>(context_.directory.peer_count()) / kLeastPeersForTeams, 4));
 }
 
-double Balancer::gain(const Replica& replica, const wire::Offer& offer) const {
+size_t Balancer::fitting_extra_holders(const Replica& replica) const {
+  const Share share = loads_.share(replica);
+  const size_t extra = replica.config().extra_holders;
+  // A range that is hot because it is huge would cost more to copy than its words cost to split.
+  const bool is_hot =
+      share.reads > kHotRange && share.data < 1 && loads_.share_of_holders(replica.config()).reads > kBusy.reads;
+  if (!is_hot && share.reads >= kCooledRange) {
+    return extra;
+  }
+  const double wanted = std::ceil(static_cast<double>(kHolders + extra) * share.reads / kSharedOutRange);
+  const size_t most = std::min(kHolders + kMaxExtraHolders, context_.directory.peer_count());
+  return std::max(kHolders, std::min(most, static_cast<size_t>(wanted))) - kHolders;
+}
+
+void Balancer::watch() {
+  const wire::Load& own = loads_.own();
+  bool has_data = false;
+  bool has_reads = false;
+  bool has_misfit = false;
+  bool has_strays = false;
+  for (const Replica* replica : led()) {
+    const Share holders = loads_.share_of_holders(replica->config());
+    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer : loads_.hears_newcomer() ? 1 : kBusy.data);
+    has_reads |= holders.reads > kBusy.reads;
+    has_misfit |= fitting_extra_holders(*replica) != replica->config().extra_holders;
+    for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
+      has_strays |=
+          holder != context_.self && replica->config().extra_holders == 0 &&
+          scale() * (1 - (std::max(1.0F, own.capacity()) * tie(loads_.own_offer(), holder.id, own))) > kLoosestTie;
+    }
+  }
+  if (std::abs(own.bytes() - steady_.bytes) > kSharpChange * steady_.bytes) {
+    steady_.bytes = own.bytes();
+    data_.look_at = std::max(data_.look_at, context_.now() + kDataPatience);
+  }
+  const bool reads_fall = has_reads && own.reads_per_second() < kSharpFall * steady_.reads_per_second;
+  steady_.reads_per_second =
+      has_reads && !reads_fall ? std::max<double>(steady_.reads_per_second, own.reads_per_second()) : 0;
+  const auto note = [this](Trouble& trouble, bool goes_on, Duration patience) {
+    if (!goes_on) {
+      trouble = {context_.now(), context_.now() + patience};
+    }
+  };
+  note(data_, has_data, std::chrono::duration_cast<Duration>(kDataPatience * (1 + scale())));
+  note(reads_, context_.options.balance && (has_reads || has_misfit) && !reads_fall,
+       std::chrono::duration_cast<Duration>(kReadPatience * (1 + scale())));
+  note(strays_, context_.options.balance && has_strays, kStrayPatience);
+}
+
+void Balancer::tick() {
+  const size_t peers = context_.directory.peer_count();
+  for (const Replica* replica : led()) {
+    // All ranges are due at the same moment, and a large network could not gossip that many routes at once.
+    if (replica->config().range.depth < natural_depth(peers) &&
+        context_.runtime.random.below(1 + (peers / kSplitsASecond)) == 0) {
+      reconfigurer_.wish(*replica, {.split = true});
+    }
+  }
+  // One range moves at a time, so that each decision sees the loads that the last one left. Repairs go first.
+  const bool moving = std::ranges::any_of(replicas_.all() | std::views::values, [](const Replica& replica) {
+    return replica.leads() && replica.config().count(Role::filling) > 0;
+  });
+  if (!moving && !looking_ && !context_.leaving) {
+    watch();
+    if (context_.now() >= std::min({data_.look_at, reads_.look_at, strays_.look_at})) {
+      tasks_.spawn(look());
+    }
+  }
+}
+
+Task<> Balancer::look() {
+  looking_ = true;
+  // When the whole network gets busier, every peer is far above a mean that is some seconds old.
+  co_await loads_.resample();
+  watch();
+  const Time began = context_.now();
+  const bool acted = began >= std::min({data_.look_at, reads_.look_at, strays_.look_at}) && co_await reshape_or_move();
+  for (Trouble* trouble : {&data_, &reads_, &strays_}) {
+    if (trouble->look_at <= began) {
+      trouble->fruitless_looks = acted ? 0 : std::min(trouble->fruitless_looks + 1, kMostRestsInOne);
+      const auto rest = (1s + (scale() * 9s)) * trouble->fruitless_looks;
+      trouble->look_at = began + context_.runtime.random.jitter(std::chrono::duration_cast<Duration>(rest) + 1s);
+    }
+  }
+  looking_ = false;
+}
+
+Task<bool> Balancer::reshape_or_move() {
+  for (const Replica* replica : led()) {
+    if (const size_t extra = fitting_extra_holders(*replica);
+        extra != replica->config().extra_holders && context_.now() >= reads_.look_at) {
+      reconfigurer_.wish(*replica, {.extra_holders = extra});
+      co_return true;
+    }
+  }
+  Offers offers;
+  for (wire::Offer& offer : co_await loads_.ask_near(led().at(context_.runtime.random.below(led().size()))->config())) {
+    offers.emplace(from_wire(offer.peer()).id, std::move(offer));
+  }
+  double best = 0;
+  Config config;
+  std::vector<PeerInfo> successors;
+  const std::vector<Team> whole_teams = teams_among(offers);
+  for (const Replica* replica : led()) {
+    std::vector<Team> teams = whole_teams;
+    for (const wire::Offer& offer : offers | std::views::values) {
+      for (size_t place = 0; place < replica->config().count(Role::serving); ++place) {
+        teams.emplace_back(replica->config().peers(Role::serving))[place] = from_wire(offer.peer());
+      }
+    }
+    for (Team& team : teams) {
+      if (const double gained = worth(*replica, team, offers); gained > best) {
+        std::tie(best, config, successors) = std::tuple(gained, replica->config(), std::move(team));
+      }
+    }
+  }
+  if (best > 0) {
+    std::vector<PeerInfo> takers = successors;
+    std::erase_if(takers, [&](const PeerInfo& peer) { return includes(config.peers(Role::serving), peer.id); });
+    const Replica* replica = co_await loads_.reserve(std::move(takers)) ? replicas_.at(config) : nullptr;
+    if (replica != nullptr) {
+      reconfigurer_.wish(*replica, {.team = std::move(successors)});
+    }
+    co_return true;
+  }
+  // Busy holders that twice find no move probably have a range that is too heavy to move whole.
+  for (const Replica* replica : led()) {
+    const Config& whole = replica->config();
+    const Share holders = loads_.share_of_holders(whole);
+    const double lower =
+        static_cast<double>(context_.store.bytes_in(whole.range.lower_half())) / loads_.of(*replica).bytes;
+    if (((holders.data > kBusy.data && data_.fruitless_looks > 0) || reads_.fruitless_looks > 0) &&
+        loads_.share(*replica).largest() > kHeavyRange && std::min(lower, 1 - lower) > kHeavyRange / 2 &&
+        whole.extra_holders == 0 && whole.range.depth < natural_depth(context_.directory.peer_count()) + kExtraDepth) {
+      reconfigurer_.wish(*replica, {.split = true});
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team, const Offers& offers) const {
+  const std::vector<PeerInfo> holders = replica.config().peers(Role::serving);
+  if (replica.config().extra_holders > 0 || team.size() != holders.size() ||
+      varied(team, kHolders).size() < team.size() ||
+      !std::ranges::all_of(holders, [&](const PeerInfo& holder) { return offers.contains(holder.id); }) ||
+      distinct(team, &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
+      distinct(team, &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
+    return 0;
+  }
   const Share range = loads_.share(replica);
-  const Carrier taker{loads_.share(offer.load()), offer.load().capacity()};
-  if (context_.store.room_bytes() == 0) {
-    return kLeastGain + (range.data / (1 + added_strain(taker, range)));
+  // Reads that have only just risen are no reason to move a range, but still a reason not to take one.
+  const Share relief{range.data, context_.now() >= reads_.look_at ? range.reads : 0};
+  const double holders_reads = loads_.share_of_holders(replica.config()).reads;
+  double gain = 0;
+  double most_allowed = kFairShare;
+  for (const PeerInfo& giver :
+       holders | std::views::filter([&](const PeerInfo& peer) { return !includes(team, peer.id); })) {
+    const wire::Load& load = offers.at(giver.id).load();
+    const Share before{loads_.share(load).data, std::min(loads_.share(load).reads, holders_reads)};
+    gain += load.capacity() * (strain(before) - strain(before + (relief * (-1 / load.capacity()))));
+    most_allowed = std::max(most_allowed, kWellUnder * before.largest());
   }
-  return gain_of_move(range, {loads_.share(loads_.own()), context_.options.capacity}, taker, kFairShare);
-}
-
-Task<> Balancer::shed(Config config) {
-  shedding_ = true;
-  if (context_.has_teams()) {
-    co_await loads_.resample();
+  int copies = 0;
+  for (const PeerInfo& taker :
+       team | std::views::filter([&](const PeerInfo& peer) { return !includes(holders, peer.id); })) {
+    const wire::Offer& offer = offers.at(taker.id);
+    const Share after = loads_.share(offer.load()) + (range * (1 / offer.load().capacity()));
+    if (offer.settling() || static_cast<double>(offer.room_bytes()) <= 2 * loads_.of(replica).bytes ||
+        after.largest() > most_allowed) {
+      return 0;
+    }
+    gain -= offer.load().capacity() * (strain(after) - strain(loads_.share(offer.load())));
+    ++copies;
   }
-  const std::vector<wire::Offer> offers = co_await loads_.ask_near(config, {});
-
-  // A peer's ranges lie close together on the ring, so the offers for one of them will do for the others.
-  double best_gain = kLeastGain;
-  std::optional<Candidate> successor;
-  for (const Replica* replica : settled()) {
-    for (const wire::Offer& offer : offers) {
-      const PeerInfo peer = from_wire(offer.peer());
-      const std::optional<size_t> its_seat = replica->config().seat_of(peer);
-      if (offer.settling() || (its_seat && replica->config().members[*its_seat].holds()) ||
-          !has_room_for(offer, loads_.of(*replica)) || !keeps_spread(replica->config(), context_.self, peer)) {
-        continue;
-      }
-      if (const double gained = gain(*replica, offer); gained > best_gain) {
-        best_gain = gained;
-        successor = Candidate{peer};
-        config = replica->config();
+  const auto cohesion = [&](const std::vector<PeerInfo>& peers) {
+    double sum = 0;
+    for (size_t one = 0; one < peers.size(); ++one) {
+      for (const PeerInfo& other : std::span(peers).first(one)) {
+        sum += tie(offers.at(peers[one].id), other.id, offers.at(other.id).load(), holders);
       }
     }
-  }
-
-  fruitless_tries_ = successor ? 0 : std::min(fruitless_tries_ + 1, kLongestRestSeconds);
-  rest_until_ = context_.now() + (fruitless_tries_ * 1s);
-  // The rates take a while to show what a move has done.
-  if (successor && own_share() < kSwampedPeer && context_.store.room_bytes() > 0) {
-    rest_until_ += kPatience;
-  }
-  if (const Replica* heaviest = heaviest_to_split(settled(), loads_, context_.directory.peer_count(), kHeavyRange);
-      heaviest != nullptr && fruitless_tries_ >= kTriesBeforeSplit) {
-    reconfigurer_.wish(*heaviest, {.split = true});
-  }
-  if (successor && co_await loads_.reserve(successor->peer)) {
-    if (const Replica* replica = replicas_.at(config)) {
-      reconfigurer_.wish(*replica, {.successor = successor});
-    }
-  }
-  shedding_ = false;
+    return 2 * sum / (kHolders * (kHolders - 1));
+  };
+  const double closer = cohesion(team) - cohesion(holders);
+  gain += closer < 0 || context_.now() - strays_.since >= copies * kStrayPatience ? kWorthOfTeam * scale() * closer : 0;
+  return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);
 }
 
 }  // namespace mosaic::dht

@@ -1,41 +1,50 @@
 #pragma once
 
-#include "dht/placement/team_balancer.h"
+#include "dht/placement/reconfigurer.h"
 
 namespace mosaic::dht {
 
-// Splits ranges as the network grows, moves them from busy or full peers to idle ones, and gives hot ones more holders.
-// In a large network it leaves that to `TeamBalancer`, unless this peer is full or in no team.
+// Watches the ranges that this peer leads. It splits them as the network grows, gives hot ones more holders, and moves
+// one at a time to other holders if that is worth the copying. See journal/one-balancer.md.
 class Balancer {
  public:
   Balancer(Context& context, Replicas& replicas, Loads& loads, Reconfigurer& reconfigurer)
-      : context_(context),
-        replicas_(replicas),
-        loads_(loads),
-        reconfigurer_(reconfigurer),
-        teams_(context, replicas, loads, reconfigurer) {}
+      : context_(context), replicas_(replicas), loads_(loads), reconfigurer_(reconfigurer) {}
 
   // Call it about once a second.
   void tick();
 
  private:
-  // For the first holder: the change of shape that the range needs, if any.
-  std::optional<Wish> reshape(const Replica& replica) const;
-  std::vector<const Replica*> settled() const;
-  double own_share() const;
-  bool wants_to_shed() const;
-  Task<> shed(Config config);
-  // How much more even the load would be if the offer's peer took the seat's range from this one.
-  double gain(const Replica& replica, const wire::Offer& offer) const;
+  // A reason to look for a move.
+  struct Trouble {
+    Time since{};
+    Time look_at{};
+    int fruitless_looks = 0;
+  };
+  using Offers = std::map<PeerId, wire::Offer>;
+
+  // Those with no holder coming or going.
+  std::vector<const Replica*> led() const;
+  // From 0 in a small network to 1 in a large one: how dear news is, and each further neighbour.
+  double scale() const;
+  size_t fitting_extra_holders(const Replica& replica) const;
+  void watch();
+  Task<> look();
+  Task<bool> reshape_or_move();
+  // For each copy that the move would take. Zero or less if it should not be made.
+  double worth(const Replica& replica, const std::vector<PeerInfo>& team, const Offers& offers) const;
 
   Context& context_;
   Replicas& replicas_;
   Loads& loads_;
   Reconfigurer& reconfigurer_;
-  TeamBalancer teams_;
-  bool shedding_ = false;
-  Time rest_until_{};
-  int fruitless_tries_ = 0;
+  Trouble data_;
+  Trouble reads_;
+  // Ranges whose holders share few others.
+  Trouble strays_;
+  // This peer's bytes when they last changed sharply, and its most reads during that trouble.
+  Load steady_;
+  bool looking_ = false;
   TaskScope tasks_;
 };
 

@@ -11,8 +11,6 @@
 namespace mosaic::dht {
 namespace {
 
-constexpr size_t kWindow = 48;
-constexpr size_t kWidestWindow = 512;
 constexpr size_t kTeamsForEachLeftOut = kLeastPeersForTeams / kHolders;
 
 // Peers that share all their ranges need few heartbeats and few messages for a search, so ranges are dealt to teams of
@@ -22,7 +20,7 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
   const size_t machines = std::min(kVoters, distinct(roster, &PeerInfo::machine));
   const size_t regions = std::min(kHolders, distinct(roster, &PeerInfo::region));
   const size_t count =
-      roster.size() < kWindow ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
+      roster.size() < kNeighbourhood ? roster.size() / std::gcd(roster.size(), kHolders) : roster.size() / kHolders;
   std::map<PeerId, double> joined;
   std::vector<Config> teams;
   std::vector<Config> apart;
@@ -30,13 +28,13 @@ std::vector<Config> form_teams(const std::vector<PeerInfo>& roster) {
   for (size_t team = 0; team < count; ++team) {
     const size_t start = team * roster.size() / count;
     // Peers that were passed over, for their machine or region, stay candidates for a while.
-    const PeerId oldest = roster[start - std::min(start, kWindow)].id;
+    const PeerId oldest = roster[start - std::min(start, kNeighbourhood)].id;
     std::erase_if(window, [&](const PeerInfo& peer) {
       return joined[peer.id] > 0 || peer.id >= roster[start].id || peer.id < oldest;
     });
-    for (size_t at = start; window.size() < std::min(kWidestWindow, roster.size()); ++at) {
+    for (size_t at = start; window.size() < std::min(kWidestNeighbourhood, roster.size()); ++at) {
       window.push_back(roster[at % roster.size()]);
-      if (window.size() >= kWindow && distinct(window, &PeerInfo::machine) >= machines &&
+      if (window.size() >= kNeighbourhood && distinct(window, &PeerInfo::machine) >= machines &&
           distinct(window, &PeerInfo::region) >= regions) {
         break;
       }

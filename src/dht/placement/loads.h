@@ -18,11 +18,8 @@ struct Share {
   Share operator*(double factor) const { return {data * factor, reads * factor}; }
 };
 
-// A peer in a team, with the load that it last reported.
-struct Mate {
-  PeerInfo peer;
-  wire::Load load;
-};
+// On top of what it has, so that it gives ranges away.
+inline constexpr double kDataOfFullPeer = 2;
 
 // Measures this peer's load, samples other peers', and trades offers to take on ranges.
 class Loads {
@@ -34,35 +31,32 @@ class Loads {
   void heard(Address from, const wire::Load& load);
   // Notices when this peer is replaced against its will, after which it is given no ranges for a while.
   void epoch_changed(const Replica& replica, const std::optional<Config>& earlier);
-
-  const wire::Load& own() const { return own_; }
-  Load of(const Replica& replica) const;
-  // For a peer of capacity 1.
-  Load mean() const { return {mean_.bytes(), mean_.reads_per_second()}; }
-  // The mean peer's read rate, or the least that is worth balancing.
-  double typical_reads() const;
-  // Not divided by the peer's capacity.
-  Share share(const wire::Load& load) const;
-  Share share(const Replica& replica) const;
-  // For their capacities, with `extra` on top of each: the most data that any of the peers has, and their mean reads.
-  // Readers favour the quickest holder, and no move would change that.
-  Share share(const std::vector<Mate>& team, Share extra = {}) const;
-  // The lowest share for its capacity among the sampled peers.
-  double idlest() const { return idlest_; }
-  // How many of them hold nothing.
-  size_t spares_heard() const;
-
   // Replaces the older samples by new ones from random peers.
   Task<> resample();
-  // This peer, and up to three others that hold most of their ranges together with it. Empty in a small network.
-  const std::vector<Mate>& team() const { return team_; }
 
-  // Offers from the range's witnesses and from some of the peers near it, apart from `excluded`.
-  Task<std::vector<wire::Offer>> ask_near(Config config, std::vector<PeerId> excluded, size_t count = 12);
-  // The same for a repair. A team's ranges need theirs at the same moment, and share one round of asking.
-  Task<std::vector<wire::Offer>> ask_for_repair(Config config, std::vector<PeerId> excluded);
-  // Claims a peer for one balancing move, so that several busy peers do not all choose it. Nothing if it is taken.
-  Task<std::optional<wire::Offer>> reserve(PeerInfo peer);
+  const wire::Load& own() const { return own_.load(); }
+  const wire::Offer& own_offer() const { return own_; }
+  Load of(const Replica& replica) const;
+  // For a peer of capacity 1.
+  Load mean() const { return mean_; }
+  // The mean peer's read rate, or the least that is worth balancing.
+  double typical_reads() const;
+  Share share(const Replica& replica) const { return share(of(replica), 1); }
+  // For its capacity.
+  Share share(const wire::Load& load) const;
+  // The most data that one of them has, and their mean reads: readers favour the quickest, and no move changes that.
+  Share share_of_holders(const Config& config) const;
+  // Whether a sampled peer has far fewer ranges and less load than it could carry.
+  bool hears_newcomer() const;
+
+  // Offers from the peers near the range, and from all that hold any range with this one.
+  Task<std::vector<wire::Offer>> ask_near(const Config& config);
+  // Claims peers for one move, so that several ranges do not all go to them. False if one is taken.
+  Task<bool> reserve(std::vector<PeerInfo> peers);
+  // Offers from some of those peers. Ranges that lose a holder together share one round of asking.
+  Task<std::vector<wire::Offer>> ask_for_repair(Config config, std::vector<PeerId> silent);
+  // Adds the range to those offers of the peers that are to fill it.
+  void note_repair(const Replica& replica, const Config& next);
 
  private:
   struct Sample {
@@ -70,23 +64,21 @@ class Loads {
     wire::Load load;
   };
 
-  void measure_own(Duration elapsed);
+  Share share(Load load, double ranges) const;
+  void measure_own();
+  // This peer, and those that hold a range with it.
+  std::vector<PeerInfo> mates() const;
   void average_samples();
-  void find_team();
-  Task<> ask_for_waiting_repairs(Config config, std::vector<PeerId> excluded);
-  Task<> sample(PeerInfo peer);
-  wire::Offer offer(bool reserve);
-  std::vector<PeerInfo> choose_candidates(const Config& config, const std::vector<PeerId>& excluded, size_t wanted);
-  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers);
+  Task<> sample(size_t count);
+  std::vector<PeerInfo> peers_near(const Config& config) const;
+  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, bool reserve = false);
 
   Context& context_;
   Replicas& replicas_;
-  wire::Load own_;
-  wire::Load mean_;
+  wire::Offer own_;
+  Load mean_;
   double mean_ranges_ = 0;
-  double idlest_ = 1;
   std::map<Address, Sample> samples_;
-  std::vector<Mate> team_;
   std::vector<Promise<>> waiting_repairs_;
   std::vector<wire::Offer> repair_offers_;
   Time repair_offers_until_{};

@@ -20,7 +20,6 @@ constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
-constexpr double kIdleEnough = 0.8;
 constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
@@ -221,10 +220,6 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     // Also retires the surplus that is left when holders restart in the middle of a move, and so no longer retire.
     draft.set_extra_holders(wish.extra_holders.value_or(config.extra_holders));
   }
-  if (healthy && wish.successor) {
-    draft.retire(*replica->place(), true);
-    draft.recruit({&*wish.successor, 1});
-  }
   if (healthy && !wish.team.empty()) {
     draft.hand_over(wish.team);
   }
@@ -254,6 +249,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   if (!next && !must_end_epoch(*replica)) {
     co_return std::nullopt;
   }
+  loads_.note_repair(*replica, next.value_or(config));
   *value.add_configs() = to_wire(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
   co_return value;
@@ -281,16 +277,16 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     }
   }
   const uint64_t bytes = context_.store.bytes_in(config.range);
+  const Share range = loads_.share(*replicas_.at(config));
   std::vector<Candidate> candidates;
   for (const wire::Offer& offer : co_await loads_.ask_for_repair(config, silent)) {
-    if (proposer_.is_unwilling(from_wire(offer.peer()).id)) {
+    if (const PeerId id = from_wire(offer.peer()).id;
+        proposer_.is_unwilling(id) || std::ranges::count(silent, id) > 0) {
       continue;
     }
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
-    // A team's repairs share their offers, so an idle peer would not show what it has just been given.
-    const double load = std::max(loads_.share(offer.load()).largest(), context_.has_teams() ? kIdleEnough : 0) /
-                        offer.load().capacity();
+    const double load = (loads_.share(offer.load()) + (range * (1 / offer.load().capacity()))).largest();
     candidates.push_back({from_wire(offer.peer()), load + noise + (offer.unreliable() ? kLoadOfUnreliable : 0),
                           offer.room_bytes() > bytes});
   }

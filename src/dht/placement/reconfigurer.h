@@ -12,9 +12,7 @@ namespace mosaic::dht {
 
 // A change that no promise needs, made only while the range is healthy.
 struct Wish {
-  // Takes this peer's place as a holder.
-  std::optional<Candidate> successor;
-  // Takes the place of all the holders.
+  // The new holders, some of which may be the present ones.
   std::vector<PeerInfo> team;
   std::optional<size_t> extra_holders;
   bool split = false;

@@ -1,4 +1,4 @@
-// What founding and both kinds of balancing agree on.
+// What founding, repair and balancing agree on.
 #pragma once
 
 #include <algorithm>
@@ -10,7 +10,10 @@
 
 namespace mosaic::dht {
 
-inline constexpr size_t kMaxExtraHolders = 28;
+// Members come from the peers nearest the range, so that a lost route can be found by asking there. There are more of
+// them only where these are on too few machines.
+inline constexpr size_t kNeighbourhood = 48;
+inline constexpr size_t kWidestNeighbourhood = 512;
 
 // The depth that gives a network of this size about two ranges for each peer.
 inline uint8_t natural_depth(size_t peers) {
@@ -18,17 +21,27 @@ inline uint8_t natural_depth(size_t peers) {
   return std::max<int>(kShallowest, std::lround(std::log2(2.0 * static_cast<double>(std::max<size_t>(peers, 1)))));
 }
 
-inline bool may_split_for_load(const Config& config, size_t peers) {
-  // One hot key cannot be divided, so splitting for load has to stop somewhere.
-  constexpr int kExtraDepth = 3;
-  return config.extra_holders == 0 && config.range.depth < natural_depth(peers) + kExtraDepth;
-}
-
 // How many machines or regions the peers are in.
 inline size_t distinct(const std::vector<PeerInfo>& peers, uint32_t PeerInfo::* label) {
   std::set<uint32_t> labels;
   std::ranges::transform(peers, std::inserter(labels, labels.end()), label);
   return labels.size();
+}
+
+// Up to `count` of the peers, the earlier ones first, and on as many machines and in as many regions as can be.
+inline std::vector<PeerInfo> varied(const std::vector<PeerInfo>& peers, size_t count) {
+  std::vector<PeerInfo> chosen;
+  const auto take_new = [&](auto... labels) {
+    for (const PeerInfo& peer : peers) {
+      if (chosen.size() < count && ((std::ranges::count(chosen, peer.*labels, labels) == 0) && ...)) {
+        chosen.push_back(peer);
+      }
+    }
+  };
+  take_new(&PeerInfo::region, &PeerInfo::machine);
+  take_new(&PeerInfo::machine);
+  take_new(&PeerInfo::id);
+  return chosen;
 }
 
 }  // namespace mosaic::dht

@@ -189,13 +189,10 @@ Task<bool> WordPlanner::needs_relief_from(Word word) {
         live.push_back({asked, {.lookups_per_second = traffic.per_second}});
       }
     }
-    const double share = tools_.dht.team_reads_per_second().value_or(0) /
-                         std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+    const double share =
+        tools_.dht.holders_reads_per_second(word) / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
     return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), share), word) > 0;
   };
-  if (!tools_.dht.team_reads_per_second()) {
-    co_return true;
-  }
   if (!needs_it()) {
     co_return false;
   }
