@@ -53,11 +53,12 @@ void describe(std::string_view name, Cluster& cluster, const Mark& before, Mark 
     }
     scattered += mates.size() > 4;
   }
-  fmt::print("{:>8}: messages {:.2f} of {:.1f}, lookups {:.2f} of {:.1f}, postings {:.2f}; {} epochs, {:.1f} MB, {} splits, "
-             "{} merges, {} scattered\n",
-             name, busiest(after.messages), mean(after.messages) / seconds, busiest(after.lookups),
-             mean(after.lookups) / seconds, busiest(after.postings), after.epochs - before.epochs,
-             (after.copied - before.copied) / 1e6, after.splits - before.splits, after.merges - before.merges, scattered);
+  fmt::print(
+      "{:>8}: messages {:.2f} of {:.1f}, lookups {:.2f} of {:.1f}, postings {:.2f}; {} epochs, {:.1f} MB, {} splits, "
+      "{} merges, {} scattered\n",
+      name, busiest(after.messages), mean(after.messages) / seconds, busiest(after.lookups),
+      mean(after.lookups) / seconds, busiest(after.postings), after.epochs - before.epochs,
+      (after.copied - before.copied) / 1e6, after.splits - before.splits, after.merges - before.merges, scattered);
   std::fflush(stdout);
 }
 
@@ -110,15 +111,17 @@ int main(int, char** argv) {
     for (uint64_t i = 0; i < requests; ++i) {
       const uint64_t present = hot * vision::synthetic::kImagesPerHotSet + next;
       const uint64_t kind = random.below(700);
-      const auto rank = static_cast<uint64_t>(std::pow(1 + random.below(1000000) / 1e6 * (std::pow(images + 1.0, 0.2) - 1), 5));
+      const auto rank =
+          static_cast<uint64_t>(std::pow(1 + random.below(1000000) / 1e6 * (std::pow(images + 1.0, 0.2) - 1), 5));
       const uint64_t popular = (rank + hot * (images / 7)) * 1'000'000'007 % images;
       if (kind >= 500) {
         submit(publish, corpus.image(present));
         ++next;
       } else {
-        submit(ask, kind < 125   ? corpus.unrelated(random(), present)
-                    : kind < 425 ? corpus.copy(kind < 300 ? Edit::easy : Edit::hard, popular, random(), present).features
-                                 : corpus.image(kind < 450 ? popular : random.below(images)));
+        submit(ask, kind < 125 ? corpus.unrelated(random(), present)
+                    : kind < 425
+                        ? corpus.copy(kind < 300 ? Edit::easy : Edit::hard, popular, random(), present).features
+                        : corpus.image(kind < 450 ? popular : random.below(images)));
       }
       world.run_for(Duration(20s) / requests);
     }

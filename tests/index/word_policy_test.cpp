@@ -68,13 +68,24 @@ TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
 
 TEST_F(WordPolicyTest, ATeamSplitsOnlyItsHottestWordsAndOnlyUntilItCopes) {
   const std::vector<Member> words = members_with({{0, 6}, {0, 14}, {0, 2}, {0, 8}});
-  EXPECT_EQ(words_to_relieve(words, 30, 1.6), std::vector<Word>{});
-  EXPECT_EQ(words_to_relieve(words, 30, 3), std::vector{Word{1}});
-  EXPECT_EQ(words_to_relieve(words, 30, 5), (std::vector{Word{1}, Word{3}}));
+  EXPECT_EQ(words_to_relieve(words, 30, 1.6, 9s), std::vector<Word>{});
+  EXPECT_EQ(words_to_relieve(words, 30, 3, 9s), std::vector{Word{1}});
+  EXPECT_EQ(words_to_relieve(words, 30, 5, 9s), (std::vector{Word{1}, Word{3}}));
+}
+
+TEST_F(WordPolicyTest, TheBusierATeamIsTheSoonerItSplitsAWord) {
+  const auto splits = [&](double share, Duration hot_for) {
+    return !words_to_relieve(members_with({{0, 30}}), 30, share, hot_for).empty();
+  };
+  EXPECT_FALSE(splits(50, 3s));
+  EXPECT_TRUE(splits(2.5, 4s));
+  EXPECT_FALSE(splits(1.6, 10s));
+  EXPECT_TRUE(splits(1.6, 20s));
+  EXPECT_FALSE(splits(1.4, 1h));
 }
 
 TEST_F(WordPolicyTest, AWordThatIsEndingAlreadySparesTheOthers) {
-  EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3), std::vector<Word>{});
+  EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3, 9s), std::vector<Word>{});
 }
 
 TEST_F(WordPolicyTest, ALargeNetworkIsSlowToMerge) {

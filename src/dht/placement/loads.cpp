@@ -217,7 +217,11 @@ Task<> Loads::sample(size_t count) {
 
 Task<> Loads::resample() {
   const Time stale = context_.now() - (2 * kHeartbeatInterval);
+  if (resampled_at_ > stale) {
+    co_return;
+  }
   co_await sample(kPeersResampled);
+  resampled_at_ = context_.now();
   heard(context_.self.address, own());
   std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken < stale; });
   average_samples();

@@ -31,7 +31,7 @@ class Loads {
   void heard(Address from, const wire::Load& load);
   // Notices when this peer is replaced against its will, after which it is given no ranges for a while.
   void epoch_changed(const Replica& replica, const std::optional<Config>& earlier);
-  // Replaces the older samples by new ones from random peers.
+  // Replaces the older samples by new ones from random peers, unless that has just been done.
   Task<> resample();
 
   const wire::Load& own() const { return own_.load(); }
@@ -84,6 +84,7 @@ class Loads {
   Time repair_offers_until_{};
   Time last_tick_;
   Time next_sample_{};
+  Time resampled_at_{};
   Time settling_until_{};
   Time unreliable_until_{};
   Duration unreliable_for_{};

@@ -1,5 +1,6 @@
 #include "index/postings/traffic_meter.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace mosaic::index {
@@ -8,10 +9,9 @@ namespace {
 constexpr double kSmoothingSeconds = 10;
 constexpr double kLatelySeconds = 2;
 constexpr double kQuietPerSecond = 0.05;
-// At full size a hot word draws only a few lookups a second, so after a while a smaller sample has to do.
 constexpr size_t kSampleSize = 1024;
+// At full size a hot word draws only a few lookups a second at each holder.
 constexpr size_t kLeastSampleSize = 128;
-constexpr Duration kSamplingTime = 10s;
 // Lookups for words that do not exist must not fill the memory.
 constexpr size_t kMaxWords = 65'536;
 
@@ -23,10 +23,9 @@ void TrafficMeter::count(Word word, const vision::Code& code) {
   }
   Traffic& traffic = words_[word];
   ++traffic.since_update;
-  if (traffic.sampling_since && traffic.sample.size() < kSampleSize) {
-    traffic.sample.push_back(code);
-  } else if (traffic.sampling_since) {
-    traffic.sample[traffic.since_update % kSampleSize] = code;
+  if (traffic.is_sampled) {
+    traffic.sample.resize(std::min<size_t>(traffic.sampled + 1, kSampleSize));
+    traffic.sample[traffic.sampled++ % kSampleSize] = code;
   }
 }
 
@@ -53,18 +52,14 @@ double TrafficMeter::total_per_second() const {
   return total;
 }
 
-void TrafficMeter::start_sample(Word word) {
-  Traffic& traffic = words_[word];
-  traffic.sampling_since = traffic.sampling_since.value_or(updated_);
+bool TrafficMeter::has_sample(Word word) const {
+  return words_.contains(word) && words_.at(word).sample.size() >= kLeastSampleSize;
 }
 
-std::optional<std::vector<vision::Code>> TrafficMeter::take_sample(Word word) {
-  start_sample(word);
+std::vector<vision::Code> TrafficMeter::take_sample(Word word) {
   Traffic& traffic = words_[word];
-  if (traffic.sample.size() < (updated_ - *traffic.sampling_since < kSamplingTime ? kSampleSize : kLeastSampleSize)) {
-    return std::nullopt;
-  }
-  traffic.sampling_since.reset();
+  traffic.is_sampled = false;
+  traffic.sampled = 0;
   return std::exchange(traffic.sample, {});
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "index/vocabulary/word.h"
@@ -20,7 +19,8 @@ class TrafficMeter {
     // Over about two, so that it shows when a burst has ended.
     double per_second_lately = 0;
     uint64_t since_update = 0;
-    std::optional<Time> sampling_since;
+    bool is_sampled = false;
+    uint64_t sampled = 0;
     std::vector<vision::Code> sample;
   };
 
@@ -34,10 +34,12 @@ class TrafficMeter {
   double total_per_second() const;
   const std::map<Word, Traffic>& words() const { return words_; }
 
-  // Starts to collect the codes that the word is asked for. Once there are enough, returns them and stops.
-  std::optional<std::vector<vision::Code>> take_sample(Word word);
-  // Begins to keep the latest lookups, so that the sample is ready when it is wanted.
-  void start_sample(Word word);
+  // Begins to keep the latest codes that the word is asked for, unless that has begun.
+  void start_sample(Word word) { words_[word].is_sampled = true; }
+  // Whether there are enough to train a split.
+  bool has_sample(Word word) const;
+  // Also stops the sampling.
+  std::vector<vision::Code> take_sample(Word word);
 
  private:
   std::map<Word, Traffic> words_;

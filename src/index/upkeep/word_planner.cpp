@@ -14,15 +14,11 @@ constexpr Duration kIdlePeriod = 2s;
 constexpr Duration kBusyPeriod = 250ms;
 constexpr double kBriskGrowth = 1.0 / 16;
 constexpr size_t kMaxHandoversBegun = 4;
-// Outlasts a burst, and the lag of the network's mean load.
-constexpr Duration kHotPatience = 10s;
 // A long list costs more to move, and has to stay hot for longer.
 constexpr Duration kHotPatiencePerPosting = 20us;
 // The latest rate over the smoothed one: what keeps a word hot, and what it must have at the moment of splitting.
 constexpr double kStillAsked = 0.25;
 constexpr double kAskedAsEver = 0.9;
-// While a holder serves no more than this over the mean, placement is coping and its words need not split.
-constexpr double kBurdenedPeer = 1.2;
 constexpr Duration kMaxHotPatience = 10min;
 // A sample of peers may have had no reads at all.
 constexpr double kLeastMeanReads = 0.1;
@@ -144,16 +140,18 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   }
 }
 
+double WordPlanner::reads_share_at(Word word) const {
+  return tools_.dht.holders_reads_per_second(word) / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+}
+
 Task<> WordPlanner::divide_hot_words() {
   const Limits limits = this->limits();
   const Time now = runtime_.clock.now();
-  const bool burdened = tools_.traffic.total_per_second() > kBurdenedPeer * tools_.dht.mean_load().reads_per_second;
   const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
   for (const auto& [word, traffic] : tools_.traffic.words()) {
-    if (burdened && traffic.per_second >= limits.most.lookups_per_second &&
-        traffic.per_second_lately >= kStillAsked * traffic.per_second) {
-      const Duration patience = kHotPatience + (tools_.store.list_length(word) * kHotPatiencePerPosting);
-      hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now + patience, patience});
+    if (traffic.per_second >= limits.most.lookups_per_second &&
+        traffic.per_second_lately >= kStillAsked * traffic.per_second && reads_share_at(word) > kCopingShare) {
+      hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now, now});
     }
   }
   for (auto& [word, heat] : hot_) {
@@ -161,44 +159,31 @@ Task<> WordPlanner::divide_hot_words() {
     if (length < limits.least_hot_postings || !is_live(word)) {
       continue;
     }
+    tools_.traffic.start_sample(word);
     const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
-    if (now < heat.split_after || traffic.per_second_lately < kAskedAsEver * traffic.per_second) {
-      tools_.traffic.start_sample(word);
+    if (now < heat.next_try || traffic.per_second_lately < kAskedAsEver * traffic.per_second ||
+        !tools_.traffic.has_sample(word) || !needs_relief_from(word, heat)) {
       continue;
     }
-    std::optional<std::vector<vision::Code>> sample = tools_.traffic.take_sample(word);
-    if (!sample) {
-      continue;
-    }
-    heat.patience = std::min(2 * heat.patience, kMaxHotPatience);
-    heat.split_after = now + heat.patience;
-    if (!co_await needs_relief_from(word)) {
-      continue;
-    }
-    if (std::optional<Plan> plan = plan_for_traffic(word, length, *sample, runtime_.random())) {
+    heat.next_try = now + std::min(now - heat.since, kMaxHotPatience);
+    // When the whole network gets busier, every peer is far above a mean that is some seconds old.
+    co_await tools_.dht.refresh_mean_load();
+    if (std::optional<Plan> plan = needs_relief_from(word, heat)
+            ? plan_for_traffic(word, length, tools_.traffic.take_sample(word), runtime_.random()) : std::nullopt) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
     }
   }
 }
 
-Task<bool> WordPlanner::needs_relief_from(Word word) {
-  const auto needs_it = [this, word] {
-    std::vector<Member> live;
-    for (const auto& [asked, traffic] : tools_.traffic.words()) {
-      if (is_live(asked)) {
-        live.push_back({asked, {.lookups_per_second = traffic.per_second}});
-      }
+bool WordPlanner::needs_relief_from(Word word, Heat heat) const {
+  std::vector<Member> live;
+  for (const auto& [asked, traffic] : tools_.traffic.words()) {
+    if (is_live(asked)) {
+      live.push_back({asked, {.lookups_per_second = traffic.per_second}});
     }
-    const double share =
-        tools_.dht.holders_reads_per_second(word) / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
-    return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), share), word) > 0;
-  };
-  if (!needs_it()) {
-    co_return false;
   }
-  // When the whole network gets busier, every peer is far above a mean that is some seconds old.
-  co_await tools_.dht.refresh_mean_load();
-  co_return needs_it();
+  const Duration hot_for = runtime_.clock.now() - heat.since - (static_cast<int64_t>(tools_.store.list_length(word)) * kHotPatiencePerPosting);
+  return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word), hot_for), word) > 0;
 }
 
 Task<> WordPlanner::tend_families() {

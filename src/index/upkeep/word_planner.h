@@ -31,10 +31,8 @@ class WordPlanner {
 
  private:
   struct Heat {
-    // The word is split if it stays hot until then.
-    Time split_after;
-    // Doubles with each fruitless attempt.
-    Duration patience;
+    Time since;
+    Time next_try;
   };
 
   Task<> tend_lists();
@@ -44,8 +42,10 @@ class WordPlanner {
   // Splits or stripes the word, together with a neighbour if their border is crowded.
   Task<> divide(storage::ListSummary list);
   Task<> divide_hot_words();
-  // Whether this holder's team cannot cope unless the word splits. In a small network every hot word counts as such.
-  Task<bool> needs_relief_from(Word word);
+  // The mean over the word's holders, as a multiple of the mean peer's.
+  double reads_share_at(Word word) const;
+  // Whether its holders cannot cope unless the word splits.
+  bool needs_relief_from(Word word, Heat heat) const;
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;

@@ -35,9 +35,11 @@ constexpr double kQuietLookupsPerSecond = 500;
 // More holders cost a team its few neighbours, so there a shorter list is split.
 constexpr uint64_t kLeastHotPostings = 1000;
 constexpr uint64_t kLeastHotPostingsInTeams = 200;
-// Every retirement is news for every peer. A large network therefore bears with a team up to this share of the mean
-// peer's reads, and is slow to undo a split: half an hour among 60,000.
-constexpr double kCopingShare = 1.75;
+// How long holders bear with one mean peer's reads beyond `kCopingShare`. They bear with half as much for twice as long.
+constexpr std::chrono::duration<double> kBorneExcess = 3s;
+// Outlasts a burst.
+constexpr Duration kLeastHotTime = 4s;
+// Every retirement is news for every peer, so a large network is slow to undo a split: half an hour among 60,000.
 constexpr Duration kMergePatienceForEachPeer = 30ms;
 // A split is fruitless if one successor takes more than this.
 constexpr double kMostKeptByLength = 0.9;
@@ -148,13 +150,17 @@ std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, s
   return most->first;
 }
 
-std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share) {
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share, Duration hot_for) {
+  if (hot_for < kLeastHotTime) {
+    return {};
+  }
+  const double borne_share = kCopingShare + (kBorneExcess / hot_for);
   std::ranges::sort(words, std::greater(),
                     [](const Member& member) { return std::pair(member.load.lookups_per_second, member.word); });
   double left = total_of(words).lookups_per_second;
   std::vector<Word> hottest;
   for (const Member& member : words) {
-    if (reads_share * left <= kCopingShare * lookups_per_second) {
+    if (reads_share * left <= borne_share * lookups_per_second) {
       break;
     }
     hottest.push_back(member.word);
