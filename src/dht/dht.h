@@ -182,7 +182,7 @@ class Dht {
   Gossip& gossip();
   // The mean over a sample of the network's peers.
   Load mean_load() const;
-  // Takes a larger sample at once. The usual one is up to half a minute old.
+  // Takes a larger sample at once. The usual one is up to a minute and a half old.
   Task<> refresh_mean_load();
   // The mean over the key's holders, for a capacity of 1. Zero unless this peer is one of them.
   double holders_reads_per_second(Key key) const;

@@ -11,7 +11,10 @@ namespace mosaic::dht {
 namespace {
 
 // Shares of the mean peer's load. Reads are noisier than bytes, and hot words split before this.
-constexpr Share kBusy{.data = 1.3, .reads = 1.55};
+constexpr Share kBusy{.data = 1.3, .reads = 1.6};
+// A peer with less than this, in ranges too, draws ranges from any that has more than the mean.
+constexpr double kNewcomerAmongFew = 0.75;
+constexpr double kNewcomerAmongMany = 0.5;
 // A taker stays under this, or else well under the busiest giver, or the range would only be passed on.
 constexpr double kFairShare = 1.25;
 constexpr double kWellUnder = 0.9;
@@ -116,7 +119,7 @@ void Balancer::watch() {
   bool has_strays = false;
   for (const Replica* replica : led()) {
     const Share holders = loads_.share_of_holders(replica->config());
-    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer : loads_.hears_newcomer() ? 1 : kBusy.data);
+    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer : loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale())) ? 1 : kBusy.data);
     has_reads |= holders.reads > kBusy.reads;
     has_misfit |= fitting_extra_holders(*replica) != replica->config().extra_holders;
     for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
@@ -175,7 +178,7 @@ Task<> Balancer::look() {
     if (trouble->look_at <= began) {
       trouble->fruitless_looks = acted ? 0 : std::min(trouble->fruitless_looks + 1, kMostRestsInOne);
       const auto rest = (1s + (scale() * 9s)) * trouble->fruitless_looks;
-      trouble->look_at = began + context_.runtime.random.jitter(std::chrono::duration_cast<Duration>(rest) + 1s);
+      trouble->look_at = began + context_.runtime.random.jitter(std::chrono::duration_cast<Duration>(rest));
     }
   }
   looking_ = false;
@@ -278,7 +281,9 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
     }
     return 2 * sum / (kHolders * (kHolders - 1));
   };
-  const double closer = cohesion(team) - cohesion(holders);
+  // Holders that are all busy would each have to leave in turn, so they had better leave together.
+  const double least = std::ranges::min(holders | std::views::transform([&](const PeerInfo& holder) { return loads_.share(offers.at(holder.id).load()).largest(); }));
+  const double closer = (cohesion(team) - cohesion(holders)) * std::max(1.0, strain({least}));
   gain += closer < 0 || context_.now() - strays_.since >= copies * kStrayPatience ? kWorthOfTeam * scale() * closer : 0;
   return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);
 }

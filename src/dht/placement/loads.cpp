@@ -18,12 +18,13 @@ using Seconds = std::chrono::duration<double>;
 // bytes, so that ranges spread out before there is any data.
 constexpr Load kLeastInNetwork{.bytes = 2 << 20, .reads_per_second = 3000};
 constexpr Load kLeastAtPeer{.bytes = 8 << 10, .reads_per_second = 5};
-constexpr double kNewcomer = 0.75;
 // Read rates are averaged for long enough to count this many at the mean peer, or they would be mostly noise.
 constexpr double kReadsToAverage = 150;
 constexpr Seconds kShortestReadMemory = 6s;
-constexpr Duration kSampleInterval = 3s;
-constexpr Duration kSampleLife = 30s;
+constexpr Duration kSampleInterval = 10s;
+constexpr Duration kSampleLife = 90s;
+// Growth by this factor brings newcomers that should not wait to be sampled by chance.
+constexpr double kGrowthWorthSampling = 1.02;
 constexpr size_t kPeersResampled = 24;
 constexpr Duration kOfferTimeout = 2s;
 constexpr Duration kOfferGrace = 500ms;
@@ -89,10 +90,10 @@ Share Loads::share_of_holders(const Config& config) const {
   return whole;
 }
 
-bool Loads::hears_newcomer() const {
-  return std::ranges::any_of(samples_ | std::views::values, [this](const Sample& sample) {
+bool Loads::hears_of_peer_below(double limit) const {
+  return std::ranges::any_of(samples_ | std::views::values, [&](const Sample& sample) {
     return std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) <
-           kNewcomer;
+           limit;
   });
 }
 
@@ -115,10 +116,13 @@ void Loads::tick() {
   heard(context_.self.address, own());
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
-  if (now >= next_sample_) {
+  const auto peers = static_cast<double>(context_.directory.peer_count());
+  const bool has_grown = peers > kGrowthWorthSampling * peers_when_sampled_ && own().ranges() > 0;
+  if (now >= next_sample_ || has_grown) {
     next_sample_ = now + kSampleInterval;
-    tasks_.spawn(sample(1));
+    tasks_.spawn(sample(has_grown ? kPeersResampled : 1));
   }
+  peers_when_sampled_ = has_grown || own().ranges() == 0 ? peers : std::min(peers, peers_when_sampled_);
 }
 
 void Loads::measure_own() {
@@ -175,7 +179,7 @@ void Loads::average_samples() {
   double ranges = 0;
   double capacity = 0;
   for (const auto& [address, sample] : samples_) {
-    const double weight = is_mate(address) || others < kHolders ? 1 : rest / others;
+    const double weight = is_mate(address) || others < 2 ? 1 : rest / others;
     total.bytes += weight * sample.load.bytes();
     total.reads_per_second += weight * sample.load.reads_per_second();
     ranges += weight * sample.load.ranges();

@@ -46,8 +46,8 @@ class Loads {
   Share share(const wire::Load& load) const;
   // The most data that one of them has, and their mean reads: readers favour the quickest, and no move changes that.
   Share share_of_holders(const Config& config) const;
-  // Whether a sampled peer has far fewer ranges and less load than it could carry.
-  bool hears_newcomer() const;
+  // Whether a sampled peer has less than this share, both of the load and of the ranges.
+  bool hears_of_peer_below(double limit) const;
 
   // Offers from the peers near the range, and from all that hold any range with this one.
   Task<std::vector<wire::Offer>> ask_near(const Config& config);
@@ -83,6 +83,7 @@ class Loads {
   std::vector<wire::Offer> repair_offers_;
   Time repair_offers_until_{};
   Time last_tick_;
+  double peers_when_sampled_ = 0;
   Time next_sample_{};
   Time resampled_at_{};
   Time settling_until_{};

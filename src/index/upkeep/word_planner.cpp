@@ -93,7 +93,7 @@ std::vector<storage::ListSummary> WordPlanner::long_lists() const {
 
 Task<> WordPlanner::divide_long_words() {
   if (!options_.split_at && !long_lists().empty()) {
-    // The DHT's mean is up to half a minute old, which in a young network would split words that need not split.
+    // The DHT's mean may be a minute old, which in a young network would split words that need not split.
     polled_mean_postings_ = co_await tools_.census.mean_postings();
     polled_at_ = runtime_.clock.now();
   }
@@ -168,8 +168,10 @@ Task<> WordPlanner::divide_hot_words() {
     heat.next_try = now + std::min(now - heat.since, kMaxHotPatience);
     // When the whole network gets busier, every peer is far above a mean that is some seconds old.
     co_await tools_.dht.refresh_mean_load();
-    if (std::optional<Plan> plan = needs_relief_from(word, heat)
-            ? plan_for_traffic(word, length, tools_.traffic.take_sample(word), runtime_.random()) : std::nullopt) {
+    if (std::optional<Plan> plan =
+            needs_relief_from(word, heat)
+                ? plan_for_traffic(word, length, tools_.traffic.take_sample(word), runtime_.random())
+                : std::nullopt) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
     }
   }
@@ -182,8 +184,11 @@ bool WordPlanner::needs_relief_from(Word word, Heat heat) const {
       live.push_back({asked, {.lookups_per_second = traffic.per_second}});
     }
   }
-  const Duration hot_for = runtime_.clock.now() - heat.since - (static_cast<int64_t>(tools_.store.list_length(word)) * kHotPatiencePerPosting);
-  return std::ranges::count(words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word), hot_for), word) > 0;
+  const Duration hot_for = runtime_.clock.now() - heat.since -
+                           (static_cast<int64_t>(tools_.store.list_length(word)) * kHotPatiencePerPosting);
+  return std::ranges::count(
+             words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word), hot_for),
+             word) > 0;
 }
 
 Task<> WordPlanner::tend_families() {

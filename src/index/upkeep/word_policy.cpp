@@ -35,7 +35,8 @@ constexpr double kQuietLookupsPerSecond = 500;
 // More holders cost a team its few neighbours, so there a shorter list is split.
 constexpr uint64_t kLeastHotPostings = 1000;
 constexpr uint64_t kLeastHotPostingsInTeams = 200;
-// How long holders bear with one mean peer's reads beyond `kCopingShare`. They bear with half as much for twice as long.
+// How long holders bear with one mean peer's reads beyond `kCopingShare`. They bear with half as much for twice as
+// long.
 constexpr std::chrono::duration<double> kBorneExcess = 3s;
 // Outlasts a burst.
 constexpr Duration kLeastHotTime = 4s;
@@ -150,7 +151,8 @@ std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, s
   return most->first;
 }
 
-std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share, Duration hot_for) {
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share,
+                                   Duration hot_for) {
   if (hot_for < kLeastHotTime) {
     return {};
   }

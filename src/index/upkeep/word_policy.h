@@ -59,7 +59,8 @@ inline constexpr double kCopingShare = 1.4;
 // Of a holder's live words, the fewest whose splitting would let the holders cope, who bear with less the longer it
 // lasts. They have `reads_share` times the mean peer's reads, while this one serves `lookups_per_second`. Both still
 // include words that are ending.
-std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share, Duration hot_for);
+std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share,
+                                   Duration hot_for);
 
 // How long the successors of a word must have weighed little before they merge.
 Duration merge_patience(size_t peers, const IndexOptions& options);

@@ -37,7 +37,7 @@ TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}
 TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collapse", {.peers = 120}); }
 TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
-TEST(Teams, DISABLED_TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
+TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 
 }  // namespace
 }  // namespace mosaic::simulator
