@@ -79,9 +79,9 @@ TEST_F(WordPolicyTest, TheBusierATeamIsTheSoonerItSplitsAWord) {
   };
   EXPECT_FALSE(splits(50, 3s));
   EXPECT_TRUE(splits(2.5, 4s));
-  EXPECT_FALSE(splits(1.6, 10s));
-  EXPECT_TRUE(splits(1.6, 20s));
-  EXPECT_FALSE(splits(1.4, 1h));
+  EXPECT_FALSE(splits(1.75, 10s));
+  EXPECT_TRUE(splits(1.75, 20s));
+  EXPECT_FALSE(splits(1.6, 1h));
 }
 
 TEST_F(WordPolicyTest, AWordThatIsEndingAlreadySparesTheOthers) {

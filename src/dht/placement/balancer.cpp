@@ -119,7 +119,10 @@ void Balancer::watch() {
   bool has_strays = false;
   for (const Replica* replica : led()) {
     const Share holders = loads_.share_of_holders(replica->config());
-    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer : loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale())) ? 1 : kBusy.data);
+    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer
+                                : loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale()))
+                                    ? 1
+                                    : kBusy.data);
     has_reads |= holders.reads > kBusy.reads;
     has_misfit |= fitting_extra_holders(*replica) != replica->config().extra_holders;
     for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
@@ -282,7 +285,9 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
     return 2 * sum / (kHolders * (kHolders - 1));
   };
   // Holders that are all busy would each have to leave in turn, so they had better leave together.
-  const double least = std::ranges::min(holders | std::views::transform([&](const PeerInfo& holder) { return loads_.share(offers.at(holder.id).load()).largest(); }));
+  const double least = std::ranges::min(holders | std::views::transform([&](const PeerInfo& holder) {
+                                          return loads_.share(offers.at(holder.id).load()).largest();
+                                        }));
   const double closer = (cohesion(team) - cohesion(holders)) * std::max(1.0, strain({least}));
   gain += closer < 0 || context_.now() - strays_.since >= copies * kStrayPatience ? kWorthOfTeam * scale() * closer : 0;
   return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);

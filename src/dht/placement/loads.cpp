@@ -92,8 +92,7 @@ Share Loads::share_of_holders(const Config& config) const {
 
 bool Loads::hears_of_peer_below(double limit) const {
   return std::ranges::any_of(samples_ | std::views::values, [&](const Sample& sample) {
-    return std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) <
-           limit;
+    return std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) < limit;
   });
 }
 

@@ -37,7 +37,7 @@ constexpr uint64_t kLeastHotPostings = 1000;
 constexpr uint64_t kLeastHotPostingsInTeams = 200;
 // How long holders bear with one mean peer's reads beyond `kCopingShare`. They bear with half as much for twice as
 // long.
-constexpr std::chrono::duration<double> kBorneExcess = 3s;
+constexpr std::chrono::duration<double> kBorneExcess = 2s;
 // Outlasts a burst.
 constexpr Duration kLeastHotTime = 4s;
 // Every retirement is news for every peer, so a large network is slow to undo a split: half an hour among 60,000.

@@ -55,7 +55,7 @@ struct Member {
 };
 
 // Holders with no more than this share of the mean peer's reads split no words for traffic.
-inline constexpr double kCopingShare = 1.4;
+inline constexpr double kCopingShare = 1.6;
 // Of a holder's live words, the fewest whose splitting would let the holders cope, who bear with less the longer it
 // lasts. They have `reads_share` times the mean peer's reads, while this one serves `lookups_per_second`. Both still
 // include words that are ending.
