@@ -33,11 +33,11 @@ constexpr double kLoosestTie = 0.25;
 constexpr double kSharpChange = 0.25;
 // Of their peak. A smoothed rate takes longer than the patience to forget a very hot word that has split.
 constexpr double kSharpFall = 0.6;
-// Each doubles with the scale. Reads outlast a burst, and a word's split, which spreads them without new neighbours.
+// These double with the scale. Reads outlast a burst, and a word's split, which spreads them without new neighbours. A
+// team that has lost a peer waits for a spare, since dissolving it copies three times as much.
 constexpr Duration kDataPatience = 5s;
 constexpr Duration kReadPatience = 12s;
-// For each copy, so that a team which has lost a peer waits for a spare before it dissolves.
-constexpr Duration kStrayPatience = 15s;
+constexpr Duration kStrayPatience = 35s;
 constexpr int kMostRestsInOne = 6;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
 constexpr int kExtraDepth = 3;
@@ -113,40 +113,34 @@ size_t Balancer::fitting_extra_holders(const Replica& replica) const {
 
 void Balancer::watch() {
   const wire::Load& own = loads_.own();
-  bool has_data = false;
-  bool has_reads = false;
+  const bool balances = context_.options.balance;
+  const bool has_newcomer = loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale()));
+  Share most;
+  double loosest = 1;
   bool has_misfit = false;
-  bool has_strays = false;
   for (const Replica* replica : led()) {
     const Share holders = loads_.share_of_holders(replica->config());
-    has_data |= holders.data > (!context_.options.balance ? kDataOfFullPeer
-                                : loads_.hears_of_peer_below(std::lerp(kNewcomerAmongFew, kNewcomerAmongMany, scale()))
-                                    ? 1
-                                    : kBusy.data);
-    has_reads |= holders.reads > kBusy.reads;
+    most = {std::max(most.data, holders.data), std::max(most.reads, holders.reads)};
     has_misfit |= fitting_extra_holders(*replica) != replica->config().extra_holders;
     for (const PeerInfo& holder : replica->config().peers(Role::serving)) {
-      has_strays |=
-          holder != context_.self && replica->config().extra_holders == 0 &&
-          scale() * (1 - (std::max(1.0F, own.capacity()) * tie(loads_.own_offer(), holder.id, own))) > kLoosestTie;
+      const bool counts = holder != context_.self && replica->config().extra_holders == 0;
+      loosest =
+          std::min(loosest, counts ? std::max(1.0F, own.capacity()) * tie(loads_.own_offer(), holder.id, own) : 1);
     }
   }
-  if (std::abs(own.bytes() - steady_.bytes) > kSharpChange * steady_.bytes) {
-    steady_.bytes = own.bytes();
-    data_.look_at = std::max(data_.look_at, context_.now() + kDataPatience);
-  }
-  const bool reads_fall = has_reads && own.reads_per_second() < kSharpFall * steady_.reads_per_second;
-  steady_.reads_per_second =
-      has_reads && !reads_fall ? std::max<double>(steady_.reads_per_second, own.reads_per_second()) : 0;
+  const bool data_shifts = std::abs(own.bytes() - steady_bytes_) > kSharpChange * steady_bytes_;
+  steady_bytes_ = data_shifts ? own.bytes() : steady_bytes_;
+  const bool reads_fall = own.reads_per_second() < kSharpFall * peak_reads_;
+  peak_reads_ = most.reads > kBusy.reads && !reads_fall ? std::max(peak_reads_, own.reads_per_second()) : 0;
+
   const auto note = [this](Trouble& trouble, bool goes_on, Duration patience) {
-    if (!goes_on) {
-      trouble = {context_.now(), context_.now() + patience};
-    }
+    const Time due = context_.now() + std::chrono::duration_cast<Duration>(patience * (1 + scale()));
+    trouble = !goes_on ? Trouble{} : trouble.look_at == Time::max() ? Trouble{due} : trouble;
   };
-  note(data_, has_data, std::chrono::duration_cast<Duration>(kDataPatience * (1 + scale())));
-  note(reads_, context_.options.balance && (has_reads || has_misfit) && !reads_fall,
-       std::chrono::duration_cast<Duration>(kReadPatience * (1 + scale())));
-  note(strays_, context_.options.balance && has_strays, kStrayPatience);
+  const double busy_data = has_newcomer ? 1 : kBusy.data;
+  note(data_, balances ? most.data > busy_data && !data_shifts : most.data > kDataOfFullPeer, kDataPatience);
+  note(reads_, balances && (most.reads > kBusy.reads || has_misfit) && !reads_fall, kReadPatience);
+  note(strays_, balances && scale() * (1 - loosest) > kLoosestTie, kStrayPatience);
 }
 
 void Balancer::tick() {
@@ -164,7 +158,7 @@ void Balancer::tick() {
   });
   if (!moving && !looking_ && !context_.leaving) {
     watch();
-    if (context_.now() >= std::min({data_.look_at, reads_.look_at, strays_.look_at})) {
+    if (is_due()) {
       tasks_.spawn(look());
     }
   }
@@ -176,7 +170,7 @@ Task<> Balancer::look() {
   co_await loads_.resample();
   watch();
   const Time began = context_.now();
-  const bool acted = began >= std::min({data_.look_at, reads_.look_at, strays_.look_at}) && co_await reshape_or_move();
+  const bool acted = is_due() && co_await reshape_or_move();
   for (Trouble* trouble : {&data_, &reads_, &strays_}) {
     if (trouble->look_at <= began) {
       trouble->fruitless_looks = acted ? 0 : std::min(trouble->fruitless_looks + 1, kMostRestsInOne);
@@ -289,7 +283,7 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
                                           return loads_.share(offers.at(holder.id).load()).largest();
                                         }));
   const double closer = (cohesion(team) - cohesion(holders)) * std::max(1.0, strain({least}));
-  gain += closer < 0 || context_.now() - strays_.since >= copies * kStrayPatience ? kWorthOfTeam * scale() * closer : 0;
+  gain += closer < 0 || context_.now() >= strays_.look_at ? kWorthOfTeam * scale() * closer : 0;
   return copies == 0 ? 0 : (gain / copies) - kCostOfEmptyCopy - (kCostOfCopiedShare * range.data);
 }
 

@@ -17,8 +17,7 @@ class Balancer {
  private:
   // A reason to look for a move.
   struct Trouble {
-    Time since{};
-    Time look_at{};
+    Time look_at = Time::max();
     int fruitless_looks = 0;
   };
   using Offers = std::map<PeerId, wire::Offer>;
@@ -29,6 +28,7 @@ class Balancer {
   double scale() const;
   size_t fitting_extra_holders(const Replica& replica) const;
   void watch();
+  bool is_due() const { return context_.now() >= std::min({data_.look_at, reads_.look_at, strays_.look_at}); }
   Task<> look();
   Task<bool> reshape_or_move();
   // For each copy that the move would take. Zero or less if it should not be made.
@@ -42,8 +42,9 @@ class Balancer {
   Trouble reads_;
   // Ranges whose holders share few others.
   Trouble strays_;
-  // This peer's bytes when they last changed sharply, and its most reads during that trouble.
-  Load steady_;
+  // What this peer held when it last saw that change sharply.
+  float steady_bytes_ = 0;
+  float peak_reads_ = 0;
   bool looking_ = false;
   TaskScope tasks_;
 };

@@ -92,7 +92,8 @@ Share Loads::share_of_holders(const Config& config) const {
 
 bool Loads::hears_of_peer_below(double limit) const {
   return std::ranges::any_of(samples_ | std::views::values, [&](const Sample& sample) {
-    return std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) < limit;
+    return !sample.load.unreliable() &&
+           std::max(sample.load.ranges() / sample.load.capacity() / mean_ranges_, share(sample.load).largest()) < limit;
   });
 }
 
@@ -151,7 +152,7 @@ void Loads::measure_own() {
       }
     }
   }
-  own_.set_unreliable(unreliable);
+  own_.mutable_load()->set_unreliable(unreliable);
   own_.set_settling(unreliable || settling);
 }
 

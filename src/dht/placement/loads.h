@@ -46,7 +46,7 @@ class Loads {
   Share share(const wire::Load& load) const;
   // The most data that one of them has, and their mean reads: readers favour the quickest, and no move changes that.
   Share share_of_holders(const Config& config) const;
-  // Whether a sampled peer has less than this share, both of the load and of the ranges.
+  // Whether a sampled, reliable peer has less than this share, both of the load and of the ranges.
   bool hears_of_peer_below(double limit) const;
 
   // Offers from the peers near the range, and from all that hold any range with this one.

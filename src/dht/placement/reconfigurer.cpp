@@ -287,7 +287,7 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     const double load = (loads_.share(offer.load()) + (range * (1 / offer.load().capacity()))).largest();
-    candidates.push_back({from_wire(offer.peer()), load + noise + (offer.unreliable() ? kLoadOfUnreliable : 0),
+    candidates.push_back({from_wire(offer.peer()), load + noise + (offer.load().unreliable() ? kLoadOfUnreliable : 0),
                           offer.room_bytes() > bytes});
   }
   co_return candidates;
