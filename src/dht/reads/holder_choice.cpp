@@ -134,8 +134,12 @@ void HolderChoice::decide(Group& group) {
   if (group.chosen.candidate != kNobody || group.option_count == 0) {
     return;
   }
-  const auto worth = [this](Option option) {
-    return uint64_t{candidates_[option.candidate].open_reads} * candidates_[option.candidate].luck;
+  const auto open_reads = [this](Option option) { return candidates_[option.candidate].open_reads; };
+  const uint32_t most = open_reads(std::ranges::max(options(group), {}, open_reads));
+  // Luck alone decides among those with nearly the most, or one with a range more than its team would draw half its
+  // reads.
+  const auto worth = [&](Option option) {
+    return 3 * open_reads(option) >= 2 * most ? candidates_[option.candidate].luck : 0;
   };
   take(std::ranges::max(options(group), {}, worth).candidate, {&group, groups_.data() + groups_.size()});
 }
