@@ -36,7 +36,7 @@ constexpr double kSharpFall = 0.6;
 // These double with the scale. Reads outlast a burst, and a word's split, which spreads them without new neighbours. A
 // team that has lost a peer waits for a spare, since dissolving it copies three times as much.
 constexpr Duration kDataPatience = 5s;
-constexpr Duration kReadPatience = 12s;
+constexpr Duration kReadPatience = 10s;
 constexpr Duration kStrayPatience = 35s;
 constexpr int kMostRestsInOne = 6;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
