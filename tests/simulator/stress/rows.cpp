@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "dht/config.h"
 #include "tests/simulator/slowness.h"
 
 namespace mosaic::simulator {
@@ -315,6 +316,35 @@ void two_machines_lost(Trial& trial, Report& report) {
   note_repairs(trial, minute, report);
 }
 
+// A capped machine's peers look idle, and must not hold up the repairs.
+void lost_and_capped(const Ailment& ailment, Trial& trial, Report& report) {
+  const std::vector<Peer*> lost = trial.pick_machines(2);
+  const Patients patients(trial, ailment);
+  for (Peer* peer : lost) {
+    trial.cluster.kill_for_good(*peer);
+  }
+  const auto names_lost_peer = [&](const dht::PeerInfo& holder) { return trial.cluster.peer_at(holder.address)->gone; };
+  const SlowSpell slow(trial.world, patients.peers, patients.slowness);
+  const Spell minute = trial.run(trial.options().length.value_or(1min));
+  std::set<dht::Range> unrepaired;
+  for (Peer* peer : trial.cluster.running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      const auto capped = std::ranges::count_if(range.suspended, std::not_fn(names_lost_peer));
+      if (range.answers_reads && trial.is_healthy(peer->number) &&
+          (range.serving.size() + capped < dht::kHolders || std::ranges::any_of(range.serving, names_lost_peer))) {
+        unrepaired.insert(range.range);
+      }
+    }
+  }
+  report.at_most("ranges that still lack a lost holder's copy", static_cast<double>(unrepaired.size()), 0);
+  report.at_most("busiest peer over the mean, bytes", busiest_over_mean(trial, &dht::Load::bytes), 2);
+  report.note("busiest peer over the mean, reads", busiest_over_mean(trial, &dht::Load::reads_per_second));
+  trial.finish();
+  require_service(trial, {patients.once_noticed(minute)}, {minute}, report);
+  report.note("search p99 over calm", search_p99_over_calm(trial, {minute}, patients.calm));
+  note_repairs(trial, minute, report);
+}
+
 void sleepers(Trial& trial, Report& report) {
   const std::vector<Peer*> sleepy = trial.pick_peers(4);
   const Spell calm = trial.run_calm();
@@ -378,6 +408,8 @@ std::vector<Row> make_rows() {
                            {"partition_tenth", std::bind_front(partition, 0.1)},
                            {"partition_half", std::bind_front(partition, 0.5)},
                            {"two_machines_lost", two_machines_lost},
+                           {"lost_and_capped", std::bind_front(lost_and_capped, capped),
+                            [](TrialOptions& options) { options.whole_machines = true; }},
                            {"sleepers", sleepers, [](TrialOptions& options) { options.peers = 7; }}});
   for (const auto& [name, ailment] : ailments) {
     rows.push_back({"recurring_" + name, std::bind_front(coming_and_going, ailment)});

@@ -99,7 +99,9 @@ std::vector<Peer*> Trial::pick_peers(size_t count) {
 std::vector<Peer*> Trial::pick_machines(size_t count) {
   std::set<size_t> chosen;
   while (chosen.size() < std::min(count, options_.machines)) {
-    chosen.insert(world.random().below(options_.machines));
+    if (const size_t machine = world.random().below(options_.machines); !picked_.contains(machine)) {
+      chosen.insert(machine);
+    }
   }
   std::vector<Peer*> peers;
   for (Peer& peer : cluster.peers()) {
