@@ -23,11 +23,14 @@ constexpr double kHotRange = 1.2;
 constexpr double kSharedOutRange = 0.6;
 constexpr double kCooledRange = 0.15;
 constexpr double kHeavyRange = 0.3;
+// Of a range's bytes. Where a half would have less, one list is probably the whole load.
+constexpr double kLeastHalf = 0.15;
 constexpr size_t kMaxExtraHolders = 28;
 // In units of `strain`: what one copy costs, and what it is worth at most that holders share all their ranges.
 constexpr double kCostOfEmptyCopy = 0.1;
 constexpr double kCostOfCopiedShare = 2;
 constexpr double kWorthOfTeam = 8;
+// Holders whose `tie` falls short by more than this, at full scale, are no team.
 constexpr double kLoosestTie = 0.25;
 // Data that changes by this share is being loaded or handed over, and will be elsewhere soon.
 constexpr double kSharpChange = 0.25;
@@ -38,7 +41,8 @@ constexpr double kSharpFall = 0.6;
 constexpr Duration kDataPatience = 5s;
 constexpr Duration kReadPatience = 10s;
 constexpr Duration kStrayPatience = 35s;
-constexpr int kMostRestsInOne = 6;
+// Each fruitless look, up to this many, lengthens the rest before the next.
+constexpr int kMostRestsInOne = 4;
 // One hot key cannot be divided, so splitting for load has to stop somewhere.
 constexpr int kExtraDepth = 3;
 // Roughly, over the whole network.
@@ -185,8 +189,7 @@ Task<bool> Balancer::reshape_or_move() {
   for (const Replica* replica : led()) {
     if (const size_t extra = fitting_extra_holders(*replica);
         extra != replica->config().extra_holders && context_.now() >= reads_.look_at) {
-      reconfigurer_.wish(*replica, {.extra_holders = extra});
-      co_return true;
+      co_return reconfigurer_.wish(*replica, {.extra_holders = extra});
     }
   }
   Offers offers;
@@ -214,10 +217,7 @@ Task<bool> Balancer::reshape_or_move() {
     std::vector<PeerInfo> takers = successors;
     std::erase_if(takers, [&](const PeerInfo& peer) { return includes(config.peers(Role::serving), peer.id); });
     const Replica* replica = co_await loads_.reserve(std::move(takers)) ? replicas_.at(config) : nullptr;
-    if (replica != nullptr) {
-      reconfigurer_.wish(*replica, {.team = std::move(successors)});
-    }
-    co_return true;
+    co_return replica != nullptr&& reconfigurer_.wish(*replica, {.team = std::move(successors)});
   }
   // Busy holders that twice find no move probably have a range that is too heavy to move whole.
   for (const Replica* replica : led()) {
@@ -226,10 +226,9 @@ Task<bool> Balancer::reshape_or_move() {
     const double lower =
         static_cast<double>(context_.store.bytes_in(whole.range.lower_half())) / loads_.of(*replica).bytes;
     if (((holders.data > kBusy.data && data_.fruitless_looks > 0) || reads_.fruitless_looks > 0) &&
-        loads_.share(*replica).largest() > kHeavyRange && std::min(lower, 1 - lower) > kHeavyRange / 2 &&
+        loads_.share(*replica).largest() > kHeavyRange && std::min(lower, 1 - lower) > kLeastHalf &&
         whole.extra_holders == 0 && whole.range.depth < natural_depth(context_.directory.peer_count()) + kExtraDepth) {
-      reconfigurer_.wish(*replica, {.split = true});
-      co_return true;
+      co_return reconfigurer_.wish(*replica, {.split = true});
     }
   }
   co_return false;

@@ -249,7 +249,7 @@ Task<std::vector<wire::Offer>> Loads::ask_near(const Config& config) {
 }
 
 Task<bool> Loads::reserve(std::vector<PeerInfo> peers) {
-  const std::vector<wire::Offer> offers = co_await ask(peers, true);
+  const std::vector<wire::Offer> offers = co_await ask(peers, 0, true);
   co_return std::cmp_equal(std::ranges::count(offers, false, &wire::Offer::settling), peers.size());
 }
 
@@ -259,7 +259,9 @@ Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<
     if (waiting_repairs_.size() == 1) {
       std::vector<PeerInfo> near = peers_near(config);
       std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
-      repair_offers_ = co_await ask(varied(near, kAskedForRepair));
+      near = varied(near, kAskedForRepair);
+      // Dead peers are likely among them.
+      repair_offers_ = co_await ask(near, near.size() / 4);
       repair_offers_until_ = context_.now() + kRepairOfferLife;
       std::ranges::for_each(std::exchange(waiting_repairs_, {}), [](const Promise<>& waiting) { waiting.set(); });
     }
@@ -277,13 +279,12 @@ void Loads::note_repair(const Replica& replica, const Config& next) {
   }
 }
 
-Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, bool reserve) {
+Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, size_t unawaited, bool reserve) {
   std::vector<transport::Contact> contacts;
   std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   wire::OfferRequest request;
   request.set_reserve(reserve);
-  // Dead peers are likely among them, and repairs must not wait for the last few.
-  const size_t enough = contacts.size() - (reserve || waiting_repairs_.empty() ? 0 : contacts.size() / 4);
+  const size_t enough = contacts.size() - unawaited;
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, request.SerializeAsString(), kOfferTimeout,
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, kOfferGrace);

@@ -71,7 +71,7 @@ class Loads {
   void average_samples();
   Task<> sample(size_t count);
   std::vector<PeerInfo> peers_near(const Config& config) const;
-  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, bool reserve = false);
+  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, size_t unawaited = 0, bool reserve = false);
 
   Context& context_;
   Replicas& replicas_;

@@ -154,11 +154,13 @@ bool Reconfigurer::must_end_epoch(const Replica& replica) const {
   return replica.resigned() || (replica.consented() && context_.leaving);
 }
 
-void Reconfigurer::wish(const Replica& replica, const Wish& wish) {
-  if (!efforts_[{replica.config().range, replica.config().epoch}].under_way &&
-      context_.now() >= replica.contested_until() && lateness_.is_calm()) {
+bool Reconfigurer::wish(const Replica& replica, const Wish& wish) {
+  const bool is_tried = !efforts_[{replica.config().range, replica.config().epoch}].under_way &&
+                        context_.now() >= replica.contested_until() && lateness_.is_calm();
+  if (is_tried) {
     tasks_.spawn(attend(replica.config(), wish));
   }
+  return is_tried;
 }
 
 Task<> Reconfigurer::attend(Config config, Wish wish) {

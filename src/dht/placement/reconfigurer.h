@@ -27,8 +27,8 @@ class Reconfigurer {
 
   // Looks over all the replicas after the current callback, or with others' news within `delay`.
   void review_soon(Duration delay = {});
-  // Tried once. Ignored if something else is under way for the range, or most neighbours are late.
-  void wish(const Replica& replica, const Wish& wish);
+  // Tried once. False, and ignored, if something else is under way for the range or most neighbours are late.
+  bool wish(const Replica& replica, const Wish& wish);
 
   // Only the first holder can tell.
   bool has_silent_voter(const Replica& replica) const { return attendance_.has_silent_voter(replica); }
