@@ -38,7 +38,7 @@ TEST(Teams, OneMachineHasThreeQuartersOfTheLineItNeeds) { expect_passes("collaps
 TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers = 120, .share = 0.05}); }
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
-TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 20}); }
+TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
 
 }  // namespace
 }  // namespace mosaic::simulator
