@@ -68,6 +68,10 @@ With 600 simulated peers, one run each:
 
 At 1.4 the successors of one split tip other teams over, and the further words cost every search. Chance alone puts many teams there.
 
+On 12,000 real peers the former rule then showed 9.7 times the mean in the 70 s after a change: the more teams there are, the hotter a hot word is
+beside them. So beyond a share of 3 the waits now shrink in proportion, and a word splits up to 64 ways, to leave each successor 0.4. The table for 2,400
+peers is from before that change.
+
 ## After a loss, the cause was the reader
 
 We had blamed the choice of replacements. Repairs now weigh the range itself, and add it to the offers that a team's repairs share. But the

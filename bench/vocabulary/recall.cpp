@@ -211,7 +211,7 @@ class Trial {
       const double share = static_cast<double>(codes.size()) * teams() / lookups;
       hottest = std::max(hottest, share);
       if (share > 1 && codes.size() >= kLeastTrafficSample) {
-        plans.push_back(index::plan_for_traffic(word, 0, codes, 1));
+        plans.push_back(index::plan_for_traffic(word, 0, share, codes, 1));
       }
     }
     fmt::print("{} words; the hottest has {:.2f} of a team's lookups\n", index_.vocabulary().word_count(), hottest);

@@ -68,16 +68,19 @@ TEST_F(WordPolicyTest, AStaleMeanDoesNotMakeEveryWordHot) {
 
 TEST_F(WordPolicyTest, ATeamSplitsOnlyItsHottestWordsAndOnlyUntilItCopes) {
   const std::vector<Member> words = members_with({{0, 6}, {0, 14}, {0, 2}, {0, 8}});
-  EXPECT_EQ(words_to_relieve(words, 30, 1.6, 9s), std::vector<Word>{});
-  EXPECT_EQ(words_to_relieve(words, 30, 3, 9s), std::vector{Word{1}});
-  EXPECT_EQ(words_to_relieve(words, 30, 5, 9s), (std::vector{Word{1}, Word{3}}));
+  EXPECT_EQ(words_to_relieve(words, 30, 1.6, 9s, 0), std::vector<Word>{});
+  EXPECT_EQ(words_to_relieve(words, 30, 3, 9s, 0), std::vector{Word{1}});
+  EXPECT_EQ(words_to_relieve(words, 30, 5, 9s, 0), (std::vector{Word{1}, Word{3}}));
 }
 
 TEST_F(WordPolicyTest, TheBusierATeamIsTheSoonerItSplitsAWord) {
-  const auto splits = [&](double share, Duration hot_for) {
-    return !words_to_relieve(members_with({{0, 30}}), 30, share, hot_for).empty();
+  const auto splits = [&](double share, Duration hot_for, uint64_t length = 0) {
+    return !words_to_relieve(members_with({{0, 30}}), 30, share, hot_for, length).empty();
   };
-  EXPECT_FALSE(splits(50, 3s));
+  EXPECT_FALSE(splits(3, 3s));
+  EXPECT_TRUE(splits(15, 1s));
+  EXPECT_FALSE(splits(3, 20s, 1'000'000));
+  EXPECT_TRUE(splits(15, 5s, 1'000'000));
   EXPECT_TRUE(splits(2.5, 4s));
   EXPECT_FALSE(splits(1.75, 10s));
   EXPECT_TRUE(splits(1.75, 20s));
@@ -85,7 +88,7 @@ TEST_F(WordPolicyTest, TheBusierATeamIsTheSoonerItSplitsAWord) {
 }
 
 TEST_F(WordPolicyTest, AWordThatIsEndingAlreadySparesTheOthers) {
-  EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3, 9s), std::vector<Word>{});
+  EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3, 9s, 0), std::vector<Word>{});
 }
 
 TEST_F(WordPolicyTest, ALargeNetworkIsSlowToMerge) {
@@ -121,8 +124,16 @@ TEST_F(WordPolicyTest, TheFirstSplitSuitsTheNumberOfPeers) {
 TEST_F(WordPolicyTest, TrafficForOneCodeSplitsNothing) {
   std::vector<vision::Code> lookups(700, random_code(random));
   std::ranges::copy(random_codes(300, random), std::back_inserter(lookups));
-  EXPECT_FALSE(plan_for_traffic(kFirstWord, 5000, lookups, 1));
-  EXPECT_TRUE(plan_for_traffic(kFirstWord, 5000, cluster(lookups[0], 1000, random), 1));
+  EXPECT_FALSE(plan_for_traffic(kFirstWord, 5000, 2, lookups, 1));
+  EXPECT_TRUE(plan_for_traffic(kFirstWord, 5000, 2, cluster(lookups[0], 1000, random), 1));
+}
+
+TEST_F(WordPolicyTest, AVeryHotWordSplitsWidelyEnoughAtOnce) {
+  const std::vector<vision::Code> lookups = cluster(random_code(random), 1024, random);
+  EXPECT_EQ(plan_for_traffic(kFirstWord, 5000, 2, lookups, 1).value().fanout(), 8);
+  EXPECT_EQ(plan_for_traffic(kFirstWord, 5000, 10.1, lookups, 1).value().fanout(), 25);
+  EXPECT_EQ(plan_for_traffic(kFirstWord, 5000, 100, lookups, 1).value().fanout(), 64);
+  EXPECT_EQ(plan_for_traffic(kFirstWord, 5000, 100, std::span(lookups).first(160), 1).value().fanout(), 10);
 }
 
 TEST_F(WordPolicyTest, AFreshSplitIsNotUndoneHoweverUneven) {

@@ -105,8 +105,8 @@ size_t Balancer::fitting_extra_holders(const Replica& replica) const {
   const Share share = loads_.share(replica);
   const size_t extra = replica.config().extra_holders;
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  const bool is_hot =
-      share.reads > kHotRange && share.data < 1 && loads_.share_of_holders(replica.config()).reads > kBusy.reads;
+  const bool is_hot = share.reads > kHotRange && share.data < std::max(1.0, share.reads / 2) &&
+                      loads_.share_of_holders(replica.config()).reads > kBusy.reads;
   if (!is_hot && share.reads >= kCooledRange) {
     return extra;
   }

@@ -14,8 +14,6 @@ constexpr Duration kIdlePeriod = 2s;
 constexpr Duration kBusyPeriod = 250ms;
 constexpr double kBriskGrowth = 1.0 / 16;
 constexpr size_t kMaxHandoversBegun = 4;
-// A long list costs more to move, and has to stay hot for longer.
-constexpr Duration kHotPatiencePerPosting = 20us;
 // The latest rate over the smoothed one: what keeps a word hot, and what it must have at the moment of splitting.
 constexpr double kStillAsked = 0.25;
 constexpr double kAskedAsEver = 0.9;
@@ -167,10 +165,12 @@ Task<> WordPlanner::divide_hot_words() {
     }
     heat.next_try = now + std::min(now - heat.since, kMaxHotPatience);
     // When the whole network gets busier, every peer is far above a mean that is some seconds old.
+    const double asked = traffic.per_second_lately;
     co_await tools_.dht.refresh_mean_load();
+    const double share = asked / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
     if (std::optional<Plan> plan =
             needs_relief_from(word, heat)
-                ? plan_for_traffic(word, length, tools_.traffic.take_sample(word), runtime_.random())
+                ? plan_for_traffic(word, length, share, tools_.traffic.take_sample(word), runtime_.random())
                 : std::nullopt) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
     }
@@ -184,11 +184,10 @@ bool WordPlanner::needs_relief_from(Word word, Heat heat) const {
       live.push_back({asked, {.lookups_per_second = traffic.per_second}});
     }
   }
-  const Duration hot_for = runtime_.clock.now() - heat.since -
-                           (static_cast<int64_t>(tools_.store.list_length(word)) * kHotPatiencePerPosting);
-  return std::ranges::count(
-             words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word), hot_for),
-             word) > 0;
+  const std::vector<Word> hottest =
+      words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word),
+                       runtime_.clock.now() - heat.since, tools_.store.list_length(word));
+  return std::ranges::count(hottest, word) > 0;
 }
 
 Task<> WordPlanner::tend_families() {

@@ -40,6 +40,13 @@ constexpr uint64_t kLeastHotPostingsInTeams = 200;
 constexpr std::chrono::duration<double> kBorneExcess = 2s;
 // Outlasts a burst.
 constexpr Duration kLeastHotTime = 4s;
+// A long list costs more to move, and has to stay hot for longer.
+constexpr Duration kHotTimeForEachPosting = 20us;
+// Beyond this share, which only a large network reaches, those two shrink in proportion.
+constexpr double kSwampedShare = 3;
+// What a split for traffic leaves each successor of the mean peer's lookups, so that none has to split again.
+constexpr double kFreshSuccessorsLookups = 0.4;
+constexpr size_t kLeastLookupsPerCentre = 16;
 // Every retirement is news for every peer, so a large network is slow to undo a split: half an hour among 60,000.
 constexpr Duration kMergePatienceForEachPeer = 30ms;
 // A split is fruitless if one successor takes more than this.
@@ -127,8 +134,11 @@ Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const 
   return Plan::split(word, std::move(centres), Cause::length, length);
 }
 
-std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed) {
-  vision::Centres centres = vision::Centres::train(lookups, kFanout, seed);
+std::optional<Plan> plan_for_traffic(Word word, uint64_t length, double share, std::span<const vision::Code> lookups,
+                                     uint64_t seed) {
+  const size_t wanted =
+      std::min(static_cast<size_t>(share / kFreshSuccessorsLookups), lookups.size() / kLeastLookupsPerCentre);
+  vision::Centres centres = vision::Centres::train(lookups, std::clamp(wanted, kFanout, Plan::kMaxFanout), seed);
   if (largest_share(centres, lookups) > kMostKeptByTraffic) {
     return std::nullopt;
   }
@@ -152,11 +162,13 @@ std::optional<Word> neighbour_to_join(const Vocabulary& vocabulary, Word word, s
 }
 
 std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share,
-                                   Duration hot_for) {
-  if (hot_for < kLeastHotTime) {
+                                   Duration hot_for, uint64_t length) {
+  const double haste = std::max(1.0, reads_share / kSwampedShare);
+  const auto beyond_copying = (hot_for * haste) - (static_cast<int64_t>(length) * kHotTimeForEachPosting);
+  if (beyond_copying < kLeastHotTime) {
     return {};
   }
-  const double borne_share = kCopingShare + (kBorneExcess / hot_for);
+  const double borne_share = kCopingShare + (kBorneExcess / beyond_copying);
   std::ranges::sort(words, std::greater(),
                     [](const Member& member) { return std::pair(member.load.lookups_per_second, member.word); });
   double left = total_of(words).lookups_per_second;

@@ -42,8 +42,9 @@ size_t sample_size_for(size_t fanout);
 // Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed);
 // Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
-// then only more holders help.
-std::optional<Plan> plan_for_traffic(Word word, uint64_t length, std::span<const vision::Code> lookups, uint64_t seed);
+// then only more holders help. The greater its `share` of the mean peer's lookups, the more successors it gets.
+std::optional<Plan> plan_for_traffic(Word word, uint64_t length, double share, std::span<const vision::Code> lookups,
+                                     uint64_t seed);
 
 // The neighbour whose border with the word runs through a crowd of the word's postings, if there is one. A border that
 // was trained on the present postings avoids crowds, so this one is older than the cluster that it cuts.
@@ -58,9 +59,9 @@ struct Member {
 inline constexpr double kCopingShare = 1.6;
 // Of a holder's live words, the fewest whose splitting would let the holders cope, who bear with less the longer it
 // lasts. They have `reads_share` times the mean peer's reads, while this one serves `lookups_per_second`. Both still
-// include words that are ending.
+// include words that are ending. They bear for longer with a long list, such as one of `length` postings.
 std::vector<Word> words_to_relieve(std::vector<Member> words, double lookups_per_second, double reads_share,
-                                   Duration hot_for);
+                                   Duration hot_for, uint64_t length);
 
 // How long the successors of a word must have weighed little before they merge.
 Duration merge_patience(size_t peers, const IndexOptions& options);
