@@ -25,8 +25,7 @@ inline constexpr std::array kHastes = {Haste::prompt, Haste::crowded, Haste::pas
 inline Duration flush_gap(const Context& context, Haste haste) {
   constexpr Duration kShortest = 40ms;
   constexpr std::array<Duration, kHastes.size()> kForEachPeer = {500us, 500us, 500us, 1500us};
-  // A patient write outwaits the turn of a hub, so as to share the sync of its next write.
-  constexpr std::array<Duration, kHastes.size()> kLongest = {100ms, 250ms, 250ms, 900ms};
+  constexpr std::array<Duration, kHastes.size()> kLongest = {100ms, 250ms, 250ms, 750ms};
   const auto index = static_cast<size_t>(haste);
   return std::clamp(kForEachPeer.at(index) * static_cast<int64_t>(context.directory.peer_count()), kShortest,
                     kLongest.at(index));

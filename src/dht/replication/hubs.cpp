@@ -20,12 +20,6 @@ constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
 
-// A first holder need not gather again what a hub has collected for so long. Anything less waits for company there, or
-// each peer with a wrong calendar would cause hundreds of syncs.
-Haste haste_after(const Context& context, Duration collected_for) {
-  return 2 * collected_for >= flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
-}
-
 // What peers must agree on to meet at the same hubs. It changes only when their number passes a power of two.
 struct Schedule {
   explicit Schedule(const Context& context) {
@@ -35,7 +29,9 @@ struct Schedule {
     // At the load that peers are built for, a hub then collects at most 350 KB.
     hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 64'000'000us / std::lround(root)), 40ms,
                                 1s);
-    usual_time = hold + Writer::usual_time(context, haste_after(context, hold * 3 / 4), peers / kHolders / zones);
+    // If the hub has waited about as long as a first holder would, that need not wait again.
+    haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
+    usual_time = hold + Writer::usual_time(context, haste, peers / kHolders / zones);
     limit = usual_time + kRoundTrip + 2 * context.rpc.congestion();
   }
 
@@ -43,6 +39,7 @@ struct Schedule {
   size_t zones;
   // How long a hub collects in a busy network.
   Duration hold;
+  Haste haste;
   // So long after it began to collect, a hub has usually answered, and so long after, it gives up.
   Duration usual_time;
   Duration limit;
@@ -200,7 +197,9 @@ void Hubs::close() {
 Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
   ++counters_.collections;
   const size_t bytes = collection->entries.bytes().size();
-  const Haste haste = haste_after(context_, collection->last_arrival);
+  const Schedule& schedule = collection->schedule;
+  // A brief collection waits for company at the holders, or each wrong calendar would cause hundreds of syncs.
+  const Haste haste = 2 * collection->last_arrival >= schedule.hold ? schedule.haste : Haste::patient;
   // A refusal may be meant for another sender's entry, so it only counts as unsaved. Each then hears its own directly.
   const auto on_answer = [collection](Key key, bool is_saved) {
     Collection::UnderKey& under = collection->keys.at(key);
@@ -209,7 +208,7 @@ Task<> Hubs::pass_on(std::shared_ptr<Collection> collection) {
       under.release();
     }
   };
-  co_await writer_.write(std::move(collection->entries), {.deadline = collection->began + collection->schedule.limit},
+  co_await writer_.write(std::move(collection->entries), {.deadline = collection->began + schedule.limit},
                          {.haste = haste, .on_answer = on_answer});
   for (auto& [key, under] : collection->keys) {
     if (under.answered < under.senders.size()) {
