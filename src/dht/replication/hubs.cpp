@@ -26,8 +26,8 @@ struct Schedule {
     const size_t peers = std::bit_ceil(context.directory.peer_count());
     const double root = std::sqrt(peers);
     zones = static_cast<size_t>(std::ceil(root / 5));
-    // At the load that peers are built for, a hub then collects at most 350 KB.
-    hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 64'000'000us / std::lround(root)), 40ms,
+    // At the load that peers are built for, a hub then collects under 400 KB on average.
+    hold = std::clamp<Duration>(std::min(1500us * static_cast<int64_t>(peers), 90'000'000us / std::lround(root)), 40ms,
                                 1s);
     // If the hub has waited about as long as a first holder would, that need not wait again.
     haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
