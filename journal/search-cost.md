@@ -45,6 +45,21 @@ chosen on set 1.
   each holder has cells of its own.
 - Recall is so flat near 0.98 that 0.004, which is its standard error, costs a sixth more CPU.
 
+## Measured again, after one look and packing
+
+Only the first 16,000 images of a later draw of the copy set, with 1,077 easy and 1,077 hard queries, on a crowded machine. The program was
+at `09b1df1`, and its changed parts were not profile-guided. Faiss 1.15 was built as above, with 4,096 lists (`experiments/beside_faiss.cpp`). Three runs in turn:
+
+| | hard recall@1 | CPU, ms |
+| --- | --- | --- |
+| Mosaic, `max_words=28` | 0.967, 0.962, 0.961 | 1.17, 1.07, 1.04 |
+| Faiss, 1 list, k 6, 144 descriptors | 0.960 | 1.56, 1.17, 1.43 |
+| Mosaic, `max_words=80` | 0.981, 0.979, 0.978 | 1.59, 1.66, 1.60 |
+| Faiss, 2 lists, k 6, 192 descriptors | 0.981 | 2.54, 2.07, 2.68 |
+
+The medians give 0.75 of Faiss at 0.96 and 0.63 near 0.98, so half is still missed. The second figure flatters us, since our recall was 0.002 lower: with 8,192
+lists, one run of Faiss reached 0.979 in 2.2 ms, and 0.977 in 1.65.
+
 ## As the collection grows
 
 `bench/growth.py` on synthetic images, with files in memory. Medians and ranges of two or three runs:
