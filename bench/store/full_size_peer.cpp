@@ -22,6 +22,8 @@ namespace mosaic {
 namespace {
 
 constexpr size_t kPeers = 60'000;
+constexpr size_t kPeersOnAMachine = 60;
+constexpr size_t kFactsInABurst = 1000;
 constexpr size_t kWords = 250'000;
 // One peer's share of the words, with four copies of each.
 constexpr size_t kUsedWords = 16;
@@ -61,10 +63,12 @@ class FullTables {
   FullTables() : sessions_(network_.world().host(network_.add()).clock()) {
     Random& random = network_.world().random();
     std::vector<dht::PeerInfo> absent(kPeers);
-    for (dht::PeerInfo& peer : absent) {
-      peer = {dht::PeerId{random()}, transport::Incarnation{random()}, network_.world().new_address()};
+    for (size_t made = 0; dht::PeerInfo& peer : absent) {
+      const auto machine = static_cast<uint32_t>(made++ / kPeersOnAMachine);
+      peer = {dht::PeerId{random()}, transport::Incarnation{random()}, network_.world().new_address(), machine};
       routes_.heard_from(peer.contact());
       dht::testing::introduce(peer, network_[0].directory);
+      pass_on_news();
     }
     for (const dht::PeerInfo& peer : absent) {
       sessions_.next_to(peer.incarnation);
@@ -78,11 +82,20 @@ class FullTables {
     const auto holder = [&] { return absent[next++ % kPeers]; };
     for (const dht::Range range : ranges) {
       network_[0].directory.learn({range, 1, {holder(), holder(), holder(), holder()}});
+      pass_on_news();
     }
     check(network_[0].directory.peer_count() > kPeers, "the directory lists every peer");
   }
 
  private:
+  // Gossip forgets news once its turn has come, which needs time to pass.
+  void pass_on_news() {
+    if (++facts_ % kFactsInABurst == 0) {
+      network_.world().run_for(50ms);
+    }
+  }
+
+  size_t facts_ = 0;
   dht::testing::RoutingNetwork network_{1};
   transport::Sessions sessions_;
   transport::Routes routes_;

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,8 @@ POSTINGS = 8_000_000
 WORDS = 250_000
 # Merging and training have ended by then.
 REST_S = 20
+# What gives each of three peers ten times the lookups and postings of one among 60,000, and fills a log in a minute.
+TENFOLD_SHARE = ("--searches", 10 * 5000 * 3 / 60_000, "--publishes", 10 * 2000 * 4 / 60_000, "--removals", 0.1)
 
 
 def private_mib(pid: int) -> float:
@@ -60,7 +63,7 @@ def full_size_first_peer(network: Network) -> Iterator[int]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("copy_set", type=Path)
-    parser.add_argument("--seconds", type=int, default=60, help="of mixed load")
+    parser.add_argument("--seconds", type=int, default=60, help="of each mixed load")
     args = parser.parse_args()
 
     with running_network(3, ["--freeze-vocabulary"]) as network:
@@ -76,8 +79,9 @@ def main() -> None:
         with full_size_first_peer(network) as pid:
             watch(pid, "empty", lambda: time.sleep(REST_S))
             watch(pid, "bulk load", lambda: network.load("preload", *images))
-            watch(pid, "coming to rest", lambda: time.sleep(REST_S))
-            summary = watch(pid, "writes and searches", lambda: network.load(*images, *mix))
+            for phase, seconds in (("tidying, at ten times its share", REST_S), ("ten times its share", args.seconds)):
+                watch(pid, phase, partial(network.load, *images, *TENFOLD_SHARE, "--duration", seconds))
+            summary = watch(pid, "600 times its share", lambda: network.load(*images, *mix))
             watch(pid, "coming to rest", lambda: time.sleep(REST_S))
             first = network.peers[0]
             metrics = dict(re.findall(r"^(\w+) (\S+)$", first.request("GET", "/metrics").body.decode(), re.MULTILINE))

@@ -4,3 +4,7 @@ target_link_libraries(store_bench PRIVATE mosaic_tools)
 add_executable(full_size_peer bench/store/full_size_peer.cpp)
 target_include_directories(full_size_peer PRIVATE ${CMAKE_SOURCE_DIR})
 target_link_libraries(full_size_peer PRIVATE mosaic_tools)
+# It must allocate as `mosaic` does.
+if(NOT MOSAIC_SANITIZE)
+  target_sources(full_size_peer PRIVATE src/runtime/real/block_cache.cpp)
+endif()
