@@ -66,3 +66,32 @@ of a busy machine. The figures are MiB of private memory.
 The recent batches explain the bulk load. They do not explain the 98 under the mix, which was gone in both runs of later sources.
 We did not find which change cured it, or whether the machine's other work had caused it. 0.4.0 had measured 60 to 65 in its own
 runs, so some of today's miss of 64 MiB comes with the conditions, but at rest a peer does take about 6 MiB more.
+
+## At its real share
+
+The figures above are of a peer under 600 times its share, and a heap profile showed that 5.4 MiB of them were **the benchmark's own**. Its 60,000 absent peers all had the same
+machine, so each was listed again as a mate, and their news was never passed on, because no time passed for those tables. With both mended, an empty peer takes 21.9 MiB in place of 27.3.
+
+At its real share a peer takes ten minutes to fill a log, and days to merge a long list. So the benchmark now sends ten times the share, first while the merges and training after the
+bulk load go on, and then for a minute more. The most private memory in MiB, one run a row, on four cores of a machine whose load average was 40 to 100:
+
+| | bulk load | tidying, ten times its share | ten times its share | 600 times | the rest after that |
+| --- | --- | --- | --- | --- | --- |
+| the mended benchmark | 67.9 | 69.3 | 59.5 | 73.2 | 69.3 |
+| blocks from 128 KiB are mapped, and not from 512 | 65.4 | 63.0 | 58.8 | 70.8 | 67.6 |
+| also a merge's buffer is reserved; logs of 2 MiB | 63.5 | 63.8 | 55.2 | 68.1 | 70.7 |
+| logs of 4 MiB again; each of two workers returns freed pages once a second | 56.7 | 57.7 | 55.1 | 72.0 | 58.7 |
+| once a second between them, two runs | 67.0, 64.0 | 63.2, 62.6 | 60.8, 60.2 | 78.6, 74.2 | 69.6, 64.0 |
+| **twice a second between them, as shipped** | 63.5 | 54.5 | 60.5 | 70.6 | 62.4 |
+
+The excess was holes again: after the bulk load, 16 MiB of the heaps were free but resident. They were returned only once a worker had been idle for 5 s, which is never
+while merges go on. Returning them took 1.8 ms at the median and 4.3 ms at p90, and the peer's thread may wait for the allocator meanwhile. It happens only after a flush, a merge or a
+scrub, so at a peer's real share it is rare.
+
+Shorter logs cost 6% more writing and twice the files, and did little for the peaks, so they stay at 4 MiB. We did not measure the reserved buffer alone.
+
+Small peers pay for this with page faults: 49 a request in place of 22, among 8 peers at 100 searches and 20 publishes a second. In two runs each their search p99 was 4.3 and 3.5 ms against 3.6 and 3.3 before,
+and CPU 4.5 and 4.7 ms a request against 5.0 and 4.0. So few runs cannot tell that from the spread.
+
+Runs differ by about 5 MiB, which is probably how full the log happens to be. So a peer near its share is under 64 MiB with little to spare, a bulk load is at the limit, and 600 times the share is still
+above it. What rests is 11 MiB of names, 7 of trees, 13 of tables and 5 of vocabulary. The tables still see no churn, and the peer has only two others to talk to.

@@ -147,6 +147,10 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
     Progress progress = Progress::more;
 
     void step() {
+      // Growing would hold the old bytes and the new at once.
+      if (piece_bytes == kHugePieceBytes) {
+        unwritten.reserve(kHugePieceBytes + kPieceBytes);
+      }
       for (const uint64_t end = file->size() + kStepBytes; progress == Progress::more && file->size() < end;) {
         while (progress == Progress::more && unwritten.size() < piece_bytes) {
           progress = source(unwritten);

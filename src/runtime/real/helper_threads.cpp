@@ -9,7 +9,7 @@
 namespace mosaic::real {
 namespace {
 
-constexpr Duration kIdleAfter = 5s;
+constexpr Duration kTidyAfter = 500ms;
 
 }  // namespace
 
@@ -41,28 +41,38 @@ void HelperThreads::add(Job job) {
   changed_.notify_one();
 }
 
+HelperThreads::Job HelperThreads::await_job(bool has_worked) {
+  std::unique_lock lock(mutex_);
+  if (has_worked && options_.tidy != nullptr && !tidy_at_) {
+    tidy_at_ = std::chrono::steady_clock::now() + kTidyAfter;
+  }
+  while (!stopping_) {
+    if (tidy_at_ && *tidy_at_ <= std::chrono::steady_clock::now()) {
+      tidy_at_.reset();
+      lock.unlock();
+      options_.tidy();
+      lock.lock();
+    } else if (!jobs_.empty()) {
+      Job job = std::move(jobs_.front());
+      jobs_.pop_front();
+      return job;
+    } else {
+      ++idle_threads_;
+      if (const auto until = tidy_at_) {
+        changed_.wait_until(lock, *until);
+      } else {
+        changed_.wait(lock);
+      }
+      --idle_threads_;
+    }
+  }
+  return nullptr;
+}
+
 void HelperThreads::work() {
   pthread_setname_np(pthread_self(), options_.name);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + options_.niceness);
-  while (true) {
-    Job job;
-    {
-      std::unique_lock lock(mutex_);
-      ++idle_threads_;
-      const auto is_needed = [this] { return stopping_ || !jobs_.empty(); };
-      if (options_.when_idle != nullptr && !changed_.wait_for(lock, kIdleAfter, is_needed)) {
-        lock.unlock();
-        options_.when_idle();
-        lock.lock();
-      }
-      changed_.wait(lock, is_needed);
-      --idle_threads_;
-      if (stopping_) {
-        return;
-      }
-      job = std::move(jobs_.front());
-      jobs_.pop_front();
-    }
+  for (Job job = await_job(false); job; job = await_job(true)) {
     std::function<void()> afterwards = job();
     job = nullptr;
     if (afterwards) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -20,8 +22,8 @@ class HelperThreads {
     const char* name;
     size_t max_threads;
     int niceness;
-    // Runs on a thread, once, when that has had no job for a few seconds.
-    void (*when_idle)() = nullptr;
+    // Runs on a helper half a second after a job has ended, and so at most twice a second.
+    void (*tidy)() = nullptr;
   };
 
   HelperThreads(EventLoop& loop, Options options) : loop_(loop), options_(options) {}
@@ -51,6 +53,8 @@ class HelperThreads {
 
   void add(Job job);
   void work();
+  // Tidies meanwhile when that is due. Nothing once the threads are to stop.
+  Job await_job(bool has_worked);
 
   EventLoop& loop_;
   Options options_;
@@ -58,6 +62,7 @@ class HelperThreads {
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   size_t idle_threads_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> tidy_at_;
   bool stopping_ = false;
   std::vector<std::jthread> threads_;
 };

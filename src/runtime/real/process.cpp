@@ -48,13 +48,14 @@ class StandardErrorLog final : public Log {
   }
 };
 
-// After a bulk load, glibc would keep about 15 MiB of freed pages.
+// During a bulk load and its merges, glibc would keep about 15 MiB of freed pages. On a full-size peer this holds up
+// allocations for about 2 ms (journal/peer-memory.md).
 void return_freed_memory() { malloc_trim(0); }
 
 class WorkerThreads final : public Workers {
  public:
   explicit WorkerThreads(EventLoop& loop)
-      : threads_(loop, {.name = "mosaic-work", .max_threads = 2, .niceness = 10, .when_idle = return_freed_memory}) {}
+      : threads_(loop, {.name = "mosaic-work", .max_threads = 2, .niceness = 10, .tidy = return_freed_memory}) {}
 
   Future<> run(std::function<void()> work) override {
     return threads_.run<std::monostate>([work = std::move(work)] {
@@ -97,7 +98,7 @@ struct Process::Parts {
 
 Process::Process(const Options& options) : parts_(std::make_unique<Parts>(options)) {
   // Left to adapt, glibc raises these limits to 32 MiB and more, and keeps the buffers of every merge for good.
-  mallopt(M_MMAP_THRESHOLD, 512 << 10);
+  mallopt(M_MMAP_THRESHOLD, 128 << 10);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
   explain_mapping_faults();
 }
