@@ -63,7 +63,7 @@ class FullTables {
   FullTables() : sessions_(network_.world().host(network_.add()).clock()) {
     Random& random = network_.world().random();
     std::vector<dht::PeerInfo> absent(kPeers);
-    for (size_t made = 0; dht::PeerInfo& peer : absent) {
+    for (size_t made = 0; dht::PeerInfo & peer : absent) {
       const auto machine = static_cast<uint32_t>(made++ / kPeersOnAMachine);
       peer = {dht::PeerId{random()}, transport::Incarnation{random()}, network_.world().new_address(), machine};
       routes_.heard_from(peer.contact());
