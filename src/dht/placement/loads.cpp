@@ -260,8 +260,8 @@ Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<
       std::vector<PeerInfo> near = peers_near(config);
       std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
       near = varied(near, kAskedForRepair);
-      // Dead peers are likely among them.
-      repair_offers_ = co_await ask(near, near.size() / 4);
+      // Dead peers are likely among them, but the holders' own answers do not make up for a missing one.
+      repair_offers_ = co_await ask(near, (near.size() - std::min(near.size(), kHolders)) / 4);
       repair_offers_until_ = context_.now() + kRepairOfferLife;
       std::ranges::for_each(std::exchange(waiting_repairs_, {}), [](const Promise<>& waiting) { waiting.set(); });
     }
