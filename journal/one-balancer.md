@@ -25,7 +25,7 @@ The scale is (peers / 96)⁴, up to 1. It is 0.01 at 32 peers and 0.2 at 64. Men
 all follow from those terms, and none has code of its own. An offer lists how many ranges the peer shares with each other one, so nobody
 works out who its team is. We had [once found](teams.md#options) that no greedy rule of single moves keeps teams. It does once whole teams are among the candidates.
 
-The two balancers with their measuring had 1,151 lines, and this one has about 770. We had aimed at 450. Who leads a team's ranges still depends on the size at the founding.
+The two balancers with their measuring had 1,151 lines, and this one has about 780. We had aimed at 450. Who leads a team's ranges still depends on the size at the founding.
 
 ## Results
 
@@ -70,7 +70,9 @@ At 1.4 the successors of one split tip other teams over, and the further words c
 
 On 12,000 real peers the former rule then showed 9.7 times the mean in the 70 s after a change: the more teams there are, the hotter a hot word is
 beside them. So beyond a share of 3 the waits now shrink in proportion, and a word splits up to 64 ways, to leave each successor 0.4. The table for 2,400
-peers is from before that change.
+peers is from before that change. One run of 1,200 simulated peers after it, and after searches had begun to pack their lookups by team, gave
+2.36, 2.09, 1.87, 2.01, 1.82 and 1.97 in lookups, with 168 splits. Once other clusters were hot it gave 3.14, 2.10, 2.22 and 2.03. That is **at or above the target**, and
+we have not separated the two changes. Words are hottest in far larger networks, where the wider split has not been run.
 
 ## After a loss, the cause was the reader
 
@@ -93,4 +95,5 @@ The last keeps small preferences for quick machines effective, and cost no datag
   Cohesion now weighs more the busier the least busy holder is.
 - We first let a broken team tidy itself after 15 s for each copy. It shuffled its ranges among single peers, and copied 6.2 MB in place of 4.4 in that minute.
 - Suspended peers hold nothing, so they passed for newcomers, and every team above the mean kept looking for moves to them.
+- Small networks now share a repair's round of offers too, so it includes the holders. Among five peers their answers ended the round before the one newcomer's.
 - Sampling one peer every 10 s, and not 3, saves idle datagrams. A newcomer would then go unnoticed for minutes, so growth by 2% brings a sample of 24.
