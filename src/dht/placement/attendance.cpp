@@ -57,7 +57,10 @@ Duration Attendance::silence_to_unseat(const Replica& replica) const {
   const auto silent = std::ranges::count_if(replica.config().members, [this](const Member& member) {
     return member.votes && leases_.unanswered_for(member) > kUnseatAfter;
   });
-  return silent > 1 ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica.config())
+  // Most mass outages pass, so then only a range with no vote to spare is in a hurry.
+  const auto spare = static_cast<ptrdiff_t>(replica.config().voter_count() - replica.config().majority());
+  const bool can_wait = silent < spare && context_.directory.peers().has_mass_outage();
+  return silent > 1 && !can_wait ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica.config())
                     : silence_to_replace(replica.config().range);
 }
 

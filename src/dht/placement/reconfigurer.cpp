@@ -136,7 +136,10 @@ std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, co
   if (attendance_.has_member_to_dismiss(replica)) {
     return std::min(efforts.next_routine, efforts.rest_until + kDeadVoterPause);
   }
-  return draft.lacks_members() || draft.has_surplus() ? std::optional(efforts.next_routine) : std::nullopt;
+  // Half of the machines may be missing, and then no survey would find better places for the votes.
+  const bool can_wait = context_.directory.peers().has_mass_outage() && replica.config().voter_count() == kVoters &&
+                        draft.staying_holders() >= kMinCopies && replica.config().any_suspended();
+  return (draft.lacks_members() && !can_wait) || draft.has_surplus() ? std::optional(efforts.next_routine) : std::nullopt;
 }
 
 bool Reconfigurer::has_own_business(const Replica& replica) const {
