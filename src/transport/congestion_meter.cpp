@@ -23,6 +23,8 @@ constexpr Duration kCreepTime = 30s;
 // seldom has as many by chance where only one machine of twelve is slow. A majority is always enough.
 constexpr size_t kReportsForEachBusy = 5;
 constexpr size_t kBusyByChance = 4;
+// Fewer count as far as most others queue too. Then they are the hot spots of an overload, and not just slow.
+constexpr int kFewOverMost = 6;
 // Their reports come late. If they were forgotten at once, each lull would let a new flood in.
 constexpr Duration kMostRemembered = 160ms;
 constexpr int kTimeForEachFade = 14;
@@ -87,8 +89,9 @@ void CongestionMeter::end_period(Time now) {
       reports.push_back(now <= report.taken + kMemory ? report.delay : 0us);
     }
   }
-  elsewhere_ = std::max(reached_by(reports, kBusyByChance + (reports.size() / kReportsForEachBusy)),
-                        std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade));
+  const Duration many = reached_by(reports, kBusyByChance + (reports.size() / kReportsForEachBusy));
+  const Duration few = std::min(reached_by(reports, kBusyByChance), kFewOverMost * reached_by(reports));
+  elsewhere_ = std::max({many, few, std::min(elsewhere_, kMostRemembered) - (elapsed / kTimeForEachFade)});
 
   Delays excesses;
   Delays queues;
