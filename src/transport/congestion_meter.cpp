@@ -26,7 +26,7 @@ constexpr size_t kBusyByChance = 4;
 // Fewer count as far as most others queue too. Then they are the hot spots of an overload, and not just slow.
 constexpr int kFewOverMost = 6;
 // Their reports come late. If they were forgotten at once, each lull would let a new flood in.
-constexpr Duration kMostRemembered = 160ms;
+constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
 constexpr Duration kCongested = 30ms;
 
