@@ -1,1 +1,65 @@
 # A door that hears from every datagram
+
+This replaces the signal and the door of [retries-and-overload.md](retries-and-overload.md). The rules are in [docs/routing.md](../docs/routing.md#overload).
+
+## The problem, and how we knew
+
+Ten times capacity for 8 s left 68% of the peak goodput among 6 simulated peers. On 40 machines at three times the load, searches waited
+560 ms and almost none heard `busy`. There a peer asks one search in 12 s, so it learned of queues from three heartbeats a second, and the
+queue of a machine's tunnel counted only beyond 250 ms.
+
+The machines' own figures ruled out a lower threshold. At the ordinary load the slowest machine's searches had a p50 of 80 to 104 ms, and at three times
+the load the middling machine's had about 110. Nothing that one machine measures can tell those apart. What differs is how many machines queue.
+Later runs also showed that three times the load is about the capacity of a good set of machines, where refusing little is right.
+
+## What we chose
+
+| choice | why |
+| --- | --- |
+| Every datagram carries its sender's queue, in one byte | A peer that asks nothing still gets requests from all over the network |
+| A report includes the queue on the sender's line, if its round trips vary as a queue's do | A path that has become longer is steady, and must refuse nothing |
+| Publishes are shed by the others' queues alone, and a lone one gets in after its wait | A queue at one peer may be another program's doing. This restores a promise that the last door had dropped |
+| The share follows the congestion directly, which fades over 1 to 2 s | It replaces an integrator for each kind of request, and the callback that drove them |
+| One limit on running searches times the queue, with a short wait | It acts within a flood's first moments, and the searches that a stall has held up still all get in |
+| Publishes wait when the searches here suddenly double | One publish costs about 25 searches, and those that got in before any queue showed took a third of the next 5 s |
+| Detours are paid from the retry account, and none is taken under congestion | A queue on a line looks like a broken path, and each detour sends the write again |
+
+## Results
+
+`mosaic-stress`, as a share of the peak goodput. Other parts of the system changed meanwhile, so only the next table separates causes.
+
+| | before | after |
+| --- | --- | --- |
+| 6 peers, ten times for 8 s | 68% of 236 | 91 to 97% of about 230, four seeds |
+| 12 peers, three times for 8 s | 106 to 110% of 90, but service at times came back after 17 to 32 s | 97 to 113% of 91 to 109, back within 1.4 s, four seeds |
+| 120 peers, three and ten times | | 105 to 109% of about 150, and 99% of 129 |
+| 360 peers, three times | 4 to 11% | 95% of 305 |
+| 12 peers whose lines are the limit, ten times | | **72 to 88%**, back within 5.0 s, four seeds |
+
+## What each part gains alone
+
+One run each, of the design as it stood at that step.
+
+| part | without it | with it |
+| --- | --- | --- |
+| paid detours: 120 peers on full lines, three times | 59%, service back after 26 s | 84%, after 1.5 s |
+| publishes wait in a surge: 12 peers on full lines, ten times | 57 to 79%, with 11 to 13 publishes a second | 105%, with 1.5 |
+| the busier peers count, not the middling one: 120 peers, three times | 15% in one run and 126% in the next, of a peak of 112 to 137 | 107% of 141 |
+| four busy peers count if most others queue a little: 360 peers, three times | 55% of 207 | 95% of 305, though a new balancer came in between |
+
+## Wrong guesses
+
+| we tried | what happened |
+| --- | --- |
+| The 70th percentile of 17 reports | With one machine of twelve capped, healthy peers refused a search and a publish. A small sample needs four more than its share, and peers that have fallen quiet must count as content. |
+| Any variation of round trips as a queue | Paths that became 200 to 300 ms long refused publishes. Only variation beyond a third of the trip counts now, which is why full lines show late. |
+| Shedding searches from 30 ms | It looked best, at 127% of the peak, because it lowered the peak from 109 to 65. The peak is measured through the door, so always compare the counts. |
+| A limit of 250 ms for searches times the queue | It kept 82% of capacity in a test of reads alone, against 88% with 1 s. With 1 s, full lines swung between flood and silence. It is 0.5 s. |
+| Learning paths from all replies | One search filled the table with strangers, and a neighbour's quickest time was forgotten just when its heartbeats were lost. |
+
+## What is left
+
+- A sudden flood on lines shows only after a second or two, and then the door swings. Such runs have kept as little as 54%.
+- The new door has not met an overload on separate machines. At the ordinary load, on 39 machines in three regions, every search was complete.
+- Some pauses remain outside the retry account. A failed fill and a failed proposal back off by themselves, since repairs must not wait behind the
+  lookups that they would mend. So do new gossip links, rival publishes of one name, and postings for a word whose plan is undecided.

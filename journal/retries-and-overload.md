@@ -1,7 +1,8 @@
 # One account for retries, and one signal of overload
 
 This replaces the door of [overload.md](overload.md) and the budgets of [overload-collapse.md](overload-collapse.md). The rules as they
-stand are in [docs/routing.md](../docs/routing.md#retries).
+stand are in [docs/routing.md](../docs/routing.md#retries). Its signal and door have since been [replaced](door.md), and
+[partitions](partitions.md) made cheaper.
 
 ## The problem, and how we knew
 

@@ -61,7 +61,7 @@ Duration Attendance::silence_to_unseat(const Replica& replica) const {
   const auto spare = static_cast<ptrdiff_t>(replica.config().voter_count() - replica.config().majority());
   const bool can_wait = silent < spare && context_.directory.peers().has_mass_outage();
   return silent > 1 && !can_wait ? lateness_.stretch(kUnseatAfter) + lateness_.doubt(replica.config())
-                    : silence_to_replace(replica.config().range);
+                                 : silence_to_replace(replica.config().range);
 }
 
 Duration Attendance::silence_to_replace(Range range) const {

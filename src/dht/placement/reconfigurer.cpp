@@ -139,7 +139,8 @@ std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, co
   // Half of the machines may be missing, and then no survey would find better places for the votes.
   const bool can_wait = context_.directory.peers().has_mass_outage() && replica.config().voter_count() == kVoters &&
                         draft.staying_holders() >= kMinCopies && replica.config().any_suspended();
-  return (draft.lacks_members() && !can_wait) || draft.has_surplus() ? std::optional(efforts.next_routine) : std::nullopt;
+  return (draft.lacks_members() && !can_wait) || draft.has_surplus() ? std::optional(efforts.next_routine)
+                                                                     : std::nullopt;
 }
 
 bool Reconfigurer::has_own_business(const Replica& replica) const {
