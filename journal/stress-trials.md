@@ -130,6 +130,31 @@ took 11.6 and 15.4 s. All four promises were kept, but the run failed another ch
 pruning's limit of 8 lookups for a word, since that check's images fall in few words. That was not the whole cause: at `bca17a6`, without the limit,
 4,076 of 11,959 did. Publishes returned in that run too, after 3.2 and 5.0 s, and after 35.5 and 5.5 s.
 
+## Calm and fault in turn
+
+The search p99s above were mostly the machine's noise. Calm and fault now take turns for 30 s each, with new victims each round, after a warm-up of 30 s. That alone was not
+enough: beside other people's builds, twelve calm peers had a p99 of 23 to 148 ms. Under `chrt -r 1` it was 3 to 5 ms. The same program that had missed with `loss_50`, `mtu_600` and
+`slow_disk` then gave 1.11, 1.15 and 0.92, so we changed nothing in the readers for this. What a fault does cost falls mostly in its first 10 s.
+
+These are with [trials](trials.md). Each cell has the search p99 and the datagrams over calm. Every publish after the grace was acknowledged within 5 s, and every search was complete and right.
+The small networks had three rounds, or 1,800 searches each way, with ten networks at once on four cores. Those of 120 peers had two rounds.
+
+| row | 6 peers | 12 peers | 120 peers, alone on two cores | 120 peers, four networks on four cores, an earlier build |
+| --- | --- | --- | --- | --- |
+| `calm` | 1.03, 1.06 | 1.08, 0.99 | | |
+| `capped` | 1.20, 1.00 | 1.14, 1.02 | 1.20, 1.20 | **2.20**, 1.18 |
+| `thin_uplink` | 1.18, 0.96 | 1.03, 1.06 | 1.48, 1.12 | 1.48, 1.16 |
+| `loss_20` | 1.23, 1.00 | 1.18, 1.04 | | 1.07, 1.14 |
+| `loss_50` | 1.31, 0.99 | 1.10, 1.02 | 1.08, 1.12 | **1.76**, 1.20 |
+| `mtu_600` | 1.22, 0.95 | 1.06, 1.03 | 1.04, **1.25** | 1.38, **1.22** |
+| `slow_disk` | 0.97, 0.92 | 0.80, 1.01 | | 0.92, 1.12 |
+| `stutter_10` | 1.07, 1.02 | 0.96, 0.97 | | |
+| `stutter_75` | 1.09, 0.86 | 0.88, 1.01 | | 1.24, 1.09 |
+| `stutter_90` | 1.08, 0.85 | 0.91, 0.99 | | 1.06, 1.05 |
+
+We take the last column's two high p99s for four networks suspending their peers at one moment on shared cores, but the build differs too, so that is not shown.
+With large datagrams dropped, 120 peers miss the limit on datagrams in both runs, and we have not found which messages those are.
+
 ## What a review of the new design found
 
 Someone who had written none of it read the code against the promises, and ran seeds meanwhile: 471 of the usual kind, and four more of 100 peers.
