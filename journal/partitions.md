@@ -43,4 +43,8 @@ instead of 15 to 25. A range with fewer than three is still filled at once.
 
 ## What is left
 
-A half partition of 120 peers misses the limit on some seeds. Most of what remains is one epoch for each range that has a quorum, and the third copies.
+A half partition of 120 peers misses the limit on some seeds. Most of what remains there is one epoch for each range that has a quorum, and the third copies.
+
+On 120 real peers (`bench/slow_peers.py`, one run on two busy cores) it still costs **1.82** times the calm CPU, against 1.92 before, with 1.43 times the
+datagrams. Traffic is calm afterwards, at 1.18 against 1.81. The simulator charges only for datagrams. We suspect the syncs of votes, and the timers with
+which waiting lookups and writes poll, but have not profiled it.

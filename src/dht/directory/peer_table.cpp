@@ -84,7 +84,7 @@ void PeerTable::consider(PeerRow claim) {
   if (known != nullptr ? rank(claim) <= rank(*known) : claim.gone()) {
     return;
   }
-  if (claim.info.id == self_.id && !client_only_) {
+  if (known != nullptr && claim.info.id == self_.id && !client_only_) {
     PeerRow own = *known;
     own.stamp = claim.stamp + 1;
     store(own);
