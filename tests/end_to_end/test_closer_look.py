@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from demo import wallpapers
+from local_network import running_network
 
 WIDTH, HEIGHT, GUTTER = 400, 300, 10
 
@@ -55,7 +56,7 @@ def photos(network, tmp_path_factory):
 def search(request, network, tmp_path):
     def ask(pixels, **options):
         file, peer = save(pixels, tmp_path / "query.jpg"), network.peers[1]
-        # Dozens of views can outlast the usual deadline on a small machine.
+        # Dozens of views, and their waits at the door, can outlast the usual deadline on a small machine.
         options["deadline_ms"] = 60_000
         if request.param == "command":
             answer = peer.ask(
@@ -80,6 +81,13 @@ def test_each_picture_of_a_collage_is_found_in_its_place(search, sheet):
     assert set(found) == {"0", "1"}
     assert found["0"]["query_area"] == pytest.approx(area_of(5), abs=0.06)
     assert found["1"]["query_area"] == pytest.approx(area_of(14), abs=0.06)
+
+
+def test_views_that_find_the_door_full_of_each_other_take_their_turn(sheet, tmp_path):
+    # On such a line a peer runs eight searches at once.
+    with running_network(3, ["--max-upload", "256KiB"]) as thin:
+        answer = thin.peers[0].ask("search", save(sheet, tmp_path / "sheet.jpg"), "--deadline-ms", 60_000)
+    assert answer["views"] > 9 and not answer["partial"]
 
 
 def test_a_region_finds_its_own_picture_only(search, sheet):

@@ -12,6 +12,8 @@ using Kind = vision::View::Kind;
 
 // So that one request cannot fill the door.
 constexpr size_t kViewsAtOnce = 9;
+// It doubles with each further refusal.
+constexpr Duration kFirstPause = 50ms;
 // Of the picture found. journal/closer-look.md has the false copies that these prevent.
 constexpr double kLeastAreaForPart = 0.4;
 constexpr double kMostAreaFromAfar = 0.2;
@@ -70,6 +72,8 @@ void add_view(const vision::View& view, Outcome<SearchAnswer> found, SearchAnswe
   }
 }
 
+bool is_busy(const Outcome<SearchAnswer>& found) { return !found && found.failure().kind == Failure::Kind::busy; }
+
 Task<Outcome<SearchAnswer>> search_with(Clock* clock, Searcher* searcher, Query query, std::vector<vision::View> views,
                                         Region area) {
   SearchOptions options = query.options;
@@ -85,6 +89,7 @@ Task<Outcome<SearchAnswer>> search_with(Clock* clock, Searcher* searcher, Query 
   if (area != Region::whole()) {
     place(answer->results, area);
   }
+  Duration pause = kFirstPause;
   for (size_t first = 0; first < views.size(); first += kViewsAtOnce) {
     // A search without time is refused, which counts as a failure.
     options.time_limit = deadline - clock->now();
@@ -94,6 +99,14 @@ Task<Outcome<SearchAnswer>> search_with(Clock* clock, Searcher* searcher, Query 
     }
     std::vector<Outcome<SearchAnswer>> found = co_await when_all(*clock, std::move(searches));
     for (size_t i = 0; i < found.size(); ++i) {
+      // The other views may have been all that filled the door, so a refused one tries again alone.
+      while (is_busy(found[i]) && clock->now() + pause < deadline) {
+        co_await Sleep(*clock, pause);
+        options.time_limit = deadline - clock->now();
+        Task<Outcome<SearchAnswer>> again = searcher->search({views[first + i].features, options});
+        found[i] = co_await again;
+        pause *= is_busy(found[i]) ? 2 : 1;
+      }
       add_view(views[first + i], std::move(found[i]), *answer);
     }
   }
