@@ -36,6 +36,9 @@ Later runs also showed that three times the load is about the capacity of a good
 | 360 peers, three times | 4 to 11% | 95% of 305 |
 | 12 peers whose lines are the limit, ten times | | **72 to 88%**, back within 5.0 s, four seeds |
 
+Twelve real peers at ten times capacity completed 365 requests a second, which is 131% of their measured peak against 76% before, and service was back after 2 s
+(`bench/slow_peers.py`, one run). A share over 100% shows that the rising load stops short of the true peak.
+
 ## What each part gains alone
 
 One run each, of the design as it stood at that step.

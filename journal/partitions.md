@@ -29,6 +29,8 @@ second and the third row, pairs of holders began to share one heartbeat, which l
 The last two rows are of two and three seeds. Among 12 peers, half cost 1.37 before. On 39 real machines, with the second row alone, a tenth cut off
 for 25 s added 15% to the CPU.
 
+On 120 real peers a tenth now costs 0.95 of the calm CPU and copies nothing, and 20 s later the datagrams are 1.04 of calm (one run of `bench/slow_peers.py`).
+
 The price is that a network of up to about a dozen machines, which loses one for good, has three copies of those ranges for 45 to 75 s
 instead of 15 to 25. A range with fewer than three is still filled at once.
 
