@@ -95,6 +95,27 @@ The review found two faults of the system, neither a lost write nor a wrong answ
   shrunk a range to one, and when it died six witnesses did nothing, though the dropped holders still had the data.
   The fix above shifted the timing of seed 45 into this. A witness now acts when it has heard no holder for 30 s.
 
+### The changes since 2777c12
+
+Each old form was put back and run against the new code, where it still compiled. No test is disabled: the four that were
+are on again with their limits. The skipped ones each need root, a real disk or a build without sanitizers.
+
+| change | was the old test wrong? | was the new one as strict? | now |
+| --- | --- | --- | --- |
+| 7481a88: "traffic is calm" takes the mean of the rest, and not every 5 s | no. All five rows that use it pass the old form | no. 30 calm seconds excused a relapse to 2.4 times the calm in the last 5 | restored |
+| 7481a88: the backlog of 400 writes waits inside the handler, and not for the thread | no, it passes | it tests another queue | both run |
+| 7481a88: writes are refused after a queue of 1 s, and not of 3 s | no, it passes | it tests an earlier moment | restored |
+| 7481a88: a new test of full lines leaves out the goodput | | no. The row has 79.2% of the peak, and needs 80% | a miss of the system. `mosaic-stress` reports it |
+| 1934466: `lost_and_capped` loses 2 machines of 40, and not of 20 | in part. A tenth is a mass outage, whose repairs may wait 75 s, and the row looked after 60 | no. Nothing was left of a mass outage beside a capped machine | both run, the old one for 90 s. It has 43 unrepaired ranges after 60 s, and none after 90 |
+| e17ea5d: that row only notes its search p99 and its busiest peer's reads | | no. Two lost machines are allowed twice the calm p99, and twice the mean | the p99 is required, and is 1.23 and 1.83. The reads are 2.18 and 1.90, which is a miss of the system. Its publishes were always held to 5 s |
+| 06ef497: further words gain 10% over twenty edits, and not 20% on one | yes. The one edit passed by one descriptor, and twenty gave 17% even then | for what searches do, yes: a new line requires 20% of the planned lookups. No page promises either figure | unchanged |
+| 241beda: borders are avoided among 20 further lookups, and not 12 | | stricter: 18 of 20 must go to new descriptors, against 9 of 12 | unchanged |
+| 75b3227: the closer look gets 60 s, and not 2 s | yes. It timed real processes, and a deadline promises an answer, not a complete one | yes for what is found. The fault behind it was fixed, and has its own test | unchanged |
+| 4a809c6: in tests of health a publish that must succeed gets 10 s, and not 3 s | yes. 3 s is less than any page promises | yes. The simulator requires 5 s, and the refusals keep their 3 s | unchanged |
+| 0a81b50: two dead holders are replaced within 26 s, and not 11 s | yes, since a silent holder is replaced after 15 to 25 s | yes. At 10 s it requires three copies and a write within 1 s | unchanged |
+
+The other changes follow a renamed interface or a constant, or require more.
+
 ## Sanitizers
 
 `make sanitize` runs the C++ tests and the tests on real processes, except the package's.

@@ -75,26 +75,42 @@ TEST_F(Load, FullQueueDropsOnlyItsOwnClass) {
   EXPECT_TRUE(call(kSearch, "", {.resend = false}));
 }
 
-TEST_F(Load, EveryRequestOfABacklogIsAnsweredOrToldBusy) {
-  constexpr size_t kCalls = 400;
-  constexpr Method kSlowWrite{.id = 5, .priority = Priority::write};
+class Backlog : public Load {
+ protected:
+  static constexpr Method kSlowWrite{.id = 5, .priority = Priority::write};
+
+  void expect_every_request_answered_or_told_busy() {
+    constexpr size_t kCalls = 400;
+    size_t answered = 0;
+    size_t busy = 0;
+    for (size_t i = 0; i < kCalls; ++i) {
+      calls.push_back(
+          client.start(server->self(), kSlowWrite, std::string(50'000, '.'), {.timeout = 60s, .tell_busy = true},
+                       [&](const std::optional<Reply>& reply) { ++(reply.value().busy ? busy : answered); }));
+      world.run_for(5ms);
+    }
+    world.run_for(10s);
+    EXPECT_EQ(answered + busy, kCalls);
+    EXPECT_GT(answered, 50);
+    EXPECT_GT(busy, 100);
+  }
+};
+
+TEST_F(Backlog, BeforeTheThreadIsAnsweredOrToldBusy) {
+  server->serve(kSlowWrite, [this](const Request& request) {
+    server_host.clock().spend(40ms);
+    request.reply("");
+  });
+  expect_every_request_answered_or_told_busy();
+}
+
+TEST_F(Backlog, InsideAHandlerIsAnsweredOrToldBusy) {
   Time free_at;
   server->serve(kSlowWrite, [&](Request request) {
     free_at = std::max(free_at, server_host.clock().now()) + 40ms;
     server_host.clock().schedule(free_at, [reply = std::move(request.reply)] { reply(""); });
   });
-  size_t answered = 0;
-  size_t busy = 0;
-  for (size_t i = 0; i < kCalls; ++i) {
-    calls.push_back(client.start(server->self(), kSlowWrite, std::string(50'000, '.'),
-                                 {.timeout = 60s, .tell_busy = true},
-                                 [&](const std::optional<Reply>& reply) { ++(reply.value().busy ? busy : answered); }));
-    world.run_for(5ms);
-  }
-  world.run_for(10s);
-  EXPECT_EQ(answered + busy, kCalls);
-  EXPECT_GT(answered, 50);
-  EXPECT_GT(busy, 100);
+  expect_every_request_answered_or_told_busy();
 }
 
 TEST_F(Load, ARequestThatWouldExpireInTheQueueIsToldBusyAtOnce) {

@@ -163,7 +163,7 @@ TEST_F(AdmissionTest, APeerThatAsksNothingHearsOfTheOthersQueuesFromTheirRequest
 }
 
 TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
-  queue_stands(200ms, 1s);
+  queue_stands(200ms, 3s);
   EXPECT_LT(searches_admitted_of_100(), 100);
   std::optional<bool> admitted;
   writes.spawn(write(&admitted));

@@ -62,18 +62,15 @@ double seconds_until_service(const Trial& trial, Spell afterwards) {
   return seconds_of(last - afterwards.from);
 }
 
-// Until the next 5 s have about the calm's datagrams, and so has all the rest. A single later 5 s may have more, since
-// a range is moved for balance now and then in any network.
+// Until every 5 s that follow have about the calm's datagrams.
 double seconds_until_calm_traffic(const Trial& trial, Spell afterwards, Spell calm) {
   constexpr Duration kWindow = 5s;
-  const auto is_calm = [&](Spell spell) {
-    return over_calm(trial, &Counters::datagrams_sent, {spell}, calm) <= kMostDatagramsOverCalm;
-  };
-  Time from = afterwards.from;
-  while (from + kWindow <= afterwards.to && !(is_calm({from, from + kWindow}) && is_calm({from, afterwards.to}))) {
-    from += 1s;
+  Time from = afterwards.to - kWindow;
+  while (from >= afterwards.from &&
+         over_calm(trial, &Counters::datagrams_sent, {{from, from + kWindow}}, calm) <= kMostDatagramsOverCalm) {
+    from -= 1s;
   }
-  return seconds_of(from - afterwards.from);
+  return seconds_of(from + 1s - afterwards.from);
 }
 
 void require_recovery(const Trial& trial, Spell afterwards, Spell calm, Report& report) {
@@ -341,7 +338,7 @@ void lost_and_capped(const Ailment& ailment, Trial& trial, Report& report) {
   report.note("busiest peer over the mean, reads", busiest_over_mean(trial, &dht::Load::reads_per_second));
   trial.finish();
   require_service(trial, {patients.once_noticed(minute)}, {minute}, report);
-  report.note("search p99 over calm", search_p99_over_calm(trial, {minute}, patients.calm));
+  report.at_most("search p99 over calm", search_p99_over_calm(trial, {minute}, patients.calm), 2);
   note_repairs(trial, minute, report);
 }
 

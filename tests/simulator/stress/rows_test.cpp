@@ -39,6 +39,10 @@ TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
+// In a mass outage a silent peer is replaced only after up to 75 s.
+TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
+  expect_passes("lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});
+}
 
 }  // namespace
 }  // namespace mosaic::simulator
