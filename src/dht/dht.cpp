@@ -209,10 +209,7 @@ Load Dht::mean_load() const { return parts_->loads.mean(); }
 
 double Dht::holders_reads_per_second(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
-  const Loads& loads = parts_->loads;
-  return replica != nullptr && replica->holds()
-             ? loads.share_of_holders(replica->config()).reads * loads.typical_reads()
-             : 0;
+  return replica != nullptr && replica->holds() ? parts_->loads.reads_of_holders(replica->config()) : 0;
 }
 
 Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }

@@ -184,7 +184,8 @@ class Dht {
   Load mean_load() const;
   // Takes a larger sample at once. The usual one is up to a minute and a half old.
   Task<> refresh_mean_load();
-  // The mean over the key's holders, for a capacity of 1. Zero unless this peer is one of them.
+  // The mean over the key's holders, or nearly this peer's own if readers favour it, for a capacity of 1. Zero unless
+  // this peer is one of them.
   double holders_reads_per_second(Key key) const;
   Status status() const;
   const HubCounters& hub_counters() const;

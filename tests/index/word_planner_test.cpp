@@ -135,6 +135,20 @@ TEST(WordPlanner, AHotWordSplitsStaysSplitInALullAndMergesOnceOthersAreHot) {
   network.expect_stored_exactly();
 }
 
+TEST(WordPlanner, AWordThatSwampsItsTeamSplitsWidelyWithinASecondOrTwo) {
+  IndexNetwork network(8, 200, {});
+  Random& random = network.world.random();
+  const vision::Code hot = random_code(random);
+  network.publish(cluster(hot, 2000, random), 200);
+  network.world.run_for(10s);
+  search_for(network, 1500ms, [&] { return code_near(hot, random); }, 15ms);
+  network.settle();
+  const Plan* split = network.peer(0).index.vocabulary().retirement_of(kFirstWord);
+  ASSERT_NE(split, nullptr);
+  EXPECT_GE(split->fanout(), 32);
+  network.expect_stored_exactly();
+}
+
 TEST(WordPlanner, BurstsOfSearchesSplitNothing) {
   IndexNetwork network(7, kPeers, {});
   Random& random = network.world.random();

@@ -21,11 +21,14 @@ constexpr Load kLeastAtPeer{.bytes = 8 << 10, .reads_per_second = 5};
 // Read rates are averaged for long enough to count this many at the mean peer, or they would be mostly noise.
 constexpr double kReadsToAverage = 150;
 constexpr Seconds kShortestReadMemory = 6s;
+// One holder's rate is noisier than the mean of four.
+constexpr double kTrustInOneHolder = 0.9;
 constexpr Duration kSampleInterval = 10s;
 constexpr Duration kSampleLife = 90s;
 // Growth by this factor brings newcomers that should not wait to be sampled by chance.
 constexpr double kGrowthWorthSampling = 1.02;
 constexpr size_t kPeersResampled = 24;
+constexpr Duration kLeastResampleGap = 250ms;
 constexpr Duration kOfferTimeout = 2s;
 constexpr Duration kOfferGrace = 500ms;
 // An unloaded peer looks healthy, so one that was replaced would soon be given ranges, and be replaced again.
@@ -44,7 +47,8 @@ void add(wire::Load& total, Load range) {
 
 }  // namespace
 
-Loads::Loads(Context& context, Replicas& replicas) : context_(context), replicas_(replicas), last_tick_(context.now()) {
+Loads::Loads(Context& context, Replicas& replicas)
+    : context_(context), replicas_(replicas), averaged_at_(context.now()) {
   own_.mutable_load()->set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
     if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {
@@ -90,6 +94,10 @@ Share Loads::share_of_holders(const Config& config) const {
   return whole;
 }
 
+double Loads::reads_of_holders(const Config& config) const {
+  return typical_reads() * std::max(share_of_holders(config).reads, kTrustInOneHolder * share(own()).reads);
+}
+
 bool Loads::hears_of_peer_below(double limit) const {
   return std::ranges::any_of(samples_ | std::views::values, [&](const Sample& sample) {
     return !sample.load.unreliable() &&
@@ -97,9 +105,9 @@ bool Loads::hears_of_peer_below(double limit) const {
   });
 }
 
-void Loads::tick() {
+void Loads::average_reads() {
   const Time now = context_.now();
-  const Seconds elapsed = now - std::exchange(last_tick_, now);
+  const Seconds elapsed = now - std::exchange(averaged_at_, now);
   for (auto& [first, replica] : replicas_.all()) {
     // A hot range is soon counted, so it also soon shows that it has cooled.
     const double counting_rate = std::max(typical_reads(), replica.reads_per_second());
@@ -112,8 +120,11 @@ void Loads::tick() {
       settling_until_ = now + std::chrono::duration_cast<Duration>(memory);
     }
   }
+}
+
+void Loads::tick() {
+  const Time now = context_.now();
   measure_own();
-  heard(context_.self.address, own());
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
   const auto peers = static_cast<double>(context_.directory.peer_count());
@@ -126,6 +137,7 @@ void Loads::tick() {
 }
 
 void Loads::measure_own() {
+  average_reads();
   own_.Clear();
   *own_.mutable_peer() = to_wire(context_.self);
   own_.set_can_vote(!context_.options.client_only && !context_.leaving);
@@ -154,6 +166,7 @@ void Loads::measure_own() {
   }
   own_.mutable_load()->set_unreliable(unreliable);
   own_.set_settling(unreliable || settling);
+  heard(context_.self.address, own());
 }
 
 std::vector<PeerInfo> Loads::mates() const {
@@ -221,12 +234,11 @@ Task<> Loads::sample(size_t count) {
 
 Task<> Loads::resample() {
   const Time stale = context_.now() - (2 * kHeartbeatInterval);
-  if (resampled_at_ > stale) {
-    co_return;
+  if (context_.now() >= resampled_at_ + kLeastResampleGap) {
+    co_await sample(kPeersResampled);
+    resampled_at_ = context_.now();
   }
-  co_await sample(kPeersResampled);
-  resampled_at_ = context_.now();
-  heard(context_.self.address, own());
+  measure_own();
   std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken < stale; });
   average_samples();
 }

@@ -39,13 +39,13 @@ class Loads {
   Load of(const Replica& replica) const;
   // For a peer of capacity 1.
   Load mean() const { return mean_; }
-  // The mean peer's read rate, or the least that is worth balancing.
-  double typical_reads() const;
   Share share(const Replica& replica) const { return share(of(replica), 1); }
   // For its capacity.
   Share share(const wire::Load& load) const;
   // The most data that one of them has, and their mean reads: readers favour the quickest, and no move changes that.
   Share share_of_holders(const Config& config) const;
+  // Their mean rate, or nearly this peer's own if that is more. For a capacity of 1.
+  double reads_of_holders(const Config& config) const;
   // Whether a sampled, reliable peer has less than this share, both of the load and of the ranges.
   bool hears_of_peer_below(double limit) const;
 
@@ -64,7 +64,10 @@ class Loads {
     wire::Load load;
   };
 
+  // The mean peer's read rate, or the least that is worth balancing.
+  double typical_reads() const;
   Share share(Load load, double ranges) const;
+  void average_reads();
   void measure_own();
   // This peer, and those that hold a range with it.
   std::vector<PeerInfo> mates() const;
@@ -82,7 +85,7 @@ class Loads {
   std::vector<Promise<>> waiting_repairs_;
   std::vector<wire::Offer> repair_offers_;
   Time repair_offers_until_{};
-  Time last_tick_;
+  Time averaged_at_;
   double peers_when_sampled_ = 0;
   Time next_sample_{};
   Time resampled_at_{};

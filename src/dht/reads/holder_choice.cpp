@@ -1,6 +1,7 @@
 #include "dht/reads/holder_choice.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "dht/config.h"
@@ -135,7 +136,10 @@ void HolderChoice::decide(Group& group) {
     return;
   }
   const auto open_reads = [this](Option option) { return candidates_[option.candidate].open_reads; };
-  const uint32_t most = open_reads(std::ranges::max(options(group), {}, open_reads));
+  std::array<Option, 2> best{};
+  const auto last = std::ranges::partial_sort_copy(options(group), best, std::greater(), open_reads, open_reads).out;
+  // A peer that stands in at a second team would draw all the reads of both, so among teams the runner-up sets the bar.
+  const uint32_t most = open_reads(directory_.peer_count() >= kLeastPeersForTeams ? *std::prev(last) : best[0]);
   // Luck alone decides among those with nearly the most, or one with a range more than its team would draw half its
   // reads.
   const auto worth = [&](Option option) {

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "dht/directory/route_table.h"
-#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
@@ -19,11 +18,13 @@ constexpr size_t kMaxBytesHeld = size_t{2} << 20;
 constexpr uint64_t kCollectionsInASecond = 4;
 // A long way there and back, between two peers.
 constexpr Duration kRoundTrip = 300ms;
+constexpr uint64_t kGoldenStep = 0x9e3779b97f4a7c15;
 
 // What peers must agree on to meet at the same hubs. It changes only when their number passes a power of two.
 struct Schedule {
   explicit Schedule(const Context& context) {
     const size_t peers = std::bit_ceil(context.directory.peer_count());
+    teams = std::max<size_t>(peers / kHolders, 1);
     const double root = std::sqrt(peers);
     zones = static_cast<size_t>(std::ceil(root / 5));
     // At the load that peers are built for, a hub then collects under 400 KB on average.
@@ -31,10 +32,12 @@ struct Schedule {
                                 1s);
     // If the hub has waited about as long as a first holder would, that need not wait again.
     haste = 3 * hold >= 2 * flush_gap(context, Haste::patient) ? Haste::crowded : Haste::patient;
-    usual_time = hold + Writer::usual_time(context, haste, peers / kHolders / zones);
+    usual_time = hold + Writer::usual_time(context, haste, teams / zones);
     limit = usual_time + kRoundTrip + 2 * context.rpc.congestion();
   }
 
+  // At most.
+  size_t teams;
   // First holders are divided into so many by their ids, and each zone has one hub at a time.
   size_t zones;
   // How long a hub collects in a busy network.
@@ -128,10 +131,14 @@ std::optional<PeerInfo> Hubs::hub_of(size_t zone) const {
   // The zones change hubs one after another, or all holders would sync at the same moment.
   const Duration offset = turn * static_cast<int64_t>(zone) / static_cast<int64_t>(schedule.zones);
   const int64_t number = (context_.clock().exact_calendar_time().time_since_epoch() + offset) / turn;
-  const uint64_t lot = hash64(bytes_of(number), zone);
+  // Steps of the golden ratio visit the teams evenly, where chance would make some peer a hub seven times as often as
+  // most.
+  const uint64_t duty = (static_cast<uint64_t>(number) * schedule.zones) + zone;
+  const Key key{duty * kGoldenStep};
+  const uint64_t round = duty / schedule.teams;
   // A serving holder is neither slow nor dead, or soon ceases to be one. The first has enough to do with writes.
-  const std::vector<PeerInfo> holders = context_.directory.route(Key{lot}).value_or(Route{}).holders;
-  return holders.size() > 1 ? std::optional(holders[1 + (lot % (holders.size() - 1))]) : std::nullopt;
+  const std::vector<PeerInfo> holders = context_.directory.route(key).value_or(Route{}).holders;
+  return holders.size() > 1 ? std::optional(holders[1 + (round % (holders.size() - 1))]) : std::nullopt;
 }
 
 Task<WriteResult> Hubs::write_through(std::optional<PeerInfo> hub, Batch batch, WriteOptions options) {

@@ -38,6 +38,7 @@ LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, Traff
 void LookupService::prepare(std::span<const dht::Question> questions) {
   parse_lookups(questions, prepared_);
   next_prepared_ = 0;
+  told_.clear();
   answers_.resize(std::max(answers_.size(), prepared_.size()));
   store_.look_up(prepared_, std::span(answers_).first(prepared_.size()));
 }
@@ -48,6 +49,7 @@ Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
   co_await store_.look_up_aside(lookups, &answers_);
   prepared_ = std::move(lookups);
   next_prepared_ = 0;
+  told_.clear();
 }
 
 // A retired word is read only by peers that lack the news, and those reads will stop.
@@ -67,7 +69,9 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
   }
   // The ending is read after the list, so that a list which has been deleted is never taken for an empty one.
   const auto reply = [&](const storage::Nearest& nearest) {
-    append_answer(out, nearest, lookup->code, stored_ending(store_, word));
+    const std::optional<Ending> ending = stored_ending(store_, word);
+    const bool with_plan = ending && ending->phase == Phase::retired && told_.insert(word).second;
+    append_answer(out, nearest, lookup->code, ending, with_plan);
   };
   if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
     reply(answers_[next_prepared_++]);

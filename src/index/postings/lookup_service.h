@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ class LookupService {
   std::vector<storage::Lookup> prepared_;
   std::vector<storage::Nearest> answers_;
   size_t next_prepared_ = 0;
+  // The words whose plan this message's answers already hold. A plan takes up to 4 KB.
+  std::set<Word> told_;
 };
 
 }  // namespace mosaic::index

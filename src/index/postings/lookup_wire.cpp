@@ -30,7 +30,7 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 }
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   const std::optional<Ending>& ending) {
+                   const std::optional<Ending>& ending, bool with_plan) {
   append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
   append(out, nearest.background);
   append(out, nearest.hit_count);
@@ -50,7 +50,7 @@ void append_answer(std::string& out, const storage::Nearest& nearest, const visi
     append(out, uint8_t{1});
     append(out, plan.successor_for(code, {}));
   }
-  if (ending->phase == Phase::retired) {
+  if (with_plan) {
     plan.append_to(out);
   }
 }

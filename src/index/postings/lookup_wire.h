@@ -28,12 +28,12 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 struct Redirect {
   // The words to ask next.
   std::vector<Word> successors;
-  // Only once the word has retired.
+  // Only once the word has retired, and in a message's first answer for it.
   std::optional<Plan> retirement;
 };
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   const std::optional<Ending>& ending);
+                   const std::optional<Ending>& ending, bool with_plan = false);
 // False if the bytes are malformed.
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect);
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kSmoothingSeconds = 10;
 constexpr double kLatelySeconds = 2;
+constexpr double kShortestSeconds = 0.02;
 constexpr double kQuietPerSecond = 0.05;
 constexpr size_t kSampleSize = 1024;
 // At full size a hot word draws only a few lookups a second at each holder.
@@ -22,7 +23,9 @@ void TrafficMeter::count(Word word, const vision::Code& code) {
     return;
   }
   Traffic& traffic = words_[word];
-  ++traffic.since_update;
+  if (++traffic.since_update >= surge_ && surge_seen_) {
+    surge_seen_->set();
+  }
   if (traffic.is_sampled) {
     traffic.sample.resize(std::min<size_t>(traffic.sampled + 1, kSampleSize));
     traffic.sample[traffic.sampled++ % kSampleSize] = code;
@@ -34,9 +37,17 @@ void TrafficMeter::update(Time now) {
   for (auto& [word, traffic] : words_) {
     const auto counted = static_cast<double>(std::exchange(traffic.since_update, 0));
     traffic.per_second = (traffic.per_second * kSmoothingSeconds + counted) / (kSmoothingSeconds + seconds);
-    traffic.per_second_lately = (traffic.per_second_lately * kLatelySeconds + counted) / (kLatelySeconds + seconds);
+    traffic.is_surging = counted >= static_cast<double>(surge_);
+    const bool is_noisy = std::max(counted, traffic.per_second_lately * seconds) < kLeastSampleSize;
+    const double memory = is_noisy ? kLatelySeconds : kShortestSeconds;
+    traffic.per_second_lately = (traffic.per_second_lately * memory + counted) / (memory + seconds);
   }
   std::erase_if(words_, [](const auto& word) { return word.second.per_second < kQuietPerSecond; });
+}
+
+void TrafficMeter::watch_for_surge(uint64_t lookups, Promise<> seen) {
+  surge_ = std::max<uint64_t>(lookups, kLeastSampleSize);
+  surge_seen_ = std::move(seen);
 }
 
 double TrafficMeter::per_second(Word word) const {
@@ -53,7 +64,10 @@ double TrafficMeter::total_per_second() const {
 }
 
 bool TrafficMeter::has_sample(Word word) const {
-  return words_.contains(word) && words_.at(word).sample.size() >= kLeastSampleSize;
+  const auto found = words_.find(word);
+  return found != words_.end() && found->second.sample.size() >=
+                                      std::clamp(static_cast<size_t>(found->second.per_second_lately * kLatelySeconds),
+                                                 kLeastSampleSize, kSampleSize);
 }
 
 std::vector<vision::Code> TrafficMeter::take_sample(Word word) {

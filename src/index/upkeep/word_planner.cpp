@@ -68,8 +68,7 @@ Task<> WordPlanner::tend_lists() {
     // A new network's whole load goes to one list, and all that arrives before it splits has to be copied.
     const bool busy =
         changed || tools_.handovers.running() > 0 || (tools_.dht.leads(kFirstWord) && is_live(kFirstWord));
-    co_await Sleep(runtime_.clock, runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod),
-                   busy ? 0s : kSlackOfChores);
+    co_await rest(busy);
     tools_.traffic.update(runtime_.clock.now());
     tools_.handovers.review();
     if (!options_.frozen) {
@@ -77,6 +76,16 @@ Task<> WordPlanner::tend_lists() {
       co_await divide_hot_words();
     }
   }
+}
+
+Task<> WordPlanner::rest(bool busy) {
+  const Promise<> over(runtime_.clock);
+  Timer timer(runtime_.clock);
+  timer.set_loosely(runtime_.clock.now() + runtime_.random.jitter(busy ? kBusyPeriod : kIdlePeriod),
+                    busy ? 0s : kSlackOfChores, [&over] { over.set(); });
+  const double swamping = kSwampedShare * tools_.dht.mean_load().reads_per_second;
+  tools_.traffic.watch_for_surge(static_cast<uint64_t>(swamping * (kIdlePeriod / 1s)), over);
+  co_await over.future();
 }
 
 std::vector<storage::ListSummary> WordPlanner::long_lists() const {
@@ -138,18 +147,26 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   }
 }
 
+double WordPlanner::share_of(double reads_per_second) const {
+  return reads_per_second / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+}
+
 double WordPlanner::reads_share_at(Word word) const {
-  return tools_.dht.holders_reads_per_second(word) / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+  const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
+  return share_of(
+      std::max(tools_.dht.holders_reads_per_second(word), traffic.is_surging ? traffic.per_second_lately : 0));
 }
 
 Task<> WordPlanner::divide_hot_words() {
   const Limits limits = this->limits();
   const Time now = runtime_.clock.now();
+  const Time last_look = std::exchange(looked_at_, now);
   const std::map<Word, Heat> hot_before = std::exchange(hot_, {});
   for (const auto& [word, traffic] : tools_.traffic.words()) {
     if (traffic.per_second >= limits.most.lookups_per_second &&
         traffic.per_second_lately >= kStillAsked * traffic.per_second && reads_share_at(word) > kCopingShare) {
-      hot_.emplace(word, hot_before.contains(word) ? hot_before.at(word) : Heat{now, now});
+      Heat& heat = hot_[word] = hot_before.contains(word) ? hot_before.at(word) : Heat{now, now};
+      heat.lasted = (traffic.is_surging ? now : last_look) - heat.since;
     }
   }
   for (auto& [word, heat] : hot_) {
@@ -160,16 +177,17 @@ Task<> WordPlanner::divide_hot_words() {
     tools_.traffic.start_sample(word);
     const TrafficMeter::Traffic& traffic = tools_.traffic.words().at(word);
     if (now < heat.next_try || traffic.per_second_lately < kAskedAsEver * traffic.per_second ||
-        !tools_.traffic.has_sample(word) || !needs_relief_from(word, heat)) {
+        !tools_.traffic.has_sample(word) || !needs_relief_from(word, heat, reads_share_at(word))) {
       continue;
     }
     heat.next_try = now + std::min(now - heat.since, kMaxHotPatience);
     // When the whole network gets busier, every peer is far above a mean that is some seconds old.
-    const double asked = traffic.per_second_lately;
     co_await tools_.dht.refresh_mean_load();
-    const double share = asked / std::max(tools_.dht.mean_load().reads_per_second, kLeastMeanReads);
+    // The mean is smoothed too, so a surge is believed only once like compared with like shows it.
+    const double smoothed = share_of(tools_.dht.holders_reads_per_second(word));
+    const double share = share_of(traffic.per_second_lately);
     if (std::optional<Plan> plan =
-            needs_relief_from(word, heat)
+            needs_relief_from(word, heat, smoothed > kSwampedShare ? reads_share_at(word) : smoothed)
                 ? plan_for_traffic(word, length, share, tools_.traffic.take_sample(word), runtime_.random())
                 : std::nullopt) {
       co_await tools_.writer.propose({std::move(*plan)}, runtime_.clock.now() + kAskTimeout);
@@ -177,16 +195,15 @@ Task<> WordPlanner::divide_hot_words() {
   }
 }
 
-bool WordPlanner::needs_relief_from(Word word, Heat heat) const {
+bool WordPlanner::needs_relief_from(Word word, Heat heat, double reads_share) const {
   std::vector<Member> live;
   for (const auto& [asked, traffic] : tools_.traffic.words()) {
     if (is_live(asked)) {
       live.push_back({asked, {.lookups_per_second = traffic.per_second}});
     }
   }
-  const std::vector<Word> hottest =
-      words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share_at(word),
-                       runtime_.clock.now() - heat.since, tools_.store.list_length(word));
+  const std::vector<Word> hottest = words_to_relieve(std::move(live), tools_.traffic.total_per_second(), reads_share,
+                                                     heat.lasted, tools_.store.list_length(word));
   return std::ranges::count(hottest, word) > 0;
 }
 

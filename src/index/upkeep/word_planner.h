@@ -33,19 +33,25 @@ class WordPlanner {
   struct Heat {
     Time since;
     Time next_try;
+    // A burst may have ended anywhere between two looks, so only a surge is known to last until the later one.
+    Duration lasted{};
   };
 
   Task<> tend_lists();
+  // Ends early if a word swamps this peer.
+  Task<> rest(bool busy);
   // Those whose first holder this peer is, longest first.
   std::vector<storage::ListSummary> long_lists() const;
   Task<> divide_long_words();
   // Splits or stripes the word, together with a neighbour if their border is crowded.
   Task<> divide(storage::ListSummary list);
   Task<> divide_hot_words();
-  // The mean over the word's holders, as a multiple of the mean peer's.
+  // As a multiple of the mean peer's.
+  double share_of(double reads_per_second) const;
+  // The share of the word's holders. Their smoothed rates take seconds to show a surge, so that counts by itself.
   double reads_share_at(Word word) const;
   // Whether its holders cannot cope unless the word splits.
-  bool needs_relief_from(Word word, Heat heat) const;
+  bool needs_relief_from(Word word, Heat heat, double reads_share) const;
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;
@@ -56,6 +62,7 @@ class WordPlanner {
   double polled_mean_postings_ = 0;
   Time polled_at_{};
   std::map<Word, Heat> hot_;
+  Time looked_at_{};
   // By the divided word.
   std::map<Word, Time> shrunk_since_;
   TaskScope scope_;

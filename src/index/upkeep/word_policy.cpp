@@ -42,8 +42,6 @@ constexpr std::chrono::duration<double> kBorneExcess = 2s;
 constexpr Duration kLeastHotTime = 4s;
 // A long list costs more to move, and has to stay hot for longer.
 constexpr Duration kHotTimeForEachPosting = 20us;
-// Beyond this share, which only a large network reaches, those two shrink in proportion.
-constexpr double kSwampedShare = 3;
 // What a split for traffic leaves each successor of the mean peer's lookups, so that none has to split again.
 constexpr double kFreshSuccessorsLookups = 0.4;
 constexpr size_t kLeastLookupsPerCentre = 16;

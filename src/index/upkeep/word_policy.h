@@ -57,6 +57,8 @@ struct Member {
 
 // Holders with no more than this share of the mean peer's reads split no words for traffic.
 inline constexpr double kCopingShare = 1.6;
+// Beyond this share, which only a large network reaches, the holders' patience shrinks in proportion.
+inline constexpr double kSwampedShare = 3;
 // Of a holder's live words, the fewest whose splitting would let the holders cope, who bear with less the longer it
 // lasts. They have `reads_share` times the mean peer's reads, while this one serves `lookups_per_second`. Both still
 // include words that are ending. They bear for longer with a long list, such as one of `length` postings.
