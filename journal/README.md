@@ -6,23 +6,34 @@ Older files also use older names: a seat is now `Replica`, the steward `Reconfig
 `Finisher` and a word's fate `Ending`. [experiments](experiments) holds the programs and patches behind the figures. It is not
 built, and each fits the sources of its day.
 
-Later entries replace some earlier ones: [one look](one-look.md) the second look and part of the word policy,
-[one retry account](retries-and-overload.md) the door and the budgets, and [suspension](suspension.md) much of "slow or dead".
+| this later entry | replaces |
+| --- | --- |
+| [one look](one-look.md) | the second look, and part of the word policy |
+| [packing](packing.md) | the weights and the counts of lookups in one look |
+| [one retry account](retries-and-overload.md) | the first door, and the separate budgets for retries |
+| [the door](door.md) | the signal and the door of one retry account |
+| [suspension](suspension.md) | much of "slow or dead" |
+| [trials](trials.md) | the way in which a suspended holder first came back |
+| [one balancer](one-balancer.md) | the two balancers of "where ranges live" and "teams of four", and the word policy's waits for hot words |
+| [hubs](hubs.md) | in large networks, the direct writes of "what a write waits for" |
+| [upkeep](upkeep.md) | heartbeats in both directions, and gossip's tree of digests |
+| [the slowest searches on separate machines](slowest-searches.md) | the short time slices of "the search tail" |
 
 | subject | files |
 | --- | --- |
 | start here | [the first working version](first-working-version.md), [the figures of 0.4.0](figures-of-0.4.0.md) |
-| transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md), [cheap messages](cheap-messages.md) |
-| replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [repair](repair.md), [leaving](leaving.md), [slow or dead](slow-or-dead.md), [suspending slow holders](suspension.md), [one layer retries writes](write-retries.md) |
-| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md) |
+| transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md), [cheap messages](cheap-messages.md), [an idle peer's upkeep](upkeep.md) |
+| replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [hubs](hubs.md), [one layer retries writes](write-retries.md), [repair](repair.md), [leaving](leaving.md) |
+| slow and lost peers | [slow or dead](slow-or-dead.md), [suspending slow holders](suspension.md), [trials that nobody waits for](trials.md), [what a partition costs](partitions.md) |
+| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [one balancer for every size](one-balancer.md) |
 | gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md) |
-| reads | [hedging](reads.md), [volleys](volleys.md), [the slowest searches](search-tail.md), [spare cores](spare-cores.md) |
-| overload | [the door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md), [one retry account and one signal](retries-and-overload.md) |
+| reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md), [the slowest searches on separate machines](slowest-searches.md), [spare cores](spare-cores.md) |
+| overload | [the first door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md), [one retry account and one signal](retries-and-overload.md), [a door that hears from every datagram](door.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [where a posting is filed](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
-| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [a closer look](closer-look.md), [what a search costs](search-cost.md) |
+| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
-| scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [large collections](large-collections.md) |
+| scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [an unattended trial](unattended-trial.md), [large collections](large-collections.md) |
 | checking | [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [testing slow peers](stress-trials.md), [reviews](review.md) |
