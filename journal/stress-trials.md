@@ -133,7 +133,7 @@ pruning's limit of 8 lookups for a word, since that check's images fall in few w
 ## Calm and fault in turn
 
 The search p99s above were mostly the machine's noise. Calm and fault now take turns for 30 s each, with new victims each round, after a warm-up of 30 s. That alone was not
-enough: beside other people's builds, twelve calm peers had a p99 of 23 to 148 ms. Under `chrt -r 1` it was 3 to 5 ms. The same program that had missed with `loss_50`, `mtu_600` and
+enough: beside compilers at work, twelve calm peers had a p99 of 23 to 148 ms. Under `chrt -r 1` it was 3 to 5 ms. The same program that had missed with `loss_50`, `mtu_600` and
 `slow_disk` then gave 1.11, 1.15 and 0.92, so we changed nothing in the readers for this. What a fault does cost falls mostly in its first 10 s.
 
 These are with [trials](trials.md). Each cell has the search p99 and the datagrams over calm. Every publish after the grace was acknowledged within 5 s, and every search was complete and right.
