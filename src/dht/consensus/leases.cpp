@@ -12,7 +12,6 @@ constexpr Duration kLate = 300ms;
 // A listener's promises are a beat old when they come. This leaves it time to ask for itself if the next do not.
 constexpr Duration kListenFor = (2 * kHeartbeatInterval) + 200ms;
 constexpr Duration kFirstRetry = 20ms;
-constexpr Duration kWitnessCheckInterval = 10s;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
 constexpr Duration kForgetNeighbourAfter = 60s;

@@ -10,6 +10,9 @@
 
 namespace mosaic::dht {
 
+// The first holder calls a witness that it has not heard for this long. So the witnesses miss a team that dies whole.
+inline constexpr Duration kWitnessCheckInterval = 5s;
+
 // Heartbeats: one exchange with each neighbour renews the leases of all the ranges that the two share, shows who is
 // silent, and brings whichever of them is behind up to date.
 //

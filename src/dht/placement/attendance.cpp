@@ -11,7 +11,7 @@ namespace {
 
 // Holders notice a death at the same moment, so each waits this long for the one before it.
 constexpr Duration kTurn = 500ms;
-// Witnesses are checked every ten seconds, and these count from the first check that gets no answer.
+// For a witness, these count from the first check that gets no answer.
 constexpr Duration kUnseatAfter = 5s;
 // Give or take a quarter, so that a lost machine's hundreds of ranges are not all copied at once.
 constexpr Duration kReplaceSilentAfter = 20s;

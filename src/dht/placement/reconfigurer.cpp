@@ -20,6 +20,8 @@ constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
+// It looks for them sooner: once the first holder's check, which waits for a beat, is a beat overdue.
+constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
 constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
@@ -70,6 +72,7 @@ void Reconfigurer::review() {
 
   Time next_review = Time::max();
   std::vector<Config> to_attend;
+  std::vector<Config> to_look_for;
   for (const auto& [first, replica] : replicas_.all()) {
     if (replica.outdated() || !(replica.config().seat_of(context_.self) || must_end_epoch(replica))) {
       continue;
@@ -77,6 +80,10 @@ void Reconfigurer::review() {
     Efforts& efforts = efforts_[{replica.config().range, replica.config().epoch}];
     if (peers_joined) {
       efforts.next_routine = now;
+    }
+    if (now >= efforts.next_look_for_holders && misses_holders(replica)) {
+      efforts.next_look_for_holders = now + kHoldersLostAfter;
+      to_look_for.push_back(replica.config());
     }
     // On the small side of a partition nobody tries. Restarted members look silent too, but they act for themselves.
     const bool is_in_vain = !reaches_quorum(replica) && !has_own_business(replica);
@@ -98,6 +105,36 @@ void Reconfigurer::review() {
   for (Config& config : to_attend) {
     tasks_.spawn(attend(std::move(config), {}));
   }
+  for (Config& config : to_look_for) {
+    tasks_.spawn(look_for_holders(std::move(config)));
+  }
+}
+
+Time Reconfigurer::last_heard_a_holder(const Replica& replica) const {
+  Time heard = Time::min();
+  for (size_t holder = 0; holder < replica.config().holder_count(); ++holder) {
+    heard = std::max(heard, leases_.last_heard(replica, holder));
+  }
+  return heard;
+}
+
+bool Reconfigurer::misses_holders(const Replica& replica) const {
+  return replica.place() && !replica.holds() &&
+         context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
+}
+
+Task<> Reconfigurer::look_for_holders(Config config) {
+  const Survey survey = co_await surveyor_.survey(config, std::nullopt);
+  // If another witness is silent too, this one may be on the small side of a partition.
+  bool only_holders_lack = replicas_.at(config) != nullptr && survey.answered().size() > 1;
+  for (size_t place = 0; place < config.members.size(); ++place) {
+    const Member& member = config.members[place];
+    only_holders_lack &=
+        member.holds() ? !survey.replies[place] : survey.replies[place] || context_.directory.is_gone(member.peer.id);
+  }
+  for (size_t holder = 0; holder < config.holder_count() && only_holders_lack; ++holder) {
+    context_.directory.report_gone(config.members[holder].peer);
+  }
 }
 
 bool Reconfigurer::reaches_quorum(const Replica& replica) const {
@@ -112,13 +149,7 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
     return Time::min();
   }
   if (!replica.holds()) {
-    Time heard = Time::min();
-    for (size_t member = 0; member < replica.config().members.size(); ++member) {
-      if (replica.config().members[member].holds()) {
-        heard = std::max(heard, leases_.last_heard(replica, member));
-      }
-    }
-    return heard + kHoldersLostAfter;
+    return last_heard_a_holder(replica) + kHoldersLostAfter;
   }
   const std::optional<Time> as_first = replica.leads() ? due_as_first_holder(replica, efforts) : std::nullopt;
   return replica.me()->votes

@@ -43,12 +43,17 @@ class Reconfigurer {
     // Improvements that found nobody to recruit are tried less and less often.
     Time next_routine{};
     Duration routine_pause{};
+    Time next_look_for_holders{};
     std::optional<Time> waiting_for_holder_since;
     std::optional<Time> slow_holder_since;
   };
   using EpochOfRange = std::pair<Range, Epoch>;
 
   void review();
+  Time last_heard_a_holder(const Replica& replica) const;
+  bool misses_holders(const Replica& replica) const;
+  // Reports all the holders gone if only the other voters answer. No epoch can be decided then, so nothing else would.
+  Task<> look_for_holders(Config config);
   bool reaches_quorum(const Replica& replica) const;
   // When this peer should next act for the seat, if nothing changes.
   std::optional<Time> due(const Replica& replica, Efforts& efforts) const;

@@ -457,6 +457,20 @@ TEST(Teams, AnIdlePeerSendsUnderFiveDatagramsASecondAndKeepsItsLeasesWhenItsCall
   }
 }
 
+TEST(Teams, AllHearWithinFifteenSecondsThatAWholeTeamHasDied) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(30s);
+  for (const uint64_t quarter : {0, 1, 2, 3}) {
+    const size_t before = network.live().size();
+    std::ranges::for_each(network.holders(Key{quarter << 62}), &TestPeer::kill);
+    ASSERT_EQ(network.live().size(), before - kHolders);
+    network.world.run_for(15s);
+    for (const TestPeer* peer : network.live()) {
+      ASSERT_EQ(peer->dht().directory().peer_count(), before - kHolders) << quarter;
+    }
+  }
+}
+
 TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   TestNetwork network(kPeers, kMachines);
   network.world.run_for(20s);
