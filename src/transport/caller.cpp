@@ -10,10 +10,13 @@ constexpr std::array<Duration, kPriorities> kHandlingTime = {20ms, 5ms, 25ms, 50
 constexpr Duration kLongestPatience = 1s;
 // Even a short call gets a few tries.
 constexpr int kLeastTries = 4;
+// A round trip leaves out the callee's part, by the callee's clock. If that part is long, drift can make the path look
+// shorter than it is, and then every later round trip would look like a queue.
+constexpr Duration kLongestExactHold = 100ms;
 
 // The callee's clock may run fast, so it can be below zero.
-Duration round_trip_of(const Frame& frame, Runtime& runtime) {
-  return Duration(static_cast<int32_t>(stamp_of(runtime.clock.now() - runtime.network.waited()) - frame.stamp));
+Duration round_trip_of(const Frame& frame, Time arrived) {
+  return Duration(static_cast<int32_t>(stamp_of(arrived) - frame.stamp));
 }
 
 }  // namespace
@@ -164,10 +167,12 @@ void Caller::receive(Contact from, const Frame& frame, std::string_view payload)
     return;
   }
   if (frame.ends_burst != 0) {
-    const Duration round_trip = round_trip_of(frame, runtime_);
+    const Time arrived = runtime_.clock.now() - runtime_.network.waited();
+    const Duration round_trip = round_trip_of(frame, arrived);
     channel_.routes().add_round_trip(call.to.address, round_trip);
+    const Duration held = arrived - (call.deadline - call.options.timeout) - round_trip;
     // Later classes wait for an upload limit on purpose.
-    if (call.method.priority <= Priority::search) {
+    if (call.method.priority <= Priority::search && held < kLongestExactHold) {
       meter_.add_round_trip(call.to.address, round_trip, call.method.priority == Priority::control);
     }
   }
@@ -231,7 +236,7 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
     ++channel_.counters().received[index_of(call.method.priority)].messages;
     retries_.earn(RetryAccount::kForEachReply * frame.fragments);
     finish(call.id,
-           Reply{call.to.incarnation, call.reply.take(), Duration(frame.wait), round_trip_of(frame, runtime_)});
+           Reply{call.to.incarnation, call.reply.take(), Duration(frame.wait), round_trip_of(frame, runtime_.clock.now() - runtime_.network.waited())});
     return;
   }
   if (frame.ends_burst != 0) {

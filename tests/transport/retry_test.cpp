@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "tests/transport/pair.h"
 #include "transport/channel.h"
 #include "transport/congestion_meter.h"
@@ -46,6 +48,36 @@ TEST_F(Retries, APathThatDropsFullDatagramsIsNotFlooded) {
   constexpr size_t kFragments = 5;
   EXPECT_EQ(call_steadily(200, noise(((kFragments - 1) * kFragmentBytes) + 10)), 0);
   EXPECT_LT(world.fabric().datagrams_sent(), 3 * 200 * kFragments);
+}
+
+TEST_F(Retries, RepliesThatFastClocksHeldForLongAreNoSignOfAQueue) {
+  constexpr Method kHeld{.id = 2, .priority = Priority::control};
+  constexpr Method kPrompt{.id = 3, .priority = Priority::control};
+  std::deque<Rpc> neighbours;
+  std::vector<Request> held;
+  for (int count = 0; count < 3; ++count) {
+    simulated::Host& host = world.add_host();
+    host.clock().set_drift(0.02);
+    Rpc& neighbour = neighbours.emplace_back(host.runtime(), kSecret, host.address());
+    neighbour.serve(kHeld, [&](Request request) { held.push_back(std::move(request)); });
+    neighbour.serve(kPrompt, [](const Request& request) { request.reply(""); });
+  }
+  std::vector<Rpc::Call> calls;
+  const auto ask_all = [&](Method method) {
+    for (Rpc& neighbour : neighbours) {
+      calls.push_back(
+          client.start(neighbour.self(), method, "", {.timeout = 8s, .resend = false}, [](const std::optional<Reply>&) {}));
+    }
+  };
+  ask_all(kHeld);
+  world.run_for(5s);
+  ASSERT_EQ(held.size(), neighbours.size());
+  std::ranges::for_each(held, [](const Request& request) { request.reply(""); });
+  for (int second = 0; second < 5; ++second) {
+    world.run_for(1s);
+    ask_all(kPrompt);
+    EXPECT_FALSE(client.is_congested());
+  }
 }
 
 class Signal : public ::testing::Test {
