@@ -235,8 +235,8 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
     }
     ++channel_.counters().received[index_of(call.method.priority)].messages;
     retries_.earn(RetryAccount::kForEachReply * frame.fragments);
-    finish(call.id,
-           Reply{call.to.incarnation, call.reply.take(), Duration(frame.wait), round_trip_of(frame, runtime_.clock.now() - runtime_.network.waited())});
+    finish(call.id, Reply{call.to.incarnation, call.reply.take(), Duration(frame.wait),
+                          round_trip_of(frame, runtime_.clock.now() - runtime_.network.waited())});
     return;
   }
   if (frame.ends_burst != 0) {

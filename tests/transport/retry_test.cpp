@@ -65,8 +65,8 @@ TEST_F(Retries, RepliesThatFastClocksHeldForLongAreNoSignOfAQueue) {
   std::vector<Rpc::Call> calls;
   const auto ask_all = [&](Method method) {
     for (Rpc& neighbour : neighbours) {
-      calls.push_back(
-          client.start(neighbour.self(), method, "", {.timeout = 8s, .resend = false}, [](const std::optional<Reply>&) {}));
+      calls.push_back(client.start(neighbour.self(), method, "", {.timeout = 8s, .resend = false},
+                                   [](const std::optional<Reply>&) {}));
     }
   };
   ask_all(kHeld);

@@ -71,6 +71,7 @@ struct Publisher::Job {
   ListingEdit edit;
   Purpose purpose;
   Time deadline;
+  dht::Ticket ticket;
   // The live listing of this image and name, as far as it is known.
   Objection stored;
   // For a replacement: the listings of other images.
@@ -146,7 +147,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
   if (std::optional<Failure> failure = check_sizes({}, edit)) {
     co_return *failure;
   }
-  const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
+  dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -169,6 +170,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
       .edit = std::move(edit),
       .purpose = Purpose::amend,
       .deadline = deadline,
+      .ticket = std::move(ticket),
       .stored = {.version = dht::Version::final}};
   co_return co_await save_all(std::move(job));
 }
@@ -178,7 +180,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Li
   if (std::optional<Failure> failure = check_limits(features, edit)) {
     co_return *failure;
   }
-  const dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
+  dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
   if (!ticket) {
     co_return refusal(ticket);
   }
@@ -195,7 +197,11 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Li
   if (!drafted) {
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
   }
-  Job job{.record = std::move(*drafted), .edit = std::move(edit), .purpose = purpose, .deadline = deadline};
+  Job job{.record = std::move(*drafted),
+          .edit = std::move(edit),
+          .purpose = purpose,
+          .deadline = deadline,
+          .ticket = std::move(ticket)};
   co_return co_await save_all(std::move(job));
 }
 
@@ -298,7 +304,13 @@ Task<std::optional<dht::Version>> Publisher::announce_replacement(Job* job) {
     }
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.
     const Duration pause = runtime_.random.jitter(std::min(2 * (clock.now() - began), kLongestBackOff));
+    // Each try passes the door by itself, or the door would take a long rivalry for a slow holder's queue.
+    job->ticket = {};
     co_await Sleep(clock, std::max(Duration(0), std::min(pause, job->deadline - clock.now())));
+    job->ticket = co_await dht_.admission().admit_write(job->deadline);
+    if (!job->ticket) {
+      co_return std::nullopt;
+    }
   }
 }
 

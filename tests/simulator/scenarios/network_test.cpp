@@ -38,6 +38,24 @@ void expect_three_copies_at_every_peer(Simulation& simulation, const Image& imag
   }
 }
 
+TEST(Network, ReplacementsThatRaceForOneNameKeepNoOtherPublishOut) {
+  Simulation simulation(1, {.peers = 4});
+  simulation.require_settling();
+  Users& users = simulation.users;
+  Image& scan = users.new_scans();
+  Peer& peer = simulation.cluster.peer(publisher_of_scans(scan));
+  for (Peer* each : simulation.cluster.members()) {
+    each->host.disk().set_latency(100ms, 200ms);
+  }
+  for (size_t round = 0; round < 10; ++round, simulation.run_for(2s)) {
+    for (size_t rival = 0; rival < 6; ++rival) {
+      (void)users.replace(peer, *scan.scans[rival % scan.scans.size()]);
+    }
+    EXPECT_EQ(simulation.world.run(users.publish(peer, users.new_image(), "a", 5s)), Answer::complete) << round;
+  }
+  expect_recovery(simulation);
+}
+
 TEST(Network, FounderOnAnEmptyDiskFoundsNoSecondNetworkWithNewcomers) {
   Simulation simulation(1, {.peers = 4});
   Cluster& cluster = simulation.cluster;
