@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "dht/config.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
 
@@ -135,18 +136,43 @@ TEST(WordPlanner, AHotWordSplitsStaysSplitInALullAndMergesOnceOthersAreHot) {
   network.expect_stored_exactly();
 }
 
-TEST(WordPlanner, AWordThatSwampsItsTeamSplitsWidelyWithinASecondOrTwo) {
+TEST(WordPlanner, AWordThatSwampsItsTeamSplitsWidelyBeforeTheSmoothedRatesShowIt) {
   IndexNetwork network(8, 200, {});
   Random& random = network.world.random();
-  const vision::Code hot = random_code(random);
-  network.publish(cluster(hot, 2000, random), 200);
-  network.world.run_for(10s);
-  search_for(network, 1500ms, [&] { return code_near(hot, random); }, 15ms);
+  const std::vector<vision::Code> centres = random_codes(64, random);
+  const Plan top = Plan::split(kFirstWord, vision::Centres(centres), Cause::imported, 0);
+  network.begin_proposal(0, {top});
   network.settle();
-  const Plan* split = network.peer(0).index.vocabulary().retirement_of(kFirstWord);
+  network.publish(cluster(centres[0], 2000, random), 200);
+  const auto usual = [&] { return code_near(centres[1 + random.below(centres.size() - 1)], random); };
+  search_for(network, 40s, usual, 15ms);
+  search_for(network, 1500ms, [&] { return random.below(2) == 0 ? code_near(centres[0], random) : usual(); }, 5ms);
+  const Plan* split =
+      network.peer(network.first_holder(top.successor(0)).value()).index.vocabulary().retirement_of(top.successor(0));
   ASSERT_NE(split, nullptr);
-  EXPECT_GE(split->fanout(), 32);
+  EXPECT_GE(split->fanout(), 16);
+  network.settle();
   network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, ATeamWithTwoListsThatNoOtherHasRoomForSplitsOne) {
+  constexpr size_t kTeams = 25;
+  IndexNetwork network(9, kTeams * dht::kHolders, {});
+  Random& random = network.world.random();
+  const std::vector<vision::Code> centres = random_codes(kTeams + 1, random);
+  network.begin_proposal(0, {Plan::split(kFirstWord, vision::Centres(centres), Cause::imported, 0)});
+  network.settle();
+  for (int round = 0; round < 2; ++round) {
+    for (const vision::Code& centre : centres) {
+      network.publish(cluster(centre, round == 0 ? 3900 : 200, random), 1300);
+    }
+    network.world.run_for(3min);
+  }
+  uint64_t most = 0;
+  for (const size_t peer : network.running()) {
+    most = std::max(most, network.peer(peer).store.totals().postings);
+  }
+  EXPECT_LT(most, 2 * 4100);
 }
 
 TEST(WordPlanner, BurstsOfSearchesSplitNothing) {

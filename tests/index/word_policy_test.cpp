@@ -91,6 +91,14 @@ TEST_F(WordPolicyTest, AWordThatIsEndingAlreadySparesTheOthers) {
   EXPECT_EQ(words_to_relieve(members_with({{0, 6}, {0, 2}, {0, 8}}), 30, 3, 9s, 0), std::vector<Word>{});
 }
 
+TEST_F(WordPolicyTest, OnlyABulkyListAtATeamFarAboveTheMeanOverloadsIt) {
+  EXPECT_TRUE(overloads_team(9000, 18'000, 10'000));
+  EXPECT_FALSE(overloads_team(9000, 16'000, 10'000));
+  EXPECT_FALSE(overloads_team(9000, 40'000, 10'000));
+  EXPECT_FALSE(overloads_team(900, 1800, 1000));
+  EXPECT_FALSE(overloads_team(9000, 18'000, 0));
+}
+
 TEST_F(WordPolicyTest, ALargeNetworkIsSlowToMerge) {
   EXPECT_EQ(merge_patience(8, {.merge_patience = 100ms}), 100ms);
   EXPECT_EQ(merge_patience(600, {}), 30s);

@@ -21,6 +21,9 @@ constexpr Duration kMaxHotPatience = 10min;
 // A sample of peers may have had no reads at all.
 constexpr double kLeastMeanReads = 0.1;
 constexpr Duration kPollLife = 30s;
+// A team polls only if its bytes are so far above the mean, and its postings so far above those at its last poll.
+constexpr double kBytesWorthWeighing = 1.1;
+constexpr double kGrowthWorthWeighing = 1.05;
 constexpr Duration kAskTimeout = 5s;
 constexpr int kSurveysPerPatience = 3;
 
@@ -73,6 +76,7 @@ Task<> WordPlanner::tend_lists() {
     tools_.handovers.review();
     if (!options_.frozen) {
       co_await divide_long_words();
+      co_await relieve_team();
       co_await divide_hot_words();
     }
   }
@@ -109,6 +113,30 @@ Task<> WordPlanner::divide_long_words() {
       co_await divide(list);
       co_await Sleep(runtime_.clock, 0s);
     }
+  }
+}
+
+Task<> WordPlanner::relieve_team() {
+  const uint64_t postings = tools_.store.totals().postings;
+  const bool has_grown = static_cast<double>(postings) > kGrowthWorthWeighing * static_cast<double>(weighed_.postings);
+  if (options_.split_at || runtime_.clock.now() < weighed_.at + kPollLife || !(has_grown || weighed_.was_overloaded) ||
+      !limits().has_teams) {
+    co_return;
+  }
+  const bool was_overloaded = std::exchange(weighed_, {runtime_.clock.now(), postings}).was_overloaded;
+  storage::ListSummary longest{};
+  for (const storage::ListSummary& list : tools_.store.lists_in({})) {
+    longest = list.length > longest.length ? list : longest;
+  }
+  if (!tools_.dht.leads(longest.word) ||
+      static_cast<double>(tools_.store.bytes_in({})) < kBytesWorthWeighing * tools_.dht.mean_load().bytes) {
+    co_return;
+  }
+  const bool is_overloaded =
+      overloads_team(longest.length, postings, co_await tools_.census.mean_postings()) && is_live(longest.word);
+  weighed_.was_overloaded = is_overloaded && !was_overloaded;
+  if (is_overloaded && was_overloaded) {
+    co_await divide(longest);
   }
 }
 

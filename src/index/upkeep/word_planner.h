@@ -43,6 +43,8 @@ class WordPlanner {
   // Those whose first holder this peer is, longest first.
   std::vector<storage::ListSummary> long_lists() const;
   Task<> divide_long_words();
+  // Divides this peer's longest list if two polls in a row find that it overloads the team.
+  Task<> relieve_team();
   // Splits or stripes the word, together with a neighbour if their border is crowded.
   Task<> divide(storage::ListSummary list);
   Task<> divide_hot_words();
@@ -61,6 +63,11 @@ class WordPlanner {
   IndexOptions options_;
   double polled_mean_postings_ = 0;
   Time polled_at_{};
+  struct {
+    Time at{};
+    uint64_t postings = 0;
+    bool was_overloaded = false;
+  } weighed_;
   std::map<Word, Heat> hot_;
   Time looked_at_{};
   // By the divided word.

@@ -25,6 +25,9 @@ struct Sizing {
 constexpr Sizing kAmongFewPeers{
     .limit = 1.0 / 3, .most_postings = 4e6, .fresh_successor = 0.4, .least_fanout = kFanout};
 constexpr Sizing kAmongTeams{.limit = 1.25, .most_postings = 1e7, .fresh_successor = 0.6, .least_fanout = 4};
+// Of the mean peer's postings, and of that team's in one list.
+constexpr double kOverloadedTeam = 1.7;
+constexpr double kBulkyList = 1.0 / 3;
 constexpr double kShareOfMeanLookups = 1.0 / 3;
 constexpr size_t kLeastSample = 2048;
 constexpr size_t kSamplePerCentre = 128;
@@ -109,6 +112,12 @@ Limits Limits::from(WordLoad mean_peer, WordLoad this_peer, size_t peers, const 
 
 double Limits::share(WordLoad load) const {
   return std::max(load.postings / most.postings, load.lookups_per_second / most.lookups_per_second);
+}
+
+bool overloads_team(uint64_t length, uint64_t postings, double mean_postings) {
+  const auto held = static_cast<double>(postings);
+  return mean_postings > 0 && held > kOverloadedTeam * mean_postings &&
+         static_cast<double>(length) >= std::max(kLeastLimit.postings, kBulkyList * held);
 }
 
 size_t fanout_for(uint64_t length, const Limits& limits) {

@@ -34,6 +34,10 @@ struct Limits {
   uint64_t least_hot_postings = 0;
 };
 
+// Ranges move to even out bytes. A team that has given away its records is then left with more postings than its bytes
+// suggest, in lists too long for another team to take. Whether this list is such a one, at a holder of `postings`.
+bool overloads_team(uint64_t length, uint64_t postings, double mean_postings);
+
 // Eight, or four among teams. More for a list so large a part of the whole that its successors would only have to
 // split again.
 size_t fanout_for(uint64_t length, const Limits& limits);
