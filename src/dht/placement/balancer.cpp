@@ -12,16 +12,16 @@ namespace {
 
 // Shares of the mean peer's load. Reads are noisier than bytes, and hot words split before this.
 constexpr Share kBusy{.data = 1.3, .reads = 1.6};
-// Teams split a hot word well before they reach this, and more holders would each have to store the whole range.
-constexpr double kReadsOfSwampedTeam = 1.85;
 // A peer with less than this, in ranges too, draws ranges from any that has more than the mean.
 constexpr double kNewcomerAmongFew = 0.75;
 constexpr double kNewcomerAmongMany = 0.5;
 // A taker stays under this, or else well under the busiest giver, or the range would only be passed on.
 constexpr double kFairShare = 1.25;
 constexpr double kWellUnder = 0.9;
-// One range's share at each holder.
-constexpr double kHotRange = 1.2;
+// One range's share at each holder. A team can split or move its other words, whereas more holders would each have to
+// store this range on top of their own team's.
+constexpr double kHotRangeAmongFew = 1.2;
+constexpr double kHotRangeAmongMany = 1.8;
 constexpr double kSharedOutRange = 0.6;
 constexpr double kCooledRange = 0.15;
 constexpr double kHeavyRange = 0.3;
@@ -107,9 +107,9 @@ size_t Balancer::fitting_extra_holders(const Replica& replica) const {
   const Share share = loads_.share(replica);
   const size_t extra = replica.config().extra_holders;
   // A range that is hot because it is huge would cost more to copy than its words cost to split.
-  const bool is_hot =
-      share.reads > kHotRange && share.data < std::max(1.0, share.reads / 2) &&
-      loads_.share_of_holders(replica.config()).reads > std::lerp(kBusy.reads, kReadsOfSwampedTeam, scale());
+  const bool is_hot = share.reads > std::lerp(kHotRangeAmongFew, kHotRangeAmongMany, scale()) &&
+                      share.data < std::max(1.0, share.reads / 2) &&
+                      loads_.share_of_holders(replica.config()).reads > kBusy.reads;
   if (!is_hot && share.reads >= kCooledRange) {
     return extra;
   }
