@@ -39,7 +39,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
     }
     const Time now = context_.now();
     const Time free_at =
-        proposal.has_value() ? replica->withhold_leases(proposal.value(), std::max(now, not_before)) : now;
+        proposal.has_value() ? replica->withhold_leases(proposal, std::max(now, not_before)) : now;
     if (is_rival) {
       replica->contest(free_at + context_.runtime.random.jitter(kProposerGrace));
     }

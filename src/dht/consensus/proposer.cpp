@@ -87,6 +87,43 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   co_return votes;
 }
 
+struct Proposer::SecondPhase {
+  Config current;
+  wire::Proposal proposal;
+  Duration patience;
+  Promise<bool> accepted;
+};
+
+Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, Duration patience) {
+  const Replica* own = replicas_.at(current);
+  if (own == nullptr) {
+    co_return false;
+  }
+  if (own->resigned()) {
+    proposal.add_resigned(static_cast<uint64_t>(context_.self.incarnation));
+  }
+  SecondPhase phase{std::move(current), std::move(proposal), patience, Promise<bool>(context_.clock())};
+  TaskScope tries;
+  tries.spawn(ask_to_accept(&phase));
+  for (const size_t holder : own->leases_ended_by(phase.proposal)) {
+    tries.spawn(ask_again_once_resigned(&phase, phase.current.members[holder].peer));
+  }
+  co_return co_await phase.accepted.future();
+}
+
+Task<> Proposer::ask_to_accept(SecondPhase* phase) {
+  if (Replica* own = replicas_.at(phase->current)) {
+    phase->proposal.set_wait_ms((own->withhold_leases(phase->proposal, context_.now()) - context_.now()) / 1ms);
+  }
+  phase->accepted.set((co_await run_phase(phase->current, phase->proposal, {}, kLease + phase->patience)).has_value());
+}
+
+Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
+  co_await resignations_.request(holder, phase->current, context_.now() + (phase->proposal.wait_ms() * 1ms));
+  phase->proposal.add_resigned(static_cast<uint64_t>(holder.incarnation));
+  co_await ask_to_accept(phase);
+}
+
 Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value,
                                                         Duration patience) {
   const Replica* replica = replicas_.at(current);
@@ -110,10 +147,7 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
     co_return std::nullopt;
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
-  if (Replica* own = replicas_.at(current)) {
-    proposal.set_wait_ms((own->withhold_leases(proposal.value(), context_.now()) - context_.now()) / 1ms);
-  }
-  if (!co_await run_phase(current, proposal, {}, kLease + patience)) {
+  if (!co_await run_second_phase(current, proposal, patience)) {
     co_return std::nullopt;
   }
 

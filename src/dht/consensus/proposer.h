@@ -4,14 +4,14 @@
 #include <optional>
 #include <vector>
 
-#include "dht/consensus/replicas.h"
+#include "dht/consensus/resignations.h"
 
 namespace mosaic::dht {
 
 // The proposer's half of Paxos.
 class Proposer {
  public:
-  Proposer(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
+  Proposer(Context& context, Replicas& replicas) : context_(context), replicas_(replicas), resignations_(context, replicas) {}
 
   // Tries once to decide the epoch after `current`, and announces the decision. That is `value` unless a voter has
   // accepted something else. Without a value it only finishes another's proposal. Returns what was decided.
@@ -24,6 +24,12 @@ class Proposer {
   uint64_t epochs_decided() const { return epochs_decided_; }
 
  private:
+  struct SecondPhase;
+
+  // Whether a quorum accepts. The voters are asked again whenever a holder resigns, since they can then wait less.
+  Task<bool> run_second_phase(Config current, wire::Proposal proposal, Duration patience);
+  Task<> ask_to_accept(SecondPhase* phase);
+  Task<> ask_again_once_resigned(SecondPhase* phase, PeerInfo holder);
   // The granted votes, if they are a quorum. It also asks the recruits, and waits for their answers.
   Task<std::optional<std::vector<wire::Vote>>> run_phase(Config current, wire::Proposal proposal,
                                                          std::vector<PeerInfo> recruits, Duration timeout);
@@ -32,6 +38,7 @@ class Proposer {
 
   Context& context_;
   Replicas& replicas_;
+  Resignations resignations_;
   // Only grows, so that this run never uses one ballot for two values.
   uint64_t highest_round_ = 0;
   uint64_t epochs_decided_ = 0;

@@ -73,18 +73,27 @@ bool Replica::is_settled() const {
          });
 }
 
-Time Replica::withhold_leases(const wire::Successors& value, Time earliest) {
-  Time free_at = earliest;
-  std::vector<Tie*> dropped;
+std::vector<size_t> Replica::leases_ended_by(const wire::Proposal& proposal) const {
+  std::vector<size_t> dropped;
   for (size_t i = 0; i < config_.members.size(); ++i) {
     const Member& member = config_.members[i];
     const Incarnation run = member.peer.incarnation;
+    const bool has_resigned = std::ranges::count(proposal.resigned(), static_cast<uint64_t>(run)) > 0;
     // A filling holder answers nothing, whatever its lease. Nor does one that served until the epoch before,
     // since a run goes from serving to filling only when it has itself found damage, and stopped answering.
-    if (member.role == Role::serving && run != Incarnation{value.resigned()} && !keeps_holding(value, run)) {
-      dropped.push_back(&ties_[i]);
-      free_at = std::max(free_at, ties_[i].promised_until);
+    if (member.role == Role::serving && !has_resigned && !keeps_holding(proposal.value(), run)) {
+      dropped.push_back(i);
     }
+  }
+  return dropped;
+}
+
+Time Replica::withhold_leases(const wire::Proposal& proposal, Time earliest) {
+  Time free_at = earliest;
+  std::vector<Tie*> dropped;
+  for (const size_t i : leases_ended_by(proposal)) {
+    dropped.push_back(&ties_[i]);
+    free_at = std::max(free_at, ties_[i].promised_until);
   }
   // All wait for the last of them, or two live holders would renew in turn for ever.
   for (Tie* tie : dropped) {

@@ -72,9 +72,10 @@ class Replica {
   std::optional<wire::Successors> accepted() const {
     return noted_.has_accepted() ? std::optional(noted_.accepted()) : std::nullopt;
   }
-  // Stops renewing the leases that the value would end, and returns when the last promise to them runs out, or
-  // `earliest` if that is later.
-  Time withhold_leases(const wire::Successors& value, Time earliest);
+  // The members whose leases must end before the proposal's value is accepted.
+  std::vector<size_t> leases_ended_by(const wire::Proposal& proposal) const;
+  // Stops renewing those, and returns when the last promise to them runs out, or `earliest` if that is later.
+  Time withhold_leases(const wire::Proposal& proposal, Time earliest);
   // Promises the ballot, and accepts the value if there is one. The vote may be granted once the note is synced.
   // REQUIRES: the ballot is no lower than `promised`, and the time that `withhold_leases` returns has come.
   void vote(const wire::Proposal& proposal, wire::Vote& vote);

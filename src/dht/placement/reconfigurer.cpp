@@ -145,7 +145,7 @@ bool Reconfigurer::reaches_quorum(const Replica& replica) const {
 }
 
 std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) const {
-  if (replica.accepted() || has_own_business(replica)) {
+  if (replica.accepted() || replica.resigned() || has_own_business(replica)) {
     return Time::min();
   }
   if (!replica.holds()) {
@@ -274,10 +274,8 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   }
   attendance_.staff(draft, *replica, survey, slow, candidates);
 
-  wire::Successors value;
   if (may_resign(draft, *replica)) {
     replica->resign();
-    value.set_resigned(static_cast<uint64_t>(context_.self.incarnation));
     context_.leaving ? draft.dismiss(*replica->place(), true) : draft.release(*replica->place());
   } else if (replica->holds() && !must_go && draft.staying_holders() < draft.wanted_holders()) {
     draft.retire(*replica->place(), false);
@@ -287,6 +285,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     co_return std::nullopt;
   }
   loads_.note_repair(*replica, next.value_or(config));
+  wire::Successors value;
   *value.add_configs() = to_wire(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
   co_return value;

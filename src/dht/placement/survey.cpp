@@ -74,7 +74,9 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
                       (context_.now() - leases_.last_heard(replica, place) > kHeartbeatInterval * 3 / 2 ||
                        std::ranges::count(slow, place) > 0 ||
                        (member.suspended && lateness_.on_time_for(member.peer.incarnation) < Lateness::kMemory));
-    awaited.push_back(!grace || !(late || context_.directory.is_gone(member.peer.id)));
+    // Writes are waiting for a slow holder, and any witness may be as slow without anyone knowing.
+    const bool is_spare = !slow.empty() && !member.holds() && !member.suspended;
+    awaited.push_back(!grace || !(late || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 
   Survey survey;

@@ -23,6 +23,7 @@ class VoteRules : public PuppetStage {
         vote.set_granted(!asked.has_value());
         if (asked.has_value()) {
           proposed = asked.value();
+          resigned.assign(asked.resigned().begin(), asked.resigned().end());
         } else if (accepted_earlier) {
           *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
           *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
@@ -42,6 +43,7 @@ class VoteRules : public PuppetStage {
   }
 
   std::optional<wire::Successors> proposed;
+  std::vector<uint64_t> resigned;
 };
 
 TEST_F(VoteRules, VoteSurvivesAPowerCutRightAfterItIsSent) {
@@ -98,7 +100,7 @@ TEST_F(VoteRules, HolderGivesUpItsLeaseBeforeItAsksToBeDroppedAtOnce) {
   ASSERT_TRUE(world.run_until([&] { return node->dht().status().ranges.at(0).answers_reads; }));
   script_voters();
   ASSERT_TRUE(proposes());
-  ASSERT_EQ(Incarnation{proposed->resigned()}, node->dht().self().incarnation);
+  ASSERT_EQ(resigned, std::vector{static_cast<uint64_t>(node->dht().self().incarnation)});
   EXPECT_FALSE(node->dht().status().ranges.at(0).answers_reads);
 }
 
