@@ -4,11 +4,14 @@
  * A promise runs from when the voter heard the asking, though a listener is told of it only in the next heartbeat. The
  * worst case is modelled: the asking was heard at once, however late the answer.
  *
+ * The holder may resign for the epoch that it knows, and voters that are told so do not wait for their promises.
+ *
  * Which proposal wins is settled in voting.pml. Here each epoch has one. */
 
 /* -DBROKEN=RULE leaves a rule out. */
 mtype = {NONE, STOP_RENEWING, RESTARTED_GRANT_NOTHING, WAIT_FOR_PROMISE, LEARNING_IS_A_PROMISE,
-         STARTING_IS_A_PROMISE, COUNT_FROM_ASKING, PROMISE_FROM_THAT_ASKING};
+         STARTING_IS_A_PROMISE, COUNT_FROM_ASKING, PROMISE_FROM_THAT_ASKING, RESIGNING_ENDS_THE_LEASE,
+         RESIGNED_COUNT_NOTHING, RESIGNING_IS_FOR_ONE_EPOCH};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -33,6 +36,10 @@ byte accepts, unrestarted_accepts, accepted_by;
 byte lease, asked_epoch, asked_age, granted_by, grants;
 bool asking;
 
+/* The epoch that the holder knows, and a bit for each in which it has resigned. */
+byte holder_epoch, resigned_in;
+#define RESIGNED(in) (resigned_in & (1 << (in)))
+
 inline tick() {
   for (voter : 0 .. VOTERS - 1) { promise[voter] = (promise[voter] > 0 -> promise[voter] - 1 : 0) };
   lease = (lease > 0 -> lease - 1 : 0);
@@ -52,7 +59,8 @@ inline grant() {
 inline accept() {
   if
   :: epoch[voter] == decided_epoch && !(accepted_by & (1 << voter)) &&
-     (decided_epoch != DROPPING_EPOCH || promise[voter] == 0 || BROKEN == WAIT_FOR_PROMISE) ->
+     (decided_epoch != DROPPING_EPOCH || promise[voter] == 0 || BROKEN == WAIT_FOR_PROMISE ||
+      RESIGNED(DROPPING_EPOCH) || (resigned_in && BROKEN == RESIGNING_IS_FOR_ONE_EPOCH)) ->
      accepted[voter] = true; accepted_by = accepted_by | (1 << voter); accepts++;
      unrestarted_accepts = unrestarted_accepts + !restarted[voter]
   :: else
@@ -89,7 +97,9 @@ init {
        :: true -> learn()
        :: restart()
        :: asking = true; asked_age = 0; granted_by = 0; grants = 0; select (asked_epoch : 0 .. DROPPING_EPOCH)
-       :: grants >= MAJORITY ->
+       :: holder_epoch < decided_epoch && holder_epoch < DROPPING_EPOCH -> holder_epoch++
+       :: resigned_in = resigned_in | (1 << holder_epoch); lease = (BROKEN == RESIGNING_ENDS_THE_LEASE -> lease : 0)
+       :: grants >= MAJORITY && (!RESIGNED(holder_epoch) || BROKEN == RESIGNED_COUNT_NOTHING) ->
           asked_age = (BROKEN == COUNT_FROM_ASKING -> 0 : asked_age);
           lease = MAX(lease, LEASE - asked_age)
        :: decided_epoch <= DROPPING_EPOCH && (unrestarted_accepts >= MAJORITY || accepts == VOTERS) ->

@@ -194,6 +194,10 @@ wire::Strikes Lateness::own_strikes() const {
   return strikes;
 }
 
+size_t Lateness::evidence_against(Incarnation neighbour) const {
+  return std::min(known(neighbour).line.size(), kStrikesOnLine);
+}
+
 void Lateness::hear(Incarnation neighbour, const wire::Strikes& strikes) {
   Neighbour& speaker = this->neighbour(neighbour);
   speaker.said = strikes;

@@ -55,6 +55,10 @@ class Lateness {
   }
 
   wire::Strikes own_strikes() const;
+  // This peer's strikes against the neighbour's line, up to as many as a verdict needs.
+  size_t evidence_against(Incarnation neighbour) const;
+  // Whether writes may be waiting for a verdict, and this peer would be one of its judges.
+  bool is_verdict_urgent() const { return !is_idle() && !context_.rpc.is_congested(); }
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
 
   // By their places. None unless two other holders are on time with each other and are not overloaded.

@@ -69,6 +69,7 @@ void Leases::beat() {
   for (auto& [first, replica] : replicas_.all()) {
     add_routine_claims(round, replica);
   }
+  std::ignore = take_new_suspects();
   send(std::move(round));
   if (!caller_ && next_retry_ < now) {
     next_retry_ = now + lateness_.stretch(kLate);
@@ -188,6 +189,51 @@ void Leases::renew_short_leases() {
   watch_leases();
 }
 
+void Leases::suspect(Incarnation neighbour) {
+  if (const auto found = neighbours_.find(neighbour); found != neighbours_.end()) {
+    found->second.suspect_until = context_.now() + kListenFor;
+    follow_up_soon();
+  }
+}
+
+void Leases::follow_up_soon() {
+  follow_up_.set(context_.now(), [this] { follow_up(); });
+}
+
+std::map<Incarnation, bool> Leases::take_new_suspects() {
+  std::map<Incarnation, bool> suspects;
+  for (auto& [run, neighbour] : neighbours_) {
+    const size_t evidence = lateness_.evidence_against(run);
+    const bool is_suspect = context_.now() < neighbour.suspect_until;
+    if (evidence > neighbour.evidence || (is_suspect && !neighbour.was_suspect)) {
+      suspects[run] = evidence > neighbour.evidence;
+    }
+    neighbour.evidence = evidence;
+    neighbour.was_suspect = is_suspect;
+  }
+  return suspects;
+}
+
+void Leases::follow_up() {
+  const std::map<Incarnation, bool> suspects = take_new_suspects();
+  if (suspects.empty() || !lateness_.is_verdict_urgent()) {
+    return;
+  }
+  Round round;
+  for (auto& [first, replica] : replicas_.all()) {
+    const auto holders = std::span(replica.config().members).first(replica.config().holder_count());
+    const bool has_news = std::ranges::any_of(holders, [&](const Member& holder) {
+      return suspects.contains(holder.peer.incarnation) && suspects.at(holder.peer.incarnation);
+    });
+    for (const Member& holder : holders) {
+      if (replica.holds() && holder.votes && (has_news || suspects.contains(holder.peer.incarnation))) {
+        claim(round, replica, holder.peer.contact());
+      }
+    }
+  }
+  send(std::move(round));
+}
+
 void Leases::send(Round round) {
   for (auto& [address, message] : round) {
     tasks_.spawn(exchange(std::move(message)));
@@ -239,9 +285,8 @@ void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const w
   // A holder is judged by all the others, so each times it for itself once it has been late for one.
   for (const wire::Strikes::Count& count : strikes.counts()) {
     const Incarnation late{count.incarnation()};
-    const auto suspect = neighbours_.find(late == context_.self.incarnation ? from.incarnation : late);
-    if (count.line() > 0 && suspect != neighbours_.end()) {
-      suspect->second.suspect_until = now + kListenFor;
+    if (count.line() > 0) {
+      suspect(late == context_.self.incarnation ? from.incarnation : late);
     }
   }
   lateness_.hear(from.incarnation, strikes);

@@ -33,6 +33,11 @@ class Leases {
   Future<> next_beat() { return metronome_.next_beat(); }
   // Asks every voter, soon, for the leases that are missing or about to end.
   void hurry();
+  // Another peer has found the neighbour late, so this one times it for itself.
+  void suspect(Incarnation neighbour);
+  // Call it when a strike may have been counted. A verdict needs those of all the holders, so they are gathered and
+  // told at once, and not a beat for each step.
+  void follow_up_soon();
 
   // When the member was last known to be there. Time that this peer spent stalled does not count as silence.
   Time last_heard(const Replica& replica, size_t member) const;
@@ -60,6 +65,9 @@ class Leases {
     // When this peer sent the reply that the neighbour's last promises were for.
     std::optional<Time> promised_from;
     Time suspect_until{};
+    // As of the last follow-up.
+    bool was_suspect = false;
+    size_t evidence = 0;
   };
 
   const Neighbour& known(Incarnation run) const;
@@ -71,6 +79,9 @@ class Leases {
   Time short_from(const Replica& replica) const;
   void watch_leases();
   void renew_short_leases();
+  // Those that have become suspects since the last call, and for each whether this peer has new evidence to tell.
+  std::map<Incarnation, bool> take_new_suspects();
+  void follow_up();
   void send(Round round);
   Task<> exchange(Message message);
   void hear(transport::Contact from, const wire::Strikes& strikes, const wire::Load& load);
@@ -89,6 +100,7 @@ class Leases {
   Time next_retry_{};
   Duration retry_after_;
   Timer retry_;
+  Timer follow_up_{context_.clock()};
   Metronome metronome_;
   TaskScope tasks_;
 };

@@ -50,10 +50,10 @@ struct Detours::Trip {
   bool is_unheard() const { return !direct.was_heard() && !(go_between && relayed.was_heard()); }
 };
 
-Detours::Detours(Context& context, std::function<void()> on_inquiry) : context_(context) {
+Detours::Detours(Context& context, std::function<void(Incarnation about)> on_inquiry) : context_(context) {
   context_.rpc.serve(method::kInquiry, [this, on_inquiry = std::move(on_inquiry)](transport::Request request) {
-    on_inquiry();
     if (wire::Inquiry inquiry; inquiry.ParseFromString(request.body)) {
+      on_inquiry(from_wire(inquiry.about()).incarnation);
       tasks_.spawn(take_inquiry({std::move(inquiry), context_.now() + kInquiryTime, std::move(request.reply)}));
     }
   });

@@ -37,7 +37,7 @@ class Detours {
   };
 
   // `on_inquiry` runs when a writer says that it is waiting for a holder.
-  Detours(Context& context, std::function<void()> on_inquiry);
+  Detours(Context& context, std::function<void(Incarnation about)> on_inquiry);
 
   // As Rpc::call. A detour is taken only if the holder answers another peer while this one hears nothing from it, so a
   // dead holder is sent no second copy.

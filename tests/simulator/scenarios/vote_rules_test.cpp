@@ -29,7 +29,7 @@ class VoteRules : public PuppetStage {
           *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
         }
         return vote;
-      });
+      }, vote_time);
       script<wire::Heartbeat>(puppets[i], method::kHeartbeat, [](const wire::Heartbeat&) {
         wire::HeartbeatReply reply;
         reply.add_verdicts(wire::GRANTED);
@@ -44,6 +44,7 @@ class VoteRules : public PuppetStage {
 
   std::optional<wire::Successors> proposed;
   std::vector<uint64_t> resigned;
+  Duration vote_time{};
 };
 
 TEST_F(VoteRules, VoteSurvivesAPowerCutRightAfterItIsSent) {
@@ -102,6 +103,40 @@ TEST_F(VoteRules, HolderGivesUpItsLeaseBeforeItAsksToBeDroppedAtOnce) {
   ASSERT_TRUE(proposes());
   ASSERT_EQ(resigned, std::vector{static_cast<uint64_t>(node->dht().self().incarnation)});
   EXPECT_FALSE(node->dht().status().ranges.at(0).answers_reads);
+}
+
+TEST_F(VoteRules, HolderResignsWhenAskedButOnlyInItsOwnEpoch) {
+  script_voters();
+  announce(config(2, 0));
+  const auto answers_reads = [&] { return node->dht().status().ranges.at(0).answers_reads; };
+  const auto resigns_in = [&](Epoch epoch) {
+    wire::Resignation asked;
+    *asked.add_ranges() = range_epoch(config(epoch, 0));
+    return ask<wire::Resignation>(puppets.front(), method::kResign, asked).ranges_size() > 0;
+  };
+  ASSERT_TRUE(world.run_until(answers_reads));
+  EXPECT_FALSE(resigns_in(1));
+  EXPECT_FALSE(resigns_in(3));
+  EXPECT_TRUE(answers_reads());
+  EXPECT_TRUE(resigns_in(2));
+  EXPECT_FALSE(world.run_until(answers_reads, kLease));
+  // The asker has given up, so the holder ends the epoch itself.
+  EXPECT_TRUE(proposes());
+}
+
+TEST_F(VoteRules, ProposerReportsAResignationOnlyOnceItHasHeardOfIt) {
+  const Config current = config(1, 0);
+  vote_time = 1500ms;
+  script_voters(successor_without(current, puppets[0].info));
+  script<wire::Resignation>(puppets[0], method::kResign, std::identity(), 1s);
+  announce(current);
+  // The restart gives it something to propose, and counts as a promise to every holder.
+  restart_after_power_cut();
+  ASSERT_TRUE(proposes());
+  world.run_for(900ms);
+  EXPECT_TRUE(resigned.empty());
+  world.run_for(200ms);
+  EXPECT_EQ(resigned, std::vector{static_cast<uint64_t>(puppets[0].info.incarnation)});
 }
 
 }  // namespace
