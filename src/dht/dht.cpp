@@ -57,7 +57,11 @@ struct Dht::Parts {
         admission(runtime, rpc),
         reads(runtime, rpc, directory, replicas),
         loads(context, replicas),
-        lateness(context, [this] { leases.follow_up_soon(); reconfigurer.review_soon(kHeartbeatInterval / 10); }),
+        lateness(context,
+                 [this] {
+                   leases.follow_up_soon();
+                   reconfigurer.review_soon(kHeartbeatInterval / 10);
+                 }),
         leases(context, replicas, lateness,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
@@ -68,7 +72,11 @@ struct Dht::Parts {
         reconfigurer(context, replicas, leases, lateness, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
-        detours(context, [this](Incarnation late) { lateness.note_demand(); leases.suspect(late); }),
+        detours(context,
+                [this](Incarnation late) {
+                  lateness.note_demand();
+                  leases.suspect(late);
+                }),
         replicator(context, replicas, lateness, detours),
         writer(context, detours),
         hubs(context, writer, admission) {

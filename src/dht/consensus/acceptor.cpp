@@ -38,8 +38,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
       co_return vote;
     }
     const Time now = context_.now();
-    const Time free_at =
-        proposal.has_value() ? replica->withhold_leases(proposal, std::max(now, not_before)) : now;
+    const Time free_at = proposal.has_value() ? replica->withhold_leases(proposal, std::max(now, not_before)) : now;
     if (is_rival) {
       replica->contest(free_at + context_.runtime.random.jitter(kProposerGrace));
     }

@@ -11,7 +11,8 @@ namespace mosaic::dht {
 // The proposer's half of Paxos.
 class Proposer {
  public:
-  Proposer(Context& context, Replicas& replicas) : context_(context), replicas_(replicas), resignations_(context, replicas) {}
+  Proposer(Context& context, Replicas& replicas)
+      : context_(context), replicas_(replicas), resignations_(context, replicas) {}
 
   // Tries once to decide the epoch after `current`, and announces the decision. That is `value` unless a voter has
   // accepted something else. Without a value it only finishes another's proposal. Returns what was decided.

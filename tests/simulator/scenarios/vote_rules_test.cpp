@@ -17,19 +17,22 @@ class VoteRules : public PuppetStage {
         }
         return reply;
       });
-      script<wire::Proposal>(puppets[i], method::kPropose, [=, this](const wire::Proposal& asked) {
-        wire::Vote vote;
-        *vote.mutable_voter() = to_wire(voter);
-        vote.set_granted(!asked.has_value());
-        if (asked.has_value()) {
-          proposed = asked.value();
-          resigned.assign(asked.resigned().begin(), asked.resigned().end());
-        } else if (accepted_earlier) {
-          *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
-          *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
-        }
-        return vote;
-      }, vote_time);
+      script<wire::Proposal>(
+          puppets[i], method::kPropose,
+          [=, this](const wire::Proposal& asked) {
+            wire::Vote vote;
+            *vote.mutable_voter() = to_wire(voter);
+            vote.set_granted(!asked.has_value());
+            if (asked.has_value()) {
+              proposed = asked.value();
+              resigned.assign(asked.resigned().begin(), asked.resigned().end());
+            } else if (accepted_earlier) {
+              *vote.mutable_accepted_ballot() = to_wire(Ballot{.round = 1});
+              *vote.mutable_accepted()->add_configs() = to_wire(*accepted_earlier);
+            }
+            return vote;
+          },
+          vote_time);
       script<wire::Heartbeat>(puppets[i], method::kHeartbeat, [](const wire::Heartbeat&) {
         wire::HeartbeatReply reply;
         reply.add_verdicts(wire::GRANTED);
