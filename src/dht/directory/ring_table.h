@@ -26,6 +26,17 @@ class RingTable {
     return row != slice.end() && row->order() == order ? &*row : nullptr;
   }
 
+  // A large table is seldom cached. Announcing many searches before making them lets their waits for memory overlap.
+  void expect(RingOrder order) const {
+    constexpr ptrdiff_t kUsualError = 4;
+    const Slice& slice = slices_[slice_of(order)];
+    const ptrdiff_t middle = likely_place(slice, order);
+    for (auto row = std::max(middle - kUsualError, ptrdiff_t{0});
+         row < std::min(middle + kUsualError, std::ssize(slice)); ++row) {
+      __builtin_prefetch(&slice[row]);
+    }
+  }
+
   // Replaces any row of the same order.
   void put(Row row) {
     ++changes_;
@@ -103,8 +114,19 @@ class RingTable {
   }
 
   size_t slice_of(RingOrder order) const { return order.first >> shift_; }
-  static Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) {
-    return std::partition_point(slice.begin(), slice.end(), [&](const Row& row) { return row.order() < order; });
+  // If the slice's rows are spread evenly.
+  ptrdiff_t likely_place(const Slice& slice, RingOrder order) const {
+    return static_cast<ptrdiff_t>(((order.first << (64 - shift_) >> 32) * slice.size()) >> 32);
+  }
+  Slice::const_iterator lower_bound(const Slice& slice, RingOrder order) const {
+    auto row = slice.begin() + likely_place(slice, order);
+    while (row != slice.end() && row->order() < order) {
+      ++row;
+    }
+    while (row != slice.begin() && std::prev(row)->order() >= order) {
+      --row;
+    }
+    return row;
   }
 
   std::vector<Slice> slices_ = std::vector<Slice>(2);

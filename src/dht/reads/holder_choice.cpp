@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "dht/config.h"
 #include "dht/directory/peer_table.h"
@@ -37,6 +38,9 @@ void HolderChoice::choose(std::span<Wish> wishes) {
   options_.clear();
   groups_.clear();
   group_slots_.assign(std::bit_ceil(2 * wishes.size()), kNobody);
+  for (const Wish& wish : wishes) {
+    directory_.routes().rows().expect({static_cast<uint64_t>(wish.key), 0});
+  }
   size_t holders = 0;
   for (Wish& wish : wishes) {
     const RouteRow* route = directory_.routes().find(wish.key);
@@ -55,6 +59,13 @@ void HolderChoice::choose(std::span<Wish> wishes) {
     list_options(group);
   }
   const PeerId self = directory_.self().id;
+  // In a loop of their own, these waits for memory overlap.
+  for (Candidate& candidate : candidates_) {
+    candidate.expected += candidate.info.id == self ? 0us : latency_.expected(candidate.info);
+  }
+  for (Group& group : groups_) {
+    keep_quickest(group);
+  }
   const auto own = std::ranges::find(candidates_, self, [](const Candidate& candidate) { return candidate.info.id; });
   if (own != candidates_.end()) {
     take(own - candidates_.begin(), groups_);
@@ -80,6 +91,9 @@ uint32_t HolderChoice::group_for(const RouteRow& route, uint64_t tried) {
   if (slot == kNobody) {
     slot = groups_.size();
     groups_.push_back({&route, tried});
+    for (const PeerId holder : directory_.routes().holders(route)) {
+      directory_.peers().rows().expect({static_cast<uint64_t>(holder), 0});
+    }
   }
   return slot;
 }
@@ -89,12 +103,10 @@ uint32_t HolderChoice::candidate_for(PeerId id) {
                          [&](uint32_t index) { return candidates_[index].info.id == id; });
   if (slot == kNobody) {
     if (const PeerRow* row = directory_.peers().find(id)) {
-      const Duration expected = id == directory_.self().id ? 0us : latency_.expected(row->info);
       const auto luck = static_cast<uint32_t>(static_cast<double>(kLeastLuck + random_.below(kLeastLuck)) *
                                               latency_.favour(row->info));
       slot = candidates_.size();
-      candidates_.push_back(
-          {.info = row->info, .expected = expected + (row->gone() ? kGonePenalty : 0us), .luck = luck});
+      candidates_.push_back({.info = row->info, .expected = row->gone() ? kGonePenalty : 0us, .luck = luck});
     }
   }
   return slot;
@@ -103,25 +115,28 @@ uint32_t HolderChoice::candidate_for(PeerId id) {
 void HolderChoice::list_options(Group& group) {
   group.first_option = options_.size();
   const std::span<const PeerId> holders = directory_.routes().holders(*group.route);
-  Duration quickest = Duration::max();
   for (uint32_t place = 0; place < holders.size(); ++place) {
     const uint32_t candidate = (group.tried >> place & 1) == 0 ? candidate_for(holders[place]) : kNobody;
     if (candidate != kNobody) {
       options_.push_back({candidate, place});
-      quickest = std::min(quickest, candidates_[candidate].expected);
+      ++group.option_count;
     }
   }
-  const auto slower = [&](Option option) {
-    return candidates_[option.candidate].expected > quickest + (quickest / 4) + kSlack;
-  };
-  options_.erase(std::remove_if(options_.begin() + group.first_option, options_.end(), slower), options_.end());
-  // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
-  if (holders.size() > kHolders && directory_.peer_count() >= kLeastPeersForTeams &&
-      options_.size() > group.first_option) {
-    options_[group.first_option] = options_[group.first_option + random_.below(options_.size() - group.first_option)];
-    options_.resize(group.first_option + 1);
+}
+
+void HolderChoice::keep_quickest(Group& group) {
+  const std::span<Option> all = std::span(options_).subspan(group.first_option, group.option_count);
+  if (all.empty()) {
+    return;
   }
-  group.option_count = options_.size() - group.first_option;
+  const auto expected = [this](Option option) { return candidates_[option.candidate].expected; };
+  const Duration quickest = expected(std::ranges::min(all, {}, expected));
+  const auto slower = [&](Option option) { return expected(option) > quickest + (quickest / 4) + kSlack; };
+  group.option_count -= std::ranges::remove_if(all, slower).size();
+  // Where peers share no other ranges, batching would give one holder of a hot range all its reads, and its team's.
+  if (group.route->holder_count > kHolders && directory_.peer_count() >= kLeastPeersForTeams) {
+    all.front() = all[random_.below(std::exchange(group.option_count, 1))];
+  }
   for (const Option option : options(group)) {
     candidates_[option.candidate].open_reads += group.reads;
   }
