@@ -1,10 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/deque.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <vector>
 
@@ -21,6 +21,10 @@ class Vocabulary {
   // is ever handed one.
   static constexpr size_t kMaxSteps = 100'000;
 
+  // In large blocks, since a search reads hundreds of them, and finding a cold page costs more than reading from it.
+  using Plans =
+      boost::container::deque<Plan, void, boost::container::deque_options_t<boost::container::block_size<512>>>;
+
   // False if the word's retirement was known already. It still replaces one that is no longer intact.
   bool add(Plan retirement);
   // Null unless the word is known to have retired, by a plan that is intact. Valid as long as the vocabulary.
@@ -31,7 +35,7 @@ class Vocabulary {
     return found == by_word_.end() ? nullptr : found->second;
   }
   // In the order of learning. Ask whether one is intact before using its centres.
-  const std::deque<Plan>& retirements() const { return retirements_; }
+  const Plans& retirements() const { return retirements_; }
   // See Plan::leave_centres_to. `index` is among `retirements`.
   void leave_centres_to(size_t index, const std::shared_ptr<const MappedFile>& file, size_t end) {
     retirements_.at(index).leave_centres_to(file, end);
@@ -76,7 +80,7 @@ class Vocabulary {
   template <typename OnSplit>
   Quantized descend(const vision::Code& code, Word from, OnSplit on_split) const;
 
-  std::deque<Plan> retirements_;
+  Plans retirements_;
   boost::unordered_flat_map<Word, Plan*, std::hash<Word>> by_word_;
   std::array<uint64_t, 3> counts_{};
   uint64_t digest_ = 0;

@@ -92,11 +92,19 @@ struct Crossing {
   std::span<const vision::Code> centres() const { return path.plan->centres().codes(); }
 };
 
+// A path just beyond a split.
+struct Branch {
+  Path path;
+  // Whether it is likely enough to be followed through another.
+  bool may_go_on = false;
+};
+
 // Follows all paths a level at a time.
 class Walk {
  public:
   Walk(const Vocabulary& vocabulary, std::span<const vision::Code> codes, std::span<const float> least_chances)
       : vocabulary_(vocabulary), codes_(codes), least_chances_(least_chances) {
+    branches_.reserve(kUsualPaths * kPathsAtOnce);
     level_.reserve(kUsualPaths * kCodesAtOnce);
     next_level_.reserve(kUsualPaths * kCodesAtOnce);
     ends_.reserve(kUsualEnds * kCodesAtOnce);
@@ -150,6 +158,7 @@ class Walk {
     std::ranges::for_each(crossings, [this](Crossing& one) { measure_from_nearest(one); });
     std::ranges::for_each(crossings, find_odds);
     std::ranges::for_each(crossings, [this](const Crossing& one) { branch(one); });
+    sort_out_branches();
   }
 
   void measure_from_code(Crossing& crossing) const {
@@ -192,16 +201,29 @@ class Walk {
     const float nearest_chance = path.chance / crossing.all_odds;
     for (uint64_t open = crossing.open; open != 0; open &= open - 1) {
       const size_t i = std::countr_zero(open);
-      const Word word = path.plan->successor(i);
-      const Plan* plan = vocabulary_.unchecked_retirement_of(word);
-      const float chance = nearest_chance * crossing.odds[i];
       const bool is_nearest = i == crossing.nearest;
-      if (plan == nullptr || is_nearest || chance >= least_chances_[path.position]) {
-        __builtin_prefetch(plan);
-        (plan == nullptr ? ends_ : next_level_).emplace_back() = {
-            word, plan, chance, path.position, crossing.from_code[i], path.own && is_nearest, false, path.merged};
+      const float chance = nearest_chance * crossing.odds[i];
+      branches_.emplace_back() = {{path.plan->successor(i), nullptr, chance, path.position, crossing.from_code[i],
+                                   path.own && is_nearest, false, path.merged},
+                                  is_nearest || chance >= least_chances_[path.position]};
+    }
+  }
+
+  void sort_out_branches() {
+    // In a loop of their own, these waits for memory overlap.
+    for (Branch& branch : branches_) {
+      branch.path.plan = vocabulary_.unchecked_retirement_of(branch.path.word);
+    }
+    for (const auto& [path, may_go_on] : branches_) {
+      if (path.plan == nullptr) {
+        ends_.push_back(path);
+      } else if (may_go_on) {
+        __builtin_prefetch(path.plan);
+        __builtin_prefetch(&path.plan->centres());
+        next_level_.push_back(path);
       }
     }
+    branches_.clear();
   }
 
   const Vocabulary& vocabulary_;
@@ -209,6 +231,7 @@ class Walk {
   std::span<const float> least_chances_;
   const vision::Kernels& kernels_ = vision::fastest_kernels();
   std::array<Crossing, kPathsAtOnce> crossings_;
+  std::vector<Branch> branches_;
   std::vector<Path> level_;
   std::vector<Path> next_level_;
   std::vector<Path> ends_;
