@@ -49,7 +49,12 @@ class FlushPace {
   }
 
  private:
-  Duration burst(Haste haste) const { return (haste == Haste::patient ? 4 : 12) * flush_gap(context_, haste); }
+  Duration burst(Haste haste) const {
+    // With few holders, one client's removals in a row all meet the same ones.
+    const bool is_long = haste <= Haste::crowded && context_.directory.peer_count() < kLeastPeersForTeams;
+    const int flushes = haste == Haste::patient ? 4 : 12;
+    return (is_long ? 48 : flushes) * flush_gap(context_, haste);
+  }
 
   const Context& context_;
   // Each flush moves these on by one gap. A write waits while its own is more than a burst ahead of the clock.
