@@ -10,7 +10,7 @@ namespace {
 // A team's ranges are proposed at about the same moment, and share one small message.
 constexpr Duration kGatherFor = 10ms;
 // A full line drops much and answers late, so the transport's resends would come after the lease has ended.
-constexpr Duration kRepeatAfter = 200ms;
+constexpr Duration kRepeatAfter = 100ms;
 
 }  // namespace
 
