@@ -338,6 +338,10 @@ void lost_and_capped(const Ailment& ailment, Trial& trial, Report& report) {
   report.note("busiest peer over the mean, reads", busiest_over_mean(trial, &dht::Load::reads_per_second));
   trial.finish();
   require_service(trial, {patients.once_noticed(minute)}, {minute}, report);
+  const Trial::Service publishes = trial.service(kPublish, {minute});
+  report.at_least("from the start: % of publishes acknowledged", publishes.percent_within(Duration::max()),
+                  kLeastPercentServed);
+  report.at_most("from the start: publish p99, s", publishes.milliseconds_at(0.99) / 1000, seconds_of(kPublishTime));
   report.at_most("search p99 over calm", search_p99_over_calm(trial, {minute}, patients.calm), 2);
   note_repairs(trial, minute, report);
 }
