@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/container/flat_map.hpp>
 #include <tuple>
 #include <utility>
@@ -15,7 +16,9 @@ namespace {
 // A read rests when every holder has failed it, or two have declined, as they do for a moment when an epoch changes.
 // From then on it asks one holder after each rest, and after the longest at poor odds.
 constexpr std::array<Duration, 5> kRests = {5ms, 20ms, 80ms, 240ms, 480ms};
-constexpr Duration kWaitForTheAccount = 20ms;
+// An account that has long been empty seldom fills soon, so a wait for it lasts up to half of the run so far.
+constexpr Duration kShortestWaitForTheAccount = 20ms;
+constexpr uint64_t kMostWaitsInOne = 16;
 constexpr Duration kLeastCallTimeout = 1s;
 constexpr int kPatiencesInCallTimeout = 8;
 // A round trip passes two queues, and some are twice as long as the middling one.
@@ -254,7 +257,8 @@ bool ReadRun::pay_for(Attempt& attempt) {
     reads_[read].tried.take_back_last();
   }
   attempt.holder.reset();
-  attempt.due = next_beat(kWaitForTheAccount);
+  const uint64_t waits = (context_.clock.now() - began_) / (2 * kShortestWaitForTheAccount);
+  attempt.due = next_beat(kShortestWaitForTheAccount * std::bit_floor(std::clamp<uint64_t>(waits, 1, kMostWaitsInOne)));
   return false;
 }
 

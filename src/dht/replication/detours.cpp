@@ -93,7 +93,8 @@ void Detours::watch(Trip& trip) {
     trip.end(std::nullopt, context_.rpc.retries());
     return;
   }
-  trip.timer.set(now + kWatchInterval, [this, &trip] { watch(trip); });
+  // All trips share one wake-up.
+  trip.timer.set(now + kWatchInterval - (now.time_since_epoch() % kWatchInterval), [this, &trip] { watch(trip); });
   if (silences_.size() >= kMaxSilences) {
     silences_.clear();
   }
