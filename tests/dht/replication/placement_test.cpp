@@ -117,8 +117,9 @@ double time_to_leave(bool searches_queue) {
   for (TestPeer* reader : network.live()) {
     readers.spawn(read_forever(reader));
   }
+  // Much slower holders would be suspended, and a range that lacks a copy is right to hurry.
   for (TestPeer* holder : holders) {
-    holder->host.clock().set_cost_of_reading(searches_queue ? 300us : 1us);
+    holder->host.clock().set_cost_of_reading(searches_queue ? 100us : 1us);
   }
   const auto alone = static_cast<double>(holders.back()->running->store.bytes_in({})) / kRate;
   const Time began = network.world.now();
@@ -130,7 +131,7 @@ double time_to_leave(bool searches_queue) {
 
 TEST(Placement, ALeaversRangeIsCopiedFromAllItsHoldersAtTheFullRepairRate) { EXPECT_LT(time_to_leave(false), 0.5); }
 
-TEST(Placement, ALeaversRangeIsCopiedGentlyWhileSearchesQueue) { EXPECT_GT(time_to_leave(true), 0.5); }
+TEST(Placement, ALeaversRangeIsCopiedGentlyWhileSearchesQueue) { EXPECT_GT(time_to_leave(true), 0.7); }
 
 TEST(Placement, ANewcomerThatLeavesAtOnceLeavesNoSeatBehind) {
   TestNetwork network(5);
