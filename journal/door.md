@@ -60,9 +60,29 @@ One run each, of the design as it stood at that step.
 | A limit of 250 ms for searches times the queue | It kept 82% of capacity in a test of reads alone, against 88% with 1 s. With 1 s, full lines swung between flood and silence. It is 0.5 s. |
 | Learning paths from all replies | One search filled the table with strangers, and a neighbour's quickest time was forgotten just when its heartbeats were lost. |
 
+## The first second of a flood on lines
+
+Lines missed the 80% on three seeds of seven, and service took up to 5.2 s to return. We suspected the door's swings. A table of each second showed
+instead that the steady state served 200 searches a second, far above the peak, and that the first 5 s served almost none. In the first second,
+the peers sent 3.5 times what their lines carry, and 34 publishes got in. There were two causes.
+
+- The usual number of searches was an average over the last 128. A calm peer takes over a minute for as many, so it still remembered the last
+  busy spell and saw no surge. It is now an average over 3 s.
+- The limit on running searches saw no queue on a line for most of a second. In a surge it now believes the latest round trips. Outside a
+  surge it must not, or a path that has become longer would hold a peer to four searches at a time.
+
+| `line_overload_10`, 12 peers, seeds 2 to 8 | before | after both, which were not measured apart |
+| --- | --- | --- |
+| goodput, % of peak | 69 to 97 | 97 to 117 |
+| the peak, requests a second | 112 to 154 | 115 to 144 |
+| service is back after, s | 0.9 to 3.1 | 0.9 to 2.1 |
+
+We rejected two others on paper. A limit that grows only with completed searches doubles every 75 ms, which is too fast to help, and would
+refuse a burst in a network of distant regions. The age of the running searches would close the door whenever one range lacks a lease.
+
 ## What is left
 
-- A sudden flood on lines shows only after a second or two, and then the door swings. Such runs have kept as little as 54%.
+- A sudden flood on lines still costs about 3 s. The lines drain sooner, but behind a closed door only heartbeats bring that news.
 - The new door has not met an overload on separate machines. At the ordinary load, on 39 machines in three regions, every search was complete.
 - Some pauses remain outside the retry account. A failed fill and a failed proposal back off by themselves, since repairs must not wait behind the
   lookups that they would mend. So do new gossip links, rival publishes of one name, and postings for a word whose plan is undecided.

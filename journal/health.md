@@ -48,10 +48,24 @@ state and the names.
 | 1 of 102 killed, at a spare | degraded; named; healthy again | 3.0; 5.8; 25.9 |
 | a whole team of 102 killed, at a spare | unavailable; all four named | 13.6; **37.5** |
 
-The slow cases wait for the holders' verdict, which takes a run of late heartbeats. Nobody exchanges heartbeats with a
-team that has died whole, so it is found by the gossip's random links or, after 30 s, by its witnesses.
+The slow cases wait for the holders' verdict, which takes a run of late heartbeats. The last row predates the next section.
 
 Idle, 100 peers sent 7.46 datagrams a second each, before and after.
+
+## A team that dies whole
+
+Holders watch each other, and the dead are reported by the epoch that suspends them. A team that dies whole leaves neither, so only the gossip's
+random links found it. We had thought that its witnesses did after 30 s, but three of seven voters decide no epoch, and so reported nothing.
+
+| design | why not |
+| --- | --- |
+| A parent in the gossip's tree calls a child that falls silent | It is free, but parents share their children's machine, and teams mostly die with their machines. |
+| Witnesses call the holders | It doubles a check that the first holder already makes. |
+| A witness that misses the first holder's check surveys the range | **Chosen.** The check now comes every 5 s instead of 10. The witness looks after 7 s, and waits 3 s for answers. |
+
+It reports the holders only if every other witness answers or is already listed as gone. Otherwise the small side of a partition would report
+live teams, and flood the other side when it heals. So a team that dies together with a witness can still take 30 s or more.
+In the simulator, all of 112 peers list each of four teams as gone within 15 s.
 
 ## What counting costs
 

@@ -66,11 +66,13 @@ void CongestionMeter::add_round_trip(Address to, Duration round_trip, bool is_re
   }
   Path& path = known->second;
   path.distance = std::min(path.distance, round_trip);
+  // Round trips vary by a third or a half on a healthy home line.
+  const Duration usual = path.distance * 3 / 2;
+  path.latest_excess = round_trip - usual;
   if (now >= path.last.taken + kTripGap) {
     const Sample before = std::exchange(path.last, {now, round_trip});
     const Duration quicker = std::min(before.delay, round_trip);
-    // Round trips vary by a third or a half on a healthy home line.
-    path.excess = quicker - (path.distance * 3 / 2);
+    path.excess = quicker - usual;
     path.queue = std::min(path.excess, kQueueForEachChange * (abs(round_trip - before.delay) - (quicker / 3)));
     // A longer path loses nothing, and a queue that overflows does.
     const Duration creep = std::min(round_trip - path.distance, kDetour) *
@@ -103,6 +105,16 @@ void CongestionMeter::end_period(Time now) {
   }
   path_excess_ = reached_by(excesses);
   path_queue_ = reached_by(queues);
+}
+
+Duration CongestionMeter::latest_excess() const {
+  Delays excesses;
+  for (const auto& [address, path] : paths_) {
+    if (clock_.now() <= path.last.taken + kMemory) {
+      excesses.push_back(path.latest_excess);
+    }
+  }
+  return reached_by(excesses);
 }
 
 bool CongestionMeter::is_stale() const { return period_waits_ == 0 || clock_.now() > period_began_ + kMemory; }

@@ -30,6 +30,8 @@ class CongestionMeter {
   Duration elsewhere() const { return is_stale() ? 0us : elsewhere_; }
   Duration congestion() const;
   bool is_congested() const;
+  // How much longer than usual the middling path's very last round trip took. It may be a queue, or anything else.
+  Duration latest_excess() const;
 
  private:
   struct Sample {
@@ -43,6 +45,7 @@ class CongestionMeter {
     // How much longer the last two took, and how much of that behaves like a queue.
     Duration excess{};
     Duration queue{};
+    Duration latest_excess{};
   };
 
   void end_period(Time now);

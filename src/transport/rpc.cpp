@@ -92,6 +92,8 @@ Duration Rpc::congestion() const { return parts_->meter.congestion(); }
 
 bool Rpc::is_congested() const { return parts_->meter.is_congested(); }
 
+Duration Rpc::latest_path_excess() const { return parts_->meter.latest_excess(); }
+
 Duration Rpc::congestion_elsewhere() const { return parts_->meter.elsewhere(); }
 
 void Rpc::note_wait(Duration waited) { parts_->note_wait(waited); }

@@ -69,6 +69,8 @@ class Rpc {
   bool is_congested() const;
   // The part of that which other peers report.
   Duration congestion_elsewhere() const;
+  // Shows a queue on the line within one round trip, but cannot tell it from a stall or a longer path.
+  Duration latest_path_excess() const;
   // Tells how long something other than a datagram, such as a client's request, waited for this peer's thread.
   void note_wait(Duration waited);
   // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.

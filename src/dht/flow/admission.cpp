@@ -23,7 +23,7 @@ constexpr size_t kFewSearches = 4;
 // The start of a flood looks like a stall, so for this long searches wait and see.
 constexpr Duration kLongestSearchWait = 200ms;
 constexpr Duration kSearchRetry = 10ms;
-constexpr double kSearchesToAverage = 128;
+constexpr Duration kTimeToBecomeUsual = 3s;
 
 // Publishes wait while a search would notice them: at this congestion, or at a part of it if several run here.
 constexpr Duration kQueueForOneWrite = 20ms;
@@ -61,13 +61,18 @@ bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) co
          requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
 }
 
+bool Admission::is_surge() const { return static_cast<double>(searches_) > kFewSearches + (2 * usual_searches_); }
+
 Task<Ticket> Admission::admit_search() {
   if (fills_upload(searches_, kBytesPerSecondOfASearch)) {
     ++counters_.searches_refused;
     co_return Ticket::refused(kUploadIsFull);
   }
   const auto has_room = [this] {
-    const Duration queue = std::max(rpc_.congestion(), rpc_.queue_delay());
+    // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
+    const bool suspects_flood = is_surge() || rpc_.congestion_elsewhere() > kWritesBear;
+    const Duration queue =
+        std::max({rpc_.congestion(), rpc_.queue_delay(), suspects_flood ? rpc_.latest_path_excess() : 0us});
     return searches_ < kFewSearches || (searches_ < kMaxSearches && queue * searches_ < kQueueForOneSearch);
   };
   bool may_enter = draws_place(rpc_.congestion() - kSearchesBear, kExcessThatHalvesSearches);
@@ -85,7 +90,9 @@ Task<Ticket> Admission::admit_search() {
     co_return Ticket::refused(kOverloaded);
   }
   ++counters_.searches_admitted;
-  usual_searches_ += (static_cast<double>(searches_) - usual_searches_) / kSearchesToAverage;
+  const Duration gap = clock_.now() - std::exchange(search_admitted_at_, clock_.now());
+  usual_searches_ =
+      std::lerp(static_cast<double>(searches_), usual_searches_, std::exp(-seconds(gap) / seconds(kTimeToBecomeUsual)));
   co_return Ticket::counted_in(searches_);
 }
 
@@ -119,8 +126,7 @@ Task<Ticket> Admission::wait_for_room(Time deadline) {
     const auto others = static_cast<int64_t>(writes_);
     const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
     // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
-    const bool is_surge = static_cast<double>(searches_) > kFewSearches + (2 * usual_searches_);
-    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge ||
+    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge() ||
            (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
                            (is_limited && static_cast<double>(others) >= write_limit_)));
   };

@@ -40,6 +40,8 @@ class Admission {
  private:
   // Lets a share through that halves with each so much excess.
   bool draws_place(Duration excess, Duration that_halves);
+  // Whether far more searches run here than did a moment ago.
+  bool is_surge() const;
   Task<Ticket> wait_for_room(Time deadline);
   size_t writes_in_flight() const { return writes_ + waiting_writes_ + removals_; }
   void adapt_write_limit(Time admitted_at);
@@ -51,6 +53,7 @@ class Admission {
   size_t searches_ = 0;
   // How many have lately been running when one more got in.
   double usual_searches_ = 0;
+  Time search_admitted_at_{};
   size_t writes_ = 0;
   // The first and the latest time of a spell in which searches have found no room.
   Time crowded_from_ = Time::min();

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
 #include <string>
 
 namespace mosaic::simulator {
@@ -18,20 +17,17 @@ class Report {
     add(name, value, fmt::format("at most {:.4g}", limit), value <= limit);
   }
 
-  bool passed() const { return missed_.empty(); }
-  bool passed_but_for(const std::string& name) const { return missed_.size() == missed_.count(name); }
+  bool passed() const { return passed_; }
   const std::string& text() const { return text_; }
 
  private:
   void add(std::string_view name, double value, std::string_view limit, bool met) {
     text_ += fmt::format("  {:<52}{:>10.2f}  {}{}\n", name, value, limit, met ? "" : "  MISSED");
-    if (!met) {
-      missed_.emplace(name);
-    }
+    passed_ &= met;
   }
 
   std::string text_;
-  std::set<std::string> missed_;
+  bool passed_ = true;
 };
 
 }  // namespace mosaic::simulator

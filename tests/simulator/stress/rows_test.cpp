@@ -26,11 +26,7 @@ TEST(TwelvePeers, OneHasAThinUplink) { expect_passes("thin_uplink", {.peers = 12
 TEST(TwelvePeers, OneLosesAFifthOfItsDatagrams) { expect_passes("loss_20", {.peers = 12}); }
 TEST(TwelvePeers, OneIsStoppedThreeQuartersOfTheTime) { expect_passes("stutter_75", {.peers = 12}); }
 TEST(TwelvePeers, ThreeTimesCapacity) { expect_passes("overload_3", {.peers = 12, .length = 8s}); }
-// A sudden flood shows late on lines, so its goodput varies too widely to be required.
-TEST(TwelvePeers, AnOverloadOfLinesEndsWithItsCause) {
-  const Report report = run_row("line_overload_10", {.peers = 12});
-  EXPECT_TRUE(report.passed_but_for("goodput, % of peak")) << report.text();
-}
+TEST(TwelvePeers, TenTimesWhatTheLinesCarry) { expect_passes("line_overload_10", {.peers = 12}); }
 TEST(TwelvePeers, ATenthIsCutOff) { expect_passes("partition_tenth", {.peers = 12}); }
 TEST(TwelvePeers, HalfAreCutOff) { expect_passes("partition_half", {.peers = 12}); }
 
