@@ -15,7 +15,7 @@ missed just then, over the same thin line. `mosaic-stress collapse --seconds 110
 | Copy each new batch to the suspended holder, and wait for nobody | Not built. It tests the line, but the catch-up still comes while writes wait. And its load is all or nothing, which harms the peers that serve behind the same line |
 | Let writes skip a filling holder | Not built. Its promotion would then rest on the first holder's word, which is a new rule of safety |
 | **Send it the batches that it missed, in amounts that double while it is on time** | Chosen. The trial and the catch-up are the same bytes, and nothing that is promised rests on them: the final fetch names what it has by hash, as before |
-| Have a slow holder give up its lease | Not built. It would take up to 3 s off a first suspension, and nothing off a trial |
+| Have a slow holder give up its lease | [Built later](resigning.md). It shortens a first suspension, and takes nothing off a trial |
 
 ## What each part gains
 
@@ -35,7 +35,7 @@ We had expected the trials alone to be enough. But the machine's own clients kep
 Of 40 peers, one now and then passed by luck, and the messages of its own return made it late again. One threshold cannot serve for both leaving and coming back.
 The stricter one is on heartbeats, against that neighbour's least round trip, since a trial's time also depends on its size and on the disk.
 
-The first 10 s are unchanged, at 6 to 7 s. Each team still notices a slow holder by itself, in 2 to 4 s, and then waits out its lease.
+The first 10 s were unchanged, at 6 to 7 s, until [slow holders gave up their leases](resigning.md).
 
 ## Large datagrams
 
