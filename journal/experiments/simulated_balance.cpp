@@ -1,8 +1,8 @@
 // The load generator's images and queries on a simulated network of whole peers, seeded as on forty machines.
-// Usage: simulated_balance PEERS SEED [FIRST_SECOND]. It prints the busiest peer over the mean for each 30 s and for each half of ten
-// minutes, and who those peers are. As in a trial, the hot clusters change every 120 s, and two of 40 machines are
-// lost at half time. "Messages" are datagrams sent and received, which stand for CPU.
-// Build it with the libraries of `mosaic-stress` and tools/load/{corpus,copy_set_file,seed_vocabulary}.cpp.
+// Usage: simulated_balance PEERS SEED [FIRST_SECOND]. It prints the busiest peer over the mean for each 30 s and for
+// each half of ten minutes, and who those peers are. As in a trial, the hot clusters change every 120 s, and two of 40
+// machines are lost at half time. "Messages" are datagrams sent and received, which stand for CPU. Build it with the
+// libraries of `mosaic-stress` and tools/load/{corpus,copy_set_file,seed_vocabulary}.cpp.
 #include <fmt/format.h>
 
 #include <cmath>
@@ -72,9 +72,9 @@ void describe(std::string_view name, Cluster& cluster, const Mark& before, Mark 
     for (const storage::ListSummary& list : peer->node->store().lists_in({})) {
       longest = std::max(longest, list.length / mean(after.postings));
     }
-    parts.push_back(fmt::format("peer {} leads {} of {}, with {} others; longest list {:.2f}, bytes {:.2f} as it sees them",
-                                peer->number, led, held, mates.size() - 1, longest,
-                                peer->node->store().bytes_in({}) / peer->node->dht().mean_load().bytes));
+    parts.push_back(fmt::format(
+        "peer {} leads {} of {}, with {} others; longest list {:.2f}, bytes {:.2f} as it sees them", peer->number, led,
+        held, mates.size() - 1, longest, peer->node->store().bytes_in({}) / peer->node->dht().mean_load().bytes));
   }
   fmt::print(
       "{:>8}: messages {:.2f} of {:.1f}, lookups {:.2f} of {:.1f}, postings {:.2f}; {} epochs, {:.1f} MB, {} splits, "
