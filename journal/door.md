@@ -62,8 +62,8 @@ One run each, of the design as it stood at that step.
 
 ## The first second of a flood on lines
 
-Lines missed the 80% on three seeds of seven, and service took up to 5.2 s to return. We suspected the door's swings. A table of each second showed
-instead that the steady state served 200 searches a second, far above the peak, and that the first 5 s served almost none. In the first second,
+Lines missed the 80% on three seeds of seven, and in earlier runs service took up to 5.2 s to return. A table of each second showed
+that the steady state served 200 searches a second, far above the peak, and that the first 5 s served almost none. In the first second,
 the peers sent 3.5 times what their lines carry, and 34 publishes got in. There were two causes.
 
 - The usual number of searches was an average over the last 128. A calm peer takes over a minute for as many, so it still remembered the last
@@ -71,18 +71,26 @@ the peers sent 3.5 times what their lines carry, and 34 publishes got in. There 
 - The limit on running searches saw no queue on a line for most of a second. In a surge it now believes the latest round trips. Outside a
   surge it must not, or a path that has become longer would hold a peer to four searches at a time.
 
-| `line_overload_10`, 12 peers, seeds 2 to 8 | before | after both, which were not measured apart |
-| --- | --- | --- |
-| goodput, % of peak | 69 to 97 | 97 to 117 |
-| the peak, requests a second | 112 to 154 | 115 to 144 |
-| service is back after, s | 0.9 to 3.1 | 0.9 to 2.1 |
+That passed eight seeds, and then kept only 75% on seed 1 after an unrelated change. Once the flood had become usual there was no surge, and
+the door swung again. So the latest round trips also count while other peers report queues, which a longer path does not make them do.
+
+| `line_overload_10`, 12 peers | before, seeds 2 to 8 | the first two changes, seeds 1 to 8 | all three, seeds 1 to 8 |
+| --- | --- | --- | --- |
+| goodput, % of peak | 69 to 97 | 97 to 117, and later 75 | 85 to 123 |
+| the peak, requests a second | 112 to 154 | 115 to 144, and later 160 | 119 to 168 |
+| goodput, requests a second | 82 to 127 | 120 to 146 | 139 to 150 |
+| service is back after, s | 0.9 to 3.1 | 0.9 to 2.1, and later 3.1 | 0.8 to 3.0 |
+
+The goodput is now steady, and its share varies only with the measured peak. The first two changes were not measured apart.
+Where processors are the limit, three times capacity kept 93 to 102% on three seeds, against 89 to 105% on eight before. An earlier run, in which
+service took 17 s to return, did not recur on any of those eight, and we never found its cause.
 
 We rejected two others on paper. A limit that grows only with completed searches doubles every 75 ms, which is too fast to help, and would
 refuse a burst in a network of distant regions. The age of the running searches would close the door whenever one range lacks a lease.
 
 ## What is left
 
-- A sudden flood on lines still costs about 3 s. The lines drain sooner, but behind a closed door only heartbeats bring that news.
+- A sudden flood on lines still costs 3 to 4 s. The lines drain sooner, but behind a closed door only heartbeats bring that news.
 - The new door has not met an overload on separate machines. At the ordinary load, on 39 machines in three regions, every search was complete.
 - Some pauses remain outside the retry account. A failed fill and a failed proposal back off by themselves, since repairs must not wait behind the
   lookups that they would mend. So do new gossip links, rival publishes of one name, and postings for a word whose plan is undecided.

@@ -43,10 +43,21 @@ instead of 15 to 25. A range with fewer than three is still filled at once.
 | Sample random peers to tell a half from a third | Losing one of three regions must not stop anything. By arithmetic, telling the two apart takes about 150 questions for each peer. |
 | Never unseat voters in a mass outage | It would probably meet the limit on every seed, but a range that has lost three voters would stop at the next crash. |
 
+## What real peers pay besides
+
+The simulator charges only for datagrams, and half of 120 real peers cut off cost 1.82 times the calm CPU. We suspected the syncs of votes and the timers
+of waiting requests. `perf` cleared the syncs: their thread does less than in the calm, since nothing is published.
+
+The timers were guilty. A search that found the retry account empty chose holders for all its open lookups anew every 20 ms, until its deadline.
+Now it waits up to half as long as it has run, and at most 320 ms. Overdue writes also share one wake-up instead of having one each.
+
+| `bench/slow_peers.py --peers 120 partition_half`, on two cores | before | after both |
+| --- | --- | --- |
+| CPU over calm, under `perf`, one run each | 1.42 | 1.22 |
+| samples a second in `LatencyModel::expected`, of about 450 in all | 14.0 | 3.5 |
+| CPU over calm, without `perf` | 1.82, on an older version and busy cores | 1.31 and 1.23 |
+
 ## What is left
 
-A half partition of 120 peers misses the limit on some seeds. Most of what remains there is one epoch for each range that has a quorum, and the third copies.
-
-On 120 real peers (`bench/slow_peers.py`, one run on two busy cores) it still costs **1.82** times the calm CPU, against 1.92 before, with 1.43 times the
-datagrams. Traffic is calm afterwards, at 1.18 against 1.81. The simulator charges only for datagrams. We suspect the syncs of votes, and the timers with
-which waiting lookups and writes poll, but have not profiled it.
+A half partition of 120 peers is at the limit: the simulator misses it on some seeds, and real peers have little margin. The first 12 s cost about twice
+the calm, for one epoch in each range that has a quorum, and the third copies.
