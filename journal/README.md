@@ -14,6 +14,7 @@ built, and each fits the sources of its day.
 | [the door](door.md) | the signal and the door of one retry account |
 | [suspension](suspension.md) | much of "slow or dead" |
 | [trials](trials.md) | the way in which a suspended holder first came back |
+| [resigning](resigning.md) | the wait for a slow holder's lease to run out |
 | [one balancer](one-balancer.md) | the two balancers of "where ranges live" and "teams of four", and the word policy's waits for hot words |
 | [hubs](hubs.md) | in large networks, the direct writes of "what a write waits for" |
 | [upkeep](upkeep.md) | heartbeats in both directions, and gossip's tree of digests |
@@ -24,15 +25,15 @@ built, and each fits the sources of its day.
 | start here | [the first working version](first-working-version.md), [the figures of 0.4.0](figures-of-0.4.0.md) |
 | transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md), [cheap messages](cheap-messages.md), [an idle peer's upkeep](upkeep.md) |
 | replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [hubs](hubs.md), [one layer retries writes](write-retries.md), [repair](repair.md), [leaving](leaving.md) |
-| slow and lost peers | [slow or dead](slow-or-dead.md), [suspending slow holders](suspension.md), [trials that nobody waits for](trials.md), [what a partition costs](partitions.md) |
-| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [one balancer for every size](one-balancer.md) |
+| slow and lost peers | [slow or dead](slow-or-dead.md), [suspending slow holders](suspension.md), [trials that nobody waits for](trials.md), [a slow holder gives up its lease](resigning.md), [what a partition costs](partitions.md) |
+| placement | [where ranges live](placement.md), [teams of four](teams.md), [balance that makes little news](calm-balance.md), [the busiest of 60,000](full-size-balance.md), [one balancer for every size](one-balancer.md), [what the busiest peers do](busiest-peers.md) |
 | gossip | [lasting links](gossip.md), [a budget and a tree](gossip-budget.md) |
 | reads | [hedging](reads.md), [volleys](volleys.md), [the search tail](search-tail.md), [the slowest searches on separate machines](slowest-searches.md), [spare cores](spare-cores.md) |
 | overload | [the first door](overload.md), [work caused by failure](overload-collapse.md), [remedies at full size](full-size-collapse-remedies.md), [one retry account and one signal](retries-and-overload.md), [a door that hears from every datagram](door.md) |
 | store | [the store](store.md), [cells and signatures](cells.md), [cold reads](cold-reads.md), [a peer in 64 MiB](peer-memory.md) |
 | vocabulary | [the handover](handover.md), [when words change](word-policy.md), [border merges](border-merges.md), [checks on real peers](vocabulary-checks.md) |
 | publishing | [records and clean-up](records-and-clean-up.md), [leftover postings](leftover-postings.md), [where a posting is filed](filing.md), [what a publish costs](publish-cost.md), [replacing and amending](replacing-and-amending.md) |
-| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md) |
+| searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md), [an asker among 60,000 peers](cold-asker.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
 | scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [an unattended trial](unattended-trial.md), [large collections](large-collections.md) |
