@@ -109,6 +109,18 @@ TEST_F(CopyRules, HolderAcknowledgesInItsNewestEpochOnly) {
   EXPECT_EQ(forward_write(config(2, 1)), wire::GRANTED);
 }
 
+TEST_F(CopyRules, ManyBatchesOfAnOldEpochAreAnsweredWithTheNewOneOnce) {
+  announce(config(2, 1));
+  wire::Forward trial;
+  trial.set_trial(true);
+  while (trial.parts_size() < 2000) {
+    *trial.add_parts()->mutable_at() = range_epoch(config(1, 1));
+  }
+  const auto reply = ask<wire::ForwardReply>(puppets.front(), method::kForward, trial);
+  EXPECT_EQ(reply.verdicts_size(), trial.parts_size());
+  EXPECT_EQ(reply.newer().configs_size(), 1);
+}
+
 TEST_F(CopyRules, AcknowledgedWriteSurvivesAPowerCutAtOnce) {
   announce(config(1, 1));
   host.disk().set_latency(1s, 1s);
