@@ -66,6 +66,12 @@ def machine_figures(parts: dict[int, Digest]) -> Figures:
     return figures
 
 
+def busiest_cpu_within(part: Digest) -> float | None:
+    """Over the mean of one machine's peers, which leaves out how much the machines' speeds differ."""
+    sums, cpu = part.get("sums", {}), LOADS["cpu"]
+    return ratio(part.get("largest", {}).get(cpu, 0) * sums.get("measured", 0), sums.get(cpu, 0))
+
+
 def peer_figures(parts: Collection[Digest]) -> Figures:
     sums = added(part.get("sums", {}) for part in parts)
     most = largest(part.get("largest", {}) for part in parts)
@@ -77,6 +83,7 @@ def peer_figures(parts: Collection[Digest]) -> Figures:
         "mean_mib": ratio(sums[memory] / 2**20, sums["measured"]),
         **{name: ratio(scale * sums[metric], sums["peer_seconds"]) for name, (metric, scale) in COSTS.items()},
         **{f"busiest_{name}": ratio(most.get(of, 0) * sums["measured"], sums[of]) for name, of in LOADS.items()},
+        "busiest_cpu_at_home": max(filter(None, map(busiest_cpu_within, parts)), default=None),
         "metric_sums": sums,
         "metric_peaks": most,
     }

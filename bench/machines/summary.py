@@ -65,6 +65,7 @@ def rows(p99_target: float) -> list[Row]:
         Row("busiest over mean: CPU", "busiest_cpu", ".2f", at_most=2),
         Row("  lookups", "busiest_lookups", ".2f", at_most=2),
         Row("  postings", "busiest_postings", ".2f", at_most=2),
+        Row("  CPU, over its own machine's mean", "busiest_cpu_at_home", ".2f"),
         Row("machines busy: median", "busy_median", ".0%"),
         Row("  worst", "busy_worst", ".0%"),
         Row("  worst share stolen by a host", "stolen_worst", ".0%"),
