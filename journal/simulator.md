@@ -132,6 +132,41 @@ All 80 mutations were noticed at `7464209`. `old-fill-counts` hangs a scenario, 
 The script stops there. Run separately at `14032ef`, `Crashes.DamageIsRepairedAndNeverServed` failed on it too.
 Neither was a test of that rule, so it now has one in `copy_rules_test.cpp`.
 
+## After hubs, trials, the door and resignations
+
+Half of the seeds use hubs, and every 40th has 100 peers. These campaigns shared six cores with the mutations, so they are small.
+None found a loss or a wrong answer.
+
+| build | seeds | failed |
+| --- | --- | --- |
+| `ba5e1bd` | from 1001, stopped some way past 1313 | 1115, 1313 |
+| `1f76c86` | 1401 to 1903 | none |
+| the same, with four storms in five of one slow peer | 20001 to 20183 | none |
+| `85f255f` | 10001 to 10335 | none |
+| `77d8116` | 30001 to 30614 | 30273 |
+| the same, with 100 peers | 40001 to 40020 | none |
+| `6bda086` | 50001 to 51012 | 50366 |
+
+| seed | what | cause | cure |
+| --- | --- | --- | --- |
+| 30273 | **a peer aborted** | A trial has a part for each missed batch. The holder already knew a newer epoch, and added it to the reply once for each part, which passed the limit of a message. | A reply names each range's epoch once. |
+| 1115 | a healthy, idle peer refused a search | A round trip leaves out the callee's part, by the callee's clock. Replies held for seconds by fast clocks made paths measure -90 ms, so each later round trip looked like a queue of 130 ms. A peer that dropped large datagrams then emptied the retry account, and that lets such a queue close the door. | The meter ignores replies that were held for 100 ms or more. A floor of zero would have mended only paths shorter than the error. |
+| 1313 | a publish waited 2.5 s at the door and was refused | Replacements that raced for one name took over 5 s, mostly in pauses. The door took that for a slow holder's queue and cut its limit to four, and the rivals held those places. | A rival gives its place back while it pauses, and each try passes the door by itself. |
+
+Each has a test. Seeds 1088, 1203 and 1277 had failed at `0bcf613`, and pass on later builds only because they take another course,
+so we replayed them there. All three end in the refusal of 1313. In 1088 and 1203 the log shows racing replacements of over 5 s at the refusing peer.
+
+**The cause of 1277 remains.** In the storm before, datagrams came up to 5 s late, so every pair of one team's holders had seen a stall.
+Nobody is suspended for being slow while such a common stall is remembered. It fades by a 32nd each second, and was still
+over its threshold 40 s after the storm. By then one holder had dropped every large datagram for 14 s, and its first holder had 17 strikes against
+its batches and none against the others. The rule keeps a new network on saturated machines from suspending everyone in turn. We
+would next let strikes on batches count despite it, when the other holders have no fresh strikes among themselves. That is untried.
+Seed 50366 looks the same, though we did not trace it as far: 53 s after a storm with datagrams up to 10 s late, a holder whose syncs had taken
+up to 2 s for 15 s still served in every range.
+
+A named test noticed each of the 125 mutations. They ran on builds from `ba5e1bd` to `77d8116`, with the quickest tests first.
+Two still applied but no longer compiled, which `--check` cannot see.
+
 ## Do the faults happen?
 
 A storm skips a fault that would pass its budget, so a kind might never strike in a small network. Each campaign now prints
