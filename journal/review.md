@@ -69,6 +69,17 @@ It covered what had changed since 0.2.0: gossip's links and budgets, detours, wr
 A manifest was saved again in 47 ways, as spreadsheets and editors do. None was misread: 38 gave the same result, 6 differed
 as their contents did, and 3 were refused with the cause.
 
+### A fourth reading
+
+It found nothing to fix. It covered hubs, trials, the writer, the replicator, filling, detours, leases, lateness,
+resignations, the balancer, the door, the transport, packing and a search's run, for lost writes, references that outlive
+a suspension, and tables without a bound. Against their libraries it covered the patient socket (`SO_REUSEPORT` and its
+filter), the sized `delete`, libgcrypt's OCB, the padding of logs, and the readers of BMP, JPEG, PNG and JPEG XL.
+The readers of TIFF and JPEG 2000 were not read.
+
+One thing grows slowly: a peer keeps a replica and a note for every range in which it ever had a seat, and visits them
+all each second. Seats are mostly near its own id, so that should stay small, but no run has been long enough to tell.
+
 ## Tests that were changed after they failed
 
 The rule is to fix the system. A test that is itself wrong is replaced by one as strict, and judged by a model that did
@@ -105,14 +116,16 @@ are on again with their limits. The skipped ones each need root, a real disk or 
 | 7481a88: "traffic is calm" takes the mean of the rest, and not every 5 s | no. All five rows that use it pass the old form | no. 30 calm seconds excused a relapse to 2.4 times the calm in the last 5 | restored |
 | 7481a88: the backlog of 400 writes waits inside the handler, and not for the thread | no, it passes | it tests another queue | both run |
 | 7481a88: writes are refused after a queue of 1 s, and not of 3 s | no, it passes | it tests an earlier moment | restored |
-| 7481a88: a new test of full lines leaves out the goodput | | no. The row has 79.2% of the peak, and needs 80% | a miss of the system. `mosaic-stress` reports it |
+| 7481a88: a new test of full lines leaves out the goodput | | no. The row had 79.2% of the peak, and needs 80% | the door was changed (77d8116), and the test requires it |
 | 1934466: `lost_and_capped` loses 2 machines of 40, and not of 20 | in part. A tenth is a mass outage, whose repairs may wait 75 s, and the row looked after 60 | no. Nothing was left of a mass outage beside a capped machine | both run, the old one for 90 s. It has 43 unrepaired ranges after 60 s, and none after 90 |
-| e17ea5d: that row only notes its search p99 and its busiest peer's reads | | no. Two lost machines are allowed twice the calm p99, and twice the mean | the p99 is required, and is 1.23 and 1.83. The reads are 2.18 and 1.90, which is a miss of the system. Its publishes were always held to 5 s |
+| e17ea5d: that row only notes its search p99 and its busiest peer's reads | | no. Two lost machines are allowed twice the calm p99, and twice the mean | the p99 is required, and is 1.23 and 1.83. So are the publishes from the first second. The reads were 2.18 and 1.90, and are still only noted |
 | 06ef497: further words gain 10% over twenty edits, and not 20% on one | yes. The one edit passed by one descriptor, and twenty gave 17% even then | for what searches do, yes: a new line requires 20% of the planned lookups. No page promises either figure | unchanged |
 | 241beda: borders are avoided among 20 further lookups, and not 12 | | stricter: 18 of 20 must go to new descriptors, against 9 of 12 | unchanged |
 | 75b3227: the closer look gets 60 s, and not 2 s | yes. It timed real processes, and a deadline promises an answer, not a complete one | yes for what is found. The fault behind it was fixed, and has its own test | unchanged |
 | 4a809c6: in tests of health a publish that must succeed gets 10 s, and not 3 s | yes. 3 s is less than any page promises | yes. The simulator requires 5 s, and the refusals keep their 3 s | unchanged |
 | 0a81b50: two dead holders are replaced within 26 s, and not 11 s | yes, since a silent holder is replaced after 15 to 25 s | yes. At 10 s it requires three copies and a write within 1 s | unchanged |
+| 325cf9f: a leaver's range is copied gently while reads cost 100 µs, and not 300 | its author found that 300 µs had a holder suspended in 7 of 16 seeds, and then hurrying is right. That was not repeated | stricter: a shorter queue must slow the copy to 0.7 of one holder's time, against 0.5 | unchanged |
+| a resignation is read from the proposal, and not from its value | it followed the format | yes, and two new tests and two mutations cover asking for one | unchanged |
 
 The other changes follow a renamed interface or a constant, or require more.
 
@@ -136,6 +149,22 @@ The latest run had no report either: the C++ suites at `5ddd0ac`, and the tests 
 thread sanitizer the short promise check failed its read-back, at a load average of 200 to 250 that our own jobs had caused.
 At rest its five peers refused 17% of searches as overloaded, so 364 images never had a round without a refusal. No answer was
 wrong, and every answered audit of a live image had 4 copies. Starvation is likely, but the test was not repeated on a quiet machine.
+
+### After the DHT was reshaped
+
+At `340ba5c`, on four cores, neither sanitizer reported anything. The run was cut short for time, and later commits were not in it.
+
+| | address and undefined behaviour | thread |
+| --- | --- | --- |
+| C++ suites | all, with the 60 seeds, but only 86 of the 207 tests of `dht` and 7 stress rows | `runtime` |
+| real processes | the short promise check, HTTP, the page, released data, and the end-to-end tests but those below | the short promise check, HTTP, the demo, the closer look and collections |
+| not run | the package, the loads of sixteen peers, load checks, machines and the promise check's disks | the rest |
+
+The short promise check passed under both with the cores nearly to itself. A first try under the address sanitizer shared them with eight
+busy processes, and failed: the door refused most publishes as overloaded, so 20 in a row were never saved. No answer was wrong.
+
+That check once failed with `pytest -n 2` on two cores. One repeat passed, so the cause is not known. Without `--dist loadfile`,
+each worker runs the module's fixture, so two networks share the cores. `make test` does not do that.
 
 ## The tree
 
