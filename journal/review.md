@@ -77,6 +77,9 @@ a suspension, and tables without a bound. Against their libraries it covered the
 filter), the sized `delete`, libgcrypt's OCB, the padding of logs, and the readers of BMP, JPEG, PNG and JPEG XL.
 The readers of TIFF and JPEG 2000 were not read.
 
+It missed a crash that seed 30273 found: a trial with hundreds of batches of an old epoch drew a configuration for each,
+and the reply outgrew a message.
+
 One thing grows slowly: a peer keeps a replica and a note for every range in which it ever had a seat, and visits them
 all each second. Seats are mostly near its own id, so that should stay small, but no run has been long enough to tell.
 
