@@ -132,6 +132,13 @@ are on again with their limits. The skipped ones each need root, a real disk or 
 
 The other changes follow a renamed interface or a constant, or require more.
 
+### A removal beside a slow disk (b80405f)
+
+The old test was wrong: traced each second, the slow holder is suspended and answers no reads before any posting is deleted, no
+search in 200 s returns the image, and its 20 postings go when it is replaced at 125 s, or 3 s after its disk recovers at 40 s.
+The two new tests keep the check of the fence, which `fence-not-awaited` fails in both, and the limit of 40 s for all but a holder
+that stays suspended. `docs/security.md` promised deletion "within seconds" without that exception, and now names it.
+
 ## Sanitizers
 
 `make sanitize` runs the C++ tests and the tests on real processes, except the package's.
