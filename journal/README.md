@@ -36,5 +36,5 @@ built, and each fits the sources of its day.
 | searching | [pruning](pruning.md), [the second look](second-look.md), [one look](one-look.md), [packing lookups by team](packing.md), [twins](twins.md), [scores](scores.md), [the verdict `copy`](copy-verdict.md), [insets](insets.md), [a closer look](closer-look.md), [what a search costs](search-cost.md), [an asker among 60,000 peers](cold-asker.md) |
 | pictures | [extraction](extraction.md), [reading files](reading-files.md), [synthetic images](synthetic-images.md) |
 | the program | [HTTP and the start](http-and-peer.md), [peers at home](home-peers.md), [changing addresses](changing-addresses.md), [what starts and syncs remember](settings-and-syncs.md), [health](health.md), [the load generator](load-generator.md) |
-| scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [an unattended trial](unattended-trial.md), [large collections](large-collections.md) |
+| scale | [1,000 peers on a machine](many-peers.md), [40 machines](forty-machines.md), [200 machines](two-hundred-machines.md), [1,000 machines](thousand-machines.md), [60,000 peers](sixty-thousand-peers.md), [an unattended trial](unattended-trial.md), [large collections](large-collections.md) |
 | checking | [the simulator](simulator.md), [models](models.md), [the promise check](promise-check.md), [testing slow peers](stress-trials.md), [reviews](review.md) |

@@ -4,7 +4,7 @@
 
 Suspension, one retry scheme, one look and cheaper messages were each designed in the simulator or on loopback. The collapse that
 started them, and the p99 that we care about, show only on separate machines. So we ran 40 machines of 60 peers three times as the work
-went on. [Performance](../docs/performance.md#separate-machines) has the last set of runs, at `2fd4f49`.
+went on. [Performance](../docs/performance.md#separate-machines) has a later set of runs, at `40330c1`.
 
 A network needs a seed to be measured within minutes, and the trainer was only an experiment. It became `mosaic load seed`, so that a seed follows
 the peers' own rule when that changes. 0.4.0 got 13,070 words and the new design 951.
@@ -53,6 +53,23 @@ Datagrams hardly fell. A search sends about 140 messages in place of 177, but pu
 Under three times the load, a saturated machine's peers looked slow to their team-mates and were suspended, which added epochs to the overload. The simulator had
 not shown that. Since then a congested holder judges nobody, and at `2fd4f49` 99.2% of publishes were acknowledged there, on the other machines. The door still refuses little:
 searches wait half a second rather than hear `busy`. Losing two machines then copied 0.4 GB, from a smaller collection.
+
+At `2fd4f49`, one run each, 0.4.0 acknowledged 30% of publishes beside a capped line and 25% at three times the load. The new design acknowledged 100% with a p99 of 6.9 s, and
+99.2% with 98.9% of searches complete. In three runs in turn its search p99 was 73, 124 and 99 ms, against 135, 118 and 137.
+
+## The last comparison
+
+Five sets of 40 machines ran at once, which gave five pairs in the time of one. The search p99 in ms, in two spells of 45 s each. 0.4.0 had a seed of 13,693 words.
+
+| first | `40330c1` | 0.4.0 |
+| --- | --- | --- |
+| 0.4.0 | 51.6, 45.3 | 139.9, 141.4 |
+| new | 34.6, 31.7 | 132.5, 110.2 |
+| 0.4.0 | 35.3, 31.4 | 104.4, 106.7 |
+| new | 35.3, 34.6 | 135.4, 129.7 |
+| 0.4.0 | 36.9, 36.1 | 124.2, 124.2 |
+
+The machines were 33 to 39% busy with the new design and 49 to 56% with the old. So a third less CPU came with a p99 of under a third.
 
 ## Mistakes
 
