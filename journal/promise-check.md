@@ -286,6 +286,20 @@ at idle priority. It did not use `--disks`, and has not run on separate machines
 An earlier source failed the check on 5 and on 100 peers: a search in a large vocabulary looked up as few as 16 of 100 descriptors, and called the rest
 pruned. The [plan](one-look.md) was changed, and the check was not.
 
+## After the door, trials and resignations
+
+On 10 separate machines of 10 peers, `e2e4f8c` kept every promise through power losses, pauses, partitions, and old and empty disks: 117,262 requests in 450 s. That
+record was not judged against the faults' times, and no machine was destroyed.
+
+`check long --seed 57` at `40330c1`, with the machine to itself, **failed on four networks of five**. No answer was wrong and nothing was lost, but service or repair did not return in time.
+The unit tests, 3,000 simulated seeds and the short check had all missed both causes.
+
+| peers | what was not met | cause | fix |
+| --- | --- | --- | --- |
+| 3 | publishes go round a path that is broken one way | Detours had [begun to be paid for](door.md), from the same purse as resends. The deaf peer's resends held its balance at 32, just where that purse ends, so it took no detour for four minutes. Six short runs of six stalled in the same way, on that source and on `340ba5c` | Detours, and the inquiries that find them, may spend the third that hedges use. Four runs of four then passed, though two needed 11 and 17 s |
+| 5, 12 | every range is repaired within 120 s of a pause of 1.2 s | Since strikes are [told at once](resigning.md), such a pause can suspend a holder. For one that had been slow earlier that is a relapse, and a second relapse meant 128 to 192 s of trials. We read this from the logs and the rule, and did not trace it | The longest wait is now 64 to 96 s |
+| 104 | the same, after a partition with a go-between | Dozens of peers were still called slow after it, so probably the same | the same |
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each

@@ -65,7 +65,8 @@ The same fault on 39 machines had added 15% to the CPU, with every search comple
 
 We have not found the cause. A p50 of one round trip between regions means that most searches asked another region at least once. Our guess is stale routes: each of 12,000 ranges
 takes several epochs to suspend a holder and take it back, and gossip passes 250 routes a second. That backlog would last minutes, and five times as long among 60,000 peers.
-It should be reproduced with a smaller gossip budget in the simulator, and mended, before the full-size run.
+A second suspect is holders that are suspended again while the heal loads their machines, and then [wait out a relapse](promise-check.md#after-the-door-trials-and-resignations).
+The heal should be reproduced in the simulator, with a smaller gossip budget, and mended before the full-size run.
 
 ## Mistakes
 

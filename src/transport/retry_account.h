@@ -17,7 +17,8 @@ class RetryAccount {
   static constexpr double kForEachReply = 0.1;
 
   enum class Odds : uint8_t {
-    // It goes to another peer this time, and a search waits for it. Only these may spend the last third.
+    // It goes to another peer this time, or by way of one. Only these may spend the last third, so that resends to a
+    // silent peer cannot use up what gets round it.
     best,
     // The last one was probably lost.
     good,

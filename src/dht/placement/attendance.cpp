@@ -1,6 +1,7 @@
 #include "dht/placement/attendance.h"
 
 #include <algorithm>
+#include <array>
 
 #include "dht/common_wire.h"
 #include "dht/directory/peer_table.h"
@@ -22,8 +23,9 @@ constexpr Duration kReplaceSuspendedAfter = 120s;
 // split nor move meanwhile, so the count starts no later than this.
 constexpr Duration kLongestReprieve = 13min;
 constexpr Duration kRelapseWithin = 10min;
-// Each makes the wait for a return four times as long, so that a peer which keeps failing stays out.
-constexpr uint32_t kMostRelapses = 2;
+// By the number of recent suspensions. It grows so that a peer which keeps failing stays out, but no further, since its
+// ranges have three copies meanwhile and a brief pause can count as a relapse.
+constexpr std::array<Duration, 3> kProbations = {Lateness::kMemory, 32s, 64s};
 
 // From 0 to 1, and always the same for one value.
 double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(value)) % 1000) / 1000; }
@@ -76,7 +78,7 @@ bool Attendance::may_return(const Replica& replica, size_t member) const {
   }
   // The peers of one machine return one by one, since it may cope with only some of them.
   const Duration probation = times(1 + (scatter(static_cast<uint64_t>(out.peer.id)) / 2),
-                                   Lateness::kMemory * (1 << (2 * std::min(out.suspensions - 1, kMostRelapses))));
+                                   kProbations.at(std::min<size_t>(out.suspensions - 1, kProbations.size() - 1)));
   const Duration out_for = context_.now() - replica.known_since(member);
   const std::optional<Duration> on_time = lateness_.on_time_for(out.peer.incarnation);
   const bool is_no_worse = lateness_.all_stall(replica.config()) && leases_.unanswered_for(out) == 0s;

@@ -113,7 +113,7 @@ void Detours::inquire(Trip& trip, Silence& silence) {
   std::erase_if(others, [&](const PeerInfo& other) { return other.id == errand.holder.id || other == context_.self; });
   // If everyone is late, this holder is not to blame.
   const bool stands_out = trip.is_unheard() && last_timely_reply_ > trip.began && silence.inquiries < others.size();
-  if (trip.inquiries.size() >= others.size() || !context_.rpc.retries().spend(stands_out ? Odds::good : Odds::poor)) {
+  if (trip.inquiries.size() >= others.size() || !context_.rpc.retries().spend(stands_out ? Odds::best : Odds::poor)) {
     return;
   }
   silence.next_inquiry = context_.now() + kInquiryGap;
@@ -148,7 +148,7 @@ void Detours::take_detour(Trip& trip, const PeerInfo& go_between) {
   const transport::CallOptions options{.timeout = trip.began + errand.timeout - context_.now(),
                                        .expected_hold = errand.usual_hold};
   // A queue on the line looks like a broken path, and a second copy would only lengthen it.
-  if (!body || options.timeout <= 0s || context_.rpc.is_congested() || !context_.rpc.retries().spend(Odds::good)) {
+  if (!body || options.timeout <= 0s || context_.rpc.is_congested() || !context_.rpc.retries().spend(Odds::best)) {
     return;
   }
   wire::Relay relay;

@@ -129,6 +129,22 @@ TEST(Detours, ThatOneWriteFindsServeAllThatAreWaiting) {
   EXPECT_EQ(std::ranges::count(results, WriteResult::Status::saved, &WriteResult::status), kWrites);
 }
 
+TEST(Detours, AreTakenThoughNothingIsLeftForResends) {
+  TestNetwork network(12);
+  TestPeer& client = add_ready_client(network);
+  network.world.fabric().block(network.holders(Key{})[0]->host.address(), client.host.address());
+  Timer next_drain(client.host.clock());
+  const std::function<void()> drain = [&] {
+    transport::RetryAccount& account = client.running->rpc.retries();
+    while (account.balance() > transport::RetryAccount::kMostSaved / 4) {
+      account.spend(transport::RetryAccount::Odds::best);
+    }
+    next_drain.set(client.host.clock().now() + 1ms, drain);
+  };
+  drain();
+  EXPECT_TRUE(network.put(client, Key{}, "value", 2s));
+}
+
 TEST(Detours, OutliveTheirGoBetween) {
   TestNetwork network(12);
   TestPeer& client = add_ready_client(network);
