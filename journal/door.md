@@ -90,6 +90,8 @@ refuse a burst in a network of distant regions. The age of the running searches 
 
 ## What is left
 
+- Detours may now spend the hedges' third of the account, since [a broken path could otherwise stop all publishes](promise-check.md#after-the-door-trials-and-resignations). That has a price among 120 peers on
+  full lines, by one seed. At three times capacity, service came back after 25 s in place of 1.2. At ten times, goodput fell from 107% to 79%, and service came back after 20 s in place of 32.
 - A sudden flood on lines still costs 3 to 4 s. The lines drain sooner, but behind a closed door only heartbeats bring that news.
 - The new door has not met an overload on separate machines. At the ordinary load, on 39 machines in three regions, every search was complete.
 - Some pauses remain outside the retry account. A failed fill and a failed proposal back off by themselves, since repairs must not wait behind the
