@@ -300,6 +300,8 @@ The unit tests, 3,000 simulated seeds and the short check had all missed both ca
 | 5, 12 | every range is repaired within 120 s of a pause of 1.2 s | Since strikes are [told at once](resigning.md), such a pause can suspend a holder. For one that had been slow earlier that is a relapse, and a second relapse meant 128 to 192 s of trials. We read this from the logs and the rule, and did not trace it | The longest wait is now 64 to 96 s |
 | 104 | the same, after a partition with a go-between | Dozens of peers were still called slow after it, so probably the same | the same |
 
+With both fixes (`d948a32`), the same seed kept every promise on 3, 5 and 32 peers. On 12 and 104 peers it met every expectation through all the faults, but we stopped it during its closing steps, so that is no verdict. The test suite shared the machine for its first ten minutes, and the load average reached 36 on 32 cores.
+
 ## Mistakes of the check
 
 - The first texture, four descriptors in every third image, never made a word stripe. One descriptor 24 times in each
