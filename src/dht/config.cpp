@@ -10,6 +10,8 @@ namespace {
 
 // How many voters of a range may come back on an old or empty disk at once.
 constexpr size_t kForgetfulVoters = 2;
+constexpr int kPageConfigs = 128;
+constexpr size_t kPageBytes = size_t{64} * 1024;
 
 // Which of `peers` the peer answers for.
 template <typename Peers, typename Info>
@@ -56,6 +58,10 @@ size_t Config::voter_count() const { return std::ranges::count(members, true, &M
 const Member* Config::first_holder() const {
   const auto found = std::ranges::find(members, Role::serving, &Member::role);
   return found == members.end() ? nullptr : &*found;
+}
+
+bool Config::takes_writes() const {
+  return holder_count() >= kMinCopies && first_holder() != nullptr && history.size() < kMaxDiskSets;
 }
 
 bool Config::lists(const PeerInfo& peer) const {
@@ -123,9 +129,8 @@ void Config::record_holders() {
     return;
   }
   std::ranges::copy(peers(Role::filling), std::back_inserter(holders));
-  const bool writable = holders.size() >= kMinCopies && first_holder() != nullptr;
   // What is saved at all of a larger set is also saved at all of a smaller one inside it.
-  if (writable && std::ranges::none_of(history, [&](const DiskSet& set) { return includes(holders, set); })) {
+  if (takes_writes() && std::ranges::none_of(history, [&](const DiskSet& set) { return includes(holders, set); })) {
     history.push_back(holders);
   }
 }
@@ -171,6 +176,14 @@ Config from_wire(const wire::Config& config) {
     }
   }
   return out;
+}
+
+bool add_to_page(const Config& config, wire::Configs& page) {
+  if (page.configs_size() >= kPageConfigs || page.ByteSizeLong() >= kPageBytes) {
+    return false;
+  }
+  *page.add_configs() = to_wire(config);
+  return true;
 }
 
 wire::RangeEpoch range_epoch(const Config& config) {

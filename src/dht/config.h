@@ -14,6 +14,8 @@ inline constexpr size_t kHolders = 4;
 inline constexpr size_t kVoters = 7;
 // Fewer holders than this never acknowledge a write, and a range never has fewer voters by choice.
 inline constexpr size_t kMinCopies = 3;
+// A history that has grown to this many sets takes no more writes, and so no more sets, until three holders serve.
+inline constexpr size_t kMaxDiskSets = 64;
 // From this size on, ranges stay with teams of four peers that share all their ranges and have one first holder.
 inline constexpr size_t kLeastPeersForTeams = 96;
 
@@ -69,6 +71,8 @@ struct Config {
   size_t majority() const { return (voter_count() / 2) + 1; }
   // The first that is serving.
   const Member* first_holder() const;
+  // Whether its first holder may acknowledge writes.
+  bool takes_writes() const;
   // Whether recovery may need the peer's disk.
   bool lists(const PeerInfo& peer) const;
   // Leaves out retiring holders once they have been replaced, so that their going is no news.
@@ -87,6 +91,8 @@ struct Config {
 
 wire::Config to_wire(const Config& config);
 Config from_wire(const wire::Config& config);
+// A list of configurations travels in pages. False if this one is full.
+bool add_to_page(const Config& config, wire::Configs& page);
 wire::RangeEpoch range_epoch(const Config& config);
 
 }  // namespace mosaic::dht

@@ -43,7 +43,7 @@ struct Options {
 struct WriteOptions {
   Time deadline = Time::max();
   // Saves the write in this epoch or not at all. Use it for a version whose order matters. It travels as one message,
-  // so the guards judge all of it together. REQUIRES: one key, and at most 160 KiB.
+  // so the guards judge all of it together. Over kMaxUncutBatchBytes it fails at once. REQUIRES: one key.
   std::optional<Epoch> only_in_epoch;
   // Yields to publishes, as copying and clean-up should.
   bool background = false;
@@ -54,7 +54,7 @@ struct WriteOptions {
   // It may wait about a second to travel through hubs with other peers' writes, which saves most of its messages.
   // REQUIRES: a deadline, no other option but `crowded`, and guards that judge each entry by itself.
   bool through_hubs = false;
-  // For entries that the first holder has already accepted or made. They too travel as one message.
+  // For entries that the first holder has already accepted or made. They too travel as one message, within that limit.
   bool past_guards = false;
   // Asked before each try. Once it is false, the write ends as at its deadline.
   std::function<bool()> is_wanted = nullptr;
@@ -71,7 +71,7 @@ struct WriteResult {
     saved,
     // `only_in_epoch` is over. Take a new version and write again.
     epoch_over,
-    // The deadline passed. Any of the entries may still take effect.
+    // The deadline passed, or the write was too large. Any of the entries may still take effect.
     busy,
   };
 
@@ -174,7 +174,8 @@ class Dht {
   // Higher than every version that this peer has handed out. REQUIRES: leads(key).
   Version next_version(Key key);
   // Stores the entries before returning, past the guards, so that a check of the store and this write are one step.
-  // True once saved at every holder in the present epoch. REQUIRES: all entries have one key, and leads(key).
+  // True once saved at every holder in the present epoch, and false at once over kMaxUncutBatchBytes.
+  // REQUIRES: all entries have one key, and leads(key).
   Future<bool> write_as_first_holder(const Batch& batch);
 
   const PeerInfo& self() const;

@@ -23,6 +23,8 @@ inline Version just_after(Version version) { return Version{static_cast<uint64_t
 
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxValueBytes = size_t{128} * 1024;
+// For entries that must travel together. It leaves room for what a message and a relay put around them.
+inline constexpr size_t kMaxUncutBatchBytes = size_t{248} * 1024;
 
 // Borrows its name and value. Entries that agree in key, name and version must agree in value.
 struct Entry {
@@ -54,11 +56,13 @@ class Batch {
     bool ended_ = false;
   };
 
-  // Nothing if `bytes` is not a whole number of entries.
+  // Nothing if `bytes` is not a whole number of entries that fit their limits.
   static std::optional<Batch> parse(std::string bytes) {
     ByteReader reader(bytes);
     while (!reader.done()) {
-      read_entry(reader);
+      if (read_entry(reader).value.size() > kMaxValueBytes) {
+        return std::nullopt;
+      }
     }
     if (!reader.ok()) {
       return std::nullopt;

@@ -61,6 +61,7 @@ Callee::Exchange* Callee::open(Contact from, const Frame& frame) {
   exchange.id = id;
   exchange.caller = from.address;
   exchange.priority = frame.priority;
+  exchange.method = frame.method;
   exchange.open_fragments = frame.fragments;
   return &exchange;
 }
@@ -113,11 +114,12 @@ void Callee::dispatch(Exchange& exchange, const Frame& frame, Time arrived) {
 }
 
 void Callee::reply(ExchangeId id, std::string body) {
-  Outgoing message(std::move(body));
   const auto found = exchanges_.find(id);
-  if (found == exchanges_.end() || found->second.reply || !found->second.request.complete()) {
+  if (found == exchanges_.end() || found->second.reply || !found->second.request.complete() ||
+      !channel_.admits(body.size(), found->second.method)) {
     return;
   }
+  Outgoing message(std::move(body));
   Exchange& exchange = found->second;
   ++channel_.counters().sent[index_of(exchange.priority)].messages;
   // A search turns to another holder if such a reply is lost, and a read is cheap to repeat anyway.

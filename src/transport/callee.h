@@ -45,6 +45,7 @@ class Callee {
     ExchangeId id{};
     Address caller;
     Priority priority{};
+    uint8_t method = 0;
     // Whether the caller's latest frame was.
     bool patient = false;
     Time expires;

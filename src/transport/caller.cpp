@@ -1,7 +1,5 @@
 #include "transport/caller.h"
 
-#include "runtime/check.h"
-
 namespace mosaic::transport {
 namespace {
 
@@ -22,10 +20,10 @@ Duration round_trip_of(const Frame& frame, Time arrived) {
 }  // namespace
 
 uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply) {
-  check(body.size() <= kMaxMessageBytes, "a request has at most kMaxMessageBytes");
+  const bool fits = channel_.admits(body.size(), method.id);
   const bool local = is_local(to);
   const uint32_t id = ++last_id_;
-  std::string local_body = local ? std::exchange(body, {}) : std::string();
+  std::string unsent = local || !fits ? std::exchange(body, {}) : std::string();
   Call& call = calls_.try_emplace(id, runtime_.clock, std::move(body)).first->second;
   call.id = id;
   call.to = {.address = to.address, .incarnation = channel_.routes().incarnation_at(to)};
@@ -33,8 +31,12 @@ uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions 
   call.options = options;
   call.deadline = runtime_.clock.now() + options.timeout;
   call.on_reply = std::move(on_reply);
+  if (!fits) {
+    call.timer.set(runtime_.clock.now(), [this, id] { finish(id, std::nullopt); });
+    return id;
+  }
   if (local) {
-    call_self(call, std::move(local_body));
+    call_self(call, std::move(unsent));
     return id;
   }
   ++channel_.counters().sent[index_of(method.priority)].messages;
@@ -45,8 +47,8 @@ uint32_t Caller::start(Contact to, Method method, std::string body, CallOptions 
 
 void Caller::call_self(Call& call, std::string body) {
   auto reply = [this, id = call.id](std::string answer) {
-    check(answer.size() <= kMaxMessageBytes, "a reply has at most kMaxMessageBytes");
-    if (const auto open = calls_.find(id); open != calls_.end()) {
+    if (const auto open = calls_.find(id);
+        open != calls_.end() && channel_.admits(answer.size(), open->second.method.id)) {
       Reply local{.from = channel_.self().incarnation, .body = std::move(answer), .queue_delay = meter_.own_wait()};
       open->second.timer.set(runtime_.clock.now(),
                              [this, id, local = std::move(local)]() mutable { finish(id, std::move(local)); });
@@ -71,7 +73,7 @@ bool Caller::was_heard(uint32_t id) const {
 
 std::optional<std::string_view> Caller::request(uint32_t id) const {
   const auto call = calls_.find(id);
-  const bool is_kept = call != calls_.end() && !is_local(call->second.to);
+  const bool is_kept = call != calls_.end() && call->second.request.bursts_sent() > 0;
   return is_kept ? std::optional(call->second.request.body()) : std::nullopt;
 }
 

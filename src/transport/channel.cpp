@@ -1,10 +1,14 @@
 #include "transport/channel.h"
 
+#include <fmt/core.h>
+
 #include "runtime/bytes.h"
 #include "transport/fragments.h"
 
 namespace mosaic::transport {
 namespace {
+
+constexpr Duration kWarningInterval = 60s;
 
 bool well_formed(const Frame& frame, std::string_view payload) {
   if (index_of(frame.priority) >= kPriorities) {
@@ -54,6 +58,19 @@ void Channel::send(Contact to, Frame frame, std::string_view payload) {
   if (frame.ends_burst != 0) {
     flush(to.address);
   }
+}
+
+bool Channel::admits(size_t message_bytes, uint8_t method) {
+  if (message_bytes <= kMaxMessageBytes) {
+    return true;
+  }
+  ++counters_.messages_too_large;
+  if (const Time now = runtime_.clock.now(); now >= next_size_warning_) {
+    next_size_warning_ = now + kWarningInterval;
+    runtime_.log.warn(fmt::format("a call of method {} fails, since a message of {} bytes is over the limit of {}",
+                                  method, message_bytes, kMaxMessageBytes));
+  }
+  return false;
 }
 
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {

@@ -23,6 +23,9 @@ class Channel {
   // The frames of a burst leave together, in one system call, when the one that ends it is sent.
   void send(Contact to, Frame frame, std::string_view payload);
 
+  // Whether a message of that method may be sent. If not, it is counted and reported.
+  bool admits(size_t message_bytes, uint8_t method);
+
   Contact self() const { return self_; }
   Routes& routes() { return routes_; }
   Counters& counters() { return counters_; }
@@ -45,6 +48,7 @@ class Channel {
   UploadLimit upload_limit_;
   Counters counters_;
   std::string batch_;
+  Time next_size_warning_{};
 };
 
 }  // namespace mosaic::transport

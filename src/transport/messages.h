@@ -87,6 +87,8 @@ struct Counters {
   // Forged, replayed, of another network or of another format version.
   uint64_t datagrams_rejected = 0;
   uint64_t timeouts = 0;
+  // Requests and replies that were not sent, since they had over kMaxMessageBytes.
+  uint64_t messages_too_large = 0;
 };
 
 }  // namespace mosaic::transport

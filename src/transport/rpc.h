@@ -29,7 +29,7 @@ class Rpc {
 
     // The other peer has sent something for it, or it has ended.
     bool was_heard() const;
-    // The body that it was started with. Nothing once it has ended, or if it is to this very peer.
+    // The body that it was started with. Nothing once it has ended, or if it never left this peer.
     std::optional<std::string_view> request() const;
 
    private:
@@ -52,7 +52,7 @@ class Rpc {
   void serve(Method method, std::function<void(Request)> handler);
 
   // `on_reply` runs once, never inside this call, with nothing if the timeout passed.
-  // REQUIRES: this body, like a reply's, has at most kMaxMessageBytes.
+  // A body over kMaxMessageBytes fails the call at once, and such a reply counts as lost. Both are logged.
   Call start(Contact to, Method method, std::string body, CallOptions options, ReplyHandler on_reply);
   Task<std::optional<Reply>> call(Contact to, Method method, std::string body, CallOptions options);
 

@@ -21,6 +21,27 @@ TEST_F(Delivery, CarriesEverySizeAroundTheBorders) {
   EXPECT_EQ(client.counters().datagrams_resent + server->counters().datagrams_resent, 0);
 }
 
+TEST_F(Delivery, OversizedRequestFailsAtOnce) {
+  for (Rpc* caller : {&client, &*server}) {
+    const Time start = world.now();
+    EXPECT_FALSE(world.run(caller->call(server->self(), kEcho, noise(kMaxMessageBytes + 1), {})));
+    EXPECT_LT(world.now() - start, 1ms);
+    EXPECT_EQ(caller->counters().messages_too_large, 1);
+  }
+  EXPECT_EQ(handled, 0);
+  EXPECT_EQ(call(kEcho, "next"), "next");
+}
+
+TEST_F(Delivery, OversizedReplyCountsAsLost) {
+  constexpr Method kTooMuch{.id = 2, .priority = Priority::control};
+  server->serve(kTooMuch, [this](const Request& request) { request.reply(noise(kMaxMessageBytes + 1)); });
+  for (Rpc* caller : {&client, &*server}) {
+    EXPECT_FALSE(world.run(caller->call(server->self(), kTooMuch, {}, {})));
+  }
+  EXPECT_EQ(server->counters().messages_too_large, 2);
+  EXPECT_EQ(call(kEcho, "next"), "next");
+}
+
 TEST_F(Delivery, CallToSelfSkipsTheNetwork) {
   const std::optional<Reply> reply = world.run(server->call({.address = server_host.address()}, kEcho, "me", {}));
   ASSERT_TRUE(reply);

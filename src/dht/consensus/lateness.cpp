@@ -9,6 +9,8 @@
 namespace mosaic::dht {
 namespace {
 
+// They must fit a heartbeat. If more neighbours than this are late, the fault is with this peer.
+constexpr int kMaxCountsTold = 2048;
 constexpr Duration kLate = 500ms;
 // A return needs a line with room to spare, or it would be undone at once: no heartbeat may queue for this long.
 constexpr Duration kQueueOnTrial = 200ms;
@@ -183,7 +185,7 @@ wire::Strikes Lateness::own_strikes() const {
   wire::Strikes strikes;
   strikes.set_busy(context_.now() < busy_until_);
   for (const auto& [run, known] : neighbours_) {
-    if (!known.line.empty() || !known.batches.empty() || known.stall > 0s) {
+    if ((!known.line.empty() || !known.batches.empty() || known.stall > 0s) && strikes.counts_size() < kMaxCountsTold) {
       wire::Strikes::Count& count = *strikes.add_counts();
       count.set_incarnation(static_cast<uint64_t>(run));
       count.set_line(known.line.size());

@@ -15,6 +15,8 @@ constexpr Duration kFirstRetry = 20ms;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
 constexpr Duration kForgetNeighbourAfter = 60s;
+// A claim takes up to 22 bytes.
+constexpr int kMaxClaimsInMessage = 4096;
 
 }  // namespace
 
@@ -139,6 +141,9 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
   auto& [listener, heartbeat] = place->second;
   if (!is_new && from_wire(heartbeat.claims().rbegin()->range()) == config.range) {
     return;
+  }
+  if (heartbeat.claims_size() == kMaxClaimsInMessage) {
+    tasks_.spawn(exchange({listener, std::exchange(heartbeat, {})}));
   }
   *heartbeat.add_claims() = range_epoch(config);
   // The promise runs from the reply that asked for it, so a holder that has died since is waited for no longer.

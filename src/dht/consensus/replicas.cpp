@@ -205,10 +205,10 @@ wire::Verdict Replicas::answer_mismatch(Range range, Epoch epoch, wire::Configs&
     if (replica->config().epoch >= epoch) {
       verdict = wire::REFUSED;
     }
-    // A message may name one range hundreds of times, and its reply must still fit.
+    // A message may name one range hundreds of times.
     const auto is_told = [&](const wire::Config& told) { return from_wire(told.range()) == replica->config().range; };
     if (replica->config().epoch > epoch && !replica->outdated() && std::ranges::none_of(newer.configs(), is_told)) {
-      *newer.add_configs() = to_wire(replica->config());
+      add_to_page(replica->config(), newer);
     }
   }
   return verdict;

@@ -33,7 +33,8 @@ class Replicas : public ReplicaView {
   void announce(const wire::Configs& configs, std::vector<PeerInfo> others);
   // Tells a peer that is behind.
   void teach(transport::Contact contact, const Replica& replica);
-  // For a message that names an epoch other than the newest known: adds to `newer` what its sender lacks.
+  // For a message that names an epoch other than the newest known: adds to `newer` what its sender lacks, up to a
+  // page. The sender gets the rest as it asks again.
   wire::Verdict answer_mismatch(Range range, Epoch epoch, wire::Configs& newer) const;
   // Durable after the store's next sync.
   void save(const Replica& replica);

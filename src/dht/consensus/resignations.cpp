@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kGatherFor = 10ms;
 // A full line drops much and answers late, so the transport's resends would come after the lease has ended.
 constexpr Duration kRepeatAfter = 100ms;
+// The rest follow in the repeats.
+constexpr int kMaxRangesInMessage = 4096;
 
 }  // namespace
 
@@ -37,7 +39,9 @@ void Resignations::send_requests() {
   for (const Request& request : requests_) {
     auto& [holder, asked] = messages[request.holder.incarnation];
     holder = request.holder.contact();
-    *asked.add_ranges() = range_epoch(replicas_.at(request.range, request.epoch)->config());
+    if (asked.ranges_size() < kMaxRangesInMessage) {
+      *asked.add_ranges() = range_epoch(replicas_.at(request.range, request.epoch)->config());
+    }
   }
   for (auto& [run, message] : messages) {
     tasks_.spawn(exchange(message.first, std::move(message.second)));

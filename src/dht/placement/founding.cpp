@@ -26,20 +26,33 @@ struct UntoldMember {
   int tries = 0;
 };
 
+Task<bool> tell(Context& context, transport::Contact member, wire::Configs page) {
+  co_return (co_await context.rpc.call(member, method::kLearn, std::exchange(page, {}).SerializeAsString(),
+                                       {.timeout = kTellTimeout}))
+      .has_value();
+}
+
+Task<bool> tell_ranges(Context& context, transport::Contact member, const Deal& deal, std::vector<uint32_t> teams) {
+  wire::Configs page;
+  for (const uint32_t team : teams) {
+    for (const Config& config : deal.ranges_of(team)) {
+      while (!add_to_page(config, page)) {
+        if (!co_await tell(context, member, std::exchange(page, {}))) {
+          co_return false;
+        }
+      }
+    }
+  }
+  co_return co_await tell(context, member, std::move(page));
+}
+
 Task<bool> tell_in_turn(Context& context, Replicas& replicas, const Deal& deal, std::deque<UntoldMember>& untold) {
   while (!untold.empty()) {
     UntoldMember member = std::move(untold.front());
     untold.pop_front();
-    wire::Configs news;
-    for (const uint32_t team : member.teams) {
-      for (const Config& config : deal.ranges_of(team)) {
-        *news.add_configs() = to_wire(config);
-      }
-    }
-    const std::optional<transport::Reply> reply = co_await context.rpc.call(
-        replicas.contacts({member.peer}).front(), method::kLearn, news.SerializeAsString(), {.timeout = kTellTimeout});
+    const bool is_told = co_await tell_ranges(context, replicas.contacts({member.peer}).front(), deal, member.teams);
     // Members pass their configurations on to each other, so a few that never answer do no harm.
-    if (!reply && ++member.tries < kTellTries) {
+    if (!is_told && ++member.tries < kTellTries) {
       untold.push_back(std::move(member));
     }
   }
@@ -87,11 +100,8 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
   return roster;
 }
 
-}  // namespace
-
-Task<> found_network(Context& context, Replicas& replicas) {
+Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> roster) {
   Disk& disk = context.runtime.disk;
-  std::vector<PeerInfo> roster = load_roster(disk);
   const size_t wanted = context.options.founding_peers;
   while (roster.empty()) {
     if (wanted == 0 || context.directory.has_routes() || !replicas.all().empty()) {
@@ -110,6 +120,13 @@ Task<> found_network(Context& context, Replicas& replicas) {
   }
   co_await tell_members(context, replicas, std::move(roster));
   disk.remove(std::string(kRosterFile));
+}
+
+}  // namespace
+
+// No coroutine, so that a roster which cannot be read fails the start.
+Task<> found_network(Context& context, Replicas& replicas) {
+  return found_with(context, replicas, load_roster(context.runtime.disk));
 }
 
 }  // namespace mosaic::dht

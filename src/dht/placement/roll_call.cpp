@@ -1,10 +1,10 @@
 #include "dht/placement/roll_call.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "dht/common_wire.h"
-#include "dht/gather.h"
 
 namespace mosaic::dht {
 namespace {
@@ -40,24 +40,53 @@ bool may_name(const wire::Successors& value, const PeerInfo& peer) {
 
 RollCall::RollCall(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kRollCall, [this](const transport::Request& request) {
-    if (wire::Peer caller; caller.ParseFromString(request.body)) {
-      request.reply(answer(from_wire(caller)).SerializeAsString());
+    if (wire::RollCall call; call.ParseFromString(request.body)) {
+      request.reply(answer(call).SerializeAsString());
     }
   });
 }
 
-wire::RollCallReply RollCall::answer(const PeerInfo& caller) const {
+wire::RollCallReply RollCall::answer(const wire::RollCall& call) const {
+  const PeerInfo caller = from_wire(call.peer());
   wire::RollCallReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
-  for (const auto& [first, replica] : replicas_.all()) {
+  for (const auto& [first, replica] :
+       std::ranges::subrange(replicas_.all().lower_bound(Key{call.from()}), replicas_.all().end())) {
     // What a former member remembers may be long out of date.
     if (!replica.outdated() && replica.config().seat_of(context_.self) &&
         (replica.config().seat_of(caller) || replica.config().lists(caller) ||
-         (replica.accepted() && may_name(*replica.accepted(), caller)))) {
-      *reply.mutable_binding()->add_configs() = to_wire(replica.config());
+         (replica.accepted() && may_name(*replica.accepted(), caller))) &&
+        !add_to_page(replica.config(), *reply.mutable_binding())) {
+      reply.set_resume(static_cast<uint64_t>(first));
+      break;
     }
   }
   return reply;
+}
+
+Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact) {
+  wire::RollCall call;
+  *call.mutable_peer() = to_wire(context_.self);
+  std::optional<PeerInfo> source;
+  while (const auto reply =
+             co_await context_.rpc.ask<wire::RollCallReply>(contact, method::kRollCall, call, kTimeout)) {
+    for (const wire::Config& named : reply->binding().configs()) {
+      const Config config = from_wire(named);
+      replicas_.adopt(config);
+      if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
+        replica->consent();
+      }
+    }
+    const PeerInfo answering = from_wire(reply->peer());
+    if (std::exchange(source, answering).value_or(answering) != answering) {
+      break;
+    }
+    if (reply->resume() == 0) {
+      co_return answering.id;
+    }
+    call.set_from(reply->resume());
+  }
+  co_return std::nullopt;
 }
 
 Task<bool> RollCall::recall_replicas() {
@@ -70,21 +99,12 @@ Task<bool> RollCall::recall_replicas() {
   for (const Route& route : *routes) {
     std::ranges::copy(route.holders, std::back_inserter(holders));
   }
-  const std::vector<wire::RollCallReply> replies = co_await gather<wire::RollCallReply>(
-      context_, replicas_.contacts(holders), method::kRollCall, to_wire(context_.self).SerializeAsString(), kTimeout,
-      [](const std::vector<wire::RollCallReply>& /*so_far*/) { return false; });
-
-  std::set<PeerId> answered;
-  for (const wire::RollCallReply& reply : replies) {
-    answered.insert(from_wire(reply.peer()).id);
-    for (const wire::Config& named : reply.binding().configs()) {
-      const Config config = from_wire(named);
-      replicas_.adopt(config);
-      if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
-        replica->consent();
-      }
-    }
+  std::vector<Task<std::optional<PeerId>>> calls;
+  for (const transport::Contact& contact : replicas_.contacts(holders)) {
+    calls.push_back(recall_from(contact));
   }
+  const std::vector<std::optional<PeerId>> sources = co_await when_all(context_.clock(), std::move(calls));
+  std::set<std::optional<PeerId>> answered(sources.begin(), sources.end());
   answered.erase(context_.self.id);
   co_return std::ranges::all_of(*routes, [&](const Route& route) {
     return std::ranges::any_of(route.holders, [&](const PeerInfo& holder) { return answered.contains(holder.id); });

@@ -15,7 +15,9 @@ class RollCall {
   Task<bool> recall_replicas();
 
  private:
-  wire::RollCallReply answer(const PeerInfo& caller) const;
+  wire::RollCallReply answer(const wire::RollCall& call) const;
+  // Returns who answered, if one run gave all the pages.
+  Task<std::optional<PeerId>> recall_from(transport::Contact contact);
 
   Context& context_;
   Replicas& replicas_;

@@ -8,7 +8,6 @@
 namespace mosaic::dht {
 namespace {
 
-// With one more parcel and its largest entry on top, a round still fits one message.
 constexpr size_t kFullFlushBytes = size_t{48} * 1024;
 constexpr size_t kForwardBytes = size_t{96} * 1024;
 // Beyond this, writers are told to retry. It fills up while a dead holder has not been dropped yet.
@@ -161,14 +160,15 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
 Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
-  if (!replica.leads() || replica.config().holder_count() < kMinCopies || bytes_in_flight_ > kMaxBytesInFlight ||
-      !apply(replica, batch)) {
+  if (!replica.leads() || !replica.config().takes_writes() || bytes_in_flight_ > kMaxBytesInFlight ||
+      batch.bytes().size() > kMaxUncutBatchBytes || !apply(replica, batch)) {
     saved.set(false);
     return saved.future();
   }
   auto open = std::ranges::find_if(gathering_, [&](const std::shared_ptr<Round>& round) {
     return round->config.range == replica.config().range && round->config.epoch == replica.config().epoch &&
-           round->entries.bytes().size() < kFullFlushBytes;
+           round->entries.bytes().size() < kFullFlushBytes &&
+           round->entries.bytes().size() + batch.bytes().size() <= kMaxUncutBatchBytes;
   });
   if (open == gathering_.end()) {
     std::erase_if(unfinished_, [](const std::weak_ptr<Round>& round) { return round.expired(); });

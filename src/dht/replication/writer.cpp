@@ -1,5 +1,7 @@
 #include "dht/replication/writer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -29,6 +31,8 @@ constexpr Duration kScoutGap = 2s;
 PeerInfo first_holder(const std::optional<Route>& route) {
   return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
 }
+
+bool may_be_cut(const WriteOptions& options) { return !options.only_in_epoch && !options.past_guards; }
 
 bool leaves_unsaved(const wire::WriteReply::Outcome& outcome, Key key) {
   const bool is_answered =
@@ -93,6 +97,12 @@ Duration Writer::usual_time(const Context& context, Haste haste, size_t first_ho
 }
 
 Task<WriteResult> Writer::write(Batch batch, WriteOptions options, Extras extras) {
+  if (!may_be_cut(options) && batch.bytes().size() > kMaxUncutBatchBytes) {
+    context_.runtime.log.warn(
+        fmt::format("a write of {} bytes fails, since it must travel as one message of at most {}",
+                    batch.bytes().size(), kMaxUncutBatchBytes));
+    co_return WriteResult{.status = WriteResult::Status::busy};
+  }
   const auto job =
       std::make_shared<Job>(std::move(options), std::move(extras), context_.now(), Promise<>(context_.clock()));
   std::vector<Parcel> parcels = pack(job, std::exchange(batch, {}));
@@ -119,7 +129,7 @@ Task<WriteResult> Writer::write(Batch batch, WriteOptions options, Extras extras
 
 std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const Batch& batch) const {
   std::vector<Parcel> parcels;
-  const bool may_cut = !job->options.only_in_epoch && !job->options.past_guards;
+  const bool may_cut = may_be_cut(job->options);
   std::map<Incarnation, size_t> open_parcels;
   std::map<Key, std::optional<Route>> routes;
   for (const Entry& entry : batch) {

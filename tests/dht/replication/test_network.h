@@ -71,10 +71,18 @@ class TestNetwork {
     settle();
   }
 
-  TestPeer& add(size_t founding_peers = 0) {
-    Options options{.machine = std::to_string(peers.size() % machines_),
-                    .founding_peers = founding_peers,
-                    .hubs_from_peers = hubs_from_peers_};
+  // With a peer for each of these labels, and the first as the founder.
+  explicit TestNetwork(const std::vector<std::string>& machines) : world(1) {
+    for (const std::string& machine : machines) {
+      add_on(machine, peers.empty() ? machines.size() : 0);
+    }
+    settle();
+  }
+
+  TestPeer& add(size_t founding_peers = 0) { return add_on(std::to_string(peers.size() % machines_), founding_peers); }
+
+  TestPeer& add_on(const std::string& machine, size_t founding_peers = 0) {
+    Options options{.machine = machine, .founding_peers = founding_peers, .hubs_from_peers = hubs_from_peers_};
     for (const TestPeer* peer : live()) {
       options.contacts = {peer->host.address()};
     }
@@ -192,8 +200,8 @@ class TestNetwork {
     });
   }
 
-  size_t machines_;
-  size_t hubs_from_peers_;
+  size_t machines_ = 1000;
+  size_t hubs_from_peers_ = Options().hubs_from_peers;
   uint64_t versions_ = 0;
 };
 

@@ -13,7 +13,7 @@ class Consent : public PuppetStage {
     current = successor_without(config(1, kVoters - 1), node->dht().self());
     current.range = {};
     for (Puppet& puppet : puppets) {
-      script<wire::Peer>(puppet, method::kRollCall, [&puppet](const wire::Peer&) {
+      script<wire::RollCall>(puppet, method::kRollCall, [&puppet](const wire::RollCall&) {
         wire::RollCallReply reply;
         *reply.mutable_peer() = to_wire(puppet.info);
         return reply;

@@ -1,0 +1,11 @@
+# The founder aborted, at every start, if one machine of a large network had a single peer
+
+**Found by** the tester of large networks, a model, with 366 peers on six machines and the founder on a seventh.
+
+**Cause.** A range's voters go to seven machines, so the lone peer is a member of all 1,024 ranges. The founder sent each member all its
+configurations in one message, and over 541 do not fit. It had saved its roster, so it tried again at every start.
+
+**Fix.** It sends them in pages, one after the other. [An oversized message](waking-peer-aborts-others.md) no longer aborts anybody either.
+A founder that is stuck in this way finishes its founding once it is upgraded.
+
+**Test.** `Sizes.MemberOfAThousandRanges…`.
