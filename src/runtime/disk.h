@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,17 +40,32 @@ class MappedFile {
   virtual bool is_cached(const char* byte) const = 0;
 };
 
+// A file or the folder exists, but could not be read just now. That says nothing of its contents, so whoever catches
+// this must not remove or replace it. Left alone, it ends a peer's start with its message.
+class UnreadableFile : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // One peer's flat data folder. What it returns may be damaged, out of date or missing.
 // `create`, `remove` and `append_soon` hold the caller up only once the disk is megabytes or seconds behind with them.
 class Disk {
  public:
   virtual ~Disk() = default;
-  // Sorted names.
+  // Sorted names. Throws UnreadableFile.
   virtual std::vector<std::string> list() = 0;
   // Replaces any file of that name.
   virtual std::unique_ptr<AppendFile> create(const std::string& name) = 0;
-  // Null if the file is missing or unreadable.
+  // Null only if there is no such file. Throws UnreadableFile.
   virtual std::shared_ptr<const MappedFile> map(const std::string& name) = 0;
+  // For a reader that can do without the file, and changes nothing if it gets null.
+  std::shared_ptr<const MappedFile> map_if_readable(const std::string& name) {
+    try {
+      return map(name);
+    } catch (const UnreadableFile&) {
+      return nullptr;
+    }
+  }
   // Writes a whole private file off the peer's thread. True once durable; a power cut leaves the old or the new file.
   virtual Future<bool> replace(const std::string& name, std::string contents) = 0;
   // A crash may bring the file back.

@@ -52,7 +52,7 @@ struct StoreTotals {
 class DiskStore final : public dht::Store {
  public:
   // Reads what the disk holds, and drops whatever is damaged. Throws std::runtime_error, having changed nothing, if a
-  // newer version of Mosaic wrote the files.
+  // newer version of Mosaic wrote the files, or one of them cannot be read.
   explicit DiskStore(Runtime& runtime, StoreOptions options = {});
   ~DiskStore() override;
 

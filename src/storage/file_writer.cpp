@@ -180,7 +180,13 @@ Task<std::shared_ptr<const StoredFile>> FileWriter::write(FileNumber number, Fil
   // The worker may hold the job a moment longer, and must not keep files from being removed.
   job->source = nullptr;
   job->file.reset();
-  std::shared_ptr<const StoredFile> stored = written ? files_.open(number, kind) : nullptr;
+  std::shared_ptr<const StoredFile> stored;
+  try {
+    stored = written ? files_.open(number, kind) : nullptr;
+  } catch (const UnreadableFile& error) {
+    // Nothing relies on the new file yet, so this is one more way for its writing to fail.
+    runtime_.log.warn(error.what());
+  }
   if (!stored) {
     files_.remove(number);
   }

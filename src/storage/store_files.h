@@ -33,12 +33,12 @@ struct StoredFile {
 
 class StoreFiles {
  public:
-  // Throws std::runtime_error if a file has a newer format.
+  // Throws std::runtime_error if a file has a newer format, or cannot be read.
   StoreFiles(Disk& disk, const StoreOptions& options);
 
   // In order of number.
   std::vector<FileNumber> logs() const;
-  // Null if the file is missing or unreadable.
+  // Null if the file is missing or lacks even its header. Throws UnreadableFile.
   std::shared_ptr<const StoredFile> open(FileNumber number, FileKind kind);
 
   FileNumber take_number() { return next_number_++; }

@@ -98,6 +98,14 @@ TEST_F(ThinDisk, AWriteThatFindsNoRoomLaterFailsTheSyncAndLeavesNoHole) {
   EXPECT_TRUE(run("grep -q ^saved disk/data/log && ! grep -q later disk/data/log"));
 }
 
+// The kernel's folder /proc, like any on squashfs, has no sync.
+TEST_F(ThinDisk, MayBeMountedOnAFileSystemWithoutSyncs) {
+  ASSERT_TRUE(run("mount --bind disk /proc/fs"));
+  EXPECT_NO_THROW(process.emplace(Options{.data = "/proc/fs", .listen = kAnyLoopbackPort}));
+  process.reset();
+  run("umount -l /proc/fs");
+}
+
 // Every change to the file system waits until it thaws.
 class FrozenDisk : public ThinDisk {
  protected:

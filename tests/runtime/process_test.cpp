@@ -149,6 +149,23 @@ TEST_F(RealProcess, KeepsFilesAcrossRuns) {
   EXPECT_EQ(runtime().disk.map("missing"), nullptr);
 }
 
+TEST_F(RealProcess, DoesNotTakeWhatItCannotReadForMissing) {
+  Disk& disk = runtime().disk;
+  ASSERT_TRUE(wait(disk.replace("state", "kept")));
+  std::filesystem::create_symlink(folder / "unmounted/list", folder / "data/list");
+  EXPECT_EQ(disk.list(), (std::vector<std::string>{"list", "state"}));
+  EXPECT_THROW(disk.map("list"), UnreadableFile);
+
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const rlimit none{0, files.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  EXPECT_THROW(disk.map("state"), UnreadableFile);
+  EXPECT_THROW(disk.list(), UnreadableFile);
+  setrlimit(RLIMIT_NOFILE, &files);
+  EXPECT_EQ(disk.map("state")->bytes(), "kept");
+}
+
 TEST_F(RealProcess, PadsASyncedFileOfSmallAppendsWithZerosThatLaterOnesReplace) {
   const std::unique_ptr<AppendFile> file = runtime().disk.create("log");
   std::string appended(20'000, 'x');

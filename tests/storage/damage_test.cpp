@@ -105,6 +105,36 @@ TEST(StoreDamage, ANewerFormatIsRefusedAndLeftAlone) {
   EXPECT_EQ(rig.host.disk().snapshot(), before);
 }
 
+// A file is mapped more than once, and a limit on memory can refuse any of those.
+TEST(StoreDamage, AFileThatCannotBeReadEndsTheStartAndIsLeftAlone) {
+  StoreRig rig;
+  fill(rig);
+  rig.crash();
+  const Snapshot before = rig.host.disk().snapshot();
+  for (size_t refused = 0; refused < 2 * before.size(); ++refused) {
+    rig.host.disk().set_unreadable([left = refused](const std::string&) mutable { return left-- == 0; });
+    ASSERT_THROW(rig.open(), UnreadableFile) << refused;
+    rig.settle();
+    ASSERT_EQ(rig.host.disk().snapshot(), before);
+  }
+  rig.host.disk().set_unreadable(nullptr);
+  rig.open();
+  EXPECT_TRUE(rig.contents() == rig.model);
+}
+
+TEST(StoreDamage, ANewFileThatCannotBeReadIsWrittenAgain) {
+  StoreRig rig;
+  rig.host.disk().set_unreadable([](const std::string&) { return true; });
+  rig.save_images(kWord, 25, 8);
+  rig.settle();
+  EXPECT_TRUE(rig.files(".postings").empty());
+  rig.host.disk().set_unreadable(nullptr);
+  rig.settle();
+  EXPECT_FALSE(rig.files(".postings").empty());
+  rig.restart();
+  EXPECT_TRUE(rig.contents() == rig.model);
+}
+
 TEST(StoreDamage, OtherFilesInTheFolderAreLeftAlone) {
   StoreRig rig;
   ASSERT_TRUE(rig.world.run(rig.host.disk().replace("store-notes.txt", "mine")));

@@ -22,11 +22,9 @@ constexpr size_t kChildren = 4;
 // Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
 constexpr Duration kLongestSaveGap = 10min;
 
-}  // namespace
-
-std::vector<Address> AddressBook::saved_addresses(Disk& disk) {
+std::vector<Address> addresses_in(const std::shared_ptr<const MappedFile>& file) {
   std::vector<Address> addresses;
-  if (const auto file = disk.map(kFileName)) {
+  if (file) {
     ByteReader reader(file->bytes());
     const auto checksum = reader.read<uint64_t>();
     if (checksum == hash64(reader.rest()) && reader.read<uint32_t>() == kFormatVersion) {
@@ -38,11 +36,15 @@ std::vector<Address> AddressBook::saved_addresses(Disk& disk) {
   return addresses;
 }
 
+}  // namespace
+
+std::vector<Address> AddressBook::saved_addresses(Disk& disk) { return addresses_in(disk.map_if_readable(kFileName)); }
+
 AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts)
     : runtime_(runtime),
       peers_(peers),
       contacts_(std::move(contacts)),
-      remembered_(saved_addresses(runtime.disk)),
+      remembered_(addresses_in(runtime.disk.map(kFileName))),
       last_saved_(runtime.clock.now()),
       save_timer_(runtime.clock) {
   std::erase(contacts_, peers.self().address);

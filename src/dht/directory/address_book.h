@@ -13,9 +13,10 @@ namespace mosaic::dht {
 // Chooses gossip partners, and keeps some addresses on disk so that the next run needs no invite.
 class AddressBook : public Partners {
  public:
+  // Throws UnreadableFile, since it would replace addresses that may be the only way back to the network.
   AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address> contacts);
 
-  // Some peers that this one has lately known, as its disk has them. A damaged file counts as none.
+  // Some peers that this one has lately known, as its disk has them. A damaged or unreadable file counts as none.
   static std::vector<Address> saved_addresses(Disk& disk);
 
   // Call it when the peers have changed.

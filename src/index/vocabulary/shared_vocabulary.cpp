@@ -44,8 +44,8 @@ void SharedVocabulary::learn(Plan retirement) {
 }
 
 void SharedVocabulary::leave_centres_to_file() {
-  // The file is short if the disk has refused a write.
-  if (const std::shared_ptr<const MappedFile> mapping = disk_.map(kFileName);
+  // The file is short if the disk has refused a write. Then the centres stay in memory, as they do if it is unreadable.
+  if (const std::shared_ptr<const MappedFile> mapping = disk_.map_if_readable(kFileName);
       mapping && mapping->bytes().size() == file_->size()) {
     mapping->expect_scattered_reads();
     const size_t first = vocabulary_.retirements().size() - plan_ends_.size();

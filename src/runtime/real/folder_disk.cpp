@@ -45,6 +45,17 @@ constexpr size_t kLeastAppendsInPadding = 8;
 
 std::string last_error() { return std::generic_category().message(errno); }
 
+UnreadableFile unreadable(const std::filesystem::path& path, int error) {
+  std::string_view advice = "Check the disk, and start the peer again";
+  if (error == EACCES || error == EPERM) {
+    advice = "Give the folder and its files to the user who runs the peer, with chown -R, and start it again";
+  } else if (error == ENOMEM || error == EMFILE || error == ENFILE) {
+    advice = "Raise the limits on memory, mappings or open files, and start the peer again";
+  }
+  return UnreadableFile{fmt::format("cannot read {}: {}. It was left as it is. {}", path.string(),
+                                    std::generic_category().message(error), advice)};
+}
+
 // Returns how many bytes were written.
 size_t write_all(const Descriptor& file, std::string_view bytes) {
   size_t written = 0;
@@ -249,8 +260,8 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
     }
   };
   std::ranges::for_each(list(), sync);
-  sync(".");
-  sync("..");
+  sync_folder(path_);
+  sync_name_of(path_);
 }
 
 FolderDisk::~FolderDisk() { backlog_.finish(); }
@@ -292,11 +303,16 @@ std::vector<std::string> FolderDisk::list() {
   backlog_.finish();
   std::vector<std::string> names;
   std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(path_, error)) {
-    if (std::string name = entry.path().filename();
-        entry.is_regular_file(error) && !name.ends_with(kUnfinishedSuffix)) {
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end; entry.increment(error)) {
+    // What cannot be examined may be a file, and then `map` says why it cannot be read.
+    std::error_code unknown;
+    if (std::string name = entry->path().filename();
+        (entry->is_regular_file(unknown) || unknown) && !name.ends_with(kUnfinishedSuffix)) {
       names.push_back(std::move(name));
     }
+  }
+  if (error) {
+    throw unreadable(path_, error.value());
   }
   std::ranges::sort(names);
   return names;
@@ -317,10 +333,13 @@ std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
       return released_by(releases_, std::make_shared<Mapping>(start, status.st_size));
     }
   }
-  if (errno != ENOENT) {
-    log_.warn(fmt::format("cannot read {}: {}", (path_ / name).string(), last_error()));
+  // A link to a disk that is not mounted gives ENOENT too.
+  const int error = errno;
+  if (error == ENOENT && fstatat(folder_->handle(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 &&
+      errno == ENOENT) {
+    return nullptr;
   }
-  return nullptr;
+  throw unreadable(path_ / name, error);
 }
 
 Future<bool> FolderDisk::replace(const std::string& name, std::string contents) {

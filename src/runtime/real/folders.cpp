@@ -36,6 +36,17 @@ void sync_folder(const fs::path& folder) {
   }
 }
 
+void sync_name_of(const fs::path& folder) {
+  struct stat own{};
+  struct stat parent{};
+  const fs::path above = folder / "..";
+  // Whoever may not write to the parent has not made the name, and the parent of a mount point may have no sync at all.
+  if (stat(folder.c_str(), &own) == 0 && stat(above.c_str(), &parent) == 0 && own.st_dev == parent.st_dev &&
+      access(above.c_str(), R_OK | W_OK) == 0) {
+    sync_folder(above);
+  }
+}
+
 void make_private_folder(const fs::path& folder) {
   // The parent of "a/b/" is "a/b", which has no slash at its end.
   make_folder((fs::absolute(folder) / "").parent_path(), S_IRWXU);

@@ -67,6 +67,9 @@ std::unique_ptr<AppendFile> MemoryDisk::create(const std::string& name) {
 
 std::shared_ptr<const MappedFile> MemoryDisk::map(const std::string& name) {
   const auto file = files_.find(name);
+  if (file != files_.end() && is_unreadable_ && is_unreadable_(name)) {
+    throw UnreadableFile("cannot read " + name);
+  }
   return file == files_.end() ? nullptr : std::make_shared<Mapping>(file->second->bytes);
 }
 

@@ -30,6 +30,10 @@ class MemoryDisk final : public Disk {
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   // While set, syncs and replacements fail. Bytes whose sync failed can be lost even after a later sync succeeds.
   void set_failing(bool failing) { failing_ = failing; }
+  // `map` throws whenever this says so.
+  void set_unreadable(std::function<bool(const std::string& name)> is_unreadable) {
+    is_unreadable_ = std::move(is_unreadable);
+  }
 
   Snapshot snapshot() const;
   // These two are for a host that is down.
@@ -91,6 +95,7 @@ class MemoryDisk final : public Disk {
   Duration most_latency_ = kUsualMostLatency;
   uint64_t capacity_ = kDefaultCapacity;
   bool failing_ = false;
+  std::function<bool(const std::string&)> is_unreadable_;
   // Set while a crashed peer's objects are destroyed, so that their destructors save nothing.
   bool frozen_ = false;
   uint64_t syncs_ = 0;
