@@ -93,6 +93,14 @@ Picture explaining_failures(const Read& read) {
 
 }  // namespace
 
+void load_decoder_for(std::string_view file) {
+  if (const Reader reader = reader_of(file); reader == read_heif) {
+    add_heif_loader();
+  } else if (reader == read_bmp) {
+    add_bmp_loader();
+  }
+}
+
 Picture decode(std::string_view file, Wish wish) {
   Picture picture = explaining_failures([&] { return reader_of(file)(file, wish); });
   if (const ColourProfile profile(picture.profile);
@@ -104,9 +112,6 @@ Picture decode(std::string_view file, Wish wish) {
 }
 
 Picture decode_as_version_1(std::string_view file) {
-  if (reader_of(file) == read_heif) {
-    add_heif_loader();
-  }
   return explaining_failures([&] {
     const vips::VSource source = source_of(file);
     const Shape shape = Shape::of(VImage::new_from_source(source, ""));

@@ -8,6 +8,9 @@
 
 namespace mosaic::extractor {
 
+// Loads what the file's format needs from the disk, and looks at no more than its signature. Call it before the rest.
+void load_decoder_for(std::string_view file);
+
 // As an ordinary viewer shows it. The format is judged by content.
 Picture decode(std::string_view file, Wish wish);
 

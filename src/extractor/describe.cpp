@@ -121,7 +121,7 @@ vision::Features describe_even_if_faint(cv::Mat grey) {
 
 void start_sift() {
   cv::setUseOptimized(false);
-  // Keeping SIFT's pyramids from one picture to the next saves a sixth of the time, in page faults.
+  // Keeping freed memory for the next pyramid or view saves page faults.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }

@@ -4,6 +4,7 @@
 #include <opencv2/core.hpp>
 #include <optional>
 
+#include "extractor/confine.h"
 #include "extractor/decode.h"
 #include "extractor/describe.h"
 #include "extractor/formats/libvips.h"
@@ -53,7 +54,8 @@ uint32_t telling_frame(std::string_view file, const Picture& first) {
   return best;
 }
 
-std::optional<vision::Features> features_of(std::string_view file, vision::Reading reading) {
+std::optional<vision::Features> features_of(std::string_view file, vision::Reading reading,
+                                            const Fallback& keep_fallback) {
   if (reading.version == 1) {
     return features_of(decode_as_version_1(file), reading);
   }
@@ -73,8 +75,13 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
     return std::nullopt;
   }
   features->paging = {.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
-  return reading.purpose == vision::Reading::Purpose::identity ? features
-                                                               : as_query(file, picture, *std::move(features), reading);
+  if (reading.purpose == vision::Reading::Purpose::identity) {
+    return features;
+  }
+  if (keep_fallback && reading.region == vision::Region::whole()) {
+    keep_fallback(*features);
+  }
+  return as_query(file, picture, *std::move(features), reading);
 }
 
 }  // namespace
@@ -84,7 +91,7 @@ void start() {
   start_sift();
 }
 
-vision::Extraction extract(int file, vision::Reading reading) {
+vision::Extraction extract(int file, vision::Reading reading, const Fallback& keep_fallback) {
   // Maps a file, and reads a pipe to its end.
   const vips::VSource source = vips::VSource::new_from_descriptor(file);
   size_t size = 0;
@@ -96,7 +103,10 @@ vision::Extraction extract(int file, vision::Reading reading) {
         "the file is empty or cannot be read, so it is not a JPEG, PNG or other picture; copy it again"};
   }
   try {
-    if (auto features = features_of({static_cast<const char*>(bytes), size}, reading)) {
+    const std::string_view picture(static_cast<const char*>(bytes), size);
+    load_decoder_for(picture);
+    confine_this_process();
+    if (auto features = features_of(picture, reading, keep_fallback)) {
       return *std::move(features);
     }
   } catch (const Refused& refused) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "vision/extraction.h"
 
 namespace mosaic::extractor {
@@ -7,7 +9,11 @@ namespace mosaic::extractor {
 // Call once, before `extract`.
 void start();
 
+// Is given features that will do for a search, should the process not outlive the making of their views.
+using Fallback = std::function<void(const vision::Features&)>;
+
 // The features of the picture in the open file. They are the same on every x86-64 processor.
-vision::Extraction extract(int file, vision::Reading reading = {});
+// It confines the process for good before any decoder sees the picture, so a process can call it only once.
+vision::Extraction extract(int file, vision::Reading reading, const Fallback& keep_fallback = nullptr);
 
 }  // namespace mosaic::extractor

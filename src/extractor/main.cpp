@@ -1,19 +1,17 @@
 // mosaic-extract: picture files in, features out.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
 #include <charconv>
 #include <cstdio>
-#include <cstring>
-#include <optional>
+#include <cstdlib>
 #include <span>
 #include <string_view>
 #include <system_error>
 
 #include "extractor/extract.h"
+#include "extractor/serve.h"
 #include "vision/features_format.h"
 
 namespace mosaic::extractor {
@@ -29,43 +27,6 @@ accepts as application/x-mosaic-features. PICTURE may be - for standard input.
   --version  print the versions of the program and of its features
   --serve    answer the mosaic program, over a socket on standard input
 )";
-
-std::optional<int> receive_file(int socket, vision::Reading& request) {
-  int file = -1;
-  iovec data{&request, sizeof request};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
-  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-  if (recvmsg(socket, &message, 0) <= 0 || CMSG_FIRSTHDR(&message) == nullptr) {
-    return std::nullopt;
-  }
-  std::memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
-  return file;
-}
-
-bool send_answer(int socket, std::string_view answer) {
-  do {
-    const std::string_view piece = answer.substr(0, vision::kExtractionPacketBytes - 1);
-    answer.remove_prefix(piece.size());
-    const std::string packet = std::string(1, answer.empty() ? 0 : 1).append(piece);
-    if (send(socket, packet.data(), packet.size(), MSG_NOSIGNAL) < 0) {
-      return false;
-    }
-  } while (!answer.empty());
-  return true;
-}
-
-int serve() {
-  start();
-  vision::Reading reading;
-  while (const std::optional<int> file = receive_file(STDIN_FILENO, reading)) {
-    const std::string answer = vision::serialize_extraction(extract(*file, reading));
-    close(*file);
-    if (!send_answer(STDIN_FILENO, answer)) {
-      return 1;
-    }
-  }
-  return 0;
-}
 
 int fail(std::string_view subject, std::string_view message) {
   fmt::print(stderr, "mosaic-extract: {}: {}\n", subject, message);
@@ -111,7 +72,7 @@ int run(std::span<char* const> arguments) {
   }
   const std::string argument = arguments.size() == 1 ? arguments[0] : "";
   if (argument == "--serve") {
-    return serve();
+    return serve(STDIN_FILENO);
   }
   if (argument == "--version") {
     fmt::print("mosaic-extract {}, features version {}\n", MOSAIC_VERSION, vision::kFeaturesVersion);
@@ -125,7 +86,8 @@ int run(std::span<char* const> arguments) {
     fmt::print(stderr, "{}", kUsage);
     return 2;
   }
-  return extract_to_standard_output(argument, reading);
+  // What libraries and sanitizers do at an ordinary exit is not allowed to a confined process.
+  std::_Exit(extract_to_standard_output(argument, reading));
 }
 
 }  // namespace

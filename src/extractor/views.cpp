@@ -7,6 +7,7 @@
 #include "extractor/describe.h"
 #include "extractor/panels.h"
 #include "extractor/polarity.h"
+#include "extractor/refused.h"
 #include "vision/mirror.h"
 
 namespace mosaic::extractor {
@@ -43,7 +44,12 @@ class Magnifier {
     if (wanted > pixels_) {
       // With a margin, so that parts of about one size need one reading.
       pixels_ = std::min({2 * wanted, static_cast<double>(best_.width) * best_.height, kMostDetailPixels});
-      best_ = decode(file_, {.page = page_, .pixels = pixels_});
+      try {
+        best_ = decode(file_, {.page = page_, .pixels = pixels_});
+      } catch (const Refused&) {
+        // The file could be read for publishing, so it can be searched for, with the detail that there is.
+        pixels_ = kMostDetailPixels;
+      }
     }
     const auto range = [](double start, double length, int size) {
       const int first = std::min(static_cast<int>(std::lround(start * size)), size - 1);

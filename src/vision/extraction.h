@@ -1,6 +1,7 @@
 // What the extractor makes of a picture file.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -51,11 +52,24 @@ struct Refusal {
 
 using Extraction = std::variant<Features, Refusal>;
 
+// What `mosaic` sends to `mosaic-extract --serve`, with the two files attached. The reply is the wait status of the
+// process that read the picture.
+struct ExtractionRequest {
+  Reading reading;
+  std::chrono::milliseconds cpu_time{};
+};
+
+struct ExtractionFiles {
+  int picture = -1;
+  int answer = -1;
+};
+
+// The exit code of an extractor that failed through no fault of the picture.
+inline constexpr int kExtractorShortOfResources = 75;
+
 // The extractor's answer to the program that started it: a Refusal::Kind and its message, or zero, the paging and
 // the features.
 inline constexpr size_t kExtractionHeaderBytes = 10;
-// It is sent in packets of this size. Each begins with a byte that is 1 if more follow.
-inline constexpr size_t kExtractionPacketBytes = 65536;
 std::string serialize_extraction(const Extraction& extraction);
 // Accepts any bytes, since a hostile picture may have taken over the extractor.
 Extraction parse_extraction(std::string_view bytes);

@@ -1,14 +1,21 @@
 // The limits around the extractor process, and the queue before it.
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <filesystem>
 #include <fstream>
 #include <future>
 #include <latch>
+#include <set>
 
 #include "app/extraction/extraction_queue.h"
 #include "app/extraction/extractor_pool.h"
+#include "extractor/confine.h"
 #include "runtime/sanitizers.h"
 #include "tests/extractor/pictures.h"
 
@@ -65,10 +72,108 @@ TEST(Extractor, NamesTheMemoryLimitAndCarriesOn) {
 }
 
 TEST(Extractor, StopsAProcessAtTheTimeLimit) {
-  const TemporaryFile stuck("#!/bin/sh\nexec /bin/sleep 600\n");
-  app::Extractor extractor({.program = stuck.path(), .time_limit = 50ms});
-  expect_refusal(extractor.extract("picture"), Kind::too_large, "limit of 0.05 s");
+  app::Extractor extractor({.cpu_time_limit = 50ms});
+  expect_refusal(extractor.extract(saved_as(discs(1).zoom(16, 16), ".png[compression=1]")), Kind::too_large,
+                 "limit of 0.05 s");
   EXPECT_FALSE(has_child_process());
+}
+
+TEST(Extractor, DoesNotBlameThePictureForAPause) {
+  const TemporaryFile stuck("#!/bin/sh\nexec /bin/sleep 600\n");
+  app::Extractor extractor({.program = stuck.path(), .longest_wait = 50ms});
+  expect_refusal(extractor.extract("picture"), Kind::busy, "try again");
+  EXPECT_FALSE(has_child_process());
+}
+
+TEST(Extractor, DoesNotBlameThePictureForASignalFromOutside) {
+  for (const std::string signal : {"TERM", "KILL", "HUP"}) {
+    const TemporaryFile killed("#!/bin/sh\n/usr/bin/head -c 1\nkill -" + signal + " $$\n");
+    expect_refusal(app::Extractor({.program = killed.path()}).extract("picture"), Kind::busy, "from outside");
+  }
+}
+
+// The views take many times as long as the picture, so the least limit that gives an answer leaves no time for them.
+TEST(Extractor, SearchesWithoutTheViewsThatPassALimit) {
+  const std::string picture = saved_as(discs(1), ".jpg");
+  const vision::Reading search{.purpose = vision::Reading::Purpose::exhaustive_search};
+  const vision::Features whole = features_in(app::Extractor().extract(picture, search));
+  ASSERT_FALSE(whole.views.empty());
+  for (auto limit = 10ms; !HasFailure(); limit = limit * 3 / 2) {
+    const vision::Extraction found = app::Extractor({.cpu_time_limit = limit}).extract(picture, search);
+    if (const auto* features = std::get_if<vision::Features>(&found)) {
+      EXPECT_EQ(features->descriptors, whole.descriptors);
+      EXPECT_TRUE(features->views.empty());
+      break;
+    }
+    expect_refusal(found, Kind::too_large, "longer");
+  }
+}
+
+// Runs in a child of the test, and names the first thing that it could still do.
+std::string_view way_out_of_confinement(const std::string& key_file) {
+  const int listener = socket(AF_UNIX, SOCK_DGRAM, 0);
+  const pid_t parent = getppid();
+  confine_this_process();
+  const auto is_allowed = [](auto result) { return result >= 0 || errno != EPERM; };
+  const rlimit lower{1, 1};
+  const sockaddr own{.sa_family = AF_UNIX};
+  const std::array<std::pair<std::string_view, bool>, 9> attempts{{
+      {"open", is_allowed(open(key_file.c_str(), O_RDONLY))},
+      {"unlink", is_allowed(unlink(key_file.c_str()))},
+      {"socket", is_allowed(socket(AF_INET, SOCK_STREAM, 0))},
+      {"bind", is_allowed(bind(listener, &own, sizeof own.sa_family))},
+      {"signal", is_allowed(kill(parent, 0))},
+      {"read memory", is_allowed(process_vm_readv(parent, nullptr, 0, nullptr, 0, 0))},
+      {"set limits", is_allowed(setrlimit(RLIMIT_CORE, &lower))},
+      {"run", is_allowed(execl(key_file.c_str(), "key", nullptr))},
+      {"fork", is_allowed(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0))},
+  }};
+  const auto allowed = std::ranges::find(attempts, true, &std::pair<std::string_view, bool>::second);
+  return allowed == attempts.end() ? "none" : allowed->first;
+}
+
+TEST(Confinement, LeavesNoWayToFilesNetworksOrProcesses) {
+  const TemporaryFile key("secret");
+  EXPECT_EXIT(
+      {
+        std::cerr << "way out: " << way_out_of_confinement(key.path());
+        std::_Exit(0);
+      },
+      testing::ExitedWithCode(0), "way out: none");
+}
+
+std::string first_word_after(const std::string& label, const std::string& file) {
+  std::ifstream words(file);
+  std::string word;
+  while (!label.empty() && words >> word && word != label) {
+  }
+  return words >> word ? word : "";
+}
+
+TEST(Confinement, HoldsForANewProcessForEachPicture) {
+  const std::string slow = saved_as(discs(1).zoom(16, 16), ".png[compression=1]");
+  const std::string caller = std::to_string(gettid());
+  const auto child_of = [](const std::string& thread) {
+    return first_word_after("", "/proc/" + thread + "/task/" + thread + "/children");
+  };
+  std::set<std::string> confined;
+  std::jthread watcher([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const std::string reader = child_of(child_of(caller));
+      std::error_code gone;
+      if (first_word_after("Seccomp_filters:", "/proc/" + reader + "/status") >
+              first_word_after("Seccomp_filters:", "/proc/self/status") &&
+          !std::filesystem::is_socket("/proc/" + reader + "/fd/0", gone)) {
+        confined.insert(reader);
+      }
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  app::Extractor extractor;
+  features_in(extractor.extract(slow));
+  features_in(extractor.extract(slow));
+  watcher = {};
+  EXPECT_EQ(confined.size(), 2);
 }
 
 TEST(Extractor, SurvivesACrash) {
@@ -105,6 +210,23 @@ TEST(ExtractionQueue, IsBusyPastItsBoundsAndFinishesWhatItTook) {
   expect_refusal(too_many_pictures.get(), Kind::busy, "waiting");
   expect_refusal(second.get(), Kind::unsupported, "not a JPEG");
   expect_refusal(third.get(), Kind::unsupported, "not a JPEG");
+}
+
+TEST(ExtractionQueue, IsBusyForAPictureThatHasWaitedTooLong) {
+  std::latch worker_held(1);
+  std::latch release(1);
+  app::ExtractionQueue queue({.max_processes = 1, .longest_wait = 50ms});
+  queue.submit("first", [&](const vision::Extraction&) {
+    worker_held.count_down();
+    release.wait();
+  });
+  worker_held.wait();
+  std::array waiting{submit(queue, "second"), submit(queue, "third")};
+  EXPECT_EQ(waiting.back().wait_for(20s), std::future_status::ready);
+  release.count_down();
+  for (std::future<vision::Extraction>& answer : waiting) {
+    expect_refusal(answer.get(), Kind::busy, "waiting");
+  }
 }
 
 TEST(ExtractorPool, ServesMoreThreadsThanItHasProcesses) {

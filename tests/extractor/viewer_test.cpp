@@ -5,12 +5,17 @@
 #include <tiffio.h>
 #include <zlib.h>
 
+#include <cstdio>
+// This needs the one above.
+#include <jpeglib.h>
+
 #include <fstream>
 #include <functional>
 #include <sstream>
 
 #include "extractor/colour_profile.h"
 #include "runtime/bytes.h"
+#include "runtime/sanitizers.h"
 #include "tests/extractor/pictures.h"
 
 namespace mosaic::extractor {
@@ -131,6 +136,29 @@ std::string jpeg_2000_of(const VImage& picture, uint32_t bits, uint32_t offset, 
     opj_stream_destroy(stream);
     opj_destroy_codec(codec);
     opj_image_destroy(image);
+  });
+}
+
+std::string arithmetic_jpeg_of(const VImage& picture) {
+  return written_by([&](const char* path) {
+    const std::unique_ptr<FILE, decltype(&fclose)> file(fopen(path, "w"), fclose);
+    jpeg_error_mgr errors{};
+    jpeg_compress_struct jpeg{.err = jpeg_std_error(&errors)};
+    jpeg_create_compress(&jpeg);
+    jpeg_stdio_dest(&jpeg, file.get());
+    jpeg.image_width = picture.width();
+    jpeg.image_height = picture.height();
+    jpeg.input_components = 3;
+    jpeg.in_color_space = JCS_RGB;
+    jpeg_set_defaults(&jpeg);
+    jpeg.arith_code = TRUE;
+    jpeg_start_compress(&jpeg, TRUE);
+    for (std::string pixels = pixels_of(picture); jpeg.next_scanline < jpeg.image_height;) {
+      auto* row = reinterpret_cast<JSAMPROW>(&pixels[size_t{3} * jpeg.image_width * jpeg.next_scanline]);
+      jpeg_write_scanlines(&jpeg, &row, 1);
+    }
+    jpeg_finish_compress(&jpeg);
+    jpeg_destroy_compress(&jpeg);
   });
 }
 
@@ -316,6 +344,71 @@ TEST_F(Viewer, AJpegWithDamageInsideIsRefused) {
                      Kind::unreadable, "damaged");
     }
   }
+}
+
+TEST_F(Viewer, ACutOffArithmeticJpegIsRefused) {
+  const std::string whole = arithmetic_jpeg_of(painting_);
+  expect_shows(whole, painting_);
+  for (size_t tenths = 1; tenths < 10; ++tenths) {
+    expect_refusal(extractor_.extract(whole.substr(0, whole.size() * tenths / 10)), Kind::unreadable, "ends too early");
+  }
+}
+
+TEST_F(Viewer, ACutOffTiffIsNotAShorterOne) {
+  const VImage small = painting_.crop(0, 0, 100, 100);
+  const std::string whole = tiff_of({{small}, {small}, {small}});
+  ASSERT_EQ(features(whole).paging.pages, 3);
+  // A page's directory follows its pixels, and ends with the place of the next.
+  const size_t first_page = tiff_of({{small}}).size();
+  for (const size_t end : {first_page, whole.size() * 3 / 4, whole.size()}) {
+    for (size_t back = 1; back < 20; ++back) {
+      expect_refusal(extractor_.extract(whole.substr(0, end - back)), Kind::unreadable, "ends too early");
+    }
+  }
+  std::string damaged = whole;
+  damaged.replace((2 * first_page) - 200, 190, 190, '\0');
+  expect_refusal(extractor_.extract(damaged), Kind::unreadable, "damaged");
+}
+
+TEST_F(Viewer, ACutOffAnimationIsNotAShorterOne) {
+  const std::string gif = saved_as(pages_of({painting_, other_, painting_}), ".gif[effort=1]");
+  for (const std::string& whole : {gif, saved_as(pages_of({painting_, other_, painting_}), ".webp[effort=0]"),
+                                   apng_of(painting_, {painting_, other_, painting_})}) {
+    for (size_t tenths = 4; tenths < 10; ++tenths) {
+      expect_refusal(extractor_.extract(whole.substr(0, whole.size() * tenths / 10)), Kind::unreadable, "damaged");
+    }
+  }
+  EXPECT_EQ(features(gif.substr(0, gif.size() - 1)).paging.pages, 3);
+}
+
+TEST_F(Viewer, ATiffThatIsCutOffInItsPaletteIsRefused) {
+  std::array<uint16_t, 256> ramp{};
+  std::ranges::generate(ramp, [value = 256]() mutable { return --value * 257; });
+  const std::string whole = tiff_of({{grey_.invert(), [&](TIFF* tiff) {
+                                        TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_PALETTE);
+                                        TIFFSetField(tiff, TIFFTAG_COLORMAP, ramp.data(), ramp.data(), ramp.data());
+                                      }}});
+  expect_shows(whole, grey_);
+  expect_refusal(extractor_.extract(whole.substr(0, whole.size() - 500)), Kind::unreadable, "ends too early");
+}
+
+TEST_F(Viewer, AHeicWhoseRowsEndEarlyIsRefused) {
+  if (kHasShadowMemory) {
+    GTEST_SKIP() << "a sanitizer's allocator cannot be told how to fill new memory";
+  }
+  const auto heic_of = [&](int height) {
+    const VImage grey = white_.zoom(1, 2).crop(0, 0, 480, height).linear(0, 128).cast(VIPS_FORMAT_UCHAR);
+    return saved_as(grey.insert(painting_.crop(0, 0, 64, 64), 0, 0), ".heic[Q=40,strip]");
+  };
+  std::string tall = heic_of(640);
+  const std::string low = heic_of(128);
+  const size_t size = tall.size();
+  tall.replace(tall.find("mdat") + 8, size, low.substr(low.find("mdat") + 8)).resize(size);
+  features(saved_as(discs(3, 480, 640), ".heic"));
+  expect_refusal(extractor_.extract(tall), Kind::unreadable, "damaged");
+  // The colour of unwritten memory may be in a sound picture too.
+  const VImage on_green = left_half_.ifthenelse(painting_, painting_.new_from_image({0, 135, 0}));
+  EXPECT_EQ(features(saved_as(on_green, ".heic")).width, 600);
 }
 
 TEST_F(Viewer, AZeroedBlockInOtherFormatsIsRefused) {

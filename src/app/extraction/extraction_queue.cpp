@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace mosaic::app {
+namespace {
+
+vision::Refusal crowded() {
+  return {vision::Refusal::Kind::busy, "too many pictures are waiting to be read; try again in a moment"};
+}
+
+}  // namespace
 
 ExtractionQueue::ExtractionQueue(ExtractionQueueOptions options) : options_(std::move(options)) {}
 
@@ -18,10 +25,9 @@ bool ExtractionQueue::available() const {
 }
 
 void ExtractionQueue::submit(std::string picture, Done done, vision::Reading reading) {
-  Job job{std::move(picture), std::move(done), reading};
+  Job job{std::move(picture), std::move(done), reading, std::chrono::steady_clock::now() + options_.longest_wait};
   if (!enqueue(job)) {
-    job.done(vision::Refusal{vision::Refusal::Kind::busy,
-                             "too many pictures are waiting to be read; try again in a moment"});
+    job.done(crowded());
   }
 }
 
@@ -36,7 +42,10 @@ bool ExtractionQueue::enqueue(Job& job) {
   if (running_ + waiting_.size() > workers_.size() && workers_.size() < options_.max_processes) {
     workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
   }
-  arrived_.notify_one();
+  if (!refuser_.joinable() && running_ + waiting_.size() > workers_.size()) {
+    refuser_ = std::jthread([this](const std::stop_token& stop) { refuse_overdue(stop); });
+  }
+  arrived_.notify_all();
   return true;
 }
 
@@ -47,11 +56,29 @@ std::optional<ExtractionQueue::Job> ExtractionQueue::dequeue(const std::stop_tok
                           : arrived_.wait(lock, stop, has_work))) {
     return std::nullopt;
   }
+  ++running_;
+  return take_first();
+}
+
+ExtractionQueue::Job ExtractionQueue::take_first() {
   Job job = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= job.picture.size();
-  ++running_;
   return job;
+}
+
+void ExtractionQueue::refuse_overdue(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested() && arrived_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
+    if (const auto deadline = waiting_.front().deadline; std::chrono::steady_clock::now() < deadline) {
+      arrived_.wait_until(lock, stop, deadline, [] { return false; });
+      continue;
+    }
+    const Job overdue = take_first();
+    lock.unlock();
+    overdue.done(crowded());
+    lock.lock();
+  }
 }
 
 void ExtractionQueue::work(const std::stop_token& stop) {

@@ -22,6 +22,8 @@ struct ExtractionQueueOptions {
   size_t max_processes = 2;
   size_t max_waiting_pictures = 32;
   size_t max_waiting_bytes = vision::kMaxPictureBytes;
+  // A picture that has found no free extractor by then is answered `busy`.
+  std::chrono::milliseconds longest_wait = std::chrono::seconds(10);
   // An extractor with nothing to do for this long is stopped, and its memory returned.
   std::chrono::milliseconds idle_time = std::chrono::seconds(5);
 };
@@ -48,12 +50,16 @@ class ExtractionQueue {
     std::string picture;
     Done done;
     vision::Reading reading;
+    std::chrono::steady_clock::time_point deadline;
   };
 
   // Takes the job unless the queue is full.
   bool enqueue(Job& job);
   std::optional<Job> dequeue(const std::stop_token& stop, bool give_up_when_idle);
+  // REQUIRES: the mutex is held, and a job is waiting.
+  Job take_first();
   void work(const std::stop_token& stop);
+  void refuse_overdue(const std::stop_token& stop);
 
   const ExtractionQueueOptions options_;
   std::mutex mutex_;
@@ -62,6 +68,7 @@ class ExtractionQueue {
   size_t waiting_bytes_ = 0;
   std::atomic<size_t> running_ = 0;
   std::vector<std::jthread> workers_;
+  std::jthread refuser_;
 };
 
 }  // namespace mosaic::app

@@ -7,9 +7,11 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -49,10 +51,35 @@ vision::Refusal short_of_resources(const std::system_error& error) {
   return {Kind::busy, fmt::format("the extractor could not be run ({}); try again", error.what())};
 }
 
+// A picture is blamed only for the ends that it can cause.
+vision::Refusal refusal_for(int wait_status, const ExtractorOptions& options) {
+  const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
+  if (signal == SIGPROF) {
+    return {Kind::too_large, fmt::format("the picture took longer than the limit of {:g} s; send a smaller copy",
+                                         std::chrono::duration<double>(options.cpu_time_limit).count())};
+  }
+  constexpr std::array kCrashes = {SIGSEGV, SIGBUS, SIGABRT, SIGILL, SIGFPE, SIGTRAP};
+  if (signal == 0 ? WEXITSTATUS(wait_status) != vision::kExtractorShortOfResources
+                  : std::ranges::count(kCrashes, signal) > 0) {
+    return {Kind::unreadable,
+            fmt::format("reading stopped on this picture: it is damaged, or needs more than the limit of {} MiB of "
+                        "memory; use another or a smaller copy",
+                        options.memory_limit_mib)};
+  }
+  return {Kind::busy, "the extractor was stopped from outside, or the machine is short of memory; try again"};
+}
+
+std::string answer_in(const OwnedDescriptor& file) {
+  struct stat status{};
+  or_throw(fstat(file.number(), &status), "fstat");
+  std::string answer(std::min<size_t>(status.st_size, vision::kExtractionHeaderBytes + vision::kMaxFeaturesBytes), 0);
+  answer.resize(or_throw(static_cast<int>(pread(file.number(), answer.data(), answer.size(), 0)), "pread"));
+  return answer;
+}
+
 }  // namespace
 
-// `mosaic-extract --serve`, with a packet socket as its standard input. Each request is a vision::Reading and an open
-// file.
+// `mosaic-extract --serve`, with a packet socket as its standard input.
 class Extractor::Process {
  public:
   explicit Process(const ExtractorOptions& options) {
@@ -68,46 +95,44 @@ class Extractor::Process {
     prlimit(pid_, RLIMIT_CORE, &none, nullptr);
   }
 
-  ~Process() {
-    kill(pid_, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
-  }
+  ~Process() { end(); }
 
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-  void send(int file, vision::Reading request) {
+  void send(vision::ExtractionRequest request, vision::ExtractionFiles files) {
     iovec data{&request, sizeof request};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof files)> control{};
     const msghdr message{
         .msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
     cmsghdr* rights = CMSG_FIRSTHDR(&message);
-    *rights = {.cmsg_len = CMSG_LEN(sizeof file), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(rights), &file, sizeof file);
+    *rights = {.cmsg_len = CMSG_LEN(sizeof files), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(rights), &files, sizeof files);
     or_throw(static_cast<int>(sendmsg(socket_->number(), &message, MSG_NOSIGNAL)), "sendmsg");
   }
 
-  // Nothing if the time ran out, and an empty answer if the process died.
-  std::optional<std::string> receive(std::chrono::milliseconds time_limit) {
-    const auto deadline = std::chrono::steady_clock::now() + time_limit;
-    std::string answer;
-    std::string packet(vision::kExtractionPacketBytes, '\0');
-    do {
-      const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-      pollfd readable{.fd = socket_->number(), .events = POLLIN};
-      if (left.count() <= 0 || TEMP_FAILURE_RETRY(poll(&readable, 1, static_cast<int>(left.count()))) == 0) {
-        return std::nullopt;
-      }
-      const ssize_t size = recv(socket_->number(), packet.data(), packet.size(), 0);
-      if (size <= 0 || answer.size() + size - 1 > vision::kExtractionHeaderBytes + vision::kMaxFeaturesBytes) {
-        return "";
-      }
-      answer.append(packet, 1, size - 1);
-    } while (packet.front() == 1);
-    return answer;
+  // The wait status of the picture's process, or of this one if it has ended. Nothing if the time ran out.
+  std::optional<int> await_status(std::chrono::milliseconds longest) {
+    pollfd readable{.fd = socket_->number(), .events = POLLIN};
+    if (TEMP_FAILURE_RETRY(poll(&readable, 1, static_cast<int>(longest.count()))) <= 0) {
+      return std::nullopt;
+    }
+    int status = 0;
+    return recv(socket_->number(), &status, sizeof status, 0) == sizeof status ? status : end();
   }
 
  private:
+  // Returns the wait status, which is never that of a success.
+  int end() {
+    int status = 0;
+    if (pid_ != 0) {
+      kill(pid_, SIGKILL);
+      TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
+      pid_ = 0;
+    }
+    return status != 0 ? status : W_EXITCODE(vision::kExtractorShortOfResources, 0);
+  }
+
   // The child gets neither our environment, which may hold the token, nor our files.
   void spawn(std::string program, const OwnedDescriptor& input) {
     posix_spawn_file_actions_t actions;
@@ -118,7 +143,7 @@ class Extractor::Process {
     posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
     std::string serve = "--serve";
     const std::array<char*, 3> arguments{program.data(), serve.data(), nullptr};
-    // Page faults would take a fifth of the first picture's time.
+    // Page faults would take a fifth of a picture's time.
     std::string huge_pages = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1";
     const std::array<char*, 2> environment{huge_pages.data(), nullptr};
     const int error = posix_spawn(&pid_, program.c_str(), &actions, nullptr, arguments.data(), environment.data());
@@ -175,26 +200,24 @@ vision::Extraction Extractor::extract_open_file(int file, vision::Reading readin
     if (!process_) {
       process_ = std::make_unique<Process>(options_);
     }
-    process_->send(file, reading);
+    const OwnedDescriptor answer(or_throw(memfd_create("answer", MFD_CLOEXEC), "memfd_create"));
+    process_->send({reading, options_.cpu_time_limit}, {.picture = file, .answer = answer.number()});
+    const std::optional<int> status = process_->await_status(options_.longest_wait);
+    if (status == 0) {
+      return vision::parse_extraction(answer_in(answer));
+    }
+    process_.reset();
+    if (!status) {
+      return vision::Refusal{Kind::busy, "this machine was too slow to read the picture in time; try again"};
+    }
+    const vision::Refusal refusal = refusal_for(*status, options_);
+    // Views only add to a search, so a picture that is past a limit only with them is searched for without.
+    const vision::Extraction fallback = vision::parse_extraction(answer_in(answer));
+    return refusal.kind != Kind::busy && std::holds_alternative<vision::Features>(fallback) ? fallback : refusal;
   } catch (const std::system_error& error) {
     process_.reset();
     return short_of_resources(error);
   }
-
-  const std::optional<std::string> answer = process_->receive(options_.time_limit);
-  if (answer && !answer->empty()) {
-    return vision::parse_extraction(*answer);
-  }
-  process_.reset();
-  if (!answer) {
-    return vision::Refusal{Kind::too_large,
-                           fmt::format("the picture took longer than the limit of {:g} s; send a smaller copy",
-                                       std::chrono::duration<double>(options_.time_limit).count())};
-  }
-  return vision::Refusal{Kind::unreadable,
-                         fmt::format("reading stopped on this picture: it is damaged, or needs more than the limit of "
-                                     "{} MiB of memory; use another or a smaller copy",
-                                     options_.memory_limit_mib)};
 }
 
 }  // namespace mosaic::app

@@ -17,10 +17,14 @@ std::filesystem::path extractor_beside_this_program();
 struct ExtractorOptions {
   std::filesystem::path program = extractor_beside_this_program();
   size_t memory_limit_mib = 1536;
-  std::chrono::milliseconds time_limit = std::chrono::seconds(60);
+  // Past this a picture is too large.
+  std::chrono::milliseconds cpu_time_limit = std::chrono::seconds(60);
+  // A picture that is not read by then has been paused or starved, and is answered `busy`.
+  std::chrono::milliseconds longest_wait = std::chrono::seconds(90);
 };
 
-// Starts its process at the first picture and keeps it for the next, since starting costs as much as extracting.
+// Starts its process at the first picture and keeps it for the next, since starting costs as much as extracting. That
+// process has each picture read by a new, confined child of its own.
 // One thread at a time: for parallel work give each thread its own.
 class Extractor {
  public:
@@ -29,7 +33,7 @@ class Extractor {
   Extractor(const Extractor&) = delete;
   Extractor& operator=(const Extractor&) = delete;
 
-  // Blocks for at most the time limit.
+  // Blocks for at most the longest wait.
   vision::Extraction extract(std::string_view picture, vision::Reading reading = {});
   // The same without reading the file into memory, so vision::kMaxPictureBytes does not apply.
   vision::Extraction extract_file(const std::filesystem::path& path, vision::Reading reading = {});

@@ -66,6 +66,13 @@ Parts parts_of(std::string_view file) {
 
 }  // namespace
 
+void add_bmp_loader() {
+  if (GdkPixbufLoader* loader = gdk_pixbuf_loader_new_with_type("bmp", nullptr)) {
+    gdk_pixbuf_loader_close(loader, nullptr);
+    g_object_unref(loader);
+  }
+}
+
 Picture read_bmp(std::string_view file, Wish wish) {
   require_page(wish.page, 1);
   const Parts parts = parts_of(file);

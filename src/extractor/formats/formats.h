@@ -12,6 +12,9 @@ namespace mosaic::extractor {
 
 using Reader = Picture (*)(std::string_view file, Wish wish);
 
+// Call it before `read_bmp`. The module stays loaded.
+void add_bmp_loader();
+
 Picture read_bmp(std::string_view file, Wish wish);
 Picture read_gif(std::string_view file, Wish wish);
 // HEIC and AVIF.

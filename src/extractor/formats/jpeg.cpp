@@ -50,6 +50,10 @@ class Decompressor : public jpeg_decompress_struct {
         has_zeroed_block(file_.substr(scan_start_, (has_end_marker_ ? position() : file_.size()) - scan_start_))) {
       throw Refused::damaged();
     }
+    // An arithmetic decoder goes on with zeros, so only the end marker shows that its data is whole.
+    if (arith_code != FALSE && !has_end_marker_) {
+      throw Refused::cut_off();
+    }
     // A file of several scans may have been cut between two of them.
     for (int component = 0; component < num_components && !has_end_marker_; ++component) {
       if (comp_info[component].quant_table == nullptr ||

@@ -31,9 +31,11 @@ void advance_to(JxlDecoderStatus wanted, JxlDecoder* decoder) {
 uint32_t count_frames(std::string_view file) {
   const JxlDecoderPtr decoder = open(file, JXL_DEC_FRAME);
   uint32_t frames = 0;
-  while (JxlDecoderProcessInput(decoder.get()) == JXL_DEC_FRAME) {
+  JxlDecoderStatus status = JxlDecoderProcessInput(decoder.get());
+  for (; status == JXL_DEC_FRAME; status = JxlDecoderProcessInput(decoder.get())) {
     ++frames;
   }
+  require(status);
   return std::max(frames, 1U);
 }
 

@@ -28,6 +28,8 @@ void allow_only_our_loaders() {
 void start_libvips() {
   // libvips would load every module that it finds under its home, ImageMagick and Poppler too, which takes 20 ms.
   setenv("VIPSHOME", "/dev/null", /*replace=*/1);
+  // A confined process can make no temporary file.
+  setenv("VIPS_DISC_THRESHOLD", "1000g", /*replace=*/1);
   check(VIPS_INIT("mosaic-extract") == 0, "libvips starts");
   vips_vector_set_enabled(FALSE);
   vips_concurrency_set(1);

@@ -1,8 +1,12 @@
 // The formats that libvips reads with little help.
+#include <malloc.h>
+
 #include <algorithm>
+#include <opencv2/core.hpp>
 
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
+#include "runtime/bytes.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -22,9 +26,58 @@ Picture whole(const VImage& stored, Wish wish) {
   return to_picture(stored, Shape::of(stored), wish.pixels);
 }
 
+// libvips takes an animation that ends inside a frame for a shorter one. Many whole files lack the closing byte.
+bool gif_ends_inside_a_block(std::string_view file) {
+  ByteReader reader(file);
+  const auto skip_palette = [&](uint8_t flags) { reader.take((flags & 0x80) != 0 ? size_t{6} << (flags & 7) : 0); };
+  reader.take(10);
+  const auto screen_flags = reader.read<uint8_t>();
+  reader.take(2);
+  skip_palette(screen_flags);
+  while (reader.ok() && !reader.done()) {
+    const char introducer = reader.read<char>();
+    if (introducer == ',') {
+      reader.take(8);
+      skip_palette(reader.read<uint8_t>());
+    } else if (introducer != '!') {
+      break;
+    }
+    // A frame's code size, or an extension's label. Then come pieces, each after its length.
+    reader.take(1);
+    while (!reader.take(reader.read<uint8_t>()).empty()) {
+    }
+  }
+  return !reader.ok();
+}
+
+// While it lives, each new block of memory is filled with that byte.
+class FilledAllocations {
+ public:
+  explicit FilledAllocations(uint8_t filling) { mallopt(M_PERTURB, filling ^ 0xFF); }
+  ~FilledAllocations() { mallopt(M_PERTURB, 0); }
+  FilledAllocations(const FilledAllocations&) = delete;
+  FilledAllocations& operator=(const FilledAllocations&) = delete;
+};
+
+// The file's thumbnail is not used, since nothing makes it show the same picture.
+Picture read_heif_in_memory_of(uint8_t filling, std::string_view file, Wish wish) {
+  const FilledAllocations filled(filling);
+  const VImage primary = VImage::heifload_source(source_of(file), strictly());
+  require_page(wish.page, pages_of(primary));
+  // The primary picture comes first, wherever it lies.
+  const int number =
+      static_cast<int>(wish.page) - (static_cast<int>(wish.page) <= primary.get_int("heif-primary") ? 1 : 0);
+  const VImage stored =
+      wish.page == 0 ? primary : VImage::heifload_source(source_of(file), strictly()->set("page", number));
+  return with_pages(whole(stored, wish), pages_of(primary), /*animated=*/false);
+}
+
 }  // namespace
 
 Picture read_gif(std::string_view file, Wish wish) {
+  if (gif_ends_inside_a_block(file)) {
+    throw Refused::cut_off();
+  }
   const auto frame = [&](uint32_t number) {
     // A broken frame is only a warning.
     return VImage::gifload_source(source_of(file), VImage::option()
@@ -49,17 +102,19 @@ Picture read_webp(std::string_view file, Wish wish) {
   return with_pages(to_picture(stored, shape, wish.pixels), pages_of(header), /*animated=*/true);
 }
 
-// The file's thumbnail is not used, since nothing makes it show the same picture.
+// Where coded data ends before the picture does, libde265 and libheif report nothing and leave the rest of their planes
+// unwritten. So a picture that may show such planes is read again in other memory, and must come out the same.
 Picture read_heif(std::string_view file, Wish wish) {
-  add_heif_loader();
-  const VImage primary = VImage::heifload_source(source_of(file), strictly());
-  require_page(wish.page, pages_of(primary));
-  // The primary picture comes first, wherever it lies.
-  const int number =
-      static_cast<int>(wish.page) - (static_cast<int>(wish.page) <= primary.get_int("heif-primary") ? 1 : 0);
-  const VImage stored =
-      wish.page == 0 ? primary : VImage::heifload_source(source_of(file), strictly()->set("page", number));
-  return with_pages(whole(stored, wish), pages_of(primary), /*animated=*/false);
+  Picture picture = read_heif_in_memory_of(0, file, wish);
+  // Luma and chroma of zero make a green with no red or blue at all.
+  constexpr int kDarkestGreen = 40;
+  cv::Mat green;
+  cv::inRange(picture.rgba, cv::Scalar(0, kDarkestGreen, 0, 0), cv::Scalar(0, 255, 0, 255), green);
+  if (cv::countNonZero(green) > 0 &&
+      cv::norm(picture.rgba, read_heif_in_memory_of(0x80, file, wish).rgba, cv::NORM_INF) > 0) {
+    throw Refused::damaged();
+  }
+  return picture;
 }
 
 }  // namespace mosaic::extractor

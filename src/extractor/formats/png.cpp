@@ -56,6 +56,9 @@ Chunks find_chunks(std::string_view file) {
     if (type == "IEND" || (type == "IDAT" && !chunks.is_animated)) {
       break;
     }
+    if (!reader.ok() && chunks.is_animated) {
+      throw Refused::cut_off();
+    }
     if (type == "fcTL") {
       chunks.frames.push_back({.control = body});
     } else if (type == "IDAT" && !chunks.frames.empty()) {

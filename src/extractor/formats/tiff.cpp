@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "extractor/formats/formats.h"
@@ -51,39 +52,64 @@ void note_damage(thandle_t /*file*/, const char* module, const char* format, va_
   }
 }
 
-class Tiff {
- public:
-  explicit Tiff(std::string_view file) : source_(source_of(file)) {
-    const auto read = [](thandle_t source, void* buffer, tmsize_t size) -> tmsize_t {
-      return vips_source_read(static_cast<VipsSource*>(source), buffer, size);
-    };
-    const auto seek = [](thandle_t source, toff_t offset, int whence) -> toff_t {
-      return vips_source_seek(static_cast<VipsSource*>(source), static_cast<gint64>(offset), whence);
-    };
-    const auto size = [](thandle_t source) -> toff_t { return vips_source_length(static_cast<VipsSource*>(source)); };
-    tiff_.reset(TIFFClientOpen(
-        "picture", "rm", source_.get_source(), read, read, seek, [](thandle_t) { return 0; }, size, nullptr, nullptr));
-    if (!tiff_) {
-      throw Refused::damaged();
-    }
+// libtiff passes over a directory or a tag that lies beyond the end of the file, so this notes any read there.
+struct Cursor {
+  std::string_view file;
+  uint64_t position = 0;
+  bool passed_the_end = false;
+
+  static tmsize_t read(thandle_t handle, void* buffer, tmsize_t wanted) {
+    auto& cursor = *static_cast<Cursor*>(handle);
+    const size_t count =
+        cursor.file.copy(static_cast<char*>(buffer), wanted, std::min(cursor.position, cursor.file.size()));
+    cursor.position += count;
+    cursor.passed_the_end |= std::cmp_less(count, wanted);
+    return static_cast<tmsize_t>(count);
   }
 
-  // In the file's order, each followed by its subdirectories.
+  static toff_t seek(thandle_t handle, toff_t offset, int whence) {
+    auto& cursor = *static_cast<Cursor*>(handle);
+    cursor.position = offset + (whence == SEEK_SET ? 0 : (whence == SEEK_CUR ? cursor.position : cursor.file.size()));
+    return cursor.position;
+  }
+
+  static toff_t size(thandle_t handle) { return static_cast<Cursor*>(handle)->file.size(); }
+};
+
+class Tiff {
+ public:
+  explicit Tiff(std::string_view file) : cursor_{file} {
+    tiff_.reset(TIFFClientOpen(
+        "picture", "rm", &cursor_, Cursor::read, Cursor::read, Cursor::seek, [](thandle_t) { return 0; }, Cursor::size,
+        nullptr, nullptr));
+    require(tiff_ != nullptr);
+  }
+  Tiff(const Tiff&) = delete;
+  Tiff& operator=(const Tiff&) = delete;
+
+  // In the file's order, each followed by its subdirectories. Throws Refused if a page may be missing from them.
   std::vector<Directory> directories() {
     std::vector<Directory> found;
     std::vector<std::vector<uint64_t>> children;
-    do {
+    for (;;) {
       found.push_back(describe({.page = static_cast<int>(found.size())}));
       uint16_t count = 0;
       uint64_t* offsets = nullptr;
       TIFFGetField(tiff_.get(), TIFFTAG_SUBIFD, &count, &offsets);
       children.emplace_back(offsets, offsets + count);
-    } while (TIFFReadDirectory(tiff_.get()) != 0);
+      if (TIFFLastDirectory(tiff_.get()) != 0) {
+        break;
+      }
+      require(TIFFReadDirectory(tiff_.get()) != 0);
+    }
     std::vector<Directory> all;
     for (const Directory& parent : found) {
       all.push_back(parent);
       for (int subifd = 0; const uint64_t offset : children[parent.place.page]) {
-        if (TIFFSetSubDirectory(tiff_.get(), offset) != 0) {
+        const bool is_read = TIFFSetSubDirectory(tiff_.get(), offset) != 0;
+        // Below a page lie only its previews and levels.
+        require(is_read || !parent.is_auxiliary);
+        if (is_read) {
           all.push_back(describe({.page = parent.place.page, .subifd = subifd}));
         }
         ++subifd;
@@ -93,11 +119,7 @@ class Tiff {
   }
 
   // The rest is about this directory.
-  void select(const Directory& directory) {
-    if (TIFFSetSubDirectory(tiff_.get(), directory.offset) == 0) {
-      throw Refused::damaged();
-    }
-  }
+  void select(const Directory& directory) { require(TIFFSetSubDirectory(tiff_.get(), directory.offset) != 0); }
 
   template <typename T = uint16_t>
   T field(uint32_t tag) const {
@@ -150,6 +172,15 @@ class Tiff {
   }
 
  private:
+  void require(bool is_read) const {
+    if (cursor_.passed_the_end) {
+      throw Refused::cut_off();
+    }
+    if (!is_read) {
+      throw Refused::damaged();
+    }
+  }
+
   // A fax has pixels twice as high as wide. Resolutions that differ by very little or very much are mistakes.
   double pixel_aspect() const {
     const double aspect = field<float>(TIFFTAG_XRESOLUTION) / field<float>(TIFFTAG_YRESOLUTION);
@@ -169,7 +200,7 @@ class Tiff {
             .is_raw = photometric == PHOTOMETRIC_CFA || photometric == kPhotometricLinearRaw};
   }
 
-  vips::VSource source_;
+  Cursor cursor_;
   std::unique_ptr<TIFF, decltype(&TIFFClose)> tiff_{nullptr, TIFFClose};
 };
 

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace mosaic::extractor {
+
+// Answers the requests that come over the socket until it closes, and returns the exit code. Each picture is read by a
+// new child. This process sees neither pictures nor answers, so no child inherits anything of an earlier one.
+int serve(int socket);
+
+}  // namespace mosaic::extractor
