@@ -100,7 +100,7 @@ bool Config::is_quorum(std::span<const PeerInfo> answered) const {
   // A wiped voter is known to have forgotten. Without this limit, new peers at reused addresses would let a
   // long-absent peer decide an old epoch again.
   const size_t wiped_allowed = std::min(kForgetfulVoters, majority() - 1);
-  return unrestarted.size() >= majority() ||
+  return (!unanimous && unrestarted.size() >= majority()) ||
          (of_any_kind.size() >= recovery_quorum && on_own_disk.size() + wiped_allowed >= recovery_quorum);
 }
 
@@ -157,6 +157,7 @@ wire::Config to_wire(const Config& config) {
   }
   out.set_history_since(config.history_since);
   out.set_extra_holders(config.extra_holders);
+  out.set_unanimous(config.unanimous);
   return out;
 }
 
@@ -164,7 +165,8 @@ Config from_wire(const wire::Config& config) {
   Config out{.range = from_wire(config.range()),
              .epoch = config.epoch(),
              .history_since = config.history_since(),
-             .extra_holders = config.extra_holders()};
+             .extra_holders = config.extra_holders(),
+ .unanimous = config.unanimous()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});

@@ -58,6 +58,9 @@ struct Config {
   Epoch history_since = 0;
   // Beyond kHolders, for a hot range.
   size_t extra_holders = 0;
+  // Only three voters are left, because others have fallen silent. Those may return, and two old disks are then within
+  // the network's limit. So the next epoch takes all three votes, of which one will be remembered.
+  bool unanimous = false;
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;

@@ -4,7 +4,7 @@
  * A request and its reply are one step here. Delay and loss appear as the freedom to take that step late or never. */
 
 /* -DBROKEN=RULE leaves a rule out. */
-mtype = {NONE, RECOVERY_QUORUM};
+mtype = {NONE, RECOVERY_QUORUM, UNANIMITY};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -14,6 +14,10 @@ mtype = {NONE, RECOVERY_QUORUM};
 #endif
 #ifndef FORGETFUL
 #define FORGETFUL 1
+#endif
+/* -DUNANIMOUS=1: three voters that are left of a larger network. */
+#ifndef UNANIMOUS
+#define UNANIMOUS 0
 #endif
 #define BALLOTS 2
 #define MAJORITY (VOTERS / 2 + 1)
@@ -34,7 +38,7 @@ inline count_vote() {
   fi
 }
 
-#define QUORUM (unrestarted_votes >= MAJORITY || votes >= RECOVERY)
+#define QUORUM (unrestarted_votes >= MAJORITY && (!UNANIMOUS || BROKEN == UNANIMITY) || votes >= RECOVERY)
 
 proctype proposer(byte ballot) {
   byte voter, asked, votes, unrestarted_votes, highest;

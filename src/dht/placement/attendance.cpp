@@ -18,6 +18,8 @@ constexpr Duration kUnseatAfter = 5s;
 constexpr Duration kReplaceSilentAfter = 20s;
 // Most mass outages end sooner than this, and copying for them would be wasted and would scatter the teams.
 constexpr Duration kReplaceInOutageAfter = 60s;
+// Only then may a range go down to three voters.
+constexpr Duration kGoneForGoodAfter = 45s;
 constexpr Duration kReplaceSuspendedAfter = 120s;
 // That counts from when it last kept up with its trials, since its copy was then up to date. But its ranges can neither
 // split nor move meanwhile, so the count starts no later than this.
@@ -69,6 +71,13 @@ Duration Attendance::silence_to_unseat(const Replica& replica) const {
 Duration Attendance::silence_to_replace(Range range) const {
   const Duration usual = context_.directory.peers().has_mass_outage() ? kReplaceInOutageAfter : kReplaceSilentAfter;
   return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), usual));
+}
+
+ConfigDraft::Absence Attendance::absence_after(Duration silence, Range range) const {
+  if (silence <= silence_to_replace(range)) {
+    return ConfigDraft::Absence::brief;
+  }
+  return silence > lateness_.stretch(kGoneForGoodAfter) ? ConfigDraft::Absence::for_good : ConfigDraft::Absence::lasting;
 }
 
 bool Attendance::may_return(const Replica& replica, size_t member) const {
@@ -154,7 +163,7 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
       one_returns = true;
     }
     if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
-      draft.dismiss(place, true);
+      draft.dismiss(place, ConfigDraft::Absence::leaving);
       std::erase(findings.slow, place);
     }
   }
@@ -173,6 +182,7 @@ void Attendance::note_absence(const Survey& survey, const Replica& replica, size
                               Findings& findings) const {
   const Config& config = replica.config();
   const Member& member = config.members[place];
+  draft.note_silent(place);
   const Duration silent_for = member.holds() ? silence(replica, place) : unanswered_for(member);
   const bool has_stopped = member.holds() && survey.finds_dead(config, place) &&
                            (lateness_.doubt(config) == 0s || silent_for >= silence_to_suspend(replica));
@@ -184,7 +194,7 @@ void Attendance::note_absence(const Survey& survey, const Replica& replica, size
   // Only the first holder listens for witnesses.
   const bool loses_vote = (member.holds() ? has_stopped : replica.leads()) && silent_for > silence_to_unseat(replica);
   if (loses_vote) {
-    draft.dismiss(place, silent_for > silence_to_replace(config.range));
+    draft.dismiss(place, absence_after(silent_for, config.range));
   }
   if (has_stopped || (loses_vote && member.suspended)) {
     findings.dead.push_back(member.peer);

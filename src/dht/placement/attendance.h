@@ -44,6 +44,7 @@ class Attendance {
   Duration silence_to_suspend(const Replica& replica) const;
   Duration silence_to_unseat(const Replica& replica) const;
   Duration silence_to_replace(Range range) const;
+  ConfigDraft::Absence absence_after(Duration silence, Range range) const;
   void suspend(ConfigDraft& draft, const Replica& replica, size_t member) const;
   void note_absence(const Survey& survey, const Replica& replica, size_t place, ConfigDraft& draft,
                     Findings& findings) const;

@@ -28,7 +28,7 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
 ConfigDraft::ConfigDraft(const Config& current)
     : current_(current), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
   for (const Member& member : current.members) {
-    slots_.push_back({member, member.suspended && !member.votes ? Presence::absent : Presence::present});
+    slots_.push_back({member, member.suspended && !member.votes ? std::optional(Absence::brief) : std::nullopt});
   }
 }
 
@@ -88,12 +88,12 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
   take_back(member);
 }
 
-void ConfigDraft::dismiss(size_t member, bool for_good) {
+void ConfigDraft::dismiss(size_t member, Absence absence) {
   release(member);
   Slot& slot = slots_[member];
-  slot.presence = for_good ? Presence::gone_for_good : Presence::absent;
-  slot.suspended &= !for_good;
-  slot.awaited &= !for_good;
+  slot.absence = absence;
+  slot.suspended &= absence == Absence::brief;
+  slot.awaited &= absence == Absence::brief;
 }
 
 void ConfigDraft::retire(size_t member, bool retiring) { slots_[member].retiring = retiring && slots_[member].holds(); }
@@ -128,13 +128,13 @@ const ConfigDraft::Slot* ConfigDraft::slot_of(PeerId id) const {
 
 bool ConfigDraft::takes_over_address(const PeerInfo& peer) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    return slot.presence == Presence::present && slot.peer.address == peer.address && slot.peer.id != peer.id;
+    return !slot.absence && slot.peer.address == peer.address && slot.peer.id != peer.id;
   });
 }
 
 size_t ConfigDraft::present_on(uint32_t machine, PeerId besides) const {
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
-    return slot.presence == Presence::present && !slot.retiring && slot.peer.machine == machine &&
+    return !slot.absence && !slot.retiring && slot.peer.machine == machine &&
            slot.peer.id != besides;
   });
 }
@@ -144,7 +144,7 @@ size_t ConfigDraft::holders_on(uint32_t machine) const {
       slots_, [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.machine == machine; });
 }
 
-size_t ConfigDraft::present_count() const { return std::ranges::count(slots_, Presence::present, &Slot::presence); }
+size_t ConfigDraft::present_count() const { return std::ranges::count_if(slots_, [](const Slot& slot) { return !slot.absence; }); }
 
 size_t ConfigDraft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
 
@@ -191,7 +191,7 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
     if (!candidate.can_hold || takes_over_address(peer) ||
-        (slot != nullptr && (slot->holds() || slot->suspended || slot->presence != Presence::present))) {
+        (slot != nullptr && (slot->holds() || slot->suspended || slot->absence))) {
       return std::nullopt;
     }
     const size_t in_region = std::ranges::count_if(
@@ -220,7 +220,7 @@ ConfigDraft::Slot& ConfigDraft::replica(const PeerInfo& peer) {
   }
   // Once the peer is a member in its own right, it no longer answers for the one formerly at its address.
   for (Slot& slot : slots_) {
-    if (slot.presence != Presence::present && slot.peer.address == peer.address) {
+    if (slot.absence && slot.peer.address == peer.address) {
       return slot = {{.peer = peer}};
     }
   }
@@ -259,6 +259,12 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
   }
 }
 
+size_t ConfigDraft::least_voters(Absence absence) const {
+  // Three that must all agree would not outlive a death, whereas the silent ones may only be cut off.
+  const bool may_be_needed = absence == Absence::lasting && present_count() <= kMinCopies;
+  return absence == Absence::brief || may_be_needed ? kLeastVotersInHaste : kMinCopies;
+}
+
 std::vector<bool> ConfigDraft::choose_voters() const {
   std::vector<bool> votes(slots_.size());
   size_t voting_holders = 0;
@@ -271,21 +277,47 @@ std::vector<bool> ConfigDraft::choose_voters() const {
         crowding += votes[other] && slots_[other].peer.machine == slot.peer.machine ? 1 : 0;
       }
       const bool core = slot.stays_as_holder() && voting_holders < kHolders;
-      return std::tuple(bool{votes[member]}, slot.presence, !core, slot.holds(), slot.suspended && !slot.votes,
+      return std::tuple(bool{votes[member]}, slot.absence, !core, slot.holds(), slot.suspended && !slot.votes,
                         crowding);
     };
     size_t best = 0;
     for (size_t member = 1; member < slots_.size(); ++member) {
       best = rank(member) < rank(best) ? member : best;
     }
-    if (const Presence presence = slots_[best].presence;
-        presence != Presence::present && chosen >= (presence == Presence::absent ? kLeastVotersInHaste : kMinCopies)) {
+    if (slots_[best].absence && chosen >= least_voters(*slots_[best].absence)) {
       break;
     }
     votes[best] = true;
     voting_holders += slots_[best].stays_as_holder() ? 1 : 0;
   }
+  keep_quorum(votes);
   return votes;
+}
+
+void ConfigDraft::keep_quorum(std::vector<bool>& votes) const {
+  for (size_t member = 0; member < slots_.size(); ++member) {
+    const auto voters = static_cast<size_t>(std::ranges::count(votes, true));
+    std::vector<size_t> silent;
+    for (size_t voter = 0; voter < slots_.size(); ++voter) {
+      if (votes[voter] && !slots_[voter].answers) {
+        silent.push_back(voter);
+      }
+    }
+    if (!votes[member] && slots_[member].answers && voters - silent.size() < std::max(kMinCopies, (voters / 2) + 1)) {
+      votes[member] = true;
+      if (voters == kVoters) {
+        votes[silent.back()] = false;
+      }
+    }
+  }
+}
+
+bool ConfigDraft::must_be_unanimous(const std::vector<bool>& votes) const {
+  bool misses_a_peer = current_.unanimous;
+  for (size_t member = 0; member < slots_.size(); ++member) {
+    misses_a_peer |= !votes[member] && slots_[member].absence != Absence::leaving;
+  }
+  return misses_a_peer && std::cmp_equal(std::ranges::count(votes, true), kMinCopies);
 }
 
 void ConfigDraft::put_successors_first(std::vector<Member>& members) const {
@@ -307,6 +339,7 @@ std::optional<Config> ConfigDraft::finish() const {
   next.members.clear();
   next.extra_holders = extra_holders_;
   const std::vector<bool> votes = choose_voters();
+  next.unanimous = must_be_unanimous(votes);
   const auto serves_on = [](const Slot& slot) { return slot.role == Role::serving && !slot.retiring; };
   const bool is_complete = std::cmp_greater_equal(std::ranges::count_if(slots_, serves_on), wanted_holders());
   // Serving holders come first and keep their order, so the first holder changes only when it must.

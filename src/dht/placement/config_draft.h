@@ -20,6 +20,16 @@ struct Candidate {
 // Members are named by their place in the current configuration.
 class ConfigDraft {
  public:
+  // Why a member is dismissed. Where nobody can replace them, those that come first here keep their votes longest.
+  enum class Absence : uint8_t {
+    // It may stay suspended, and keeps its vote while fewer than five would remain.
+    brief,
+    // It keeps its vote while fewer than four would remain.
+    lasting,
+    leaving,
+    for_good,
+  };
+
   explicit ConfigDraft(const Config& current);
   // The first configuration of a range, in which every holder serves because there is nothing to fill.
   static Config found(Range range, std::span<const Candidate> candidates);
@@ -37,10 +47,11 @@ class ConfigDraft {
   void take_back_for_newcomer(size_t member);
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
-  void note_present(size_t member) { slots_[member].presence = Presence::present; }
-  // The member stops holding and is replaced as a voter. If nobody can replace it, it loses its vote only while five
-  // voters remain, or three if it goes `for_good`. Only that ends a suspension.
-  void dismiss(size_t member, bool for_good);
+  void note_present(size_t member) { slots_[member].absence.reset(); }
+  // The member has not answered just now, so the next epoch must have a quorum without it.
+  void note_silent(size_t member) { slots_[member].answers = false; }
+  // The member stops holding and is replaced as a voter. Three voters always remain.
+  void dismiss(size_t member, Absence absence);
   // The holder is to be replaced, and serves until then.
   void retire(size_t member, bool retiring);
   // A retiring holder lets go, and stays on as a witness if one is needed.
@@ -66,9 +77,9 @@ class ConfigDraft {
   std::optional<Config> finish() const;
 
  private:
-  enum class Presence : uint8_t { present, absent, gone_for_good };
   struct Slot : Member {
-    Presence presence = Presence::present;
+    std::optional<Absence> absence = std::nullopt;
+    bool answers = true;
     // Suspended, with its place kept.
     bool awaited = suspended;
 
@@ -90,7 +101,12 @@ class ConfigDraft {
   // The peer's slot, made as a witness's if it has none.
   Slot& replica(const PeerInfo& peer);
   void add_holder(const PeerInfo& peer);
+  // A member that is absent in this way keeps its vote while the range has fewer voters.
+  size_t least_voters(Absence absence) const;
   std::vector<bool> choose_voters() const;
+  // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
+  void keep_quorum(std::vector<bool>& votes) const;
+  bool must_be_unanimous(const std::vector<bool>& votes) const;
   void put_successors_first(std::vector<Member>& members) const;
 
   Config current_;

@@ -220,8 +220,9 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
     efforts.next_routine = context_.now() + efforts.routine_pause;
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;
-  const Duration rest = std::clamp((context_.now() - efforts.trying_since) / kFailingTimeForEachRest,
-                                   is_stuck ? kRestWhenStuck : lateness_.stretch(kRest), kLongestRest);
+  const Duration shortest_rest = is_stuck ? kRestWhenStuck : lateness_.stretch(kRest);
+  const Duration rest =
+      std::min(std::max((context_.now() - efforts.trying_since) / kFailingTimeForEachRest, shortest_rest), kLongestRest);
   efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
   efforts.under_way = false;
   review_soon();
@@ -276,7 +277,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 
   if (may_resign(draft, *replica)) {
     replica->resign();
-    context_.leaving ? draft.dismiss(*replica->place(), true) : draft.release(*replica->place());
+    context_.leaving ? draft.dismiss(*replica->place(), ConfigDraft::Absence::leaving) : draft.release(*replica->place());
   } else if (replica->holds() && !must_go && draft.staying_holders() < draft.wanted_holders()) {
     draft.retire(*replica->place(), false);
   }

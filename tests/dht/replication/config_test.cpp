@@ -29,6 +29,7 @@ Config founded(uint32_t size) {
   return ConfigDraft::found({}, candidates);
 }
 
+using Absence = ConfigDraft::Absence;
 using Peers = std::vector<PeerInfo>;
 using Disks = std::vector<DiskRead>;
 
@@ -49,10 +50,29 @@ TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {
   EXPECT_FALSE(founded(3).is_quorum(Peers{restarted(1), wiped(2), wiped(3)}));
 }
 
+TEST(Quorum, OfThreeThatAreLeftAfterASilenceIsAllOfThem) {
+  const auto without_fourth = [](Absence absence) {
+    ConfigDraft draft(founded(4));
+    draft.dismiss(3, absence);
+    return from_wire(to_wire(*draft.finish()));
+  };
+  EXPECT_EQ(without_fourth(Absence::lasting).voter_count(), 4);
+  EXPECT_TRUE(without_fourth(Absence::leaving).is_quorum(Peers{peer(1), peer(2)}));
+  const Config three = without_fourth(Absence::for_good);
+  EXPECT_FALSE(three.is_quorum(Peers{peer(1), peer(2)}));
+  EXPECT_TRUE(three.is_quorum(Peers{restarted(1), restarted(2), wiped(3)}));
+
+  ConfigDraft next(three);
+  next.readmit(0, restarted(1));
+  EXPECT_TRUE(next.finish()->unanimous);
+  next.recruit(std::vector<Candidate>{{peer(5)}});
+  EXPECT_FALSE(next.finish()->unanimous);
+}
+
 TEST(History, KeepsEveryWritableSetUntilThreeServeAgain) {
   ConfigDraft replacing(founded(7));
-  replacing.dismiss(0, false);
-  replacing.dismiss(1, false);
+  replacing.dismiss(0, Absence::brief);
+  replacing.dismiss(1, Absence::brief);
   replacing.recruit(std::vector<Candidate>{{peer(5)}, {peer(6)}});
   const Config short_of_copies = *replacing.finish();
   EXPECT_TRUE(short_of_copies.lists(peer(1)));
@@ -73,7 +93,7 @@ TEST(ConfigDraft, NeverSeatsTwoPeersAtOneAddress) {
   for (const bool known_dead : {false, true}) {
     ConfigDraft draft(founded(4));
     if (known_dead) {
-      draft.dismiss(0, false);
+      draft.dismiss(0, Absence::brief);
     }
     draft.recruit(std::vector<Candidate>{{wiped(1)}, {peer(5)}});
     EXPECT_EQ(draft.finish()->voter_count(), 5);

@@ -1,0 +1,89 @@
+// Who keeps a vote while peers fall silent, leave and come back.
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+void restart_on(TestPeer& peer, const MemoryStore::Contents& disk) {
+  peer.kill();
+  peer.disk = disk;
+  peer.start();
+}
+
+TEST(Voters, TwoOldDisksOfFourAndAPeerThatWasOffDecideNoEpochAgain) {
+  for (const Duration absence : {35s, 90s}) {
+    TestNetwork network(4);
+    std::deque<TestPeer>& peers = network.peers;
+    ASSERT_TRUE(network.put(peers[0], kKey, "old"));
+    const MemoryStore::Contents backups[] = {peers[0].disk, peers[1].disk};
+    peers[3].kill();
+    network.world.run_for(absence);
+    peers[2].kill();
+    peers[3].start();
+    const bool is_saved = network.put(peers[0], kKey, "new", 30s);
+
+    peers[3].kill();
+    restart_on(peers[0], backups[0]);
+    restart_on(peers[1], backups[1]);
+    peers[2].start();
+    network.world.run_for(20s);
+    EXPECT_FALSE(is_saved && network.get(peers[0], kKey) == "old");
+    peers[3].start();
+    network.settle();
+    if (is_saved) {
+      network.expect_nothing_lost();
+    }
+    network.put_many(20);
+  }
+}
+
+TEST(Voters, ThreeThatAreLeftOfFourRestartAndAnswerReadsThroughACrash) {
+  TestNetwork network(4);
+  network.put_many(20);
+  network.peers[3].kill();
+  network.world.run_for(60s);
+  for (TestPeer* peer : network.live()) {
+    peer->kill();
+    peer->start();
+  }
+  network.settle();
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
+  network.peers[2].kill();
+  network.world.run_for(30s);
+  EXPECT_EQ(network.get(network.peers[0], kKey), "value");
+}
+
+TEST(Voters, OneOfFourMayDieWhileAnotherIsCutOffForHalfAMinute) {
+  TestNetwork network(4);
+  network.put_many(20);
+  network.world.fabric().isolate(network.peers[3].host.address());
+  network.world.run_for(35s);
+  network.peers[2].kill();
+  network.world.fabric().heal();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+class LeaveAfterDeaths : public ::testing::TestWithParam<std::tuple<size_t, int>> {};
+INSTANTIATE_TEST_SUITE_P(PeersAndSeconds, LeaveAfterDeaths,
+                         ::testing::Combine(::testing::Values(4, 5, 6, 7, 9), ::testing::Values(0, 2, 4)));
+
+TEST_P(LeaveAfterDeaths, CostsNoQuorum) {
+  const auto [size, seconds] = GetParam();
+  TestNetwork network(size);
+  for (size_t dead = 1; dead <= (std::min(size, kVoters) - 1) / 2; ++dead) {
+    network.peers[size - dead].kill();
+  }
+  network.world.run_for(seconds * 1s);
+  TestPeer& leaver = network.peers[1];
+  if (!network.world.run(leaver.dht().leave(leaver.host.clock().now() + 60s))) {
+    leaver.kill();
+  }
+  network.settle();
+  network.put_many(100);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
