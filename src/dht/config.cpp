@@ -166,7 +166,7 @@ Config from_wire(const wire::Config& config) {
              .epoch = config.epoch(),
              .history_since = config.history_since(),
              .extra_holders = config.extra_holders(),
- .unanimous = config.unanimous()};
+             .unanimous = config.unanimous()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
@@ -27,6 +29,14 @@ struct Context {
   bool has_teams() {
     had_teams = directory.peer_count() >= kLeastPeersForTeams * (had_teams ? 2 : 3) / 3;
     return had_teams;
+  }
+  // Whether the range has the holders that a write needs. While three machines are up, they must be on two.
+  bool can_save_writes(const Config& config) const {
+    const auto holds_elsewhere = [&](const Member& member) {
+      return member.holds() && member.peer.machine != config.members.front().peer.machine;
+    };
+    return config.takes_writes() && (directory.peers().machine_count() < kMachinesToSpareOne ||
+                                     std::ranges::any_of(config.members, holds_elsewhere));
   }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }

@@ -26,6 +26,9 @@ struct PeerInfo {
   bool operator==(const PeerInfo&) const = default;
 };
 
+// From this many machines on, a network must lose nothing with any one of them.
+inline constexpr size_t kMachinesToSpareOne = 3;
+
 // Where a range could be read in some epoch. It is only a hint: a holder proves itself by its lease.
 struct Route {
   Range range;

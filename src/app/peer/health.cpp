@@ -189,6 +189,12 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
                     "check the connection to them.",
                     the_peers(stalled, "reaches", "reach")));
   }
+  if (count.confined_ranges > 0) {
+    health.add(State::degraded,
+               fmt::format("{} all live copies on one machine. Keep it running while the network copies them to "
+                           "another. If this lasts, make room on the others, or check the connection to them.",
+                           ranges_have(count.confined_ranges, count)));
+  }
   name_peers(health, count.broken_ranges > 0 || !stalled.empty());
   if (count.short_ranges > 0 && health.state != State::unavailable) {
     const size_t peers = node_.dht().directory().peer_count();

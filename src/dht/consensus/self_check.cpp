@@ -54,7 +54,7 @@ bool SelfCheck::takes_no_writes(const Replica& replica) const {
   const auto is_silent = [this](const Member& member) {
     return member.holds() && member.votes && leases_.unanswered_for(member) > kLease;
   };
-  return replica.lease_until() <= context_.now() || replica.config().holder_count() < kMinCopies ||
+  return replica.lease_until() <= context_.now() || !context_.can_save_writes(replica.config()) ||
          std::ranges::any_of(replica.config().members, is_silent);
 }
 

@@ -12,7 +12,7 @@ constexpr size_t kRoutesForEachLook = 4096;
 }  // namespace
 
 const CopyCounter::Count& CopyCounter::look(std::vector<PeerInfo> silent) {
-  const bool all_is_well = count_.fewest_copies >= kHolders && count_.full.empty();
+  const bool all_is_well = count_.fewest_copies >= kHolders && count_.full.empty() && count_.confined_ranges == 0;
   if (looks_to_skip_ > 0) {
     --looks_to_skip_;
   } else if (!all_is_well || alarms() != alarms_ || silent != silent_) {
@@ -56,12 +56,15 @@ bool CopyCounter::has_successor(const Lost& lost) const {
 void CopyCounter::count_peers() {
   count_ = {};
   unwell_.clear();
+  machines_.clear();
   peers_.rows().ascend({}, [&](const PeerRow& row) {
+    machines_[row.info.id] = row.info.machine;
     if (row.condition.leaving) {
       return true;
     }
     if (!row.alive() || std::ranges::find(silent_, row.info) != silent_.end()) {
       unwell_[row.info.id] = count_.lost.size();
+      machines_.erase(row.info.id);
       count_.lost.push_back({row});
       return true;
     }
@@ -102,12 +105,26 @@ void CopyCounter::count(const RouteRow& route) {
   const size_t copies = route.holder_count - dead;
   count_.fewest_copies = count_.ranges++ == 0 ? copies : std::min(count_.fewest_copies, copies);
   count_.short_ranges += copies < count_.wanted_copies ? 1 : 0;
+  count_.confined_ranges += is_confined(route) ? 1 : 0;
   // A route leaves out the holders that are filling, and those take writes too.
   if (copies < kMinCopies && (dead > 0 || peers_.count() < kMinCopies)) {
     ++count_.broken_ranges;
   } else if (copies - full < kMinCopies && (full > 0 || peers_.count() < count_.full.size() + kMinCopies)) {
     ++count_.full_ranges;
   }
+}
+
+bool CopyCounter::is_confined(const RouteRow& route) const {
+  std::optional<uint32_t> only;
+  for (const PeerId holder : routes_.holders(route)) {
+    if (const auto known = machines_.find(holder); known != machines_.end()) {
+      if (only && *only != known->second) {
+        return false;
+      }
+      only = known->second;
+    }
+  }
+  return only && peers_.machine_count() >= kMachinesToSpareOne;
 }
 
 }  // namespace mosaic::dht

@@ -32,6 +32,8 @@ class CopyCounter {
     size_t broken_ranges = 0;
     // They have too few holders with room to take a write.
     size_t full_ranges = 0;
+    // Their live copies are all on one machine, in a network that must be able to lose it.
+    size_t confined_ranges = 0;
     std::vector<PeerInfo> slow;
     std::vector<PeerInfo> full;
     std::vector<PeerInfo> stalled;
@@ -43,7 +45,7 @@ class CopyCounter {
   // For a watcher that looks once a second. While all is well only news of trouble begins a new count, and a large
   // directory is counted at most once in many looks. `silent` peers count as lost.
   const Count& look(std::vector<PeerInfo> silent);
-  // The whole directory as it is now, which takes about 4 ms at 60,000 peers.
+  // The whole directory as it is now, which takes some milliseconds at 60,000 peers.
   const Count& count_now(std::vector<PeerInfo> silent);
   // Leaves out those that the latest count takes for lost.
   std::vector<PeerInfo> live_among(std::vector<PeerInfo> holders) const;
@@ -55,6 +57,7 @@ class CopyCounter {
   bool has_successor(const Lost& lost) const;
   void count_peers();
   void count(const RouteRow& route);
+  bool is_confined(const RouteRow& route) const;
 
   const PeerTable& peers_;
   const RouteTable& routes_;
@@ -66,6 +69,8 @@ class CopyCounter {
   std::vector<PeerInfo> silent_;
   // The full peers, and the lost ones with their places in the count.
   boost::unordered_flat_map<PeerId, std::optional<size_t>> unwell_;
+  // Of the peers that are not lost.
+  boost::unordered_flat_map<PeerId, uint32_t> machines_;
 };
 
 }  // namespace mosaic::dht

@@ -125,6 +125,7 @@ bool PeerTable::has_mass_outage() const {
 
 void PeerTable::count_in(const PeerInfo& peer) {
   ++alive_;
+  ++alive_in_region_[peer.region];
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_[peer.machine];
   if (machine.alive++ == 0 || (machine.first && rank < *machine.first)) {
@@ -137,6 +138,9 @@ void PeerTable::count_in(const PeerInfo& peer) {
 
 void PeerTable::count_out(const PeerInfo& peer) {
   --alive_;
+  if (--alive_in_region_.at(peer.region) == 0) {
+    alive_in_region_.erase(peer.region);
+  }
   const Mates::value_type rank{peer.address, peer.id};
   Machine& machine = machines_.at(peer.machine);
   if (--machine.alive == 0) {

@@ -79,6 +79,7 @@ class PeerTable : public Topic {
   std::vector<PeerInfo> near(Key key, size_t count) const;
   std::vector<PeerInfo> sample(size_t count) const;
   size_t machine_count() const { return machines_.size(); }
+  size_t region_count() const { return alive_in_region_.size(); }
   // The peers of this machine.
   const Mates& mates() const { return mates_; }
   // The peer of that machine with the lowest address, or null.
@@ -115,6 +116,7 @@ class PeerTable : public Topic {
   // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
   std::deque<Time> losses_;
   boost::unordered_flat_map<uint32_t, Machine> machines_;
+  boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
 };
 

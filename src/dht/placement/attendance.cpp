@@ -34,6 +34,15 @@ double scatter(uint64_t value) { return static_cast<double>(hash64(bytes_of(valu
 
 Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
 
+// Slow machines would otherwise take turns at being a range's second one, and copy it back and forth for ever.
+std::vector<Candidate> no_worse_than(size_t holder, const Config& config, std::vector<Candidate> candidates) {
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const std::optional<size_t> place = config.place_of(candidate.peer.incarnation);
+    return candidate.unreliable && (!place || config.members[*place].suspensions > config.members[holder].suspensions);
+  });
+  return candidates;
+}
+
 }  // namespace
 
 Duration Attendance::silence(const Replica& replica, size_t member) const {
@@ -77,7 +86,8 @@ ConfigDraft::Absence Attendance::absence_after(Duration silence, Range range) co
   if (silence <= silence_to_replace(range)) {
     return ConfigDraft::Absence::brief;
   }
-  return silence > lateness_.stretch(kGoneForGoodAfter) ? ConfigDraft::Absence::for_good : ConfigDraft::Absence::lasting;
+  return silence > lateness_.stretch(kGoneForGoodAfter) ? ConfigDraft::Absence::for_good
+                                                        : ConfigDraft::Absence::lasting;
 }
 
 bool Attendance::may_return(const Replica& replica, size_t member) const {
@@ -95,7 +105,8 @@ bool Attendance::may_return(const Replica& replica, size_t member) const {
 }
 
 ConfigDraft Attendance::draft_of(const Replica& replica) const {
-  ConfigDraft draft(replica.config());
+  const PeerTable& peers = context_.directory.peers();
+  ConfigDraft draft(replica.config(), {peers.machine_count(), peers.region_count()});
   for (size_t member = 0; member < replica.config().members.size() && replica.leads(); ++member) {
     const Time out_since = replica.known_since(member);
     const Time caught_up_at = std::clamp(lateness_.last_kept_up(replica.config().members[member].peer.incarnation),
@@ -206,14 +217,14 @@ void Attendance::staff(ConfigDraft& draft, const Replica& replica, const Survey&
   draft.recruit(candidates);
   // A slow holder is better than no writes at all.
   for (size_t member = 0; member < survey.replies.size(); ++member) {
-    if (survey.replies[member] && draft.staying_holders() < kMinCopies) {
-      draft.take_back(member);
+    if (survey.replies[member]) {
+      draft.take_back_if_needed(member);
     }
   }
   for (const size_t member : slow) {
     ConfigDraft without = draft;
     suspend(without, replica, member);
-    without.recruit(candidates);
+    without.recruit(without.is_confined() ? no_worse_than(member, replica.config(), candidates) : candidates);
     if (without.is_writable()) {
       draft = std::move(without);
     }

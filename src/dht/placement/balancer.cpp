@@ -242,8 +242,7 @@ double Balancer::worth(const Replica& replica, const std::vector<PeerInfo>& team
   if (replica.config().extra_holders > 0 || team.size() != holders.size() ||
       varied(team, kHolders).size() < team.size() ||
       !std::ranges::all_of(holders, [&](const PeerInfo& holder) { return offers.contains(holder.id); }) ||
-      distinct(team, &PeerInfo::machine) < distinct(holders, &PeerInfo::machine) ||
-      distinct(team, &PeerInfo::region) < distinct(holders, &PeerInfo::region)) {
+      Spread(team).falls_short_of(Spread(holders))) {
     return 0;
   }
   const Share range = loads_.share(replica);

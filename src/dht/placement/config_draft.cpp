@@ -1,6 +1,7 @@
 #include "dht/placement/config_draft.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace mosaic::dht {
@@ -25,8 +26,19 @@ const Candidate* lowest(std::span<const Candidate> candidates, Rank rank) {
 
 }  // namespace
 
-ConfigDraft::ConfigDraft(const Config& current)
-    : current_(current), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
+template <typename Test>
+std::vector<PeerInfo> ConfigDraft::peers_if(Test test) const {
+  std::vector<PeerInfo> peers;
+  for (const Slot& slot : slots_) {
+    if (std::invoke(test, slot)) {
+      peers.push_back(slot.peer);
+    }
+  }
+  return peers;
+}
+
+ConfigDraft::ConfigDraft(const Config& current, Spread network)
+    : current_(current), network_(network), epoch_(current.epoch + 1), extra_holders_(current.extra_holders) {
   for (const Member& member : current.members) {
     slots_.push_back({member, member.suspended && !member.votes ? std::optional(Absence::brief) : std::nullopt});
   }
@@ -71,7 +83,6 @@ void ConfigDraft::suspend(size_t member, bool is_relapse) {
 
 void ConfigDraft::take_back(size_t member) {
   if (Slot& slot = slots_[member]; slot.suspended && staying_holders() < wanted_holders()) {
-    slot.suspended = slot.awaited = false;
     add_holder(slot.peer);
   }
 }
@@ -81,11 +92,21 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
     return slot.stays_as_holder() && slot.suspensions == 0 ? slot.admitted : 0;
   };
   Slot& newest = *std::ranges::max_element(slots_, {}, recruited_in);
+  std::vector<PeerInfo> swapped = staying(&newest);
+  swapped.push_back(slots_[member].peer);
   if (slots_[member].suspended && staying_holders() == wanted_holders() &&
-      recruited_in(newest) > slots_.front().admitted) {
+      recruited_in(newest) > slots_.front().admitted && Spread(swapped) >= Spread(staying())) {
     newest.retiring = true;
   }
   take_back(member);
+}
+
+void ConfigDraft::take_back_if_needed(size_t member) {
+  Slot& slot = slots_[member];
+  if (slot.suspended && (staying_holders() < kMinCopies || (is_confined() && holders_on(slot.peer.machine) == 0))) {
+    add_holder(slot.peer);
+    retire_surplus();
+  }
 }
 
 void ConfigDraft::dismiss(size_t member, Absence absence) {
@@ -116,8 +137,16 @@ void ConfigDraft::hand_over(const std::vector<PeerInfo>& team) {
 
 void ConfigDraft::set_extra_holders(size_t count) {
   extra_holders_ = count;
-  for (auto slot = slots_.rbegin(); has_surplus(); ++slot) {
-    slot->retiring = slot->holds();
+  retire_surplus();
+}
+
+void ConfigDraft::retire_surplus() {
+  const auto dispensability = [this](const Slot& slot) {
+    return std::tuple(slot.stays_as_holder(), Spread(staying(&slot)), holders_on(slot.peer.machine),
+                      holders_in(slot.peer.region), &slot - slots_.data());
+  };
+  while (has_surplus()) {
+    std::ranges::max_element(slots_, {}, dispensability)->retiring = true;
   }
 }
 
@@ -134,8 +163,7 @@ bool ConfigDraft::takes_over_address(const PeerInfo& peer) const {
 
 size_t ConfigDraft::present_on(uint32_t machine, PeerId besides) const {
   return std::ranges::count_if(slots_, [&](const Slot& slot) {
-    return !slot.absence && !slot.retiring && slot.peer.machine == machine &&
-           slot.peer.id != besides;
+    return !slot.absence && !slot.retiring && slot.peer.machine == machine && slot.peer.id != besides;
   });
 }
 
@@ -144,13 +172,36 @@ size_t ConfigDraft::holders_on(uint32_t machine) const {
       slots_, [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.machine == machine; });
 }
 
-size_t ConfigDraft::present_count() const { return std::ranges::count_if(slots_, [](const Slot& slot) { return !slot.absence; }); }
+size_t ConfigDraft::holders_in(uint32_t region) const {
+  return std::ranges::count_if(slots_,
+                               [&](const Slot& slot) { return slot.stays_as_holder() && slot.peer.region == region; });
+}
+
+size_t ConfigDraft::present_count() const {
+  return std::ranges::count_if(slots_, [](const Slot& slot) { return !slot.absence; });
+}
 
 size_t ConfigDraft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
 
+std::vector<PeerInfo> ConfigDraft::staying(const Slot* besides) const {
+  return peers_if([&](const Slot& slot) { return slot.stays_as_holder() && &slot != besides; });
+}
+
+bool ConfigDraft::are_confined(const std::vector<PeerInfo>& holders) const {
+  return network_.machines >= kMachinesToSpareOne && Spread(holders).machines == 1;
+}
+
+bool ConfigDraft::is_last_elsewhere(size_t member) const {
+  const std::vector<PeerInfo> others =
+      peers_if([&](const Slot& slot) { return slot.role == Role::serving && &slot != &slots_[member]; });
+  return slots_[member].role == Role::serving && are_confined(others) &&
+         others.front().machine != slots_[member].peer.machine;
+}
+
 bool ConfigDraft::is_writable() const {
-  return std::ranges::count(slots_, Role::serving, &Slot::role) > 0 &&
-         std::cmp_greater_equal(std::ranges::count_if(slots_, &Slot::holds), kMinCopies);
+  const std::vector<PeerInfo> holders = peers_if(&Slot::holds);
+  return std::ranges::count(slots_, Role::serving, &Slot::role) > 0 && holders.size() >= kMinCopies &&
+         !are_confined(holders);
 }
 
 bool ConfigDraft::lacks_holders() const {
@@ -166,15 +217,6 @@ size_t ConfigDraft::serving_besides(size_t member, bool count_retiring) const {
 
 bool ConfigDraft::any_filling() const { return std::ranges::count(slots_, Role::filling, &Slot::role) > 0; }
 
-std::optional<size_t> ConfigDraft::crowded_holder() const {
-  for (size_t member = slots_.size(); extra_holders_ == 0 && member-- > 0;) {
-    if (slots_[member].stays_as_holder() && holders_on(slots_[member].peer.machine) > 1) {
-      return member;
-    }
-  }
-  return std::nullopt;
-}
-
 bool ConfigDraft::has_crowded_machine() const {
   return extra_holders_ == 0 && std::ranges::any_of(slots_, [this](const Slot& slot) {
            return !slot.retiring && present_on(slot.peer.machine, slot.peer.id) > 0;
@@ -182,21 +224,22 @@ bool ConfigDraft::has_crowded_machine() const {
 }
 
 bool ConfigDraft::lacks_members() const {
-  return lacks_holders() || present_count() < kVoters || has_crowded_machine();
+  return lacks_holders() || present_count() < kVoters || has_crowded_machine() || is_confined() ||
+         (staying_holders() >= wanted_holders() && Spread(staying()).falls_short_of(network_));
 }
 
 const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates) const {
-  using Rank = std::tuple<size_t, size_t, double, size_t>;
-  return lowest(candidates, [this](const Candidate& candidate) -> std::optional<Rank> {
+  using Rank = std::tuple<bool, bool, size_t, size_t, double, size_t>;
+  return lowest(candidates, [this, confined = is_confined()](const Candidate& candidate) -> std::optional<Rank> {
     const PeerInfo& peer = candidate.peer;
     const Slot* slot = slot_of(peer.id);
     if (!candidate.can_hold || takes_over_address(peer) ||
         (slot != nullptr && (slot->holds() || slot->suspended || slot->absence))) {
       return std::nullopt;
     }
-    const size_t in_region = std::ranges::count_if(
-        slots_, [&](const Slot& other) { return other.stays_as_holder() && other.peer.region == peer.region; });
-    return Rank(holders_on(peer.machine), in_region, candidate.load, present_on(peer.machine, peer.id));
+    const size_t on_machine = holders_on(peer.machine);
+    return Rank(confined && on_machine > 0, candidate.unreliable, on_machine, holders_in(peer.region), candidate.load,
+                present_on(peer.machine, peer.id));
   });
 }
 
@@ -231,15 +274,24 @@ void ConfigDraft::add_holder(const PeerInfo& peer) {
   Slot& slot = replica(peer);
   slot.role = Role::filling;
   slot.admitted = epoch_;
+  slot.suspended = slot.awaited = false;
+}
+
+void ConfigDraft::spread_out(std::span<const Candidate> candidates) {
+  const Candidate* better = best_holder(candidates);
+  if (better == nullptr ||
+      (!is_confined() && (better->unreliable || any_filling() || staying_holders() != wanted_holders()))) {
+    return;
+  }
+  ConfigDraft moved = *this;
+  moved.add_holder(better->peer);
+  moved.retire_surplus();
+  if (Spread(moved.staying()) > Spread(staying())) {
+    *this = std::move(moved);
+  }
 }
 
 void ConfigDraft::recruit(std::span<const Candidate> candidates) {
-  if (const std::optional<size_t> crowded = crowded_holder(); crowded && !any_filling()) {
-    const Candidate* better = best_holder(candidates);
-    if (better != nullptr && holders_on(better->peer.machine) == 0 && staying_holders() == wanted_holders()) {
-      retire(*crowded, true);
-    }
-  }
   while (lacks_holders()) {
     const Candidate* chosen = best_holder(candidates);
     if (chosen == nullptr) {
@@ -247,6 +299,7 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
     }
     add_holder(chosen->peer);
   }
+  spread_out(candidates);
   while (const Candidate* chosen = best_witness(candidates)) {
     const size_t crowding = present_on(chosen->peer.machine, chosen->peer.id);
     const bool spreads_votes = present_count() == kVoters && std::ranges::any_of(slots_, [&](const Slot& slot) {

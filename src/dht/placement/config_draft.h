@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "dht/config.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 
@@ -14,6 +14,8 @@ struct Candidate {
   // Only the order matters: the lowest is chosen, other things being equal.
   double load = 0;
   bool can_hold = true;
+  // It has lately been suspended or replaced against its will, so it holds only what no other peer can.
+  bool unreliable = false;
 };
 
 // The next epoch's configuration while it is being worked out. It knows nothing of time or the network.
@@ -30,7 +32,8 @@ class ConfigDraft {
     for_good,
   };
 
-  explicit ConfigDraft(const Config& current);
+  // `network` is that of all the live peers.
+  explicit ConfigDraft(const Config& current, Spread network = {});
   // The first configuration of a range, in which every holder serves because there is nothing to fill.
   static Config found(Range range, std::span<const Candidate> candidates);
 
@@ -43,8 +46,11 @@ class ConfigDraft {
   void suspend(size_t member, bool is_relapse);
   // A suspended member becomes a holder again, and must fill. Ignored if the range has all its holders.
   void take_back(size_t member);
-  // The same, but if it has none, the holder that was recruited last retires to make room.
+  // The same, but if it has none, the holder that was recruited last retires to make room, unless that would cost a
+  // machine or a region.
   void take_back_for_newcomer(size_t member);
+  // The same, if the range could save no write without it.
+  void take_back_if_needed(size_t member);
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
   void note_present(size_t member) { slots_[member].absence.reset(); }
@@ -58,16 +64,22 @@ class ConfigDraft {
   void release(size_t member);
   // These peers are to be the holders, and the others serve until they do.
   void hand_over(const std::vector<PeerInfo>& team);
+  // Any surplus retires.
   void set_extra_holders(size_t count);
 
   // Whether `recruit` could improve the draft.
   bool lacks_members() const;
   bool has_surplus() const { return staying_holders() > wanted_holders(); }
-  // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow.
+  // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow. One
+  // holder may retire for a candidate on a further machine or in a further region.
   void recruit(std::span<const Candidate> candidates);
   // Holders that are not retiring.
   size_t staying_holders() const;
-  // Whether it has a serving holder, and enough holders to save a write.
+  // Whether the holders that stay are all on one machine, in a network that must be able to lose it.
+  bool is_confined() const { return are_confined(staying()); }
+  // Whether the serving holders would be so without this one, and are not with it.
+  bool is_last_elsewhere(size_t member) const;
+  // Whether it has a serving holder, and enough holders on enough machines to save a write.
   bool is_writable() const;
   size_t wanted_holders() const { return kHolders + extra_holders_; }
   size_t serving_besides(size_t member, bool count_retiring) const;
@@ -86,21 +98,28 @@ class ConfigDraft {
     bool stays_as_holder() const { return holds() && !retiring; }
   };
 
+  // The peers of the slots that pass the test.
+  template <typename Test>
+  std::vector<PeerInfo> peers_if(Test test) const;
+  std::vector<PeerInfo> staying(const Slot* besides = nullptr) const;
+  bool are_confined(const std::vector<PeerInfo>& holders) const;
   bool lacks_holders() const;
   const Slot* slot_of(PeerId id) const;
   // Whether the peer is at another member's address. A seat of its own would leave nobody to answer for that one.
   bool takes_over_address(const PeerInfo& peer) const;
   size_t present_on(uint32_t machine, PeerId besides) const;
   size_t holders_on(uint32_t machine) const;
+  size_t holders_in(uint32_t region) const;
   size_t present_count() const;
-  // A holder that shares its machine with an earlier one.
-  std::optional<size_t> crowded_holder() const;
   bool has_crowded_machine() const;
   const Candidate* best_holder(std::span<const Candidate> candidates) const;
   const Candidate* best_witness(std::span<const Candidate> candidates) const;
   // The peer's slot, made as a witness's if it has none.
   Slot& replica(const PeerInfo& peer);
   void add_holder(const PeerInfo& peer);
+  // Those go that add least to the spread, and the latest among equals.
+  void retire_surplus();
+  void spread_out(std::span<const Candidate> candidates);
   // A member that is absent in this way keeps its vote while the range has fewer voters.
   size_t least_voters(Absence absence) const;
   std::vector<bool> choose_voters() const;
@@ -110,6 +129,7 @@ class ConfigDraft {
   void put_successors_first(std::vector<Member>& members) const;
 
   Config current_;
+  Spread network_;
   Epoch epoch_;
   std::vector<Slot> slots_;
   size_t extra_holders_;

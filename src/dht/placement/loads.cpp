@@ -30,7 +30,6 @@ constexpr double kGrowthWorthSampling = 1.02;
 constexpr size_t kPeersResampled = 24;
 constexpr Duration kLeastResampleGap = 250ms;
 constexpr Duration kOfferTimeout = 2s;
-constexpr Duration kOfferGrace = 500ms;
 // An unloaded peer looks healthy, so one that was replaced would soon be given ranges, and be replaced again.
 constexpr Duration kUnreliableAfterSilence = 2min;
 constexpr Duration kUnreliableAfterSlowness = 10min;
@@ -38,6 +37,8 @@ constexpr Duration kLongestUnreliable = 1h;
 constexpr Duration kReservation = 1s;
 constexpr size_t kAskedForRepair = 18;
 constexpr Duration kRepairOfferLife = 500ms;
+// So that an offer fits a message. A peer with more mates is in no team anyway.
+constexpr size_t kMostMatesTold = 4096;
 
 void add(wire::Load& total, Load range) {
   total.set_bytes(total.bytes() + static_cast<float>(range.bytes));
@@ -159,8 +160,10 @@ void Loads::measure_own() {
     }
     add(*own_.mutable_load(), load);
     for (const Member& member : std::span(replica.config().members).first(replica.config().holder_count())) {
-      if (!member.retiring && &member != replica.me()) {
-        ++(*own_.mutable_ranges_shared_with())[static_cast<uint64_t>(member.peer.id)];
+      const auto id = static_cast<uint64_t>(member.peer.id);
+      auto& shared = *own_.mutable_ranges_shared_with();
+      if (!member.retiring && &member != replica.me() && (shared.size() < kMostMatesTold || shared.contains(id))) {
+        ++shared[id];
       }
     }
   }
@@ -227,7 +230,7 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
 }
 
 Task<> Loads::sample(size_t count) {
-  for (const wire::Offer& offer : co_await ask(context_.directory.random_peers(count))) {
+  for (const wire::Offer& offer : co_await ask(context_.directory.random_peers(count), {})) {
     heard(Address::unpack(offer.peer().address()), offer.load());
   }
 }
@@ -244,9 +247,15 @@ Task<> Loads::resample() {
 }
 
 std::vector<PeerInfo> Loads::peers_near(const Config& config) const {
+  const PeerTable& all = context_.directory.peers();
   for (size_t count = kNeighbourhood;; count *= 4) {
     std::vector<PeerInfo> near = context_.directory.peers_near(config.range.first, count);
-    if (distinct(near, &PeerInfo::machine) >= kVoters || near.size() < count || count >= kWidestNeighbourhood) {
+    const bool is_widest = count >= kWidestNeighbourhood;
+    // No machine is too far along the ring, since a range on one machine takes no writes.
+    const bool has_machines =
+        distinct(near, &PeerInfo::machine) >= (is_widest ? std::min(kVoters, all.machine_count()) : kVoters);
+    const bool has_regions = is_widest || Spread(near).regions >= std::min(kHolders, all.region_count());
+    if (near.size() < count || (has_machines && has_regions)) {
       std::ranges::shuffle(near, context_.runtime.random);
       return near;
     }
@@ -257,49 +266,54 @@ Task<std::vector<wire::Offer>> Loads::ask_near(const Config& config) {
   std::vector<PeerInfo> asked = varied(peers_near(config), kNeighbourhood);
   std::ranges::copy_if(mates(), std::back_inserter(asked),
                        [&](const PeerInfo& mate) { return std::ranges::count(asked, mate.id, &PeerInfo::id) == 0; });
-  return ask(std::move(asked));
+  return ask(std::move(asked), {});
 }
 
 Task<bool> Loads::reserve(std::vector<PeerInfo> peers) {
-  const std::vector<wire::Offer> offers = co_await ask(peers, 0, true);
+  const std::vector<wire::Offer> offers = co_await ask(peers, {.reserve = true});
   co_return std::cmp_equal(std::ranges::count(offers, false, &wire::Offer::settling), peers.size());
 }
 
-Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<PeerId> silent) {
-  if (context_.now() >= repair_offers_until_) {
-    Future<> answered = waiting_repairs_.emplace_back(context_.clock()).future();
-    if (waiting_repairs_.size() == 1) {
+Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<PeerId> silent,
+                                                     std::optional<Duration> grace) {
+  RepairRound& round = grace ? full_round_ : hasty_round_;
+  if (context_.now() >= round.fresh_until) {
+    Future<> answered = round.waiting.emplace_back(context_.clock()).future();
+    if (round.waiting.size() == 1) {
       std::vector<PeerInfo> near = peers_near(config);
       std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
       near = varied(near, kAskedForRepair);
       // Dead peers are likely among them, but the holders' own answers do not make up for a missing one.
-      repair_offers_ = co_await ask(near, (near.size() - std::min(near.size(), kHolders)) / 4);
-      repair_offers_until_ = context_.now() + kRepairOfferLife;
-      std::ranges::for_each(std::exchange(waiting_repairs_, {}), [](const Promise<>& waiting) { waiting.set(); });
+      const Asking hasty{.unawaited = (near.size() - std::min(near.size(), kHolders)) / 4};
+      round.offers = co_await ask(near, grace ? Asking{.grace = *grace} : hasty);
+      round.fresh_until = context_.now() + kRepairOfferLife;
+      std::ranges::for_each(std::exchange(round.waiting, {}), [](const Promise<>& waiting) { waiting.set(); });
     }
     co_await answered;
   }
-  co_return repair_offers_;
+  co_return round.offers;
 }
 
 void Loads::note_repair(const Replica& replica, const Config& next) {
-  for (wire::Offer& offer : repair_offers_) {
-    const std::optional<size_t> place = next.place_of(from_wire(offer.peer()).incarnation);
-    if (place && next.members[*place].admitted == next.epoch) {
-      add(*offer.mutable_load(), of(replica));
+  for (RepairRound* round : {&hasty_round_, &full_round_}) {
+    for (wire::Offer& offer : round->offers) {
+      const std::optional<size_t> place = next.place_of(from_wire(offer.peer()).incarnation);
+      if (place && next.members[*place].admitted == next.epoch) {
+        add(*offer.mutable_load(), of(replica));
+      }
     }
   }
 }
 
-Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, size_t unawaited, bool reserve) {
+Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, Asking how) {
   std::vector<transport::Contact> contacts;
   std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   wire::OfferRequest request;
-  request.set_reserve(reserve);
-  const size_t enough = contacts.size() - unawaited;
+  request.set_reserve(how.reserve);
+  const size_t enough = contacts.size() - how.unawaited;
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, request.SerializeAsString(), kOfferTimeout,
-      [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, kOfferGrace);
+      [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, how.grace);
   std::erase_if(offers, [](const wire::Offer& offer) { return !offer.can_vote() || !(offer.load().capacity() > 0); });
   co_return offers;
 }

@@ -53,8 +53,10 @@ class Loads {
   Task<std::vector<wire::Offer>> ask_near(const Config& config);
   // Claims peers for one move, so that several ranges do not all go to them. False if one is taken.
   Task<bool> reserve(std::vector<PeerInfo> peers);
-  // Offers from some of those peers. Ranges that lose a holder together share one round of asking.
-  Task<std::vector<wire::Offer>> ask_for_repair(Config config, std::vector<PeerId> silent);
+  // Offers from some of those peers, on as many machines and in as many regions as can be. It waits for all of them,
+  // up to `grace` longer than for the quickest, or else only for most. Ranges that ask together share one round.
+  Task<std::vector<wire::Offer>> ask_for_repair(Config config, std::vector<PeerId> silent,
+                                                std::optional<Duration> grace);
   // Adds the range to those offers of the peers that are to fill it.
   void note_repair(const Replica& replica, const Config& next);
 
@@ -62,6 +64,16 @@ class Loads {
   struct Sample {
     Time taken;
     wire::Load load;
+  };
+  struct Asking {
+    size_t unawaited = 0;
+    Duration grace = 500ms;
+    bool reserve = false;
+  };
+  struct RepairRound {
+    std::vector<Promise<>> waiting;
+    std::vector<wire::Offer> offers;
+    Time fresh_until{};
   };
 
   // The mean peer's read rate, or the least that is worth balancing.
@@ -74,7 +86,7 @@ class Loads {
   void average_samples();
   Task<> sample(size_t count);
   std::vector<PeerInfo> peers_near(const Config& config) const;
-  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, size_t unawaited = 0, bool reserve = false);
+  Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, Asking how);
 
   Context& context_;
   Replicas& replicas_;
@@ -82,9 +94,8 @@ class Loads {
   Load mean_;
   double mean_ranges_ = 0;
   std::map<Address, Sample> samples_;
-  std::vector<Promise<>> waiting_repairs_;
-  std::vector<wire::Offer> repair_offers_;
-  Time repair_offers_until_{};
+  RepairRound hasty_round_;
+  RepairRound full_round_;
   Time averaged_at_;
   double peers_when_sampled_ = 0;
   Time next_sample_{};

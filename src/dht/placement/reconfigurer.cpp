@@ -22,7 +22,6 @@ constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kHoldersLostAfter = 30s;
 // It looks for them sooner: once the first holder's check, which waits for a beat, is a beat overdue.
 constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
-constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -39,6 +38,16 @@ wire::Successors halves_of(Config config, bool keep_first_holder) {
                         config.members.begin() + static_cast<ptrdiff_t>(config.count(Role::serving)));
   }
   return halves;
+}
+
+// Whether the range saves no write until its next epoch, for want of one of its holders.
+bool misses_a_holder(const Config& config, const Survey& survey) {
+  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
+    if (!survey.replies[holder] || from_wire(survey.replies[holder]->peer()) != config.members[holder].peer) {
+      return true;
+    }
+  }
+  return config.holder_count() < kMinCopies || config.first_holder() == nullptr;
 }
 
 }  // namespace
@@ -159,6 +168,9 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
 
 std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
   const ConfigDraft draft = attendance_.draft_of(replica);
+  if (draft.is_confined()) {
+    return Time::min();
+  }
   for (size_t member = 0; member < replica.config().members.size(); ++member) {
     if (attendance_.may_return(replica, member) && draft.staying_holders() < draft.wanted_holders()) {
       return Time::min();
@@ -221,8 +233,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   }
   const bool is_stuck = !value && !efforts.waiting_for_holder_since;
   const Duration shortest_rest = is_stuck ? kRestWhenStuck : lateness_.stretch(kRest);
-  const Duration rest =
-      std::min(std::max((context_.now() - efforts.trying_since) / kFailingTimeForEachRest, shortest_rest), kLongestRest);
+  const Duration rest = std::min(
+      std::max((context_.now() - efforts.trying_since) / kFailingTimeForEachRest, shortest_rest), kLongestRest);
   efforts.rest_until = context_.now() + context_.runtime.random.jitter(rest);
   efforts.under_way = false;
   review_soon();
@@ -267,7 +279,12 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   }
   std::vector<Candidate> candidates;
   if (draft.lacks_members() || draft.staying_holders() < kMinCopies + slow.size()) {
-    candidates = co_await find_candidates(config, survey);
+    // A repair that writes wait for takes the quickest peers, unless it needs another machine. The next epoch then
+    // looks for a better place.
+    ConfigDraft prompt = draft;
+    std::ranges::for_each(slow, [&](size_t member) { prompt.release(member); });
+    const bool is_urgent = (!slow.empty() || misses_a_holder(config, survey)) && !prompt.is_confined();
+    candidates = co_await find_candidates(config, survey, is_urgent ? std::nullopt : std::optional(grace));
     replica = replicas_.at(config);
     if (replica == nullptr) {
       co_return std::nullopt;
@@ -277,8 +294,11 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 
   if (may_resign(draft, *replica)) {
     replica->resign();
-    context_.leaving ? draft.dismiss(*replica->place(), ConfigDraft::Absence::leaving) : draft.release(*replica->place());
-  } else if (replica->holds() && !must_go && draft.staying_holders() < draft.wanted_holders()) {
+    context_.leaving ? draft.dismiss(*replica->place(), ConfigDraft::Absence::leaving)
+                     : draft.release(*replica->place());
+  } else if (replica->holds() && !must_go &&
+             (draft.staying_holders() < draft.wanted_holders() ||
+              (draft.is_confined() && draft.is_last_elsewhere(*replica->place())))) {
     draft.retire(*replica->place(), false);
   }
   const std::optional<Config> next = draft.finish();
@@ -293,7 +313,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 }
 
 bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) const {
-  if (!replica.holds()) {
+  if (!replica.holds() || draft.is_last_elsewhere(*replica.place())) {
     return false;
   }
   const size_t me = *replica.place();
@@ -306,7 +326,8 @@ bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) 
   return replica.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.any_filling()));
 }
 
-Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey survey) {
+Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey survey,
+                                                           std::optional<Duration> grace) {
   std::vector<PeerId> silent;
   for (size_t member = 0; member < config.members.size(); ++member) {
     if (!survey.replies[member]) {
@@ -316,7 +337,7 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
   const uint64_t bytes = context_.store.bytes_in(config.range);
   const Share range = loads_.share(*replicas_.at(config));
   std::vector<Candidate> candidates;
-  for (const wire::Offer& offer : co_await loads_.ask_for_repair(config, silent)) {
+  for (const wire::Offer& offer : co_await loads_.ask_for_repair(config, silent, grace)) {
     if (const PeerId id = from_wire(offer.peer()).id;
         proposer_.is_unwilling(id) || std::ranges::count(silent, id) > 0) {
       continue;
@@ -324,8 +345,8 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     const double load = (loads_.share(offer.load()) + (range * (1 / offer.load().capacity()))).largest();
-    candidates.push_back({from_wire(offer.peer()), load + noise + (offer.load().unreliable() ? kLoadOfUnreliable : 0),
-                          offer.room_bytes() > bytes});
+    candidates.push_back(
+        {from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes, offer.load().unreliable()});
   }
   co_return candidates;
 }

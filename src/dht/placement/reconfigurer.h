@@ -66,7 +66,7 @@ class Reconfigurer {
   Task<> attend(Config config, Wish wish);
   Task<std::optional<wire::Successors>> plan(Config config, Wish wish, Duration grace, std::vector<PeerInfo>& dead);
   bool may_resign(const ConfigDraft& draft, const Replica& replica) const;
-  Task<std::vector<Candidate>> find_candidates(Config config, Survey survey);
+  Task<std::vector<Candidate>> find_candidates(Config config, Survey survey, std::optional<Duration> grace);
   void report(const Config& before, const wire::Successors& decided, const std::vector<PeerInfo>& dead);
 
   Context& context_;

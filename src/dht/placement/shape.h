@@ -28,6 +28,22 @@ inline size_t distinct(const std::vector<PeerInfo>& peers, uint32_t PeerInfo::* 
   return labels.size();
 }
 
+// The machines and regions that some peers are in, counted only as far as a range has use for them. More machines are
+// better, and then more regions.
+struct Spread {
+  Spread() = default;
+  Spread(size_t on_machines, size_t in_regions)
+      : machines(std::min(on_machines, kHolders)), regions(std::min(in_regions, kHolders)) {}
+  explicit Spread(const std::vector<PeerInfo>& peers)
+      : Spread(distinct(peers, &PeerInfo::machine), distinct(peers, &PeerInfo::region)) {}
+
+  bool falls_short_of(Spread other) const { return machines < other.machines || regions < other.regions; }
+  auto operator<=>(const Spread&) const = default;
+
+  size_t machines = 0;
+  size_t regions = 0;
+};
+
 // Up to `count` of the peers, the earlier ones first, and on as many machines and in as many regions as can be.
 inline std::vector<PeerInfo> varied(const std::vector<PeerInfo>& peers, size_t count) {
   std::vector<PeerInfo> chosen;

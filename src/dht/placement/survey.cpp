@@ -1,6 +1,7 @@
 #include "dht/placement/survey.h"
 
 #include <algorithm>
+#include <set>
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
@@ -67,6 +68,12 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
 Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
   const Replica& replica = *replicas_.at(config);
   const std::vector<size_t> slow = lateness_.slow_holders(config);
+  std::set<uint32_t> prompt_machines;
+  for (size_t holder = 0; holder < config.holder_count(); ++holder) {
+    if (std::ranges::count(slow, holder) == 0) {
+      prompt_machines.insert(config.members[holder].peer.machine);
+    }
+  }
   std::vector<bool> awaited;
   for (size_t place = 0; place < config.members.size(); ++place) {
     const Member& member = config.members[place];
@@ -74,8 +81,10 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
                       (context_.now() - leases_.last_heard(replica, place) > kHeartbeatInterval * 3 / 2 ||
                        std::ranges::count(slow, place) > 0 ||
                        (member.suspended && lateness_.on_time_for(member.peer.incarnation) < Lateness::kMemory));
-    // Writes are waiting for a slow holder, and any witness may be as slow without anyone knowing.
-    const bool is_spare = !slow.empty() && !member.holds() && !member.suspended;
+    // Writes are waiting for a slow holder, and any witness may be as slow without anyone knowing. But a distant one
+    // may be all that can replace it.
+    const bool may_be_needed = prompt_machines.size() == 1 && !prompt_machines.contains(member.peer.machine);
+    const bool is_spare = !slow.empty() && !member.holds() && !member.suspended && !may_be_needed;
     awaited.push_back(!grace || !(late || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 

@@ -160,7 +160,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
 Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
-  if (!replica.leads() || !replica.config().takes_writes() || bytes_in_flight_ > kMaxBytesInFlight ||
+  if (!replica.leads() || !context_.can_save_writes(replica.config()) || bytes_in_flight_ > kMaxBytesInFlight ||
       batch.bytes().size() > kMaxUncutBatchBytes || !apply(replica, batch)) {
     saved.set(false);
     return saved.future();

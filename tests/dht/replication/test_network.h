@@ -81,8 +81,9 @@ class TestNetwork {
 
   TestPeer& add(size_t founding_peers = 0) { return add_on(std::to_string(peers.size() % machines_), founding_peers); }
 
-  TestPeer& add_on(const std::string& machine, size_t founding_peers = 0) {
-    Options options{.machine = machine, .founding_peers = founding_peers, .hubs_from_peers = hubs_from_peers_};
+  TestPeer& add_on(const std::string& machine, size_t founding_peers = 0, const std::string& region = "") {
+    Options options{
+        .machine = machine, .region = region, .founding_peers = founding_peers, .hubs_from_peers = hubs_from_peers_};
     for (const TestPeer* peer : live()) {
       options.contacts = {peer->host.address()};
     }

@@ -1,0 +1,217 @@
+// Copies on uneven and distant machines, and in regions.
+#include "dht/directory/copy_counter.h"
+#include "dht/placement/config_draft.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+// A peer on the machine of each letter.
+std::vector<std::string> machines(std::string_view letters) {
+  std::vector<std::string> labels;
+  std::ranges::transform(letters, std::back_inserter(labels), [](char letter) { return std::string(1, letter); });
+  return labels;
+}
+
+// Of the range that has the fewest.
+size_t fewest(TestNetwork& network, uint32_t PeerInfo::* label) {
+  size_t least = kHolders;
+  for (const TestPeer* peer : network.live()) {
+    for (const RangeStatus& range : peer->dht().status().ranges) {
+      least = range.role == "serving" ? std::min(least, distinct(range.serving, label)) : least;
+    }
+  }
+  return least;
+}
+
+size_t confined_ranges(const TestPeer& peer) {
+  const Directory& directory = peer.dht().directory();
+  return CopyCounter(directory.peers(), directory.routes()).count_now({}).confined_ranges;
+}
+
+bool is_stored_outside(TestNetwork& network, Key key, std::string_view machine) {
+  return std::ranges::any_of(
+      network.live(), [&](const TestPeer* peer) { return peer->options.machine != machine && peer->stores(key); });
+}
+
+void expect_all_stored_outside(TestNetwork& network, std::string_view machine) {
+  for (const auto& [key, value] : network.saved) {
+    ASSERT_TRUE(is_stored_outside(network, key, machine));
+  }
+}
+
+// The peers that join from now on are so far from all others, each way.
+void put_newcomers_at(TestNetwork& network, Duration distance) {
+  std::set<Address> near;
+  for (const TestPeer& peer : network.peers) {
+    near.insert(peer.host.address());
+  }
+  network.world.fabric().set_links([near, distance](Address from, Address to) {
+    return near.contains(from) && near.contains(to) ? simulated::Link{} : simulated::Link{.delay = distance};
+  });
+}
+
+simulated::Fabric::Filter drop_large_datagrams_of(const TestPeer& peer) {
+  return [slow = peer.host.address()](Address from, Address to, std::string_view datagram) {
+    return (from != slow && to != slow) || datagram.size() < 1100;
+  };
+}
+
+Epoch highest_epoch(const TestPeer& peer) {
+  return std::ranges::max(peer.dht().status().ranges, {}, &RangeStatus::epoch).epoch;
+}
+
+TEST(Spread, MachinesThatAnswerALittleLaterGetACopyOfEveryRange) {
+  TestNetwork network(machines(std::string(24, 'A')));
+  network.put_many(100);
+  put_newcomers_at(network, 10ms);
+  for (const std::string& machine : machines("BCD")) {
+    network.add_on(machine);
+  }
+  network.world.run_for(30s);
+  EXPECT_EQ(fewest(network, &PeerInfo::machine), 4);
+  network.expect_nothing_lost();
+}
+
+TEST(Spread, MachinesThatAreFarEnoughToBeSlowStillKeepTheSecondCopy) {
+  TestNetwork network(machines(std::string(12, 'A')));
+  network.put_many(50);
+  put_newcomers_at(network, 400ms);
+  for (const std::string& machine : machines("BC")) {
+    network.add_on(machine);
+  }
+  network.world.run_for(60s);
+  for (int turn = 0; turn < 30; ++turn) {
+    network.put_many(5);
+    network.world.run_for(5s);
+    expect_all_stored_outside(network, "A");
+  }
+  EXPECT_LT(highest_epoch(network.peers[0]), 20);
+}
+
+TEST(Spread, TheLastHolderOutsideOneMachineGivesWayToADistantPeerWhenItIsSlow) {
+  TestNetwork network(machines("AAAAAAB"));
+  put_newcomers_at(network, 40ms);
+  TestPeer& distant = network.add_on("C");
+  distant.running->store.full = true;
+  network.world.run_for(10s);
+  distant.running->store.full = false;
+  network.world.fabric().set_filter(drop_large_datagrams_of(network.peers[6]));
+  EXPECT_TRUE(network.put(network.peers[0], kKey, std::string(2000, '.'), 10s));
+  EXPECT_TRUE(distant.stores(kKey));
+}
+
+TEST(Spread, NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo) {
+  TestNetwork network(machines("AAAAA"));
+  network.put_many(20);
+  EXPECT_EQ(confined_ranges(network.peers[0]), 0);
+  for (const std::string& machine : machines("BC")) {
+    network.add_on(machine).running->store.full = true;
+  }
+  network.world.run_for(30s);
+  EXPECT_FALSE(network.put(network.peers[0], kKey, "on one machine"));
+  EXPECT_EQ(confined_ranges(network.peers[0]), 16);
+
+  network.peers[6].running->store.full = false;
+  EXPECT_TRUE(network.put(network.peers[0], kKey, "on two"));
+  network.world.run_for(10s);
+  EXPECT_EQ(confined_ranges(network.peers[0]), 0);
+  expect_all_stored_outside(network, "A");
+}
+
+TEST(Spread, OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn) {
+  TestNetwork network(machines("AAAAABC"));
+  network.peers[5].kill();
+  network.peers[6].kill();
+  network.put_many(20);
+  network.world.run_for(90s);
+  network.peers[5].start();
+  network.peers[6].start();
+  network.world.run_for(500ms);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
+  EXPECT_TRUE(is_stored_outside(network, kKey, "A"));
+  network.world.run_for(5s);
+  expect_all_stored_outside(network, "A");
+}
+
+TEST(Spread, TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull) {
+  TestNetwork network(machines("AAAAABC"));
+  network.put_many(100);
+  network.peers[5].running->store.full = network.peers[6].running->store.full = true;
+  for (uint64_t range = 0; range < 16; ++range) {
+    EXPECT_FALSE(network.put(network.peers[0], Key{range << 60}, "no room", 3s));
+  }
+  network.world.run_for(60s);
+  expect_all_stored_outside(network, "A");
+}
+
+TEST(Spread, ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine) {
+  TestNetwork network(machines("AABCD"));
+  network.world.fabric().set_filter(drop_large_datagrams_of(network.peers[4]));
+  size_t late = 0;
+  for (const Time end = network.world.now() + 15min; network.world.now() < end; network.world.run_for(1s)) {
+    late += network.put(network.peers[0], Key{network.world.random()()}, std::string(2000, '.'), 1s) ? 0 : 1;
+  }
+  // It holds up writes until it is first suspended, and again when it is tried after ten minutes.
+  EXPECT_LE(late, 15);
+  EXPECT_LT(highest_epoch(network.peers[0]), 20);
+}
+
+TEST(Spread, EveryRangeGetsACopyInANewRegion) {
+  TestNetwork network(16);
+  network.put_many(100);
+  put_newcomers_at(network, 40ms);
+  for (const std::string& machine : machines("WXYZ")) {
+    network.add_on(machine, 0, "west");
+  }
+  network.world.run_for(30s);
+  EXPECT_EQ(fewest(network, &PeerInfo::region), 2);
+  EXPECT_EQ(fewest(network, &PeerInfo::machine), 4);
+  network.expect_nothing_lost();
+}
+
+PeerInfo peer_on(char machine, uint32_t number) {
+  return {PeerId{number}, Incarnation{number}, {number, 1}, static_cast<uint32_t>(machine), 0};
+}
+
+// In a network of three machines.
+ConfigDraft served_by(std::string_view letters) {
+  Config config{.epoch = 1, .extra_holders = letters.size() - kHolders};
+  for (const char letter : letters) {
+    const auto number = static_cast<uint32_t>(config.members.size());
+    config.members.push_back({peer_on(letter, number), Role::serving, 1, number < kVoters});
+  }
+  return ConfigDraft(config, {3, 1});
+}
+
+std::string staying_in(const ConfigDraft& draft) {
+  std::string letters;
+  const Config config = draft.finish().value();
+  for (const Member& member : config.members) {
+    if (member.holds() && !member.retiring) {
+      letters += static_cast<char>(member.peer.machine);
+    }
+  }
+  return letters;
+}
+
+TEST(Spread, ARangeThatCoolsKeepsItsMachines) {
+  for (const auto& [extra, left] : {std::pair(2, "AABBCC"), std::pair(0, "AABC")}) {
+    ConfigDraft draft = served_by("AAAAAAAABBBBCCCCCCCC");
+    draft.set_extra_holders(extra);
+    EXPECT_EQ(staying_in(draft), left);
+  }
+}
+
+TEST(Spread, AHotRangeLooksForTheMachinesThatItLacks) {
+  EXPECT_FALSE(served_by("AAAAAABC").lacks_members());
+  ConfigDraft draft = served_by("AAAAAAAB");
+  EXPECT_TRUE(draft.lacks_members());
+  draft.recruit(std::vector<Candidate>{{peer_on('A', 20)}, {peer_on('C', 21), 1}});
+  EXPECT_EQ(staying_in(draft), "AAAAAABC");
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
