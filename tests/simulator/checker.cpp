@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "dht/directory/directory.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::simulator {
@@ -82,6 +83,30 @@ void Checker::acknowledged_postings_have_three_copies(const Image& image, Span p
   if (const auto fewest = std::ranges::min_element(copies); *fewest < kPromisedCopies) {
     report("promise 1", image, now,
            fmt::format("posting {} was acknowledged with {} copies", fewest - copies.begin(), *fewest));
+  }
+}
+
+bool Checker::must_outlive_a_machine() const {
+  return is_calm_ && std::ranges::all_of(cluster_.running(), [](Peer* peer) {
+           return peer->node->dht().directory().peers().machine_count() >= dht::kMachinesToSpareOne;
+         });
+}
+
+void Checker::acknowledged_postings_are_on_two_machines(const Image& image, Span publish) {
+  if (image.history.write_count() > 1 || !must_outlive_a_machine()) {
+    return;
+  }
+  std::vector<std::set<size_t>> machines(image.picture.codes.size());
+  for (Peer* peer : cluster_.running()) {
+    const std::vector<bool> stored = postings_in(peer->node->store(), image.picture);
+    for (size_t ordinal = 0; ordinal < machines.size(); ++ordinal) {
+      if (stored[ordinal]) {
+        machines[ordinal].insert(cluster_.machine_of(peer->number));
+      }
+    }
+  }
+  if (std::ranges::any_of(machines, [](const std::set<size_t>& some) { return some.size() < 2; })) {
+    report("machines", image, publish, "a posting was acknowledged with all its copies on one");
   }
 }
 

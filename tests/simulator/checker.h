@@ -34,6 +34,11 @@ class Checker {
 
   // Promise 1, for a publish that began at `began` and is being acknowledged.
   void acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began);
+  // Whether no fault is in force, and every peer knows that enough machines are up to lose one.
+  bool must_outlive_a_machine() const;
+  void set_calm(bool calm) { is_calm_ = calm; }
+  // For an image's first publish, if that was so when it began and is so now.
+  void acknowledged_postings_are_on_two_machines(const Image& image, Span publish);
   // Promise 1 in a settled network: a record's holders agree on its filing, each holder of a posting's word stores it,
   // and no retired word keeps a list. A read of this check may be the first to meet injected damage. That holder must
   // then stop answering for the word at once, and the result is false: let the network settle, and check again. No
@@ -84,6 +89,7 @@ class Checker {
   // Until a check of every posting is complete.
   std::set<Copy> excused_;
   uint64_t removed_postings_checked_ = 0;
+  bool is_calm_ = false;
   std::optional<std::string> violation_;
 };
 

@@ -27,6 +27,9 @@ Cluster::Cluster(simulated::World& world, const ClusterOptions& options) : world
   for (size_t number = 0; number < options.peers; ++number) {
     add_peer();
   }
+  if (is_uneven()) {
+    set_links({});
+  }
   for (Peer& peer : peers_) {
     start(peer, peer.number > 0 ? 0 : (options.founders > 0 ? options.founders : options.peers));
   }
@@ -53,7 +56,30 @@ Peer* Cluster::peer_at(Address address) {
   return found == peers_.end() ? nullptr : &*found;
 }
 
-size_t Cluster::machine_of(size_t peer) const { return options_.machines > 0 ? peer % options_.machines : peer; }
+size_t Cluster::machine_of(size_t peer) const {
+  if (peer < options_.uneven_machines.size()) {
+    return options_.uneven_machines[peer];
+  }
+  if (is_uneven() && peer % 2 == 0) {
+    return 0;
+  }
+  return options_.machines > 0 ? peer % options_.machines : peer;
+}
+
+void Cluster::set_links(simulated::Link link) {
+  if (!is_uneven()) {
+    return world_.fabric().set_all_links(link);
+  }
+  world_.fabric().set_links([this, link](Address from, Address to) {
+    const Peer* sender = peer_at(from);
+    const Peer* receiver = peer_at(to);
+    simulated::Link between = link;
+    if (sender != nullptr && receiver != nullptr && machine_of(sender->number) != machine_of(receiver->number)) {
+      between.delay += options_.distance;
+    }
+    return between;
+  });
+}
 
 Peer& Cluster::add_peer() {
   const size_t number = peers_.size();
@@ -75,6 +101,7 @@ void Cluster::start(Peer& peer, size_t founding_peers) {
                               .address = peer.host.address(),
                               .publisher_seed = {static_cast<uint8_t>(peer.number % kPublishers)},
                               .dht = {.machine = fmt::format("m{}", machine_of(peer.number)),
+                                      .region = std::string(machine_of(peer.number) % options_.regions, 'r'),
                                       .founding_peers = founding_peers,
                                       .hubs_from_peers = options_.hubs_from_peers},
                               .store = options_.store,
@@ -165,7 +192,29 @@ std::optional<std::string> Cluster::why_unsettled() {
       return fmt::format("{} {}", peer->name(), *reason);
     }
   }
-  return why_ranges_unsettled();
+  if (std::optional<std::string> reason = why_ranges_unsettled()) {
+    return reason;
+  }
+  return why_unspread({2, 1});
+}
+
+std::optional<std::string> Cluster::why_unspread(dht::Spread wanted) {
+  std::vector<dht::PeerInfo> peers;
+  std::ranges::transform(running(), std::back_inserter(peers), [](Peer* peer) { return peer->node->dht().self(); });
+  const dht::Spread network(peers);
+  if (network.machines < dht::kMachinesToSpareOne) {
+    return std::nullopt;
+  }
+  wanted = {std::min(wanted.machines, network.machines), std::min(wanted.regions, network.regions)};
+  for (Peer* peer : running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (const dht::Spread spread(range.serving); range.role == "serving" && spread.falls_short_of(wanted)) {
+        return fmt::format("{} is served on {} machines in {} regions", range.range.text(), spread.machines,
+                           spread.regions);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {

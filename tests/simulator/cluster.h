@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "dht/placement/shape.h"
 #include "runtime/simulated/world.h"
 #include "search/node.h"
 
@@ -15,6 +16,11 @@ struct ClusterOptions {
   size_t founders = 0;
   // Or 0 for one each.
   size_t machines = 0;
+  // Instead, the machine of each of the first peers. Every other later one joins the first machine.
+  std::vector<size_t> uneven_machines;
+  size_t regions = 1;
+  // Each way, between any two machines.
+  Duration distance{};
   size_t hubs_from_peers = dht::Options().hubs_from_peers;
   storage::StoreOptions store{.min_free_bytes = 0, .log_file_bytes = 16'384};
   index::IndexOptions index{.split_at = 200, .merge_patience = 5s};
@@ -61,6 +67,10 @@ class Cluster {
   // A machine has the number of its first peer.
   size_t machine_of(size_t peer) const;
 
+  bool is_uneven() const { return !options_.uneven_machines.empty(); }
+  // Between machines, the distance comes on top.
+  void set_links(simulated::Link link);
+
   Peer& join();
   void start(Peer& peer) { start(peer, 0); }
   // These three do nothing more to a peer that is down.
@@ -74,6 +84,9 @@ class Cluster {
   std::vector<Peer*> holders_of(dht::Key key);
   // Nothing once all members agree on routes and vocabulary, every range is whole and no work is pending.
   std::optional<std::string> why_unsettled();
+
+  // Nothing once every range is served on this many machines and in this many regions, as far as the members have them.
+  std::optional<std::string> why_unspread(dht::Spread wanted);
 
   void note(std::string_view line) const { world_.note("simulator", line); }
   // What each running peer believes of its ranges.

@@ -35,6 +35,7 @@ enum class Fault : uint8_t {
   narrow_line,
   stutter,
   slow_machine,
+  machine_outage,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datagrams",
@@ -63,8 +64,9 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "lossy lines",
                                                                      "narrow lines",
                                                                      "stutters",
-                                                                     "slow machines"});
-static_assert(kFaultNames.size() == static_cast<size_t>(Fault::slow_machine) + 1);
+                                                                     "slow machines",
+                                                                     "machine outages"});
+static_assert(kFaultNames.size() == static_cast<size_t>(Fault::machine_outage) + 1);
 
 struct FaultCounts {
   void add(Fault fault, uint64_t count = 1) { by_kind.at(static_cast<size_t>(fault)) += count; }

@@ -48,6 +48,7 @@ class History {
   Expected of_listing(const ListingId& listing, Span read) const;
   Expected of_image(Span read) const;
   bool any_acknowledged() const;
+  size_t write_count() const { return writes_.size(); }
   // Those that were ever published.
   const std::vector<ListingId>& listings() const { return listings_; }
   std::string text() const;

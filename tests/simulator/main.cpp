@@ -30,8 +30,8 @@ struct Campaign {
 };
 
 void print_failure(uint64_t seed, const RunOptions& run, std::string_view what) {
-  fmt::print("seed {} FAILED: {}\n  replay: mosaic-simulate --seed {}{}{} --verbose\n", seed, what, seed,
-             run.peers > 0 ? fmt::format(" --peers {}", run.peers) : "",
+  fmt::print("seed {} FAILED: {}\n  replay: mosaic-simulate --seed {}{}{}{} --verbose\n", seed, what, seed,
+             run.uneven ? " --uneven" : "", run.peers > 0 ? fmt::format(" --peers {}", run.peers) : "",
              run.storms != RunOptions().storms ? fmt::format(" --storms {}", run.storms) : "");
   std::fflush(stdout);
 }
@@ -137,6 +137,7 @@ int run(int argc, char** argv) {
   app.add_option("--peers", campaign.run.peers, "Peers at the start; by default 3 to 16, and 100 for every 40th seed")
       ->check(CLI::Range(3, 100'000));
   app.add_option("--storms", campaign.run.storms, "Spells of faults in each run")->capture_default_str();
+  app.add_flag("--uneven", campaign.run.uneven, "Put those peers on one machine, and add a few small and distant ones");
   app.add_flag("-v,--verbose", campaign.run.verbose, "Print faults, requests and peers' logs with simulated times");
   CLI11_PARSE(app, argc, argv);
   if (!seed) {

@@ -14,6 +14,7 @@ constexpr size_t kLargeScale = 12;
 // A network large enough for teams costs as much as twenty others.
 constexpr uint64_t kSeedsForEachWithTeams = 40;
 constexpr size_t kPeersWithTeams = 100;
+constexpr Duration kTimeToSpread = 1min;
 
 ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers, size_t scale) {
   const size_t drawn_peers = random.chance(0.8) ? 3 + random.below(6) : 9 + random.below(8);
@@ -26,6 +27,40 @@ ClusterOptions draw_cluster(simulated::SeededRandom& random, size_t peers, size_
     options.index.handover_postings_per_second = 100 * scale;
   }
   return options;
+}
+
+// The drawn peers share one machine, and two to four others have one or two each.
+void make_uneven(simulated::SeededRandom& random, ClusterOptions& options) {
+  options.machines = 0;
+  options.uneven_machines.assign(options.peers, 0);
+  for (size_t left = 2 + random.below(3); left > 0; --left) {
+    options.uneven_machines.insert(options.uneven_machines.end(), random.chance(0.7) ? 1 : 2,
+                                   options.uneven_machines.size());
+  }
+  options.regions = 1 + random.below(3);
+  options.distance = random.between(1ms, random.chance(0.5) ? 10ms : 60ms);
+  if (random.chance(0.3)) {
+    options.founders = options.peers = options.uneven_machines.size();
+  }
+}
+
+void require_spreading(Simulation& simulation, size_t peers, size_t scale) {
+  Cluster& cluster = simulation.cluster;
+  simulation.checker.set_calm(true);
+  {
+    const Workload workload(simulation, {.mean_gap = 50ms, .descriptors = kSmallPicture * scale});
+    simulation.run_for(1s);
+    while (cluster.peers().size() < peers) {
+      simulation.faults.add(Fault::join);
+      cluster.join();
+    }
+    simulation.run_for(5s);
+  }
+  simulation.run_for(kTimeToSpread);
+  if (const auto reason = cluster.why_unspread({dht::kHolders, dht::kHolders})) {
+    simulation.checker.report("machines", *reason);
+  }
+  simulation.require_full_recovery();
 }
 
 Storm::Kind draw_storm(simulated::SeededRandom& random, bool last) {
@@ -112,8 +147,14 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
   if (seed % 4 < 2) {
     cluster.hubs_from_peers = 1;
   }
+  if (options.uneven) {
+    make_uneven(random, cluster);
+  }
   Simulation simulation(random(), cluster, options.verbose);
   simulation.require_settling();
+  if (options.uneven) {
+    require_spreading(simulation, cluster.uneven_machines.size(), scale);
+  }
   Storm::Backups backups;
   for (size_t storm = 1; storm <= options.storms && !simulation.failed(); ++storm) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);

@@ -12,6 +12,8 @@ struct RunOptions {
   // Or 0 to draw a size from 3 to 16, and now and then 100.
   size_t peers = 0;
   size_t storms = 3;
+  // One large machine and a few small, distant ones, which may join later and may be switched off.
+  bool uneven = false;
   bool verbose = false;
 };
 

@@ -41,6 +41,10 @@ Storm::Storm(Simulation& simulation, Kind kind, Backups& backups)
                                    &Storm::restart_on_old_disk, &Storm::restart_on_empty_disk, &Storm::damage_disk,
                                    &Storm::restart_at_new_address, &Storm::fill_disk, &Storm::fail_syncs});
   }
+  if (kind != Kind::deaths && cluster_.is_uneven()) {
+    allowed.insert(allowed.end(), 2, &Storm::switch_off_machines);
+  }
+  simulation_.checker.set_calm(false);
   // Each storm leaves out about half of the faults, so that the others get the chance to pile up.
   strikes_ = {&Storm::heal, &Storm::back_up, kind == Kind::restarts ? &Storm::restart : &Storm::kill};
   for (const Strike strike : allowed) {
@@ -152,7 +156,7 @@ void Storm::spoil_links() {
   cluster_.note(fmt::format("links: {} us, loss {:.2f}, duplication {:.2f}, {:.2f} late by up to {} ms",
                             link.delay.count(), link.loss, link.duplication, link.stragglers,
                             link.straggler_delay / 1ms));
-  fabric_.set_all_links(link);
+  cluster_.set_links(link);
 }
 
 void Storm::partition() {
@@ -377,6 +381,21 @@ void Storm::restart_several() {
   }
 }
 
+void Storm::switch_off_machines() {
+  count(Fault::machine_outage);
+  const bool spares_one = random_.chance(0.5);
+  const size_t machine = spares_one ? 0 : cluster_.machine_of(victim().number);
+  const bool until_the_end = random_.chance(0.5);
+  for (Peer* peer : cluster_.members()) {
+    if ((cluster_.machine_of(peer->number) == machine) != spares_one) {
+      cluster_.cut_power(*peer);
+      if (!until_the_end) {
+        start_soon(*peer);
+      }
+    }
+  }
+}
+
 void Storm::cut_power_everywhere() {
   count(Fault::power_cut_everywhere);
   for (Peer* peer : cluster_.members()) {
@@ -459,7 +478,8 @@ void Storm::clear() {
   timers_.clear();
   slow_spells_.clear();
   heal();
-  fabric_.set_all_links({});
+  cluster_.set_links({});
+  simulation_.checker.set_calm(true);
   for (Peer* peer : cluster_.members()) {
     simulated::MemoryDisk& disk = peer->host.disk();
     disk.set_failing(false);

@@ -61,6 +61,8 @@ class Storm {
   void leave();
   void restart();
   void restart_several();
+  // One machine, or all but one.
+  void switch_off_machines();
   void cut_power_everywhere();
   void restart_on_old_disk();
   void restart_on_empty_disk();

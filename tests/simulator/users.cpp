@@ -161,6 +161,7 @@ Future<Answer> Users::look_up(Peer& peer, const Image& image) {
 
 Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadline) {
   const Time began = world_.now();
+  const bool must_outlive_a_machine = checker_.must_outlive_a_machine();
   write.span.began = next_moment();
   std::deque<PendingWrite> pending;
   pending.emplace_back(*this, image->history, image->history.begin(write));
@@ -201,6 +202,9 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
   replicas_.check_image(*image, next_moment());
   if (write.kind == Write::Kind::publish) {
     checker_.acknowledged_postings_have_three_copies(*image, write.span, began);
+    if (must_outlive_a_machine && image->scans.empty()) {
+      checker_.acknowledged_postings_are_on_two_machines(*image, write.span);
+    }
   }
   co_return Answer::complete;
 }
