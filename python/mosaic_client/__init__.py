@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import http.client
 import io
+import ipaddress
 import json
 import os
 import socket
@@ -93,21 +94,25 @@ def _bytes_of(image: Image) -> bytes:
     return Path(image).read_bytes()
 
 
-def _is_this_machine(host: str) -> bool:
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+def _leads_to_this_machine(connection: socket.socket) -> bool:
+    """Judges the connection itself, since a name may have several addresses, and others later."""
+    host, port = connection.getpeername()[:2]
+    if host == connection.getsockname()[0] or ipaddress.ip_address(host).is_loopback:
+        return True
+    # An interface's second IPv4 address is reached from its first. With net.ipv4.ip_nonlocal_bind any address can be
+    # bound, but there is still a route only from the machine's own. Nothing is sent.
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         try:
             probe.bind((host, 0))
+            probe.connect((host, port))
         except OSError:
             return False
     return True
 
 
-def _default_token(host: str) -> str:
-    """The user's own token goes to no other machine, which could use it here."""
+def _users_own_token() -> str:
     file = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "mosaic/token"
-    return os.environ.get("MOSAIC_TOKEN") or (
-        file.read_text().strip() if file.exists() and _is_this_machine(host) else ""
-    )
+    return file.read_text().strip() if file.exists() else ""
 
 
 class Client:
@@ -119,7 +124,7 @@ class Client:
         self._url = urlsplit(url)
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
             raise ValueError(f"{url!r} is not a peer's URL, such as http://127.0.0.1:7101")
-        self._token = _default_token(self._url.hostname) if token is None else token
+        self._given_token = (os.environ.get("MOSAIC_TOKEN") or None) if token is None else token
         self._patience_s = patience_s
 
     def publish(
@@ -211,12 +216,22 @@ class Client:
                 raise Busy(answer["error"], answer["message"])
             time.sleep(retry_after_s)
 
+    def _token_for(self, connection: socket.socket) -> str:
+        """The user's own token goes to no other machine, which could use it here."""
+        if self._given_token is not None:
+            return self._given_token
+        return _users_own_token() if _leads_to_this_machine(connection) else ""
+
     def _send(self, method: str, target: str, body: bytes) -> tuple[dict[str, Any], float]:
-        # The peer tells pictures from arrays by their content.
-        headers = {"Content-Type": "application/octet-stream", "Authorization": f"Bearer {self._token}"}
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         connection = kind(self._url.netloc, timeout=120)
         try:
+            connection.connect()
+            # The peer tells pictures from arrays by their content.
+            headers = {
+                "Content-Type": "application/octet-stream",
+                "Authorization": f"Bearer {self._token_for(connection.sock)}",
+            }
             connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             response = connection.getresponse()
             return json.load(response), float(response.getheader("Retry-After", "1"))

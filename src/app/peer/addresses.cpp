@@ -2,10 +2,12 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <memory>
 #include <stdexcept>
 
 namespace mosaic::app {
@@ -78,7 +80,23 @@ bool is_local(Address address) {
          within(0x64400000, 10);
 }
 
-bool is_this_machine(Address address) { return can_bind(SOCK_DGRAM, {address.host, 0}); }
+bool is_this_machine(Address address) {
+  if (address.host == kAnyHost || is_loopback(address)) {
+    return true;
+  }
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) {
+    return false;
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> interfaces(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET &&
+        ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr) == address.host) {
+      return true;
+    }
+  }
+  return false;
+}
 
 bool port_pair_is_free(uint16_t port) {
   return can_bind(SOCK_DGRAM, {INADDR_ANY, port}) &&

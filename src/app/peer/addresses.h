@@ -24,6 +24,8 @@ void require_advertisable(Address address);
 inline bool is_loopback(Address address) { return address.host >> 24 == kLoopbackHost >> 24; }
 // Loopback, or one of the blocks that the Internet does not route.
 bool is_local(Address address);
+// Whether one of its interfaces has the address; false if they cannot be listed. That the address can be bound proves
+// nothing, since net.ipv4.ip_nonlocal_bind allows any.
 bool is_this_machine(Address address);
 // Whether a peer could take `port` for datagrams and the next one for HTTP.
 bool port_pair_is_free(uint16_t port);
