@@ -189,3 +189,10 @@ def test_each_route_takes_exactly_the_documented_parameters(api, openapi):
 
 def test_the_version_is_the_programs(api):
     assert api.call("GET", "/v1/status")["version"] == mosaic("--version").stdout.strip()
+
+
+def test_a_body_that_is_judged_by_its_content_gets_the_limit_of_what_it_is(api):
+    array = npy(np.zeros((1, 128), np.uint8)).ljust(2 << 20)
+    field = form([(b'name="k"', b"1" * 40_000), (b'name="f"; filename="f"', b"x")])
+    for body, content_type in [(array, ""), form([(b'name="f"; filename="f"', array)]), field]:
+        api.call("POST", "/v1/search", "", body, content_type, status=413)

@@ -51,16 +51,25 @@ class Client:
     ) -> Call:
         """With `after_hanging_up`, a slow peer sees its client leave, and then that function runs.
 
-        Only the sending half is closed, so the answer still tells when the write was over.
+        Only the sending half is closed, so the answer is still heard.
         """
         title = f"t{next(self._titles)}"
         call = replace(self._about("publish", at, number), name=name, title=title, authorized=authorized)
         body = image(self._seed, number).body()
         return self._send(call, "POST", "/v1/images", {"name": name, "title": title, **query}, body, after_hanging_up)
 
-    def remove(self, at: Endpoint, number: int, name: str = "", authorized: bool = True, **query: Any) -> Call:
+    def remove(
+        self,
+        at: Endpoint,
+        number: int,
+        name: str = "",
+        authorized: bool = True,
+        after_hanging_up: Callable[[], object] | None = None,
+        **query: Any,
+    ) -> Call:
         call = replace(self._about("remove", at, number), name=name, authorized=authorized)
-        return self._send(call, "DELETE", f"/v1/images/{call.image}", query | ({"name": name} if name else {}))
+        query |= {"name": name} if name else {}
+        return self._send(call, "DELETE", f"/v1/images/{call.image}", query, None, after_hanging_up)
 
     def remove_by_name(self, at: Endpoint, number: int, name: str, **query: Any) -> Call:
         """`number` is one of the images that may have this name."""
@@ -178,6 +187,7 @@ class Client:
             connection.request(method, target, body, headers)
             if after_hanging_up and not _is_readable_soon(connection.sock):
                 connection.sock.shutdown(socket.SHUT_WR)
+                call = replace(call, hung_up=self.recorder.now())
                 after_hanging_up()
             response = connection.getresponse()
             text = response.read().decode(errors="replace")

@@ -3,6 +3,7 @@
 Each (image, publisher, name) is a register that holds a title or nothing. A read may see a write that began before the
 read ended, unless it was overridden: an acknowledged write began after it ended, and ended before the read began.
 That one rule covers acknowledged writes, and those that "may still take effect, but never override a later one".
+A write has ended as soon as its client has given up.
 
 A removal by name, and a publish that replaces, also write nothing to that name's registers in all other images. A 404
 to a removal by name writes nothing at all, but rules out the publishes that ended before it.
@@ -16,7 +17,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from .record import ABANDONED, UNDECIDED, Call, Record
+from .record import UNDECIDED, Call, Record
 
 Key = tuple[str, str]  # publisher, name
 Allowed = dict[Key, set[str | None]]  # None stands for no listing.
@@ -29,21 +30,21 @@ class _Write:
 
     @property
     def end(self) -> float:
-        """A write that got no answer counts as still running. Only a lost machine may leave one."""
-        return math.inf if self.call.status == ABANDONED else self.call.end
+        """Whatever begins after this comes later, even if the peer has yet to answer."""
+        return self.call.end if self.call.hung_up is None else self.call.hung_up
 
 
 class _Register:
     def __init__(self, writes: list[_Write], misses: list[Call]) -> None:
         self._misses = misses
-        self._by_end = sorted(writes, key=lambda write: write.end)
-        self._ends = [write.end for write in self._by_end]
+        self._by_end = sorted(writes, key=lambda write: write.call.end)
+        self._ends = [write.call.end for write in self._by_end]
         starts = (write.call.start if write.call.status == 200 else -math.inf for write in self._by_end)
         self._latest_acknowledged_start = list(itertools.accumulate(starts, max, initial=-math.inf))
 
     def allowed(self, read: Call) -> set[str | None]:
         horizon = self._latest_acknowledged_start[bisect.bisect_left(self._ends, read.start)]
-        standing = self._by_end[bisect.bisect_left(self._ends, horizon) :]
+        standing = [write for write in self._by_end[bisect.bisect_left(self._ends, horizon) :] if write.end >= horizon]
         missed = max((miss.start for miss in self._misses if miss.end < read.start), default=-math.inf)
         titles = {
             write.title

@@ -46,6 +46,7 @@ class Call:
     name: str = ""  # Empty in a removal of all the publisher's listings.
     title: str = ""  # Unique to one publish, so that a listing shows which write it came from.
     authorized: bool = True
+    hung_up: float | None = None  # When the client closed its sending half, if it did so before the answer.
 
     @property
     def is_refusal(self) -> bool:

@@ -117,6 +117,7 @@ class Workload:
             self._publish_new: 20,
             self._contest: 14,
             self._overtake_hurried_write: 6,
+            self._overtake_abandoned_removal: 2,
             self._move_name: 4,
             self._race_replacements: 2,
             self._publish_with_less: 2,
@@ -226,6 +227,18 @@ class Workload:
             hurry: dict[str, Any] = {"deadline_ms": self._hurry_ms()} if draw < 0.7 else {"after_hanging_up": remove}
             self._anywhere(self.client.publish, number, name, publisher=publisher, **hurry)
             remove()
+        time.sleep(0.2)
+        self._read(number)
+
+    def _overtake_abandoned_removal(self) -> None:
+        """If the peer is slow, the client hangs up and publishes elsewhere, which must win."""
+        number = self._any_image()
+        send = partial(self._anywhere, publisher=self._chance.choice(self.endpoints).publisher)
+        send(
+            self.client.remove,
+            number,
+            after_hanging_up=partial(send, self.client.publish, number, self._any_name(number)),
+        )
         time.sleep(0.2)
         self._read(number)
 

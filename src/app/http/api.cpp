@@ -6,6 +6,7 @@
 
 #include "app/web/assets.h"
 #include "dht/directory/directory.h"
+#include "search/records/write_failures.h"
 
 namespace mosaic::app {
 
@@ -29,6 +30,10 @@ struct Route {
   // Otherwise it is answered even before this peer has found its network.
   bool needs_network = true;
   Body body = Body::none;
+  // For those that need no token, and would otherwise hold much memory or others' places at the door.
+  size_t most_at_once = SIZE_MAX;
+
+  bool changes_something() const { return needs_token && method != "GET"; }
 };
 
 Reply get_openapi(Call /*call*/) {
@@ -48,7 +53,7 @@ constexpr std::array kRoutes = {
     Route{.method = "POST",
           .path = "/v1/images",
           .handler = publish_image,
-          .parameters = "name title url rights thumbnail replace page deadline_ms",
+          .parameters = "name title url rights thumbnail replace replaces unless_removed page deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true,
           .body = Body::image},
@@ -65,7 +70,13 @@ constexpr std::array kRoutes = {
           .parameters = "name deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true},
-    Route{.method = "GET", .path = "/v1/images/{id}/audit", .handler = audit_image, .time_limit = kWriteTime},
+    Route{
+        .method = "GET", .path = "/v1/images/{id}/mine", .handler = get_own_listings, .parameters = "name deadline_ms"},
+    Route{.method = "GET",
+          .path = "/v1/images/{id}/audit",
+          .handler = audit_image,
+          .time_limit = kWriteTime,
+          .most_at_once = 96},
     Route{.method = "GET",
           .path = "/v1/images/{id}/thumbnail",
           .handler = get_thumbnail,
@@ -73,7 +84,8 @@ constexpr std::array kRoutes = {
     Route{.method = "GET",
           .path = "/v1/listings",
           .handler = list_listings,
-          .parameters = "name removed after limit publisher deadline_ms"},
+          .parameters = "name removed after limit publisher deadline_ms",
+          .most_at_once = 128},
     Route{.method = "DELETE",
           .path = "/v1/listings",
           .handler = remove_listings,
@@ -92,8 +104,13 @@ constexpr std::array kRoutes = {
           .path = "/v1/peers",
           .handler = list_peers,
           .parameters = "from limit",
-          .needs_network = false},
-    Route{.method = "GET", .path = "/v1/words", .handler = list_words, .parameters = "limit deadline_ms"},
+          .needs_network = false,
+          .most_at_once = 32},
+    Route{.method = "GET",
+          .path = "/v1/words",
+          .handler = list_words,
+          .parameters = "limit deadline_ms",
+          .most_at_once = 32},
     Route{.method = "GET", .path = "/v1/vocabulary", .handler = export_words, .parameters = ""},
     Route{.method = "POST",
           .path = "/v1/vocabulary",
@@ -198,11 +215,19 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   }
   const Route& route = **find_route(request);
   const Time arrived = site_.runtime.clock.now() - request.waited;
-  Outcome<HttpResponse> outcome = co_await dispatch(std::move(request));
+  Outcome<HttpResponse> outcome =
+      Failure{Failure::Kind::busy, "this peer is answering as many such requests as it can; try again shortly"};
+  if (size_t& in_flight = in_flight_[route.handler]; in_flight < route.most_at_once) {
+    ++in_flight;
+    outcome = co_await dispatch(std::move(request));
+    --in_flight;
+  }
   HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
   site_.request_times[{route.method, route.path}].add(response.status, site_.runtime.clock.now() - arrived);
   co_return response;
 }
+
+std::string Api::common_headers() const { return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading()); }
 
 Reply Api::dispatch(HttpRequest request) {
   if (request.waited > 0us) {
@@ -217,6 +242,18 @@ Reply Api::dispatch(HttpRequest request) {
                         fmt::format("no image has the id '{:.80}'; an id is 32 hexadecimal digits", text)};
     }
     call.id = *id;
+  }
+  if (route.changes_something()) {
+    const Outcome<Time> not_after = clock_.parse_limit(request.not_after);
+    if (!not_after) {
+      co_return not_after.failure();
+    }
+    call.is_awaited = [&clock = site_.runtime.clock, limit = *not_after, has_gone = request.client_has_gone] {
+      return !has_gone() && clock.now() < limit;
+    };
+    if (!call.is_awaited()) {
+      co_return search::abandoned();
+    }
   }
   const bool names_stored_image = call.parameters.text("id") && request.body.empty();
   if (route.body != Body::image) {
@@ -241,8 +278,17 @@ Reply Api::dispatch(HttpRequest request) {
   }
   // A client in a hurry can be answered busy by a network that is well.
   const bool tells_of_health = route.body == Body::image && call.time_limit >= route.time_limit;
+  if (route.changes_something()) {
+    // Its time began when it arrived, even if this peer was paused then.
+    call.time_limit -= request.waited;
+    if (call.time_limit <= 0us || !call.is_awaited()) {
+      co_return search::abandoned();
+    }
+  }
+  const std::function<bool()> is_awaited = call.is_awaited;
   Outcome<HttpResponse> response = co_await route.handler(std::move(call));
-  if (tells_of_health && (response || response.failure().kind == Failure::Kind::busy)) {
+  if (tells_of_health &&
+      (response || (response.failure().kind == Failure::Kind::busy && (!is_awaited || is_awaited())))) {
     site_.health.note_answer(route.needs_token ? HealthWatch::Request::publish : HealthWatch::Request::search,
                              !response);
   }

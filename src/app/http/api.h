@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "app/http/access.h"
 #include "app/http/routes.h"
+#include "app/http/run_clock.h"
 #include "app/http/server.h"
 
 namespace mosaic::app {
@@ -9,16 +12,20 @@ namespace mosaic::app {
 // Leads each request to its route, or to a file of the web page.
 class Api final : public HttpService {
  public:
-  Api(Site site, Access access) : site_(std::move(site)), access_(std::move(access)) {}
+  Api(Site site, Access access) : site_(std::move(site)), access_(std::move(access)), clock_(site_.runtime) {}
 
   Outcome<BodyLimit> screen(const HttpRequest& request) override;
   Task<HttpResponse> answer(HttpRequest request) override;
+  std::string common_headers() const override;
 
  private:
   Reply dispatch(HttpRequest request);
 
   Site site_;
   Access access_;
+  RunClock clock_;
+  // Requests being answered, by their route.
+  std::map<Reply (*)(Call), size_t> in_flight_;
 };
 
 }  // namespace mosaic::app

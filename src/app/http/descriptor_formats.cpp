@@ -19,6 +19,8 @@ using search::Failure;
 using vision::kDimensions;
 
 constexpr std::string_view kNpyMagic = "\x93NUMPY";
+// NumPy itself reads none that is longer.
+constexpr size_t kMaxNpyHeaderBytes = 10000;
 // RootSIFT's or a unit vector's values would all round to 0 or 1, and then every image would look the same.
 constexpr float kLargestUnitValue = 1.0F;
 
@@ -212,8 +214,9 @@ ParsedDescriptors parse_npy(std::string_view bytes) {
   if (major < 1 || major > 3) {
     return bad_request(fmt::format(".npy version {} is not known; versions 1 to 3 are", major));
   }
+  const size_t header_bytes = major == 1 ? reader.read<uint16_t>() : reader.read<uint32_t>();
   const std::optional<NpyHeader> header =
-      NpyHeader::parse(reader.take(major == 1 ? reader.read<uint16_t>() : reader.read<uint32_t>()));
+      header_bytes <= kMaxNpyHeaderBytes ? NpyHeader::parse(reader.take(header_bytes)) : std::nullopt;
   if (!header || !header->shape || !header->fortran_order || header->type.empty()) {
     return bad_request("the .npy header is damaged or cut short, or does not describe a plain array");
   }

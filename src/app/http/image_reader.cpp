@@ -16,6 +16,7 @@ namespace {
 
 // Twice what the most descriptors take as floats.
 constexpr size_t kMaxDescriptorBodyBytes = 2 * vision::kMaxDescriptors * vision::kDimensions * sizeof(float);
+constexpr size_t kMaxFieldBytes = size_t{32} * 1024;
 
 enum class Format : uint8_t { picture, features, descriptors, npy, form, unnamed, unsupported };
 
@@ -50,6 +51,21 @@ Format judge_by_content(std::string_view bytes) {
   return looks_like_npy(bytes) ? Format::npy : Format::picture;
 }
 
+// REQUIRES: not `unsupported`.
+BodyLimit limit_of(Format format) {
+  static const std::string kDescriptorAdvice =
+      fmt::format("; an image may have at most {} descriptors", vision::kMaxDescriptors);
+  switch (format) {
+    case Format::features:
+      return {vision::kMaxFeaturesBytes, kDescriptorAdvice};
+    case Format::descriptors:
+    case Format::npy:
+      return {kMaxDescriptorBodyBytes, kDescriptorAdvice};
+    default:
+      return {vision::kMaxPictureBytes, " for a picture; send a smaller copy"};
+  }
+}
+
 // Leaves only the form's file in `body`, and returns its format.
 Outcome<Format> unwrap_form(std::string_view content_type, std::string& body, Parameters& parameters) {
   const Outcome<std::vector<FormPart>> parts = parse_form(content_type, body);
@@ -60,6 +76,11 @@ Outcome<Format> unwrap_form(std::string_view content_type, std::string& body, Pa
     return bad_request("the form must hold exactly one file");
   }
   for (const FormPart& part : *parts) {
+    if (!part.is_file && part.bytes.size() > kMaxFieldBytes) {
+      return Failure{
+          Failure::Kind::too_large,
+          fmt::format("a field of the form is over the limit of {} bytes; a file needs a filename", kMaxFieldBytes)};
+    }
     if (!part.is_file) {
       parameters.add(std::string(part.name), part.bytes);
     }
@@ -114,20 +135,8 @@ vision::Reading reading_for_search(uint32_t page, bool exhaustive, std::string_v
 }
 
 Outcome<BodyLimit> ImageReader::limit_for(std::string_view content_type) {
-  static const std::string kDescriptorAdvice =
-      fmt::format("; an image may have at most {} descriptors", vision::kMaxDescriptors);
-  switch (format_of(content_type)) {
-    case Format::features:
-      return BodyLimit{vision::kMaxFeaturesBytes, kDescriptorAdvice};
-    case Format::descriptors:
-    case Format::npy:
-      return BodyLimit{kMaxDescriptorBodyBytes, kDescriptorAdvice};
-    case Format::picture:
-    case Format::form:
-    case Format::unnamed:
-      return BodyLimit{vision::kMaxPictureBytes, " for a picture; send a smaller copy"};
-    case Format::unsupported:
-      break;
+  if (const Format format = format_of(content_type); format != Format::unsupported) {
+    return limit_of(format);
   }
   return Failure{Failure::Kind::unsupported_type,
                  fmt::format("an image cannot be sent as {:.100}; use image/*, {}, application/x-descriptors, "
@@ -145,6 +154,9 @@ Task<Outcome<vision::Features>> ImageReader::read(std::string content_type, std:
     co_return format.failure();
   }
   format = *format == Format::unnamed ? judge_by_content(body) : *format;
+  if (const BodyLimit limit = limit_of(*format); body.size() > limit.bytes) {
+    co_return limit.refusal();
+  }
   const auto page = static_cast<uint32_t>(parameters->integer("page", 1, UINT32_MAX).value_or(0));
   if (page > 1 && *format != Format::picture) {
     co_return bad_request("only a picture file has pages; leave out the page");

@@ -1,5 +1,6 @@
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "app/http/json.h"
 #include "app/http/routes.h"
@@ -103,6 +104,18 @@ search::ListingEdit read_edit(Parameters& parameters) {
               parameters.text("thumbnail") ? std::optional(!parameters.flag("thumbnail")) : std::nullopt};
 }
 
+std::optional<std::set<search::ImageId>> parse_ids(std::string_view text) {
+  std::set<search::ImageId> ids;
+  do {
+    const std::optional<search::ImageId> id = search::ImageId::parse(take_until(text, ","));
+    if (!id || ids.size() == search::kTombstonesAtOnce) {
+      return std::nullopt;
+    }
+    ids.insert(*id);
+  } while (!text.empty());
+  return ids;
+}
+
 // Tells which page was read, if the file has others.
 HttpResponse with_paging(Json answer, const vision::Paging& paging) {
   if (paging.pages > 1) {
@@ -116,26 +129,36 @@ HttpResponse with_paging(Json answer, const vision::Paging& paging) {
 
 Reply publish_image(Call call) {
   search::ListingEdit edit = read_edit(call.parameters);
-  const bool replace = call.parameters.flag("replace");
+  edit.unless_removed = call.parameters.flag("unless_removed");
+  auto only = call.parameters.parsed(
+      "replaces", fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce), parse_ids);
+  const bool replace = call.parameters.flag("replace") || only;
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
   if (replace && edit.name.empty()) {
-    co_return bad_request("replace=true needs a name, to tell which earlier images this one replaces");
+    co_return bad_request("a replacement needs a name, to tell which earlier listings this one replaces");
   }
   if (!call.site.thumbnails) {
     edit.withdraws_thumbnail = true;
   }
   search::Publisher& publisher = call.site.node.publisher();
   const vision::Paging paging = call.image->paging;
+  if (replace && !only && paging.pages > 1 && !paging.is_animation && !call.parameters.text("page")) {
+    co_return bad_request(fmt::format(
+        "the file has {} pages, and replace=true would put one of them in the place of all; give each page its "
+        "`page` and a name of its own",
+        paging.pages));
+  }
   if (replace) {
-    const auto published = co_await publisher.replace(std::move(*call.image), std::move(edit), call.deadline());
+    const auto published =
+        co_await publisher.replace(std::move(*call.image), std::move(edit), call.write_limit(), std::move(only));
     if (!published) {
       co_return published.failure();
     }
     co_return with_paging({{"id", published->id.text()}, {"replaced", published->replaced}}, paging);
   }
-  const auto id = co_await publisher.publish(std::move(*call.image), std::move(edit), call.deadline());
+  const auto id = co_await publisher.publish(std::move(*call.image), std::move(edit), call.write_limit());
   if (!id) {
     co_return id.failure();
   }
@@ -147,7 +170,7 @@ Reply edit_listing(Call call) {
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
-  const auto published = co_await call.site.node.publisher().amend(call.id, std::move(edit), call.deadline());
+  const auto published = co_await call.site.node.publisher().amend(call.id, std::move(edit), call.write_limit());
   if (!published) {
     co_return published.failure();
   }
@@ -206,6 +229,32 @@ Reply get_image(Call call) {
                            {"height", record->height}});
 }
 
+Reply get_own_listings(Call call) {
+  const std::optional<std::string> name = call.parameters.text("name");
+  const Outcome<search::Record> record = co_await call.site.node.publisher().read_own(call.id, name, call.deadline());
+  if (!record) {
+    co_return record.failure();
+  }
+  const search::OwnState& own = record->own;
+  Json listings = Json::array();
+  for (const search::OwnListing& listing : own.listings) {
+    Json& object = listings.emplace_back();
+    add_label(object, listing.label);
+    object["has_thumbnail"] = listing.has_thumbnail;
+    object["thumbnail_withdrawn"] = listing.label.thumbnail_withdrawn;
+    object["done"] = listing.done;
+  }
+  Json answer = {{"id", call.id.text()},
+                 {"listings", std::move(listings)},
+                 {"other_listings", record->listings.size() - own.listings.size()},
+                 {"removed", own.removed},
+                 {"any_name_removed", own.any_name_removed}};
+  if (name) {
+    answer["name_removed"] = own.name_removed;
+  }
+  co_return json_response(answer);
+}
+
 Reply get_thumbnail(Call call) {
   const std::optional<search::PublisherId> publisher = read_publisher(call.parameters, "publisher");
   if (call.parameters.failure()) {
@@ -229,7 +278,8 @@ Reply audit_image(Call call) {
 }
 
 Reply remove_image(Call call) {
-  co_return respond(co_await call.site.node.publisher().remove(call.id, call.parameters.text("name"), call.deadline()));
+  co_return respond(
+      co_await call.site.node.publisher().remove(call.id, call.parameters.text("name"), call.write_limit()));
 }
 
 Reply list_listings(Call call) {
@@ -264,7 +314,7 @@ Reply remove_listings(Call call) {
   if (!name) {
     co_return bad_request("give the name of the listings to remove");
   }
-  const auto removal = co_await call.site.node.publisher().remove_named(*name, call.deadline());
+  const auto removal = co_await call.site.node.publisher().remove_named(*name, call.write_limit());
   if (removal && !removal->wrote) {
     co_return Failure{Failure::Kind::not_found, "you have no listing of that name; GET /v1/listings shows your names"};
   }

@@ -38,6 +38,10 @@ ErrorCode code_of(Failure::Kind kind) {
 
 std::string_view error_code(Failure::Kind kind) { return code_of(kind).name; }
 
+Failure BodyLimit::refusal() const {
+  return {Failure::Kind::too_large, fmt::format("the body is over the limit of {} bytes{}", bytes, advice)};
+}
+
 HttpResponse HttpResponse::of(const Failure& failure) {
   const ErrorCode code = code_of(failure.kind);
   HttpResponse response = json_response({{"error", code.name}, {"message", failure.message}});

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -26,20 +27,26 @@ struct HttpRequest {
   std::string fetch_site;
   std::string authorization;
   std::string content_type;
+  std::string not_after;
   std::string body;
-  // How long its last bytes lay in the socket. Zero if that was too short to tell.
+  // How long its last bytes waited for this peer's thread. Zero if that was too short to tell.
   Duration waited{};
+  // Whether the client has closed the connection, or its own half of it. It may be asked until the answer is ready.
+  std::function<bool()> client_has_gone = [] { return false; };
 };
 
 struct HttpResponse {
   int status = 200;
   std::string_view media_type = "application/json";
   std::string body;
+  // Takes the place of `body`, for one that is large and goes to many.
+  std::shared_ptr<const std::string> shared_body;
   // Further header lines, each ending in CRLF.
   std::string_view headers;
   // Runs once the response has been sent, or could not be.
   std::function<void()> afterwards;
 
+  std::string_view bytes() const { return shared_body ? *shared_body : body; }
   static HttpResponse of(const Failure& failure);
 };
 
@@ -48,6 +55,8 @@ struct BodyLimit {
   size_t bytes = 0;
   // Ends the sentence "the body is over the limit of N bytes".
   std::string_view advice;
+
+  Failure refusal() const;
 };
 
 // As in an error's JSON.

@@ -108,8 +108,14 @@ Reply list_words(Call call) {
 }
 
 Reply export_words(Call call) {
-  co_return HttpResponse{.media_type = "application/octet-stream",
-                         .body = index::export_vocabulary(call.site.node.index().vocabulary())};
+  const index::Vocabulary& vocabulary = call.site.node.index().vocabulary();
+  std::shared_ptr<const std::string> file = call.site.exported_words.lock();
+  if (!file || call.site.exported_digest != vocabulary.digest()) {
+    file = std::make_shared<const std::string>(index::export_vocabulary(vocabulary));
+    call.site.exported_words = file;
+    call.site.exported_digest = vocabulary.digest();
+  }
+  co_return HttpResponse{.media_type = "application/octet-stream", .shared_body = std::move(file)};
 }
 
 Reply import_words(Call call) {

@@ -51,6 +51,10 @@ std::optional<Number> parse_between(std::string_view text, Number least, Number 
 
 }  // namespace
 
+std::optional<uint64_t> parse_integer(std::string_view text, uint64_t least, uint64_t most) {
+  return parse_between(text, least, most);
+}
+
 std::optional<double> parse_fraction(std::string_view text) { return parse_between(text, 0.0, 1.0); }
 
 Parameters::Parameters(std::string_view query, std::string_view known) : known_(known) {

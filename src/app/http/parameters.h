@@ -49,6 +49,7 @@ class Parameters {
   std::optional<Failure> failure_;
 };
 
+std::optional<uint64_t> parse_integer(std::string_view text, uint64_t least, uint64_t most);
 // A number from 0 to 1.
 std::optional<double> parse_fraction(std::string_view text);
 // x,y,width,height. It may reach beyond the picture.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "app/http/image_reader.h"
@@ -28,6 +29,9 @@ struct Site {
   // Notes on disk that the peer has left, so that a restart does not undo it.
   std::function<void()> note_leaving;
   RequestTimes request_times{};
+  // The vocabulary's file, while anyone is being sent it, and that vocabulary's digest.
+  std::weak_ptr<const std::string> exported_words{};
+  uint64_t exported_digest = 0;
 };
 
 // One request, with all that its route has in common with others already read and checked.
@@ -42,8 +46,11 @@ struct Call {
   std::string body;
   // From `deadline_ms`, or the route's default.
   Duration time_limit{};
+  // For routes that change something: false once the client has given up.
+  std::function<bool()> is_awaited;
 
   Time deadline() const { return site.runtime.clock.now() + time_limit; }
+  search::WriteLimit write_limit() const { return {deadline(), is_awaited}; }
 };
 
 using Reply = Task<Outcome<HttpResponse>>;
@@ -53,6 +60,7 @@ Reply publish_image(Call call);
 Reply edit_listing(Call call);
 Reply search_images(Call call);
 Reply get_image(Call call);
+Reply get_own_listings(Call call);
 Reply get_thumbnail(Call call);
 Reply audit_image(Call call);
 Reply remove_image(Call call);

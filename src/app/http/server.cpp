@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
+#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -23,12 +26,15 @@ using asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 using Parser = http::request_parser<http::string_body>;
 
-// Beast reads 512 bytes at a time into a buffer with no room reserved.
 constexpr size_t kHeaderReadBytes = 2048;
 // Also the buffer's limit, which alone bounds a chunk's first line and the trailer. Beast throws on a field of 64 KiB.
 constexpr size_t kBodyReadBytes = size_t{60} * 1024;
 constexpr size_t kSmallBodyBytes = size_t{1} << 20;
+// An answer this small is always sent, so no write is carried out and then called busy for its answer's sake.
+constexpr size_t kFreeAnswerBytes = size_t{16} * 1024;
 constexpr Duration kAcceptPause = 100ms;
+// The kernel counts the time since an arrival in ticks.
+constexpr Duration kLongestTick = 10ms;
 
 HttpRequest head_of(const Parser& parser) {
   const auto& message = parser.get();
@@ -41,31 +47,59 @@ HttpRequest head_of(const Parser& parser) {
           .origin = message[http::field::origin],
           .fetch_site = message["Sec-Fetch-Site"],
           .authorization = message[http::field::authorization],
-          .content_type = message[http::field::content_type]};
+          .content_type = message[http::field::content_type],
+          .not_after = message["Mosaic-Not-After"]};
 }
 
-std::string serialize(const HttpResponse& response, bool keep_alive, bool with_body) {
+std::string serialize_head(const HttpResponse& response, bool keep_alive, std::string_view common_headers) {
   return fmt::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n"
-      "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n{}\r\n{}",
+      "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n{}{}\r\n",
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
-      response.media_type, response.body.size(), keep_alive ? "keep-alive" : "close", response.headers,
-      with_body ? std::string_view(response.body) : "");
+      response.media_type, response.bytes().size(), keep_alive ? "keep-alive" : "close", common_headers,
+      response.headers);
 }
 
-// The kernel counts this in ticks, of up to 10 ms.
+bool has_hung_up(tcp::socket& socket) {
+  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return poll(&watched, 1, 0) > 0;
+}
+
 Duration time_since_last_arrival(tcp::socket& socket) {
-  constexpr Duration kLongestTick = 10ms;
   tcp_info state{};
   socklen_t size = sizeof state;
   getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size);
-  const Duration waited = std::chrono::milliseconds(state.tcpi_last_data_recv);
-  return waited > kLongestTick ? waited : 0us;
+  return std::chrono::milliseconds(state.tcpi_last_data_recv);
 }
 
-Failure too_large(const BodyLimit& limit) {
-  return {Failure::Kind::too_large, fmt::format("the body is over the limit of {} bytes{}", limit.bytes, limit.advice)};
-}
+// One connection's part of a number of bytes that all share. The last eighth is kept for small parts.
+class Share {
+ public:
+  Share(size_t& held_by_all, size_t limit) : held_by_all_(held_by_all), limit_(limit) {}
+  Share(const Share&) = delete;
+  Share& operator=(const Share&) = delete;
+  ~Share() { release(); }
+
+  // In place of what it held. There is always room for one part, whatever its size.
+  bool hold(size_t bytes) {
+    release();
+    const size_t large_room = limit_ / 8 * 7;
+    const size_t counted = std::min(bytes, large_room);
+    if (held_by_all_ + counted > (bytes <= kSmallBodyBytes ? limit_ : large_room) && held_by_all_ > 0) {
+      return false;
+    }
+    held_ = counted;
+    held_by_all_ += counted;
+    return true;
+  }
+
+  void release() { held_by_all_ -= std::exchange(held_, 0); }
+
+ private:
+  size_t& held_by_all_;
+  size_t limit_;
+  size_t held_ = 0;
+};
 
 // What a server's connections share.
 struct Shared {
@@ -73,6 +107,7 @@ struct Shared {
   HttpService& service;
   HttpLimits limits;
   size_t body_bytes_held = 0;
+  size_t answer_bytes_held = 0;
 };
 
 class Connection {
@@ -91,7 +126,7 @@ class Connection {
   // Answers without reading the rest of the request. Closing with unread bytes would reset the connection and could
   // destroy the answer, so they are discarded for a while.
   Task<> refuse_and_close(Failure failure) {
-    co_await send(serialize(HttpResponse::of(failure), false, true));
+    co_await respond(HttpResponse::of(failure), false, true);
     ErrorCode error;
     error = socket_.shutdown(tcp::socket::shutdown_send, error);
     buffer_.clear();
@@ -112,21 +147,67 @@ class Connection {
  private:
   void allow(Duration time) { deadline_ = shared_.clock.now() + time; }
 
+  // For the next step of a transfer. The total is zero if it is not known.
+  void allow_at_pace(Time began, size_t bytes_done, size_t total_bytes) {
+    const double part = total_bytes == 0 ? 1 : static_cast<double>(bytes_done) / static_cast<double>(total_bytes);
+    const auto earned = std::chrono::duration_cast<Duration>(shared_.limits.transfer_time * part);
+    deadline_ = std::min(shared_.clock.now(), began + earned) + shared_.limits.stall_time;
+  }
+
+  // Beast's own limit bounds only what it has yet to parse, and its reading goes on until the head ends.
+  Task<ErrorCode> read_head() {
+    const HttpLimits& limits = shared_.limits;
+    if (buffer_.size() > 0) {
+      // Other connections get a turn between pipelined requests.
+      co_await Completion([&](auto done) { asio::post(socket_.get_executor(), [done] { done({}); }); });
+    }
+    for (size_t parsed = 0;;) {
+      ErrorCode error = http::error::need_more;
+      if (buffer_.size() > 0) {
+        const size_t used = parser_->put(buffer_.data(), error);
+        buffer_.consume(used);
+        parsed += used;
+      }
+      if (error && error != http::error::need_more) {
+        co_return error;
+      }
+      const bool whole = parser_->is_header_done();
+      if (parsed + (whole ? 0 : buffer_.size()) > limits.header_bytes ||
+          std::cmp_greater(std::distance(parser_->get().begin(), parser_->get().end()), limits.header_lines)) {
+        co_return http::error::header_limit;
+      }
+      if (whole) {
+        co_return ErrorCode();
+      }
+      error = co_await Completion([&](auto done) {
+        socket_.async_read_some(buffer_.prepare(kHeaderReadBytes), [this, done](ErrorCode result, size_t bytes) {
+          buffer_.commit(bytes);
+          done(result);
+        });
+      });
+      if (error) {
+        co_return error;
+      }
+    }
+  }
+
   // Whether the connection may take another request.
   Task<bool> serve_request() {
+    const Time ready_since = shared_.clock.now();
+    const bool is_first = !std::exchange(has_served_, true);
     parser_.emplace();
     parser_->header_limit(shared_.limits.header_bytes);
     parser_->body_limit(UINT64_MAX);
     buffer_.shrink_to_fit();
-    buffer_.reserve(kHeaderReadBytes);
     allow(shared_.limits.idle_time);
-    if (const ErrorCode error =
-            co_await Completion([&](auto done) { http::async_read_header(socket_, buffer_, *parser_, done); })) {
+    if (const ErrorCode error = co_await read_head()) {
+      const bool got_some = parser_->got_some();
+      parser_.reset();
       if (error == http::error::header_limit) {
         co_await refuse_and_close(
-            {Failure::Kind::too_large,
-             fmt::format("the URL and headers are over the limit of {} bytes", shared_.limits.header_bytes)});
-      } else if (parser_->got_some()) {
+            {Failure::Kind::too_large, fmt::format("the URL and headers are over the limit of {} bytes or {} lines",
+                                                   shared_.limits.header_bytes, shared_.limits.header_lines)});
+      } else if (got_some) {
         co_await refuse_and_close(bad_request("this is not a whole HTTP/1.1 request: " + error.message()));
       }
       co_return false;
@@ -141,21 +222,27 @@ class Connection {
         worth_reading ? co_await read_body(limit ? *limit : BodyLimit{.bytes = kSmallBodyBytes}) : limit.failure();
     if (unread) {
       parser_.reset();
-      release_body();
+      body_share_.release();
       co_await refuse_and_close(limit ? *unread : limit.failure());
       co_return false;
     }
 
     const bool keep_alive = parser_->keep_alive();
     request.body = std::move(parser_->get().body());
-    request.waited = time_since_last_arrival(socket_);
+    parser_.reset();
+    // Until the previous answer was sent, a pipelined request waited for its own connection, and not for this peer.
+    const Duration waited =
+        std::min(time_since_last_arrival(socket_), is_first ? Duration::max() : shared_.clock.now() - ready_since);
+    request.waited = waited > kLongestTick ? waited : 0us;
+    request.client_has_gone = [this] { return has_hung_up(socket_); };
     deadline_ = Time::max();
-    const HttpResponse response =
+    HttpResponse response =
         limit ? co_await shared_.service.answer(std::move(request)) : HttpResponse::of(limit.failure());
-    release_body();
-    const bool sent = co_await send(serialize(response, keep_alive, with_body));
-    if (response.afterwards) {
-      response.afterwards();
+    body_share_.release();
+    const std::function<void()> afterwards = std::move(response.afterwards);
+    const bool sent = co_await respond(std::move(response), keep_alive, with_body);
+    if (afterwards) {
+      afterwards();
     }
     co_return sent&& keep_alive;
   }
@@ -165,19 +252,13 @@ class Connection {
   // Counts a body of this size against the limits.
   std::optional<Failure> hold_body(uint64_t bytes, const BodyLimit& limit) {
     if (bytes > limit.bytes) {
-      return too_large(limit);
+      return limit.refusal();
     }
-    release_body();
-    const size_t room = bytes <= kSmallBodyBytes ? shared_.limits.body_bytes : shared_.limits.body_bytes / 8 * 7;
-    if (shared_.body_bytes_held + bytes > room) {
+    if (!body_share_.hold(bytes)) {
       return Failure{Failure::Kind::busy, "this peer is receiving as many uploads as it can hold; try again shortly"};
     }
-    body_bytes_held_ = bytes;
-    shared_.body_bytes_held += bytes;
     return std::nullopt;
   }
-
-  void release_body() { shared_.body_bytes_held -= std::exchange(body_bytes_held_, 0); }
 
   Task<std::optional<Failure>> read_body(BodyLimit limit) {
     if (parser_->is_done()) {
@@ -186,20 +267,20 @@ class Connection {
     const uint64_t announced = parser_->content_length().value_or(0);
     std::optional<Failure> failure = hold_body(announced, limit);
     if (!failure && expects_continue()) {
-      co_await send("HTTP/1.1 100 Continue\r\n\r\n");
+      co_await send("HTTP/1.1 100 Continue\r\n\r\n", {});
     }
     parser_->eager(true);
     // One read may take in any number of chunks.
     parser_->body_limit(limit.bytes);
     buffer_.reserve(kBodyReadBytes);
-    while (!failure && !parser_->is_done()) {
-      allow(shared_.limits.stall_time);
+    for (const Time began = shared_.clock.now(); !failure && !parser_->is_done();) {
+      allow_at_pace(began, parser_->get().body().size(), announced);
       if (const ErrorCode error =
               co_await Completion([&](auto done) { http::async_read_some(socket_, buffer_, *parser_, done); })) {
         if (error == http::error::body_limit) {
-          co_return too_large(limit);
+          co_return limit.refusal();
         }
-        co_return bad_request(fmt::format("the body was cut off or malformed after {} bytes; send it again",
+        co_return bad_request(fmt::format("the body was cut off, too slow or malformed after {} bytes; send it again",
                                           parser_->get().body().size()));
       }
       failure = hold_body(std::max<uint64_t>(announced, parser_->get().body().size()), limit);
@@ -207,12 +288,27 @@ class Connection {
     co_return failure;
   }
 
-  Task<bool> send(std::string bytes) {
-    for (std::string_view rest = bytes; !rest.empty();) {
+  Task<bool> respond(HttpResponse response, bool keep_alive, bool with_body) {
+    Share share(shared_.answer_bytes_held, shared_.limits.answer_bytes);
+    if (with_body && response.bytes().size() > kFreeAnswerBytes && !share.hold(response.bytes().size())) {
+      const Failure busy{Failure::Kind::busy, "this peer is sending as many answers as it can hold; try again shortly"};
+      // Assigning to a string may keep its memory.
+      std::ignore = std::exchange(response, HttpResponse::of(busy));
+    }
+    const std::string head = serialize_head(response, keep_alive, shared_.service.common_headers());
+    co_return co_await send(head, with_body ? response.bytes() : "");
+  }
+
+  Task<bool> send(std::string_view head, std::string_view body) {
+    std::array<asio::const_buffer, 2> rest = {asio::buffer(head), asio::buffer(body)};
+    const size_t total = head.size() + body.size();
+    for (const Time began = shared_.clock.now(); asio::buffer_size(rest) > 0;) {
       ErrorCode error;
-      rest.remove_prefix(socket_.write_some(asio::buffer(rest), error));
+      const size_t written = socket_.write_some(rest, error);
+      rest[1] += written - std::min(written, rest[0].size());
+      rest[0] += written;
       if (error == asio::error::would_block) {
-        allow(shared_.limits.stall_time);
+        allow_at_pace(began, total - asio::buffer_size(rest), total);
         error = co_await Completion([&](auto done) { socket_.async_wait(tcp::socket::wait_write, done); });
       }
       if (error) {
@@ -226,7 +322,8 @@ class Connection {
   tcp::socket socket_;
   boost::beast::flat_buffer buffer_{kBodyReadBytes};
   std::optional<Parser> parser_;
-  size_t body_bytes_held_ = 0;
+  Share body_share_{shared_.body_bytes_held, shared_.limits.body_bytes};
+  bool has_served_ = false;
   Time deadline_ = Time::max();
 };
 

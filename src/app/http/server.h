@@ -21,17 +21,25 @@ class HttpService {
   virtual Outcome<BodyLimit> screen(const HttpRequest& request) = 0;
   // REQUIRES: `screen` accepted the request.
   virtual Task<HttpResponse> answer(HttpRequest request) = 0;
+  // Header lines for every response, each ending in CRLF.
+  virtual std::string common_headers() const { return {}; }
 };
 
 struct HttpLimits {
   size_t connections = 4096;
   size_t header_bytes = size_t{32} * 1024;
+  // Each takes far more memory than it does bytes.
+  size_t header_lines = 256;
   // Of all the requests being read or answered. The last eighth is kept for small ones, so uploads cannot stop
   // searches.
   size_t body_bytes = size_t{320} << 20;
+  // Of all the answers being sent, likewise.
+  size_t answer_bytes = size_t{64} << 20;
   // Between requests, and within one.
   Duration idle_time = 10min;
   Duration stall_time = 10s;
+  // For a body or an answer, which must keep the pace that this takes. So a trickle cannot hold its room for long.
+  Duration transfer_time = 30min;
 };
 
 class HttpServer {

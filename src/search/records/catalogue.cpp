@@ -20,6 +20,8 @@ constexpr char kAnswerMark = 1;
 constexpr size_t kMaxAnswerBytes = size_t{64} * 1024;
 constexpr size_t kMaxEntriesScanned = 4096;
 constexpr size_t kShardsAtOnce = 32;
+// A page ends with the item that passes it.
+constexpr size_t kMaxPageBytes = size_t{512} * 1024;
 
 // Where a page ended: in which shard, and after which entry of it.
 struct Cursor {
@@ -87,7 +89,8 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
     if (id && label && (!query.name || query.items != Items::listings || *query.name == label->name)) {
       page.items.push_back({*id, std::move(*label), dht::Version{item.version()}});
     }
-    if (page.items.size() == query.limit) {
+    page.bytes += item.label().size();
+    if (page.items.size() == query.limit || page.bytes >= kMaxPageBytes) {
       page.next = Cursor::at(shard, item.entry_name()).text();
       return;
     }

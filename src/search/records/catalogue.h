@@ -22,6 +22,8 @@ struct CatalogueItem {
 
 struct CataloguePage {
   std::vector<CatalogueItem> items;
+  // Of their labels.
+  size_t bytes = 0;
   // Pass it as `after` for the next page. Empty on the last.
   std::string next;
   // With a name: the latest claim to it, at the moment at which the items were read.

@@ -29,11 +29,17 @@ constexpr size_t kMaxDebt = 4;
 // With one more listing and its thumbnail, a batch still fits one message.
 constexpr size_t kFullBatchBytes = size_t{64} * 1024;
 constexpr size_t kMaxQueued = 16384;
-constexpr size_t kMaxWorkers = 8;
+constexpr size_t kFewestWorkers = 8;
+constexpr size_t kMostWorkers = 64;
 // Each holds an image's postings, about 100 KB.
 constexpr size_t kMaxStuck = 128;
 // Records looked at before searches get a turn.
 constexpr size_t kRecordsPerTurn = 64;
+
+// The last batch, or a new one if that is full. Nothing bounds the ended listings of an image.
+dht::Batch& with_room(std::vector<dht::Batch>& batches) {
+  return batches.back().bytes().size() > kFullBatchBytes ? batches.emplace_back() : batches.back();
+}
 
 // This peer's lack of a summary says nothing of the other holders, which may have a publish that it never saw, or may
 // have missed a deletion. So every removal is followed by a deletion, which is repeated until the listings are settled.
@@ -60,7 +66,7 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
 }  // namespace
 
 Finisher::Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index)
-    : runtime_(runtime), dht_(dht), store_(store), index_(index) {
+    : runtime_(runtime), dht_(dht), store_(store), index_(index), pace_(kFewestWorkers) {
   dht.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
   watcher_.spawn(watch_ranges());
 }
@@ -93,7 +99,16 @@ size_t Finisher::debt() const {
 size_t Finisher::workers_allowed() const {
   const size_t stuck = std::ranges::count_if(
       visits_, [&](const auto& visit) { return runtime_.clock.now() - visit.second >= kStuckAfter; });
-  return kMaxWorkers + std::min(stuck, kMaxStuck);
+  return pace_ + std::min(stuck, kMaxStuck);
+}
+
+// A visit spends nearly all its time waiting for syncs, which many can share. So there are more while they stay quick.
+void Finisher::adjust_pace() {
+  const Time now = runtime_.clock.now();
+  const bool is_behind = !queue_.empty() && queue_.begin()->first + kTick <= now;
+  const bool are_quick =
+      std::ranges::all_of(visits_, [&](const auto& visit) { return now - visit.second < kTick / 2; });
+  pace_ = is_behind && are_quick ? std::min(2 * pace_, kMostWorkers) : std::max(pace_ / 2, kFewestWorkers);
 }
 
 void Finisher::check_later(ImageId id, Duration wait) {
@@ -146,6 +161,7 @@ Task<> Finisher::watch_ranges() {
       }
     }
     swept = std::move(served);
+    adjust_pace();
     start_workers();
   }
 }
@@ -290,7 +306,7 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   const ImageId id = record.id;
   std::vector<StoredListing> listings = record.unsettled_listings(store_);
   const bool any_live = std::ranges::any_of(listings, &StoredListing::live);
-  const std::optional<Body> body = any_live ? record.read_body(store_) : std::nullopt;
+  const std::optional<StoredBody> body = any_live ? record.read_body(store_) : std::nullopt;
   if (!body) {
     // Nothing to finish them from. The write was torn, so it was never acknowledged.
     std::erase_if(listings, [](const StoredListing& listing) { return listing.live; });
@@ -307,7 +323,7 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
     co_return false;
   }
   dht::Batch catalogue_entries;
-  dht::Batch marks;
+  std::vector<dht::Batch> marks(1);
   for (const StoredListing& listing : listings) {
     if (std::optional<dht::Batch> replaced = dht::Batch::parse(listing.replaces);
         replaced && !replaced->empty() &&
@@ -316,13 +332,13 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
     }
     layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
                                 listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
-    marks.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
+    with_room(marks).add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   co_return co_await save(std::move(catalogue_entries), while_leading(id.key)) &&
-      co_await save_everywhere(std::move(marks));
+      co_await save_in_turn(std::move(marks));
 }
 
-Task<bool> Finisher::save_postings(StoredRecord record, Body body) {
+Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {
   const ImageId id = record.id;
   const std::optional<index::Filing> filing = read_filing(store_, id);
   // Another first holder may have cleaned up meanwhile. Damage would have hidden the filing, and ends this peer's lead.
@@ -337,7 +353,7 @@ Task<bool> Finisher::save_postings(StoredRecord record, Body body) {
     co_return false;
   }
   // At the body's own version: finishing another's publish must not outrank a removal that came after it.
-  co_return co_await index_.save(id.key, record.body_version, postings_of(body), *filing, while_leading(id.key));
+  co_return co_await index_.save(id.key, stored.version, postings_of(stored.body), *filing, while_leading(id.key));
 }
 
 Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {
@@ -362,10 +378,7 @@ Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredL
   }
   std::vector<dht::Batch> batches = {std::move(parts)};
   for (const StoredListing& listing : listings) {
-    if (batches.back().bytes().size() > kFullBatchBytes) {
-      batches.emplace_back();
-    }
-    dht::Batch& batch = batches.back();
+    dht::Batch& batch = with_room(batches);
     const std::string name = layout::slot_name(layout::kListingKind, id, listing.slot);
     const std::string thumbnail = layout::slot_name(layout::kThumbnailKind, id, listing.slot);
     if (!listing.live && listing.has_text) {
@@ -379,6 +392,10 @@ Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredL
       batch.add({id.key, thumbnail, listing.version, {}});
     }
   }
+  co_return co_await save_in_turn(std::move(batches));
+}
+
+Task<bool> Finisher::save_in_turn(std::vector<dht::Batch> batches) {
   for (dht::Batch& batch : batches) {
     // Only damage leaves one empty.
     if (batch.empty() || !co_await save_everywhere(std::move(batch))) {

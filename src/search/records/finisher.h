@@ -31,6 +31,7 @@ class Finisher {
   // Records that this peer leads, and cannot finish for now.
   size_t debt() const;
   size_t workers_allowed() const;
+  void adjust_pace();
   void check_later(ImageId id, Duration wait);
   Task<> watch_ranges();
   Task<> sweep(dht::Range range, Duration extra_wait);
@@ -41,11 +42,12 @@ class Finisher {
   Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
   Task<bool> settle_listings(StoredRecord record);
-  Task<bool> save_postings(StoredRecord record, Body body);
+  Task<bool> save_postings(StoredRecord record, StoredBody stored);
   // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.
   Task<bool> save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings);
   // For this first holder's own entries, which no guard need judge. REQUIRES: they have one key.
   Task<bool> save_everywhere(dht::Batch batch);
+  Task<bool> save_in_turn(std::vector<dht::Batch> batches);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   dht::WriteOptions while_leading(dht::Key key) const;
 
@@ -53,6 +55,8 @@ class Finisher {
   dht::Dht& dht_;
   storage::DiskStore& store_;
   index::Index& index_;
+  // How many records it works on at once, besides stuck ones.
+  size_t pace_;
   // The same records, by id and by time.
   std::map<ImageId, Time> due_;
   std::set<std::pair<Time, ImageId>> queue_;

@@ -17,6 +17,12 @@ struct Objection {
     below_fence = 'f',
     // The listing is not the one that the writer amended. Amend this one, and take a new version.
     listing_differs = 'l',
+    // A replacement has taken over the listing's texts without this write. Take a new version.
+    sealed = 'x',
+    // The listing was removed, and the writer asked not to bring it back.
+    removed = 'r',
+    // The tombstone would miss an edit of a listing that it is to end. Take a new version.
+    edited_since = 'e',
     // The image's postings are filed already, and nobody would find those left behind. Send that filing.
     filing_stays = 'a',
     // The image keeps its geometry. Send that, with a new version.
@@ -36,7 +42,11 @@ struct Objection {
   layout::Geometry geometry;
   // With `listing_differs`: the live listing. The version is none if there is none.
   dht::Version version = dht::Version::none;
+  dht::Version origin = dht::Version::none;
   Label label;
+  // The tombstones of those that it replaces. Unless it is done, they may not have been sent.
+  dht::Batch replaces;
+  bool done = false;
   std::string thumbnail;
   // No other listing shows the shared thumbnail, so the writer should delete it.
   bool frees_shared_thumbnail = false;

@@ -67,6 +67,14 @@ std::optional<ParsedName> parse_name(const dht::Entry& entry) {
   return reader.ok() && reader.done() ? std::optional(parsed) : std::nullopt;
 }
 
+std::string Seal::name() const { return slot_name(kSealKind, id, slot).append(bytes_of(read)); }
+
+Seal Seal::parse(const dht::Entry& entry) {
+  ByteReader reader(entry.name);
+  reader.take(1);
+  return {{entry.key, reader.read<uint64_t>()}, reader.read<Slot>(), reader.read<dht::Version>()};
+}
+
 std::optional<Summary> Summary::parse(std::string_view bytes) {
   const auto summary = ByteReader(bytes).read<Summary>();
   const bool sound = bytes.size() == sizeof summary && summary.descriptor_count > 0 &&

@@ -24,6 +24,7 @@ inline constexpr char kSummaryKind = 's';
 // One for the whole image, as 0.4.0 and earlier stored it. It is only read and deleted.
 inline constexpr char kSharedThumbnailKind = 't';
 inline constexpr char kThumbnailKind = 'v';
+inline constexpr char kSealKind = 'x';
 
 // The first 8 bytes of a BLAKE2b hash. Entry names stay in memory at every holder, so they are kept short.
 enum class Tag : uint64_t {};
@@ -51,6 +52,18 @@ struct ParsedName {
 };
 // Reads any of the three.
 std::optional<ParsedName> parse_name(const dht::Entry& entry);
+
+// Bars a slot's listings below its version that have yet to arrive. `read` is the version of the live listing that its
+// writer knows, or none.
+struct Seal {
+  ImageId id;
+  Slot slot;
+  dht::Version read{};
+
+  // It begins with the `slot_name`.
+  std::string name() const;
+  static Seal parse(const dht::Entry& entry);
+};
 
 // What a search needs to know of an image without its body.
 struct Summary {

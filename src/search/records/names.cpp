@@ -3,29 +3,44 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/records/record_reader.h"
+#include "search/records/guard.h"
 #include "search/records/statement.h"
 
 namespace mosaic::search {
 
 namespace {
 
-// Signing them keeps this thread from searches for a few milliseconds, and they fit one message beside a record.
-constexpr size_t kTombstonesAtOnce = 256;
-
 bool is_saved(const dht::WriteResult& result) {
   return result.status == dht::WriteResult::Status::saved && result.refusals.empty();
 }
 
-void note(const CatalogueItem& item, Namesakes& namesakes) {
-  dht::Version& version = namesakes.versions[item.id];
-  version = std::max(version, item.version);
-  namesakes.label.thumbnail_withdrawn |= item.label.thumbnail_withdrawn;
-  for (const auto part : {&Label::title, &Label::url, &Label::rights}) {
-    if ((namesakes.label.*part).empty()) {
-      namesakes.label.*part = item.label.*part;
+size_t count_texts(const Label& label) {
+  return std::ranges::count_if(Label::kTexts, [&](auto text) { return !(label.*text).empty(); });
+}
+
+Legacy legacy_of(const std::map<ImageId, OwnListing>& listings, ImageId heir) {
+  std::map<ImageId, dht::Version> replaced_at;
+  for (const OwnListing& listing : listings | std::views::values) {
+    for (const dht::Entry& tombstone : listing.replaces) {
+      if (const std::optional<layout::ParsedName> name = layout::parse_name(tombstone)) {
+        replaced_at[name->id] = std::max(replaced_at[name->id], tombstone.version);
+      }
     }
   }
+  Legacy legacy{.heir_replaced_at = replaced_at[heir]};
+  std::multimap<size_t, Label, std::greater<>> labels_by_texts;
+  for (const auto& [id, listing] : listings) {
+    if (id != heir) {
+      ++legacy.listings;
+      if (listing.version > replaced_at[id]) {
+        labels_by_texts.emplace(count_texts(listing.label), listing.label);
+      }
+    }
+  }
+  for (const Label& label : labels_by_texts | std::views::values) {
+    legacy.label.fill_from(label);
+  }
+  return legacy;
 }
 
 }  // namespace
@@ -54,7 +69,7 @@ Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {
         co_return page.failure();
       }
       for (const CatalogueItem& item : page->items) {
-        note(item, namesakes);
+        namesakes.versions[item.id] = std::max(namesakes.versions[item.id], item.version);
       }
       namesakes.claim = std::max(namesakes.claim, page->claim);
       query.after = page->next;
@@ -71,40 +86,68 @@ dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& nam
   return tombstones;
 }
 
-Task<Outcome<Removal>> Names::end(std::string name, Namesakes namesakes, Time deadline) {
+Task<bool> Names::end(std::string name, Namesakes namesakes, Time deadline) {
   auto& left = namesakes.versions;
-  Removal total{.wrote = !left.empty()};
   while (!left.empty()) {
-    const dht::Batch tombstones = first_tombstones(name, namesakes);
-    left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));
-    const std::optional<Removal> removal = co_await count(name, tombstones, deadline);
-    if (!removal || !co_await save_tombstones(&dht_, tombstones, {.deadline = deadline})) {
-      co_return Failure{Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
+    if (!co_await save_tombstones(&dht_, first_tombstones(name, namesakes), {.deadline = deadline})) {
+      co_return false;
     }
-    total.removed += removal->removed;
-    total.other_listings += removal->other_listings;
+    left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));
   }
-  co_return total;
+  co_return true;
 }
 
-Task<std::optional<Removal>> Names::count(std::string name, dht::Batch tombstones, Time deadline) {
-  Removal removal;
-  bool all_read = true;
-  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t /*tag*/, std::optional<std::string_view> answer) {
-    const std::optional<Record> record = RecordReader::parse(answer);
-    if (!record) {
-      all_read = false;
-      return;
-    }
-    for (const Listing& listing : record->listings) {
-      ++(listing.publisher == key_.id() && listing.label.name == name ? removal.removed : removal.other_listings);
-    }
-  });
-  for (const dht::Entry& tombstone : tombstones) {
-    RecordReader::add_to(session, RecordQuery::of(layout::parse_name(tombstone)->id), 0);
+Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes namesakes, ImageId heir, Time deadline) {
+  auto& left = namesakes.versions;
+  if (!left.empty()) {
+    // The heir's own listing may have replaced some of them already.
+    left[heir] = dht::Version::none;
   }
-  co_await session.finish();
-  co_return all_read ? std::optional(removal) : std::nullopt;
+  std::map<ImageId, OwnListing> live;
+  while (!left.empty()) {
+    std::vector<ImageId> ids;
+    std::vector<Task<std::optional<OwnListing>>> reads;
+    for (; !left.empty() && reads.size() < kTombstonesAtOnce; left.erase(left.begin())) {
+      ids.push_back(left.begin()->first);
+      reads.push_back(read_last(name, ids.back(), left.begin()->second, deadline));
+    }
+    std::vector<std::optional<OwnListing>> listings = co_await when_all(clock_, std::move(reads));
+    for (size_t i = 0; i < ids.size(); ++i) {
+      std::optional<OwnListing>& listing = listings[i];
+      if (!listing) {
+        co_return std::nullopt;
+      }
+      if (listing->version != dht::Version::none) {
+        live.emplace(ids[i], std::move(*listing));
+      }
+    }
+  }
+  co_return legacy_of(live, heir);
+}
+
+Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, dht::Version last, Time deadline) {
+  std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
+  if (!record) {
+    co_return std::nullopt;
+  }
+  const auto found = std::ranges::find(record->own.listings, name, [](const auto& own) { return own.label.name; });
+  OwnListing listing = found == record->own.listings.end() ? OwnListing() : std::move(*found);
+  // The intent is that of a write which is under way, or has failed.
+  while (listing.version < last) {
+    const layout::Seal seal{id, layout::Slot::of(key_.id(), name), listing.version};
+    dht::Batch batch;
+    batch.add({id.key, seal.name(), dht::just_after(last), {}});
+    const dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline});
+    if (result.status != dht::WriteResult::Status::saved) {
+      co_return std::nullopt;
+    }
+    if (result.refusals.empty()) {
+      break;
+    }
+    Objection missed = Objection::parse(result.refusals.front().reason);
+    listing = {.label = std::move(missed.label), .version = missed.version, .replaces = std::move(missed.replaces)};
+  }
+  co_return listing;
 }
 
 Task<bool> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options) {

@@ -1,4 +1,5 @@
-// A publisher's listings of one name, whatever their images: finding them, ending them, and ordering replacements.
+// A publisher's listings of one name, whatever their images: finding them, ordering replacements, and what a
+// replacement takes over and ends.
 #pragma once
 
 #include <cstddef>
@@ -8,48 +9,56 @@
 
 #include "dht/dht.h"
 #include "search/records/catalogue.h"
+#include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
-struct Removal {
-  // This publisher's listings that were live just before.
-  size_t removed = 0;
-  // The image's listings that are left.
-  size_t other_listings = 0;
-  // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
-  bool wrote = true;
-};
+// Signing so many keeps this thread from searches for a few milliseconds, and they fit one message beside a record.
+inline constexpr size_t kTombstonesAtOnce = 256;
 
 // Every listing of a name that is live, or that a publish whose intent is saved may yet bring.
 struct Namesakes {
   // The highest version that each image's listing can have.
   std::map<ImageId, dht::Version> versions;
-  // Each part is that of the first listing which has it.
-  Label label;
   // No older than any claim that was saved before one of these publishes took its version.
   dht::Version claim = dht::Version::none;
 };
 
+// What a replacement takes over.
+struct Legacy {
+  // From the listings that no other has replaced already. The one with most texts goes first.
+  Label label;
+  // How many of the namesakes are live.
+  size_t listings = 0;
+  // One of them has replaced the heir's own listings below this version, so their texts are out of date.
+  dht::Version heir_replaced_at = dht::Version::none;
+};
+
 class Names {
  public:
-  Names(dht::Dht& dht, CatalogueReader& catalogues, const PublisherKey& key)
-      : dht_(dht), catalogues_(catalogues), key_(key) {}
+  Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, const PublisherKey& key)
+      : clock_(clock), dht_(dht), records_(records), catalogues_(catalogues), key_(key) {}
 
   // Versions of different records cannot be compared, so a replacement first saves a claim at the name's own key. It
   // then saves its intent, and goes ahead only if `find` shows no later claim. Of two that go ahead, the later
   // claimant has therefore seen the other's intent, and the earlier has not. Nothing if the deadline passed.
   Task<std::optional<dht::Version>> claim(std::string name, Time deadline);
   Task<Outcome<Namesakes>> find(std::string name, Time deadline);
+  // Afterwards, no write that `end` would cover can be acknowledged unless the result reflects it. Nothing if the
+  // deadline passed. REQUIRES: `heir` is not among the namesakes.
+  Task<std::optional<Legacy>> read_legacy(std::string name, Namesakes namesakes, ImageId heir, Time deadline);
   // Ends these listings, and spares any that their images have been given since.
-  Task<Outcome<Removal>> end(std::string name, Namesakes namesakes, Time deadline);
+  Task<bool> end(std::string name, Namesakes namesakes, Time deadline);
   // Those that `end` would send first: all of them, unless there are hundreds.
   dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes) const;
 
  private:
-  // What the tombstones are about to end. Nothing if a record could not be read.
-  Task<std::optional<Removal>> count(std::string name, dht::Batch tombstones, Time deadline);
+  // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
+  Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, Time deadline);
 
+  Clock& clock_;
   dht::Dht& dht_;
+  RecordReader& records_;
   CatalogueReader& catalogues_;
   const PublisherKey& key_;
 };

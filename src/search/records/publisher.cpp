@@ -7,6 +7,7 @@
 #include "search/records/filing_choice.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
+#include "search/records/write_failures.h"
 
 namespace mosaic::search {
 
@@ -19,14 +20,18 @@ constexpr Duration kDraftTime = 400us;
 constexpr Duration kDoneMarkDelay = 2s;
 constexpr Duration kLongestBackOff = 1s;
 
-Failure refusal(const dht::Ticket& ticket) { return {Failure::Kind::busy, std::string(ticket.reason())}; }
+// A first holder may have been replaced without knowing, so only a read proves that a listing is gone.
+Failure just_removed() { return {Failure::Kind::busy, "the listing seems to have just been removed; try again"}; }
 
-Failure unread() { return {Failure::Kind::busy, "no holder of the image's record answered; it is safe to repeat"}; }
+Failure outraced() {
+  return {Failure::Kind::busy,
+          "other replacements of this name were under way, and they must take turns; it is safe to repeat"};
+}
 
-Failure not_saved(std::string_view what) {
-  return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time. It is safe to repeat; if "
-                                           "that keeps failing, see whether peers are down or their disks are full",
-                                           what)};
+Failure not_listed(ImageId id) {
+  return {
+      Failure::Kind::not_found,
+      fmt::format("you have no listing of this image under that name; GET /v1/images/{} shows its names", id.text())};
 }
 
 std::optional<Failure> check_sizes(const vision::Features& features, const ListingEdit& edit) {
@@ -70,14 +75,26 @@ struct Publisher::Job {
   NewRecord record;
   ListingEdit edit;
   Purpose purpose;
-  Time deadline;
+  WriteLimit limit;
   dht::Ticket ticket;
+  // The record's geometry was copied from the stored one.
+  bool keeps_geometry = false;
   // The live listing of this image and name, as far as it is known.
   Objection stored;
   // For a replacement: the listings of other images.
+  std::optional<std::set<ImageId>> only;
   Namesakes replaced;
+  Legacy legacy;
+  bool has_rivals = false;
 
-  Label label() const { return edit.applied_to(stored.version == dht::Version::none ? replaced.label : stored.label); }
+  Label label() const {
+    Label before = stored.version > legacy.heir_replaced_at ? stored.label : Label();
+    before.fill_from(legacy.label);
+    return edit.applied_to(before);
+  }
+
+  // The tombstones of an unfinished replacement, which would be lost with the listing that this one overwrites.
+  dht::Batch owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
 
   std::string thumbnail() const {
     if (label().thumbnail_withdrawn) {
@@ -91,10 +108,13 @@ struct Publisher::Job {
     switch (objection.kind) {
       case Objection::Kind::below_fence:
       case Objection::Kind::geometry_overtaken:
+      case Objection::Kind::sealed:
         return std::nullopt;
+      case Objection::Kind::removed:
+        return just_removed();
       case Objection::Kind::listing_differs:
         if (purpose == Purpose::amend && objection.version == dht::Version::none) {
-          return Failure{Failure::Kind::busy, "the listing seems to have just been removed; try again"};
+          return just_removed();
         }
         stored = std::move(objection);
         return std::nullopt;
@@ -106,6 +126,7 @@ struct Publisher::Job {
             objection.geometry.summary.keypoint_count != objection.geometry.keypoints.size()) {
           break;
         }
+        keeps_geometry = true;
         record.summary = objection.geometry.summary;
         record.body.keypoints = std::move(objection.geometry.keypoints);
         record.body.insets = std::move(objection.geometry.insets);
@@ -119,6 +140,7 @@ struct Publisher::Job {
                        fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",
                                    kMaxListingBytesPerImage)};
       case Objection::Kind::bad_signature:
+      case Objection::Kind::edited_since:
         break;
     }
     return Failure{Failure::Kind::forbidden, "the record's holder refused the listing; do all peers run one version?"};
@@ -127,40 +149,48 @@ struct Publisher::Job {
 
 Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
                      CatalogueReader& catalogues, const PublisherSeed& seed)
-    : runtime_(runtime), dht_(dht), index_(index), records_(records), key_(seed), names_(dht, catalogues, key_) {}
+    : runtime_(runtime),
+      dht_(dht),
+      index_(index),
+      records_(records),
+      key_(seed),
+      names_(runtime.clock, dht, records, catalogues, key_),
+      remover_(runtime.clock, dht, records, names_, key_) {}
 
-Task<Outcome<ImageId>> Publisher::publish(vision::Features features, ListingEdit edit, Time deadline) {
-  const Outcome<Published> published =
-      co_await draft_and_save(std::move(features), std::move(edit), Purpose::add, deadline);
+Task<Outcome<ImageId>> Publisher::publish(vision::Features features, ListingEdit edit, WriteLimit limit) {
+  Job job{.edit = std::move(edit), .purpose = Purpose::add, .limit = std::move(limit)};
+  const Outcome<Published> published = co_await draft_and_save(std::move(features), std::move(job));
   if (!published) {
     co_return published.failure();
   }
   co_return published->id;
 }
 
-Task<Outcome<Published>> Publisher::replace(vision::Features features, ListingEdit edit, Time deadline) {
+Task<Outcome<Published>> Publisher::replace(vision::Features features, ListingEdit edit, WriteLimit limit,
+                                            std::optional<std::set<ImageId>> only) {
   check(!edit.name.empty(), "a replacement has a name");
-  return draft_and_save(std::move(features), std::move(edit), Purpose::replace, deadline);
+  return draft_and_save(
+      std::move(features),
+      {.edit = std::move(edit), .purpose = Purpose::replace, .limit = std::move(limit), .only = std::move(only)});
 }
 
-Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time deadline) {
+Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLimit limit) {
   if (std::optional<Failure> failure = check_sizes({}, edit)) {
     co_return *failure;
   }
-  dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
+  dht::Ticket ticket = co_await dht_.admission().admit_write(limit.deadline);
   if (!ticket) {
     co_return refusal(ticket);
   }
-  std::optional<Record> record = co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::filed_body), deadline);
+  std::optional<Record> record =
+      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::filed_body), limit.deadline);
   if (!record) {
     co_return unread();
   }
   if (std::ranges::none_of(record->listings, [&](const Listing& listing) {
         return listing.publisher == key_.id() && listing.label.name == edit.name;
       })) {
-    co_return Failure{
-        Failure::Kind::not_found,
-        fmt::format("you have no listing of this image under that name; GET /v1/images/{} shows its names", id.text())};
+    co_return not_listed(id);
   }
   const layout::Summary summary{record->width, record->height, static_cast<uint16_t>(record->body.codes.size()),
                                 static_cast<uint16_t>(record->body.keypoints.size())};
@@ -169,23 +199,23 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, Time dea
       .record = {.id = id, .summary = summary, .body = std::move(record->body), .filing = std::move(record->filing)},
       .edit = std::move(edit),
       .purpose = Purpose::amend,
-      .deadline = deadline,
+      .limit = std::move(limit),
       .ticket = std::move(ticket),
+      .keeps_geometry = true,
       .stored = {.version = dht::Version::final}};
   co_return co_await save_all(std::move(job));
 }
 
-Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, ListingEdit edit, Purpose purpose,
-                                                   Time deadline) {
-  if (std::optional<Failure> failure = check_limits(features, edit)) {
+Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Job job) {
+  if (std::optional<Failure> failure = check_limits(features, job.edit)) {
     co_return *failure;
   }
-  dht::Ticket ticket = co_await dht_.admission().admit_write(deadline);
-  if (!ticket) {
-    co_return refusal(ticket);
+  job.ticket = co_await dht_.admission().admit_write(job.limit.deadline);
+  if (!job.ticket) {
+    co_return refusal(job.ticket);
   }
   Task<std::optional<NewRecord>> drafting =
-      runtime_.spare_cores.compute(&runtime_.clock, deadline, kDraftTime,
+      runtime_.spare_cores.compute(&runtime_.clock, job.limit.deadline, kDraftTime,
                                    [features = std::move(features), loan = index_.lend_vocabulary()]() mutable {
                                      NewRecord record = NewRecord::of(std::move(features));
                                      loan.read([&](const index::Vocabulary& vocabulary) {
@@ -197,11 +227,19 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Li
   if (!drafted) {
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
   }
-  Job job{.record = std::move(*drafted),
-          .edit = std::move(edit),
-          .purpose = purpose,
-          .deadline = deadline,
-          .ticket = std::move(ticket)};
+  job.record = std::move(*drafted);
+  if (job.edit.unless_removed) {
+    const Outcome<Record> record = co_await read_own(job.record.id, job.edit.name, job.limit.deadline);
+    if (!record) {
+      co_return record.failure();
+    }
+    const OwnState& own = record->own;
+    if ((own.removed || own.name_removed) &&
+        std::ranges::none_of(own.listings, [&](const OwnListing& any) { return any.label.name == job.edit.name; })) {
+      co_return Failure{Failure::Kind::not_found,
+                        "this listing was removed; leave out unless_removed to bring it back"};
+    }
+  }
   co_return co_await save_all(std::move(job));
 }
 
@@ -212,8 +250,8 @@ Task<Outcome<Published>> Publisher::save_all(Job job) {
     co_return version.failure();
   }
 
-  const Time deadline = job.deadline;
-  Published published{.id = job.record.id, .label = job.label()};
+  const Time deadline = job.limit.deadline;
+  Published published{.id = job.record.id, .label = job.label(), .replaced = job.legacy.listings};
   const auto slot = layout::Slot::of(id(), job.edit.name);
   dht::Batch catalogue_entry;
   layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
@@ -224,11 +262,10 @@ Task<Outcome<Published>> Publisher::save_all(Job job) {
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");
   }
-  const Outcome<Removal> removal = co_await names_.end(job.edit.name, std::move(job.replaced), deadline);
-  if (!removal) {
-    co_return removal.failure();
+  if (!co_await names_.end(job.edit.name, std::move(job.replaced), deadline) ||
+      !co_await save_tombstones(&dht_, job.owed_tombstones(), {.deadline = deadline})) {
+    co_return Failure{Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
   }
-  published.replaced = removal->removed;
   mark_done(published.id, slot, *version);
   co_return published;
 }
@@ -238,24 +275,32 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
   // After such a try, a refusal can no longer promise that nothing changed.
   bool may_be_stored = false;
   for (;;) {
-    Task<std::optional<dht::Version>> announcing =
+    Task<Outcome<dht::Version>> announcing =
         job->purpose == Purpose::replace ? announce_replacement(job) : announce(job);
-    const std::optional<dht::Version> version = co_await announcing;
+    const Outcome<dht::Version> version = co_await announcing;
     if (!version) {
-      break;
+      co_return job->has_rivals ? outraced() : version.failure();
+    }
+    if (!job->limit.is_awaited()) {
+      co_return abandoned();
     }
     dht::Batch batch;
     job->record.add_to(batch, *version);
-    add_listing(
-        batch, key_, job->record, *version,
-        {job->label(), job->thumbnail(), job->stored.version, names_.first_tombstones(job->edit.name, job->replaced)});
+    add_listing(batch, key_, job->record, *version,
+                {.label = job->label(),
+                 .thumbnail = job->thumbnail(),
+                 .amends = job->stored.version,
+                 .origin = job->stored.origin,
+                 .keeps_geometry = job->keeps_geometry,
+                 .unless_removed = job->edit.unless_removed,
+                 .replaces = tombstones_of(*job)});
     if (job->stored.frees_shared_thumbnail) {
       batch.add({id.key, layout::part_name(layout::kSharedThumbnailKind, id), *version, {}});
     }
-    const dht::WriteResult result =
-        co_await dht_.write(std::move(batch), {.deadline = job->deadline, .only_in_epoch = dht::epoch_of(*version)});
+    const dht::WriteResult result = co_await dht_.write(
+        std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     if (result.status == Status::busy) {
-      break;
+      co_return not_saved("the image's record");
     }
     may_be_stored |= result.status == Status::epoch_over;
     if (!result.refusals.empty()) {
@@ -263,119 +308,101 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
         co_return may_be_stored ? not_saved("the image's record") : *failure;
       }
     } else if (result.status == Status::saved) {
-      co_return *version;
+      co_return version;
     }
   }
-  co_return not_saved("the image's record");
 }
 
-Task<std::optional<dht::Version>> Publisher::announce(Job* job) {
-  const std::optional<dht::Version> version = co_await dht_.take_version(job->record.id.key, job->deadline);
+dht::Batch Publisher::tombstones_of(const Job& job) const {
+  dht::Batch tombstones = names_.first_tombstones(job.edit.name, job.replaced);
+  size_t count = job.replaced.versions.size();
+  for (const dht::Entry& owed : job.owed_tombstones()) {
+    const std::optional<layout::ParsedName> name = layout::parse_name(owed);
+    if (name && !job.replaced.versions.contains(name->id) && count++ < kTombstonesAtOnce) {
+      tombstones.add(owed);
+    }
+  }
+  return tombstones;
+}
+
+Task<Outcome<dht::Version>> Publisher::announce(Job* job) {
+  const std::optional<dht::Version> version = co_await dht_.take_version(job->record.id.key, job->limit.deadline);
+  if (!version) {
+    co_return not_saved("the image's record");
+  }
   // A removal by name must be able to find every listing, however this publish ends.
-  if (version && !job->edit.name.empty()) {
+  if (!job->edit.name.empty()) {
     dht::Batch intent;
     layout::add_intent(intent, job->record.id, layout::Slot::of(id(), job->edit.name), *version);
-    if (!co_await save(std::move(intent), {.deadline = job->deadline, .crowded = true})) {
-      co_return std::nullopt;
+    if (!co_await save(std::move(intent), {.deadline = job->limit.deadline, .crowded = true})) {
+      co_return not_saved("the listing's name");
     }
   }
-  co_return version;
+  co_return *version;
 }
 
-Task<std::optional<dht::Version>> Publisher::announce_replacement(Job* job) {
+Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
   Clock& clock = runtime_.clock;
+  const Time deadline = job->limit.deadline;
   for (const Time began = clock.now();;) {
-    const std::optional<dht::Version> claim = co_await names_.claim(job->edit.name, job->deadline);
+    const std::optional<dht::Version> claim = co_await names_.claim(job->edit.name, deadline);
     if (!claim) {
-      co_return std::nullopt;
+      co_return not_saved("the listing's name");
     }
-    const std::optional<dht::Version> version = co_await announce(job);
+    const Outcome<dht::Version> version = co_await announce(job);
     if (!version) {
-      co_return std::nullopt;
+      co_return version;
     }
-    Outcome<Namesakes> namesakes = co_await names_.find(job->edit.name, job->deadline);
+    Outcome<Namesakes> namesakes = co_await names_.find(job->edit.name, deadline);
     if (!namesakes) {
-      co_return std::nullopt;
+      co_return namesakes.failure();
     }
     if (namesakes->claim <= *claim) {
       job->replaced = std::move(*namesakes);
-      job->replaced.versions.erase(job->record.id);
+      std::erase_if(job->replaced.versions, [&](const auto& namesake) {
+        return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));
+      });
+      std::optional<Legacy> legacy =
+          co_await names_.read_legacy(job->edit.name, job->replaced, job->record.id, deadline);
+      if (!legacy) {
+        co_return unread();
+      }
+      job->legacy = std::move(*legacy);
       co_return version;
     }
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.
+    job->has_rivals = true;
     const Duration pause = runtime_.random.jitter(std::min(2 * (clock.now() - began), kLongestBackOff));
     // Each try passes the door by itself, or the door would take a long rivalry for a slow holder's queue.
     job->ticket = {};
-    co_await Sleep(clock, std::max(Duration(0), std::min(pause, job->deadline - clock.now())));
-    job->ticket = co_await dht_.admission().admit_write(job->deadline);
+    co_await Sleep(clock, std::max(Duration(0), std::min(pause, deadline - clock.now())));
+    job->ticket = co_await dht_.admission().admit_write(deadline);
     if (!job->ticket) {
-      co_return std::nullopt;
+      co_return refusal(job->ticket);
     }
   }
 }
 
-Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, Time deadline) {
-  const dht::Ticket ticket = dht_.admission().admit_removal();
-  if (!ticket) {
-    co_return refusal(ticket);
-  }
-  // The read only supplies the counts and the names. The tombstone is written whatever it shows.
-  const std::optional<Record> before =
-      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), deadline);
-  if (!before) {
+Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, WriteLimit limit) {
+  return remover_.remove(id, std::move(name), std::move(limit));
+}
+
+Task<Outcome<Removal>> Publisher::remove_named(std::string name, WriteLimit limit) {
+  return remover_.remove_named(std::move(name), std::move(limit));
+}
+
+Task<Outcome<Record>> Publisher::read_own(ImageId id, std::optional<std::string> name, Time deadline) {
+  // A mark may be saved while the answer is on its way.
+  const std::set marks(unsaved_marks_.lower_bound({id.key, dht::Version::none}),
+                       unsaved_marks_.upper_bound({id.key, dht::Version::final}));
+  std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), std::move(name)), deadline);
+  if (!record) {
     co_return unread();
   }
-  std::vector<layout::Slot> slots;
-  for (const Listing& listing : before->listings) {
-    if (listing.publisher == key_.id() && (!name || *name == listing.label.name)) {
-      slots.push_back(layout::Slot::of(key_.id(), listing.label.name));
-    }
+  for (OwnListing& listing : record->own.listings) {
+    listing.done |= marks.contains({id.key, listing.version});
   }
-  const Removal removal{.removed = slots.size(), .other_listings = before->listings.size() - slots.size()};
-  // An earlier attempt may have ended listings without getting as far as the catalogue.
-  const layout::Slot named = layout::Slot::of(key_.id(), name.value_or(""));
-  for (const std::string& bytes : before->ended_slots) {
-    if (const auto slot = ByteReader(bytes).read<layout::Slot>(); slot.publisher == named.publisher) {
-      slots.push_back(slot);
-    }
-  }
-  if (name) {
-    slots = {named};
-  }
-
-  while (const std::optional<dht::Version> version = co_await dht_.take_version(id.key, deadline)) {
-    dht::Batch tombstone;
-    add_tombstone(tombstone, key_, id, *version, name);
-    const dht::WriteResult result =
-        co_await dht_.write(std::move(tombstone), {.deadline = deadline, .only_in_epoch = dht::epoch_of(*version)});
-    if (result.status == Status::epoch_over) {
-      continue;
-    }
-    if (result.status == Status::busy || !result.refusals.empty()) {
-      break;
-    }
-    dht::Batch catalogue_entries;
-    for (const layout::Slot& slot : slots) {
-      layout::add_catalogue_entry(catalogue_entries, id, slot, *version, std::nullopt);
-    }
-    if (!slots.empty() && !co_await save(std::move(catalogue_entries), {.deadline = deadline, .crowded = true})) {
-      break;
-    }
-    co_return removal;
-  }
-  co_return not_saved("the removal");
-}
-
-Task<Outcome<Removal>> Publisher::remove_named(std::string name, Time deadline) {
-  const dht::Ticket ticket = dht_.admission().admit_removal();
-  if (!ticket) {
-    co_return refusal(ticket);
-  }
-  Outcome<Namesakes> namesakes = co_await names_.find(name, deadline);
-  if (!namesakes) {
-    co_return namesakes.failure();
-  }
-  co_return co_await names_.end(std::move(name), std::move(*namesakes), deadline);
+  co_return std::move(*record);
 }
 
 Task<bool> Publisher::save(dht::Batch batch, dht::WriteOptions options) {
@@ -387,12 +414,17 @@ void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
     tasks_.spawn(send_done_marks());
   }
   done_marks_.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), version, {}});
+  unsaved_marks_.emplace(id.key, version);
 }
 
 Task<> Publisher::send_done_marks() {
   co_await Sleep(runtime_.clock, kDoneMarkDelay);
   // A mark that is lost only costs a publish's postings being written twice.
-  co_await save(std::exchange(done_marks_, {}), {.deadline = runtime_.clock.now() + kTimeLimit, .through_hubs = true});
+  const dht::Batch marks = std::exchange(done_marks_, {});
+  co_await save(marks, {.deadline = runtime_.clock.now() + kTimeLimit, .through_hubs = true});
+  for (const dht::Entry& mark : marks) {
+    unsaved_marks_.erase({mark.key, mark.version});
+  }
 }
 
 }  // namespace mosaic::search

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "dht/dht.h"
@@ -12,6 +13,8 @@
 #include "search/records/names.h"
 #include "search/records/new_record.h"
 #include "search/records/record_reader.h"
+#include "search/records/remover.h"
+#include "search/records/write_limit.h"
 
 namespace mosaic::search {
 
@@ -35,28 +38,34 @@ class Publisher {
   const PublisherId& id() const { return key_.id(); }
 
   // Succeeds once the record, every posting and the catalogue's entry are saved.
-  Task<Outcome<ImageId>> publish(vision::Features features, ListingEdit edit, Time deadline);
+  Task<Outcome<ImageId>> publish(vision::Features features, ListingEdit edit, WriteLimit limit);
   // Publishes, and then ends this publisher's listings of that name on other images. Text that is left out is taken
-  // over from them. Of replacements that race, exactly one remains. REQUIRES: a name.
-  Task<Outcome<Published>> replace(vision::Features features, ListingEdit edit, Time deadline);
+  // over from them. Of replacements that race, exactly one remains. With `only`, it spares all other images.
+  // REQUIRES: a name.
+  Task<Outcome<Published>> replace(vision::Features features, ListingEdit edit, WriteLimit limit,
+                                   std::optional<std::set<ImageId>> only = std::nullopt);
   // Publishes an image again from its stored record. Fails with `not_found` unless that listing is live.
-  Task<Outcome<Published>> amend(ImageId id, ListingEdit edit, Time deadline);
+  Task<Outcome<Published>> amend(ImageId id, ListingEdit edit, WriteLimit limit);
   // Removes this publisher's listing of that name, or without a name all of them.
-  Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, Time deadline);
+  Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, WriteLimit limit);
   // Removes this publisher's listings of that name from every image, also those that an earlier publish which failed
   // with `busy` may yet bring.
-  Task<Outcome<Removal>> remove_named(std::string name, Time deadline);
+  Task<Outcome<Removal>> remove_named(std::string name, WriteLimit limit);
+  // The record with this publisher's `own` state, whether or not the image is live.
+  Task<Outcome<Record>> read_own(ImageId id, std::optional<std::string> name, Time deadline);
 
  private:
   enum class Purpose : uint8_t { add, replace, amend };
   struct Job;
 
-  Task<Outcome<Published>> draft_and_save(vision::Features features, ListingEdit edit, Purpose purpose, Time deadline);
+  Task<Outcome<Published>> draft_and_save(vision::Features features, Job job);
   Task<Outcome<Published>> save_all(Job job);
   Task<Outcome<dht::Version>> save_record(Job* job);
-  // Returns a version under which the listing may be sent, or nothing if the deadline passed.
-  Task<std::optional<dht::Version>> announce(Job* job);
-  Task<std::optional<dht::Version>> announce_replacement(Job* job);
+  // These return a version under which the listing may be sent.
+  Task<Outcome<dht::Version>> announce(Job* job);
+  Task<Outcome<dht::Version>> announce_replacement(Job* job);
+  // For the listing to carry, in case this peer fails.
+  dht::Batch tombstones_of(const Job& job) const;
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   void mark_done(ImageId id, layout::Slot slot, dht::Version version);
   Task<> send_done_marks();
@@ -67,8 +76,11 @@ class Publisher {
   RecordReader& records_;
   PublisherKey key_;
   Names names_;
+  Remover remover_;
   // Tell the records' first holders that these publishes need no finishing. They travel late and together.
   dht::Batch done_marks_;
+  // The marks that their holders may not have yet.
+  std::set<std::pair<dht::Key, dht::Version>> unsaved_marks_;
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 // What the network knows of one image.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -31,6 +32,17 @@ struct Label {
   // A thumbnail that a publish brings is dropped.
   bool thumbnail_withdrawn = false;
 
+  static constexpr std::array kTexts = {&Label::title, &Label::url, &Label::rights};
+
+  // Takes over a withdrawal, and the texts that it lacks.
+  void fill_from(const Label& other) {
+    thumbnail_withdrawn |= other.thumbnail_withdrawn;
+    for (const auto text : kTexts) {
+      if ((this->*text).empty()) {
+        this->*text = other.*text;
+      }
+    }
+  }
   bool operator==(const Label&) const = default;
 };
 
@@ -41,6 +53,8 @@ struct ListingEdit {
   std::optional<std::string> url;
   std::optional<std::string> rights;
   std::optional<bool> withdraws_thumbnail = std::nullopt;
+  // Fail with `not_found` rather than bring back a listing that was removed or replaced.
+  bool unless_removed = false;
 
   Label applied_to(const Label& before) const {
     return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights),
@@ -54,6 +68,28 @@ struct Listing {
   Label label;
 };
 
+// A live listing, with what only its own publisher needs to know.
+struct OwnListing {
+  Label label;
+  dht::Version version = dht::Version::none;
+  // The postings and the catalogue reflect this version.
+  bool done = false;
+  bool has_thumbnail = false;
+  // The tombstones of the listings that it replaces. Only their names and versions can be relied on.
+  dht::Batch replaces;
+};
+
+// One publisher's part in a record.
+struct OwnState {
+  std::vector<OwnListing> listings;
+  // It has once removed all its listings of the image together.
+  bool removed = false;
+  // Under some name it has had a listing or a removal, and has no live listing.
+  bool any_name_removed = false;
+  // The same, for the name that was asked for.
+  bool name_removed = false;
+};
+
 // Index i is the descriptor with ordinal i in the postings.
 struct Body {
   std::vector<vision::Code> codes;
@@ -63,7 +99,7 @@ struct Body {
   std::vector<vision::Inset> insets;
 };
 
-// Unless `live`, only `cleaned_at` and `ended_slots` mean anything.
+// Unless `live`, only `cleaned_at`, `ended_slots` and `own` mean anything.
 struct Record {
   ImageId id;
   std::vector<Listing> listings;
@@ -81,6 +117,7 @@ struct Record {
   std::string thumbnail;
   // The bytes of the layout::Slot of listings that are no longer live, but may still be in their catalogues.
   std::vector<std::string> ended_slots;
+  OwnState own;
 
   bool live() const { return !listings.empty(); }
 };

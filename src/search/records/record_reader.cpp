@@ -24,6 +24,7 @@ std::string encode_question(const RecordQuery& query) {
   question.set_body(query.extra == RecordQuery::Extra::body || question.filing());
   question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
   question.set_ended_slots(query.extra == RecordQuery::Extra::ended_slots);
+  question.set_own_state(query.extra == RecordQuery::Extra::own_state);
   if (query.publisher) {
     question.set_publisher(static_cast<uint64_t>(layout::tag_of(bytes_of(*query.publisher))));
   }
@@ -41,10 +42,60 @@ void describe_ended(storage::DiskStore& store, const StoredRecord& record, wire:
   }
 }
 
+void describe_own(storage::DiskStore& store, const StoredRecord& record, const wire::RecordQuestion& question,
+                  wire::OwnState& state) {
+  const layout::Tag publisher{question.publisher()};
+  state.set_removed(store.version_of(record.id.key, layout::tombstone_name(record.id, publisher)).has_value());
+  uint32_t live_before = 0;
+  for (const StoredListing& listing : record.listings) {
+    const uint32_t index = std::exchange(live_before, live_before + (listing.live ? 1 : 0));
+    if (listing.slot.publisher != publisher) {
+      continue;
+    }
+    const bool is_named = question.has_name() && listing.slot.name == layout::Tag{question.name()};
+    if (!listing.live) {
+      state.set_any_name_removed(true);
+      state.set_name_removed(state.name_removed() || is_named);
+    } else if (record.summary) {
+      wire::OwnState::Listing& own = *state.add_listings();
+      own.set_index(index);
+      own.set_version(static_cast<uint64_t>(listing.version));
+      own.set_done(record.is_done(store, listing));
+      own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
+                                              : !record.read_thumbnail(store, listing).empty());
+      const dht::Batch tombstones = dht::Batch::parse(is_named ? listing.replaces : "").value_or(dht::Batch());
+      dht::Batch unsigned_tombstones;
+      for (const dht::Entry& entry : tombstones) {
+        unsigned_tombstones.add({entry.key, entry.name, entry.version, {}});
+      }
+      own.set_replaces(unsigned_tombstones.bytes());
+    }
+  }
+}
+
+// Nothing unless it fits the listings.
+std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vector<Listing>& listings) {
+  OwnState state{.removed = encoded.removed(),
+                 .any_name_removed = encoded.any_name_removed(),
+                 .name_removed = encoded.name_removed()};
+  for (const wire::OwnState::Listing& own : encoded.listings()) {
+    std::optional<dht::Batch> replaces = dht::Batch::parse(own.replaces());
+    if (own.index() >= listings.size() || !replaces) {
+      return std::nullopt;
+    }
+    state.listings.push_back({.label = listings[own.index()].label,
+                              .version = dht::Version{own.version()},
+                              .done = own.done(),
+                              .has_thumbnail = own.has_thumbnail(),
+                              .replaces = std::move(*replaces)});
+  }
+  return state;
+}
+
 std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record,
                            const wire::RecordQuestion& question) {
   std::vector<StoredListing> listings = record.listings;
-  std::ranges::sort(listings, {}, &StoredListing::version);
+  std::ranges::sort(listings, {}, &StoredListing::origin);
   for (const StoredListing& listing : listings) {
     if (listing.live && (!question.has_publisher() || listing.slot.publisher == layout::Tag{question.publisher()}) &&
         (!question.has_name() || listing.slot.name == layout::Tag{question.name()})) {
@@ -89,6 +140,9 @@ wire::RecordAnswer look_up(storage::DiskStore& store, dht::Key key, const wire::
     if (question.ended_slots()) {
       describe_ended(store, record, answer);
     }
+    if (question.own_state()) {
+      describe_own(store, record, question, *answer.mutable_own());
+    }
     if (record.summary && record.has_live_listing()) {
       describe_live(store, std::move(record), question, answer);
       return answer;
@@ -128,7 +182,9 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
   }
   std::vector<std::string> ended_slots(answer.ended_slots().begin(), answer.ended_slots().end());
   if (answer.listings().empty()) {
-    return Record{.cleaned_at = dht::Version{answer.cleaned_at()}, .ended_slots = std::move(ended_slots)};
+    return Record{.cleaned_at = dht::Version{answer.cleaned_at()},
+                  .ended_slots = std::move(ended_slots),
+                  .own = parse_own(answer.own(), {}).value_or(OwnState())};
   }
   const std::optional<layout::Summary> summary = layout::Summary::parse(answer.summary());
   if (!summary) {
@@ -148,6 +204,11 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
     }
     record.listings.push_back({ByteReader(statement.publisher()).read<PublisherId>(), std::move(*label)});
   }
+  std::optional<OwnState> own = parse_own(answer.own(), record.listings);
+  if (!own) {
+    return std::nullopt;
+  }
+  record.own = std::move(*own);
   if (answer.has_body()) {
     std::optional<Body> body = layout::parse_body(answer.body(), *summary);
     if (!body) {

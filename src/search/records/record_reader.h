@@ -13,18 +13,22 @@ namespace mosaic::search {
 struct RecordQuery {
   // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB. A filed
   // body comes with the filing of its postings.
-  enum class Extra : uint8_t { none, body, filed_body, thumbnail, ended_slots };
+  enum class Extra : uint8_t { none, body, filed_body, thumbnail, ended_slots, own_state };
 
   dht::Key key{};
   // The rest of the id. A posting does not know it, and then the live record under the key answers.
   std::optional<uint64_t> tail;
   Extra extra = Extra::none;
-  // The thumbnail is that of the oldest listing which has one, among those of this publisher and this name.
+  // The thumbnail is that of the oldest listing which has one, among those of this publisher and this name. The
+  // own state is this publisher's.
   std::optional<PublisherId> publisher;
   std::optional<std::string> name;
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};
+  }
+  static RecordQuery of_own(ImageId id, const PublisherId& publisher, std::optional<std::string> name) {
+    return {.key = id.key, .tail = id.tail, .extra = Extra::own_state, .publisher = publisher, .name = std::move(name)};
   }
 };
 

@@ -35,6 +35,9 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_label(layout::encode_label(listing.label));
   statement.set_thumbnail(static_cast<uint64_t>(layout::tag_of(listing.thumbnail)));
   statement.set_amends(static_cast<uint64_t>(listing.amends));
+  statement.set_origin(static_cast<uint64_t>(listing.origin));
+  statement.set_keeps_geometry(listing.keeps_geometry);
+  statement.set_unless_removed(listing.unless_removed);
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());

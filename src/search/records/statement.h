@@ -17,6 +17,11 @@ struct NewListing {
   std::string thumbnail;
   // Of the live listing from which it keeps what was left out.
   dht::Version amends = dht::Version::none;
+  // Of that listing too.
+  dht::Version origin = dht::Version::none;
+  // The record's geometry was copied from the stored one, and is no correction of it.
+  bool keeps_geometry = false;
+  bool unless_removed = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
   dht::Batch replaces;
 };

@@ -26,6 +26,8 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.publisher = std::move(*statement.mutable_publisher());
     listing.encoded_label = std::move(*statement.mutable_label());
     listing.replaces = std::move(*statement.mutable_replaces());
+    listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
+    listing.unless_removed = statement.unless_removed();
     if (statement.has_thumbnail()) {
       listing.thumbnail = layout::Tag{statement.thumbnail()};
     }
@@ -62,17 +64,26 @@ StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
 
 bool StoredRecord::has_live_listing() const { return std::ranges::any_of(listings, &StoredListing::live); }
 
+bool StoredRecord::is_done(storage::DiskStore& store, const StoredListing& listing) const {
+  return store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, listing.slot)) >= listing.version;
+}
+
 std::vector<StoredListing> StoredRecord::unsettled_listings(storage::DiskStore& store) const {
   std::vector<StoredListing> unsettled;
-  std::ranges::copy_if(listings, std::back_inserter(unsettled), [&](const StoredListing& listing) {
-    return store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, listing.slot)) < listing.version;
-  });
+  std::ranges::copy_if(listings, std::back_inserter(unsettled),
+                       [&](const StoredListing& listing) { return !is_done(store, listing); });
   return unsettled;
 }
 
-std::optional<Body> StoredRecord::read_body(storage::DiskStore& store) const {
-  const std::optional<storage::StoredValue> body = store.get(id.key, layout::part_name(layout::kBodyKind, id));
-  return summary && body && body->version == body_version ? layout::parse_body(body->value, *summary) : std::nullopt;
+std::optional<StoredBody> StoredRecord::read_body(storage::DiskStore& store) const {
+  const std::optional<storage::StoredValue> stored = store.get(id.key, layout::part_name(layout::kBodyKind, id));
+  if (!summary || !stored || stored->version < fence) {
+    return std::nullopt;
+  }
+  // Its length tells whether it has keypoints.
+  const uint16_t count = summary->descriptor_count;
+  std::optional<Body> body = layout::parse_body(stored->value, {.descriptor_count = count, .keypoint_count = count});
+  return body ? std::optional(StoredBody{stored->version, std::move(*body)}) : std::nullopt;
 }
 
 Body StoredRecord::read_any_body(storage::DiskStore& store) const {

@@ -23,6 +23,14 @@ struct StoredListing {
   std::optional<layout::Tag> thumbnail;
   // The packed tombstones of the listings that it replaces.
   std::string replaces;
+  // The version at which it was first published, before any amendment.
+  dht::Version origin{};
+  bool unless_removed = false;
+};
+
+struct StoredBody {
+  dht::Version version{};
+  Body body;
 };
 
 // Damaged entries look missing, so make sure afterwards that this peer still serves the key.
@@ -40,10 +48,11 @@ struct StoredRecord {
 
   static StoredRecord read(storage::DiskStore& store, ImageId id);
   bool has_live_listing() const;
+  bool is_done(storage::DiskStore& store, const StoredListing& listing) const;
   // Those whose postings or catalogue entry may not reflect them yet.
   std::vector<StoredListing> unsettled_listings(storage::DiskStore& store) const;
-  // Nothing unless the body is there, and was written together with the summary.
-  std::optional<Body> read_body(storage::DiskStore& store) const;
+  // As its own publish sent it, even if the summary is another's. Nothing unless both are there, and above the fence.
+  std::optional<StoredBody> read_body(storage::DiskStore& store) const;
   // From the body of any publish, since all have the same codes. Empty if there is no body or no summary.
   Body read_any_body(storage::DiskStore& store) const;
   // The one that this live listing's publisher sent. Empty if there is none.

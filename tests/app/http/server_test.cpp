@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
@@ -22,7 +23,7 @@ constexpr size_t kMiB = size_t{1} << 20;
 
 class Server : public testing::Test, private HttpService {
  protected:
-  Server() {
+  explicit Server(Duration stall_time = 10min) : stall_time_(stall_time) {
     serving_.spawn(server_.serve(this));
     thread_ = std::thread([this] { process_.run(); });
   }
@@ -53,20 +54,33 @@ class Server : public testing::Test, private HttpService {
 
  private:
   Outcome<BodyLimit> screen(const HttpRequest& /*request*/) override { return BodyLimit{.bytes = 8 * kMiB}; }
-  Task<HttpResponse> answer(HttpRequest /*request*/) override { co_return HttpResponse{}; }
+  Task<HttpResponse> answer(HttpRequest request) override {
+    if (request.path == "/slow") {
+      longest_wait = std::max(longest_wait.load(), request.waited);
+      co_await Sleep(process_.runtime().clock, 500ms);
+    }
+    co_return HttpResponse{.body = std::string(request.path == "/large" ? 32 * kMiB : 0, 'x')};
+  }
 
+  Duration stall_time_;
   std::filesystem::path folder_ = testing::TempDir() + "mosaic-server-" + std::to_string(getpid());
   real::Process process_{{.data = folder_, .listen = {kLoopbackHost, 0}}};
   HttpServer server_{process_.io(),
                      process_.runtime().clock,
                      {kLoopbackHost, 0},
-                     {.connections = 4, .body_bytes = 8 * kMiB, .stall_time = 10min}};
+                     {.connections = 4, .body_bytes = 8 * kMiB, .answer_bytes = 48 * kMiB, .stall_time = stall_time_}};
   TaskScope serving_;
   std::thread thread_;
   asio::io_context client_io_;
 
  protected:
   std::vector<asio::ip::tcp::socket> clients;
+  std::atomic<Duration> longest_wait{};
+};
+
+class ImpatientServer : public Server {
+ protected:
+  ImpatientServer() : Server(1s) {}
 };
 
 TEST_F(Server, ConnectionsPastTheLimitAreBusy) {
@@ -83,6 +97,49 @@ TEST_F(Server, LargeUploadsLeaveRoomForSmallOnesAndGiveTheirsBack) {
   clients[0].shutdown(asio::socket_base::shutdown_send);
   EXPECT_EQ(next_status(clients[0]), "400");
   EXPECT_EQ(announce(2 * kMiB), "100");
+}
+
+TEST_F(Server, AnswersThatAreNotReadLeaveRoomForSmallOnes) {
+  EXPECT_EQ(status_for("GET /large HTTP/1.1\r\n\r\n"), "200");
+  EXPECT_EQ(status_for("GET /large HTTP/1.1\r\n\r\n"), "503");
+  EXPECT_EQ(announce(0), "200");
+}
+
+TEST_F(ImpatientServer, AnUploadThatTricklesLosesItsRoom) {
+  EXPECT_EQ(announce(6 * kMiB), "100");
+  for (int bytes = 0; clients[0].available() == 0; ++bytes) {
+    ASSERT_LT(bytes, 200);
+    asio::write(clients[0], asio::buffer("x", 1));
+    std::this_thread::sleep_for(50ms);
+  }
+  EXPECT_EQ(next_status(clients[0]), "400");
+  EXPECT_EQ(announce(6 * kMiB), "100");
+}
+
+// Beast starts its count again whenever a read ends just after a line.
+TEST_F(Server, HeadersAreBoundedHoweverTheyArrive) {
+  EXPECT_EQ(announce(0), "200");
+  clients[0].set_option(asio::ip::tcp::no_delay(true));
+  asio::write(clients[0], asio::buffer(std::string("GET / HTTP/1.1\r\nN")));
+  for (int line = 0; line < 50; ++line) {
+    std::this_thread::sleep_for(5ms);
+    asio::write(clients[0], asio::buffer("ote: " + std::string(1000, 'x') + "\r\nN"));
+  }
+  asio::write(clients[0], asio::buffer(std::string("ote: x\r\n\r\n")));
+  EXPECT_EQ(next_status(clients[0]), "413");
+
+  std::string lines;
+  for (int line = 0; line < 300; ++line) {
+    lines += "a:\r\n";
+  }
+  EXPECT_EQ(status_for("GET / HTTP/1.1\r\n" + lines + "\r\n"), "413");
+}
+
+TEST_F(Server, APipelinedRequestHasNotWaitedForThePeer) {
+  const std::string request = "GET /slow HTTP/1.1\r\n\r\n";
+  EXPECT_EQ(status_for(request + request), "200");
+  EXPECT_EQ(next_status(clients[0]), "200");
+  EXPECT_LT(longest_wait.load(), 400ms);
 }
 
 // Beast's own limits cover neither a chunk's first line nor the trailer.

@@ -242,6 +242,55 @@ TEST_F(TidyingAfterARetirement, FinishesARemovalWhoseFenceWasHalfPassedOnToo) {
   }
 }
 
+TEST_F(Tidying, FinishesAPublishOfWhoseRetryAFullDiskKeptOnlyTheSummary) {
+  abandon_publish();
+  dht::Batch retry;
+  NewRecord::of(made_up_image(1, 100)).add_to(retry, network.node(holders[0]).dht().next_version(id.key));
+  dht::Batch kept;
+  kept.add(*retry.begin());
+  ASSERT_TRUE(network.node(holders[0]).store().apply(kept));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+}
+
+TEST_F(Tidying, SettlesMoreEndedListingsThanOneMessageHasRoomForAfterARestart) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  const PublisherKey key(RecordNetwork::kOurKey);
+  const dht::Version version = network.node(holders[0]).dht().next_version(id.key);
+  dht::Batch tombstones;
+  for (int name = 0; name < 7000; ++name) {
+    add_tombstone(tombstones, key, id, version, std::to_string(name));
+  }
+  for (const size_t holder : holders) {
+    ASSERT_TRUE(network.node(holder).store().apply(tombstones));
+    ASSERT_TRUE(world.run(network.node(holder).store().sync()));
+  }
+  network.crash(holders[0]);
+  network.start(holders[0]);
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  for (const size_t holder : network.holders_of(id)) {
+    EXPECT_TRUE(is_settled(network.node(holder).store(), id));
+  }
+  EXPECT_TRUE(network.read(id).live());
+}
+
+TEST_F(Tidying, KeepsUpWithABulkRemoval) {
+  world.fabric().set_all_links({.delay = 20ms});
+  for (uint32_t first = 0; first < 3000; first += 50) {
+    std::vector<Task<Outcome<ImageId>>> publishes;
+    for (uint32_t number = first; number < first + 50; ++number) {
+      publishes.push_back(
+          network.node(kOurs).publisher().publish(made_up_image(number, 1), {.name = "a"}, network.in(10s, kOurs)));
+    }
+    world.run(when_all(world.clock(), std::move(publishes)));
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  ASSERT_EQ(world.run(network.node(kOurs).publisher().remove_named("a", network.in(10s, kOurs)))->removed, 3000);
+  world.run_for(20s);
+  EXPECT_EQ(network.images_stored(), 0);
+}
+
 TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
   abandon_publish();
   ASSERT_TRUE(network.remove(0, id));

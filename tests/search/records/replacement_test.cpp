@@ -64,6 +64,20 @@ TEST_F(Replacements, OfManyThatAlsoShareImagesOneRemains) {
   }
 }
 
+TEST_F(Replacements, ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals) {
+  std::vector<Task<Outcome<Published>>> racers;
+  for (uint32_t image = 0; image < 64; ++image) {
+    racers.push_back(network.node(0).publisher().replace(made_up_image(image), {.name = "a"}, network.in(5s, 0)));
+  }
+  const std::vector<Outcome<Published>> outcomes = world.run(when_all(world.clock(), std::move(racers)));
+  const auto names_rivals = [](const Outcome<Published>& outcome) {
+    return !outcome && outcome.failure().message.starts_with("other replacements");
+  };
+  EXPECT_GT(std::ranges::count_if(outcomes, names_rivals), 32);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(live_among(0, 64).size(), 1);
+}
+
 TEST_F(Replacements, OneThatStopsAtAnyStepLeavesTheOldImageOrTheNew) {
   uint32_t steps = 0;
   size_t both_for_a_while = 0;

@@ -1,0 +1,28 @@
+# An edit that overlapped a removal undid it
+
+**Found by** the testers of listings and of the record, both models. A `PATCH` and a `DELETE` were both answered 200, and the image stayed for
+good: 9 of 40 races through a peer 100 ms away. A publish without texts kept the removed title in the same way.
+
+**Cause.** A removal fixed its tombstone's version a round trip before sending it. An edit that was stored in between had a higher one, and
+the first holder accepted every tombstone, even one that ended nothing.
+
+**Fix.** A listing carries its `origin`, the version at which its line of amendments began. The first holder refuses a removal's tombstone that lies between
+a live listing's origin and its version, and the removal takes a new one. A listing that began after the tombstone counts as published later, and stays.
+
+A removal by name now removes each image as a removal by id does, 256 side by side. Its tombstones used to have the version just after the intent, of any
+epoch, so they missed an edit that only a dead first holder had, and no guard could have seen that one.
+
+**Rejected on paper.**
+
+| idea | why not |
+| --- | --- |
+| A tombstone ends every listing of a lower origin | A removal that was `busy` would then end a later acknowledged edit. |
+| The tombstone names the version that it read | A client that repeats an unchanged publish would starve a distant remover. |
+| A removal by name reads the intents again until none is open | That starves too. It also takes effect twice: someone who sees the listing go and publishes it again loses that publish. |
+
+**Cost.** A removal by name takes one more round trip, and a version, a tombstone and a catalogue write for each image in place of two batches for 256.
+A removal is `busy` while edits of that listing follow each other faster than its own round trip. `Statement` has the new field `origin`; a listing without it is its own origin.
+
+**What remains.** A replacement that overlaps the removal of the old image may still take over its texts. The old image is gone either way.
+
+**Tests.** `OverlappingWrites.NoEditUndoesARemoval` and `.APublishKeepsNoTextThatWasRemoved` try every overlap, and both failed before. The mutation is `removal-misses-edit`.

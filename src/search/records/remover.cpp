@@ -1,0 +1,116 @@
+#include "search/records/remover.h"
+
+#include <ranges>
+
+#include "search/records/guard.h"
+#include "search/records/statement.h"
+#include "search/records/write_failures.h"
+
+namespace mosaic::search {
+
+namespace {
+
+using Status = dht::WriteResult::Status;
+
+constexpr size_t kImagesAtOnce = 256;
+
+}  // namespace
+
+Task<Outcome<Removal>> Remover::remove(ImageId id, std::optional<std::string> name, WriteLimit limit) {
+  const dht::Ticket ticket = dht_.admission().admit_removal();
+  if (!ticket) {
+    co_return refusal(ticket);
+  }
+  co_return co_await remove_from(id, std::move(name), std::move(limit));
+}
+
+Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit) {
+  const dht::Ticket ticket = dht_.admission().admit_removal();
+  if (!ticket) {
+    co_return refusal(ticket);
+  }
+  Outcome<Namesakes> namesakes = co_await names_.find(name, limit.deadline);
+  if (!namesakes) {
+    co_return namesakes.failure();
+  }
+  auto& left = namesakes->versions;
+  Removal total{.wrote = !left.empty()};
+  while (!left.empty()) {
+    std::vector<Task<Outcome<Removal>>> removals;
+    for (; !left.empty() && removals.size() < kImagesAtOnce; left.erase(left.begin())) {
+      removals.push_back(remove_from(left.begin()->first, name, limit));
+    }
+    for (const Outcome<Removal>& removal : co_await when_all(clock_, std::move(removals))) {
+      if (!removal) {
+        co_return removal.failure();
+      }
+      total.removed += removal->removed;
+      total.other_listings += removal->other_listings;
+    }
+  }
+  co_return total;
+}
+
+Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit) {
+  // The read only supplies the counts and the names. The tombstone is written whatever it shows.
+  const std::optional<Record> before =
+      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
+  if (!before) {
+    co_return unread();
+  }
+  std::vector<layout::Slot> slots;
+  for (const Listing& listing : before->listings) {
+    if (listing.publisher == key_.id() && (!name || *name == listing.label.name)) {
+      slots.push_back(layout::Slot::of(key_.id(), listing.label.name));
+    }
+  }
+  const Removal removal{.removed = slots.size(), .other_listings = before->listings.size() - slots.size()};
+  // An earlier attempt may have ended listings without getting as far as the catalogue.
+  const layout::Slot named = layout::Slot::of(key_.id(), name.value_or(""));
+  for (const std::string& bytes : before->ended_slots) {
+    if (const auto slot = ByteReader(bytes).read<layout::Slot>(); slot.publisher == named.publisher) {
+      slots.push_back(slot);
+    }
+  }
+  if (name) {
+    slots = {named};
+  }
+
+  const Outcome<dht::Version> version = co_await save_tombstone(id, name, limit);
+  if (!version) {
+    co_return version.failure();
+  }
+  dht::Batch catalogue_entries;
+  for (const layout::Slot& slot : slots) {
+    layout::add_catalogue_entry(catalogue_entries, id, slot, *version, std::nullopt);
+  }
+  const dht::WriteResult result =
+      co_await dht_.write(std::move(catalogue_entries), {.deadline = limit.deadline, .crowded = true});
+  if (result.status != Status::saved) {
+    co_return not_saved("the removal");
+  }
+  co_return removal;
+}
+
+Task<Outcome<dht::Version>> Remover::save_tombstone(ImageId id, std::optional<std::string> name, WriteLimit limit) {
+  while (const std::optional<dht::Version> version = co_await dht_.take_version(id.key, limit.deadline)) {
+    if (!limit.is_awaited()) {
+      co_return abandoned();
+    }
+    dht::Batch tombstone;
+    add_tombstone(tombstone, key_, id, *version, name);
+    const dht::WriteResult result = co_await dht_.write(
+        std::move(tombstone), {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
+    if (result.status == Status::saved && result.refusals.empty()) {
+      co_return *version;
+    }
+    const bool edited_since = !result.refusals.empty() &&
+                              Objection::parse(result.refusals.front().reason).kind == Objection::Kind::edited_since;
+    if (result.status != Status::epoch_over && !edited_since) {
+      break;
+    }
+  }
+  co_return not_saved("the removal");
+}
+
+}  // namespace mosaic::search

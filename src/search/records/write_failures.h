@@ -1,0 +1,31 @@
+// What a coordinator answers when a write could not be done for now.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string_view>
+
+#include "dht/flow/admission.h"
+#include "search/outcome.h"
+
+namespace mosaic::search {
+
+inline Failure refusal(const dht::Ticket& ticket) { return {Failure::Kind::busy, std::string(ticket.reason())}; }
+
+inline Failure unread() {
+  return {Failure::Kind::busy, "no holder of the image's record answered; it is safe to repeat"};
+}
+
+inline Failure not_saved(std::string_view what) {
+  return {Failure::Kind::busy, fmt::format("{} could not be saved at every holder in time. It is safe to repeat; if "
+                                           "that keeps failing, see whether peers are down or their disks are full",
+                                           what)};
+}
+
+inline Failure abandoned() {
+  return {Failure::Kind::busy,
+          "the write was dropped, since its client had closed the connection or its time limit had passed; it is safe "
+          "to repeat"};
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,216 @@
+// Two writes to one name, overlapping by every amount, end as some order of them would.
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kFar = RecordNetwork::kOurs;
+constexpr size_t kNear = 0;
+constexpr Duration kDelay = 10ms;
+
+class OverlappingWrites : public testing::Test {
+ protected:
+  // Whether it was acknowledged.
+  using Write = std::function<Task<bool>(size_t peer)>;
+  struct Acknowledged {
+    bool first = false;
+    bool second = false;
+  };
+
+  OverlappingWrites() {
+    world.fabric().set_links([far = world.host(kFar).address()](Address from, Address /*to*/) {
+      return simulated::Link{.delay = from == far ? 10 * kDelay : kDelay};
+    });
+  }
+
+  template <typename T>
+  static Task<bool> succeeds(Task<Outcome<T>> write) {
+    co_return static_cast<bool>(co_await write);
+  }
+  Publisher& at(size_t peer) { return network.node(peer).publisher(); }
+  Time soon(size_t peer) { return network.in(10s, peer); }
+
+  Write publishing(const vision::Features& image, const ListingEdit& edit) {
+    return [=, this](size_t peer) { return succeeds(at(peer).publish(image, edit, soon(peer))); };
+  }
+  Write replacing(const vision::Features& image, const ListingEdit& edit) {
+    return [=, this](size_t peer) { return succeeds(at(peer).replace(image, edit, soon(peer))); };
+  }
+  Write editing(const ListingEdit& edit) {
+    return [=, this](size_t peer) { return succeeds(at(peer).amend(id, edit, soon(peer))); };
+  }
+  Write removing(const std::optional<std::string>& only) {
+    return [=, this](size_t peer) { return succeeds(at(peer).remove(id, only, soon(peer))); };
+  }
+  Write removing_by_name() {
+    return [this](size_t peer) { return succeeds(at(peer).remove_named(name, soon(peer))); };
+  }
+
+  Task<bool> after(Duration wait, Write write, size_t peer) {
+    co_await Sleep(world.clock(), wait);
+    co_return co_await write(peer);
+  }
+
+  // Each case has a new name, and a new image that is listed under it. `run` is given a function that races two writes.
+  using Race = std::function<Acknowledged(Write, Write)>;
+  void for_every_overlap(const std::function<void(const Race&)>& run) {
+    for (const bool first_is_far : {false, true}) {
+      for (Duration lead{}; lead < 150 * kDelay; lead += 4 * kDelay) {
+        SCOPED_TRACE(testing::Message() << "lead " << lead / 1ms << " ms, first is far: " << first_is_far);
+        list_new_image();
+        run([&](Write first, Write second) {
+          std::vector<Task<bool>> racers;
+          racers.push_back(after(first_is_far ? Duration() : lead, std::move(first), first_is_far ? kFar : kNear));
+          racers.push_back(after(first_is_far ? lead : Duration(), std::move(second), first_is_far ? kNear : kFar));
+          const std::vector<bool> results = world.run(when_all(world.clock(), std::move(racers)));
+          return Acknowledged{results[0], results[1]};
+        });
+      }
+    }
+  }
+
+  vision::Features new_image() { return with_keypoints(made_up_image(++images_, 4)); }
+  void list_new_image() {
+    image = new_image();
+    id = id_of(image);
+    name = std::to_string(images_);
+    ASSERT_TRUE(network.publish(kNear, image, {.name = name, .title = "old", .rights = "old"}));
+  }
+
+  std::vector<Label> labels_of(std::initializer_list<ImageId> ids) {
+    std::vector<Label> labels;
+    for (const ImageId any : ids) {
+      for (const Listing& listing : network.read(any).listings) {
+        labels.push_back(listing.label);
+      }
+    }
+    return labels;
+  }
+
+  // Its coordinator crashes once the record's first holder has the listing.
+  ImageId leave_replacement_unfinished() {
+    const vision::Features rescan = new_image();
+    const ImageId rescanned = id_of(rescan);
+    {
+      TaskScope scope;
+      scope.spawn([](Task<bool> write) -> Task<> { co_await write; }(replacing(rescan, {.name = name})(kFar)));
+      EXPECT_TRUE(world.run_until(
+          [&] { return network.stored_at(network.holders_of(rescanned)[0], rescanned).has_live_listing(); }));
+    }
+    world.run_for(1s);
+    return rescanned;
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  vision::Features image;
+  ImageId id;
+  std::string name;
+
+ private:
+  uint32_t images_ = 0;
+};
+
+TEST_F(OverlappingWrites, NoEditUndoesARemoval) {
+  for (int way = 0; way < 3; ++way) {
+    for_every_overlap([&](const Race& race) {
+      const std::array removals = {removing(std::nullopt), removing(name), removing_by_name()};
+      EXPECT_TRUE(race(removals.at(way), editing({.name = name, .title = "new"})).first);
+      EXPECT_FALSE(network.read(id).live()) << way;
+    });
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.list(kNear).empty());
+}
+
+TEST_F(OverlappingWrites, APublishKeepsNoTextThatWasRemoved) {
+  for_every_overlap([&](const Race& race) {
+    const Acknowledged both = race(removing_by_name(), publishing(image, {.name = name}));
+    EXPECT_TRUE(both.first && both.second);
+    for (const Label& label : labels_of({id})) {
+      EXPECT_EQ(label, Label{.name = name});
+    }
+  });
+}
+
+TEST_F(OverlappingWrites, AReplacementLosesNoAcknowledgedEdit) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Acknowledged both =
+        race(replacing(rescan, {.name = name}), editing({.name = name, .rights = "new", .withdraws_thumbnail = true}));
+    EXPECT_TRUE(both.first);
+    const Label edited{.name = name, .title = "old", .rights = "new", .thumbnail_withdrawn = true};
+    EXPECT_TRUE(!both.second || std::ranges::count(labels_of({id, id_of(rescan)}), edited) > 0);
+  });
+}
+
+TEST_F(OverlappingWrites, OfTwoReplacementsTheOneThatRemainsHasTheTextsOfBoth) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features one = new_image();
+    const vision::Features other = new_image();
+    const Acknowledged both =
+        race(replacing(one, {.name = name, .rights = "new"}), replacing(other, {.name = name, .title = ""}));
+    EXPECT_TRUE(both.first && both.second);
+    EXPECT_EQ(labels_of({id, id_of(one), id_of(other)}), (std::vector{Label{.name = name, .rights = "new"}}));
+  });
+}
+
+TEST_F(OverlappingWrites, NeitherAnEditNorBareDescriptorsUndoACorrectionOfTheSize) {
+  for (const bool by_edit : {true, false}) {
+    for_every_overlap([&](const Race& race) {
+      vision::Features corrected = image;
+      corrected.width = 1000;
+      const ListingEdit edit{.name = name, .title = "new"};
+      race(publishing(corrected, {.name = name}),
+           by_edit ? editing(edit) : publishing({.descriptors = image.descriptors}, edit));
+      EXPECT_EQ(network.read(id).width, corrected.width);
+    });
+  }
+}
+
+TEST_F(OverlappingWrites, AReplacementByAnImageThatIsListedAlreadyTakesOverTheTextsThatItLacks) {
+  list_new_image();
+  ASSERT_TRUE(world.run(editing({.name = name, .url = "url", .withdraws_thumbnail = true})(kNear)));
+  const vision::Features rescan = new_image();
+  ASSERT_TRUE(network.publish(kNear, rescan, {.name = name, .title = "own"}));
+  ASSERT_TRUE(network.replace(kNear, rescan, {.name = name, .url = ""}));
+  EXPECT_EQ(labels_of({id, id_of(rescan)}), (std::vector{Label{name, "own", "", "old", true}}));
+}
+
+TEST_F(OverlappingWrites, AReplacementIsFinishedThoughItsListingIsWrittenAgain) {
+  for (const bool changes_it : {true, false}) {
+    list_new_image();
+    const ImageId old_scan = id;
+    id = leave_replacement_unfinished();
+    ASSERT_TRUE(network.read(old_scan).live());
+    const ListingEdit same{.name = name, .title = "old", .rights = "old"};
+    ASSERT_TRUE(world.run(editing(changes_it ? ListingEdit{.name = name, .title = "new"} : same)(kNear)));
+    world.run_for(RecordNetwork::kTidyTime);
+    EXPECT_FALSE(network.read(old_scan).live());
+  }
+}
+
+TEST_F(OverlappingWrites, AReplacementCountsWhatItEndsThoughTheFinisherIsQuicker) {
+  list_new_image();
+  vision::Features other = new_image();
+  world.fabric().set_links([far = world.host(kFar).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 30 * kDelay : kDelay};
+  });
+  for (int round = 0; round < 20; ++round, std::swap(image, other)) {
+    EXPECT_EQ(network.replace(kFar, other, {.name = name})->replaced, 1) << round;
+  }
+}
+
+TEST_F(OverlappingWrites, TheOldestListingKeepsShowingItsThumbnailThroughEditsAndRepeats) {
+  list_new_image();
+  vision::Features theirs = image;
+  theirs.thumbnail = "theirs";
+  ASSERT_TRUE(network.publish(RecordNetwork::kTheirs, theirs));
+  ASSERT_TRUE(world.run(editing({.name = name, .title = "new"})(kNear)));
+  EXPECT_EQ(network.read(id, RecordQuery::Extra::thumbnail).thumbnail, image.thumbnail);
+  ASSERT_TRUE(network.publish(kNear, image, {.name = name, .title = "new", .rights = "old"}));
+  EXPECT_EQ(network.read(id, RecordQuery::Extra::thumbnail).thumbnail, image.thumbnail);
+}
+
+}  // namespace
+}  // namespace mosaic::search
