@@ -1,0 +1,23 @@
+"""An `assert` here states the promise. Anything else that goes wrong raises an error that no mark excuses."""
+
+import os
+
+import pytest
+
+
+class SetUpFailed(Exception):
+    pass
+
+
+def require(condition, what):
+    if not condition:
+        raise SetUpFailed(what)
+
+
+def open_bug(name, *, sometimes=False):
+    """The bug of journal/bugs/NAME.md, which the README lists among its known issues."""
+    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=not sometimes)
+
+
+takes_minutes = pytest.mark.takes_minutes
+needs_many_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="so many peers would starve")

@@ -1,0 +1,152 @@
+"""Disks that are full, unreadable or gone."""
+
+import itertools
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from local_network import PROGRAM
+
+from .faults import shell
+from .images import clustered, descriptors
+from .marks import open_bug, require, takes_minutes
+from .peers import calm_down, found, is_calm, patiently, start, stop
+from .timing import each, meanwhile, until
+
+NOBODY = 65534
+
+
+def fill(peers, threads, quiet_seconds):
+    """Publishes until nothing has been saved for that long, and returns the ids."""
+    ids, seeds, last_saved = [], itertools.count(), time.monotonic()
+
+    def publish(thread):
+        nonlocal last_saved
+        while time.monotonic() < last_saved + quiet_seconds:
+            answer = peers[thread % len(peers)].publish(clustered(next(seeds)), deadline_ms=2000)
+            if answer.status == 200:
+                ids.append(answer.body["id"])
+                last_saved = time.monotonic()
+            else:
+                time.sleep(0.1)
+
+    each(publish, range(threads), threads)
+    return ids
+
+
+@open_bug("unreadable-files-are-deleted")
+def test_one_start_by_root_costs_a_users_peers_nothing(site):
+    peers = site.found(4)
+    ids = peers[0].save_numbered(range(300))
+    stop(peers)
+    program = shutil.copy(PROGRAM, site.folder)
+    for peer in peers:
+        peer.program = program
+
+    def give_files_to_the_user():
+        for path in [site.folder, *site.folder.rglob("*")]:
+            os.chown(path, NOBODY, NOBODY)
+
+    def run_for_a_while(seconds, **who):
+        start(peers, **who)
+        until(lambda: is_calm(peers), seconds)
+        time.sleep(3)
+
+    user = {"user": NOBODY, "group": NOBODY, "extra_groups": []}
+    give_files_to_the_user()
+    run_for_a_while(60, **user)
+    require(peers[1].tally(ids) == {"found": 300}, "the peers do not work for the user")
+    for seconds, who in ((60, {}), (10, user)):
+        stop(peers)
+        run_for_a_while(seconds, **who)
+    stop(peers)
+    give_files_to_the_user()
+    run_for_a_while(30, **user)
+    assert peers[1].tally(dict(list(ids.items())[::5])) == {"found": 60}
+
+
+@open_bug("deleted-data-folder-counts-as-a-copy")
+def test_a_peer_whose_folder_was_deleted_is_no_copy(site):
+    peers = site.found(3)
+    for peer in peers[1:]:
+        while peer.data.exists():
+            shutil.rmtree(peer.data, ignore_errors=True)
+    time.sleep(20)
+    answer = peers[0].publish(descriptors(1), name="a")
+    if answer.status == 200:
+        part_of_id = bytes.fromhex(answer.body["id"])[8:]
+        assert all(any(part_of_id in file.read_bytes() for file in peer.data.glob("store-*")) for peer in peers)
+    else:
+        assert peers[0].health() != "healthy"
+
+
+@open_bug("full-peer-restart-blocks-removals", sometimes=True)
+@takes_minutes(1)
+@pytest.mark.parametrize(("roomy", "small"), [(2, 1), (0, 4)])
+def test_removals_go_on_after_full_peers_restart(site, roomy, small):
+    peers = found(site.new_peers(roomy) + site.new_peers(small, "--max-disk", "10MB"))
+    ids = fill(peers, 32, 8)
+
+    def remove(some):
+        return set(each(lambda image_id: patiently(lambda: peers[0].remove(image_id), 40).status, some, 20))
+
+    assert remove(ids[:2]) == {200}
+    stop(peers[roomy:])
+    start(peers[roomy:])
+    time.sleep(15)
+    assert remove(ids[2:22]) == {200}
+
+
+@open_bug("full-peer-never-empties")
+@takes_minutes(4)
+def test_a_full_peer_empties_once_everything_is_removed(site):
+    peer, *_, small = found(site.new_peers(3) + site.new_peers(1, "--max-disk", "30MB"))
+    each(peer.erase, each(lambda seed: peer.save(clustered(seed)), range(700)), 32)
+
+    def is_empty_and_in_use():
+        stored = small.status()["stored"]
+        return stored["images"] == stored["postings"] == 0 and peer.status()["health"]["copies"] == 4
+
+    assert until(is_empty_and_in_use, 200, pause=2)
+
+
+@open_bug("store-passes-max-disk", sometimes=True)
+def test_a_store_keeps_within_max_disk(site):
+    peers = site.found(3, "--max-disk", "10MB")
+    # The lesser of two looks, since files come and go during one.
+    with meanwhile(lambda: max(min(peer.store_bytes(), peer.store_bytes()) for peer in peers), 0.002) as sizes:
+        ids = fill(peers, 8, 6)
+        for some, threads in ((ids[::10], 8), (ids, 32)):
+            each(peers[0].erase, some, threads)
+            time.sleep(8)
+    assert max(sizes) <= 10_000_000
+
+
+@open_bug("splits-multiply-tombstones", sometimes=True)
+@takes_minutes(4)
+def test_a_small_collection_fits_where_a_larger_one_was_removed(site):
+    peers = site.found(4, "--max-disk", "100MB")
+    ids = each(lambda seed: peers[seed % 4].save(clustered(seed)), range(1100))
+    time.sleep(3)
+    calm_down(peers)
+    each(peers[0].erase, ids, 32)
+    until(lambda: peers[0].status()["vocabulary"]["words"] == 1, 130)
+    for seed in range(1100, 1600):
+        assert patiently(lambda seed=seed: peers[seed % 4].publish(clustered(seed)), 45).status == 200
+        assert max(peer.store_bytes() for peer in peers) <= 100_000_000
+
+
+@open_bug("read-only-parent-folder")
+def test_a_peer_starts_on_a_disk_that_is_mounted_on_squashfs(site):
+    for name in ("source/data", "root", "disk"):
+        Path(name).mkdir(parents=True)
+    shell("mksquashfs source image -quiet && mount -o loop,ro image root && mount --bind disk root/data")
+    peer = site.new_peer()
+    peer.data = Path("root/data").resolve()
+    shell(f"{PROGRAM} init --data {peer.data} --listen {peer.address}")
+    peer.start()
+    until(lambda: peer.status() or not peer.is_running(), 30)
+    assert peer.status(), peer.log()

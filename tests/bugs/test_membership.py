@@ -1,0 +1,127 @@
+"""Founding, joining, moving and leaving."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from local_network import wait_for
+
+from .faults import shell
+from .images import descriptors
+from .marks import needs_many_cores, open_bug, takes_minutes
+from .peers import command, found, kill, settle, stop, succeeded
+from .timing import each, until
+
+
+@open_bug("leave-after-deaths-strands")
+@takes_minutes(2)
+@pytest.mark.parametrize(("count", "deaths"), [(7, 3), (5, 2)])
+def test_a_leave_just_after_deaths_costs_no_quorum(site, count, deaths):
+    peers = site.found(count)
+    saved = peers[0].save_numbered(range(32))
+    time.sleep(5)
+    settle(peers)
+    kill(peers[:deaths])
+    time.sleep(2)
+    peers[deaths].leave(30)
+    time.sleep(20)
+    assert until(lambda: peers[-1].health() != "unavailable" and peers[-1].tally(saved) == {"found": 32}, 70)
+
+
+@open_bug("two-leaves-at-once", sometimes=True)
+def test_of_two_leaves_at_once_among_four_each_succeeds_or_is_refused(site):
+    for _ in range(3):
+        peers = site.found(4)
+        peers[0].save_numbered(range(20))
+        settle(peers)
+        assert set(each(lambda peer: peer.leave(20).status, peers[2:])) <= {200, 403}
+        stop(peers)
+
+
+@open_bug("leave-hangs-among-other-leavers", sometimes=True)
+@needs_many_cores
+@takes_minutes(1)
+def test_half_of_96_peers_can_leave_at_once(site):
+    peers = site.found([f"m{number % 6}" for number in range(96)])
+    peers[0].save_numbered(range(20))
+    leavers = [peer for peer in peers if peer.machine >= "m3"]
+    assert each(lambda peer: peer.leave(45).status, leavers, 48) == [200] * 48
+
+
+@open_bug("founded-with-a-dead-peer")
+@takes_minutes(3)
+def test_a_peer_that_stopped_long_ago_does_not_count_at_the_founding(site):
+    founder, trial, second, third = peers = site.new_peers(4)
+    init = succeeded(command("init", "--data", founder.data, "--listen", founder.address))
+    for peer in peers:
+        peer.invite = init.stdout.strip()
+    founder.start()
+    trial.start()
+    wait_for(lambda: founder.status().get("peers") == 2, "the first to join")
+    trial.stop()
+    time.sleep(60)
+    second.start()
+    time.sleep(30)
+    second.stop()
+    second.start()
+    third.start()
+    assert until(lambda: founder.publish(descriptors(1), deadline_ms=2000).status == 200, 60)
+
+
+@open_bug("cannot-start-after-address-change")
+def test_a_stopped_peer_starts_after_its_machine_got_another_address(site):
+    peers = site.new_peers(4)
+    for number, peer in enumerate(peers, 1):
+        peer.host = f"10.77.0.{number}"
+        shell(f"ip address add {peer.host}/32 dev lo")
+    *others, moved = found(peers)
+    time.sleep(5)
+    moved.stop()
+    shell(f"ip address add 10.77.0.9/32 dev lo && ip address del {moved.host}/32 dev lo")
+    # As on a machine of its own, its packets come from its address.
+    for other in others:
+        shell(f"ip route replace local {other.host} dev lo src 10.77.0.9 table local")
+    moved.start_with_only("--data", moved.data)
+
+    def is_back():
+        status = moved.status()
+        return status.get("ready") and status["address"].startswith("10.77.0.9:")
+
+    until(lambda: is_back() or not moved.is_running(), 45)
+    assert is_back(), moved.log()
+
+
+@open_bug("advertise-cannot-be-undone")
+@pytest.mark.parametrize("options", [[], ["--reset-options"]])
+def test_deleting_the_line_undoes_advertise(site, options):
+    invite = site.found(3)[0].new_invite()
+    peer, config = site.new_peer(), Path("peer.conf")
+    lines = f'data = "{peer.data}"\nlisten = "{peer.address}"\nhttp = "{peer.address}"\njoin = "{invite}"\n'
+    config.write_text(lines + f'advertise = "127.0.0.9:{peer.port}"\n')
+    wait_for(peer.start_with_only("--config", config).status, "the peer")
+    peer.stop()
+    config.write_text(lines)
+    peer.start_with_only("--config", config, *options)
+    assert until(lambda: peer.status().get("ready"), 10)
+
+
+@open_bug("cluster-up-reports-anothers-peers")
+def test_cluster_up_does_not_take_another_clusters_peers_for_its_own(site):
+    first, second = site.folder / "first", site.folder / "second"
+    for folder in (first, second):
+        site.callback(command, "cluster", "down", "--dir", folder)
+
+    def first_peer():
+        file, peer = json.loads((first / "cluster.json").read_text()), site.new_peer()
+        peer.http_port, peer.token = int(file["peers"][0]["http"].rsplit(":", 1)[1]), file["token"]
+        return peer
+
+    succeeded(command("cluster", "up", "--dir", first, "--peers", 3))
+    saved = first_peer().save_numbered(range(1))
+    command("cluster", "down", "--dir", first)
+    succeeded(command("cluster", "up", "--dir", second, "--peers", 3))
+    up = command("cluster", "up", "--dir", first, "--timeout", 30)
+    time.sleep(2)
+    assert up.returncode != 0 or first_peer().tally(saved) == {"found": 1}

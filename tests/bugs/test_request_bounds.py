@@ -1,0 +1,176 @@
+"""No request takes a peer down, or holds up other clients, with or without a token."""
+
+import fcntl
+import itertools
+import select
+import socket
+import struct
+import termios
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from . import vocabularies
+from .faults import on_own_disks
+from .images import descriptors
+from .marks import open_bug, require, takes_minutes
+from .peers import calm_down, found, running, start, stop, sure, wait_until_ready
+from .pictures import detailed, encoded
+from .timing import meanwhile, timed
+from .vocabularies import FIRST_WORD, merge
+
+
+def connect(peer):
+    connection = peer.site.enter_context(socket.create_connection((peer.http_host, peer.http_port), timeout=60))
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def raw_search(body):
+    return b"POST /v1/search HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n" % len(body) + body
+
+
+def peak_mib(peer):
+    lines = Path(f"/proc/{peer.process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM:")) // 1024
+
+
+@open_bug("header-limit-unbounded-memory")
+def test_headers_that_arrive_line_by_line_count_against_the_limit(site):
+    peer, *_ = site.found(3)
+    before, connection = peak_mib(peer), connect(peer)
+    # As much as the peer reads at once: whole lines, and the first letter of the next.
+    piece = b": xx\r\n" + b"a:\r\n" * 510 + b"a"
+
+    def is_answered():
+        return select.select([connection], [], [], 0)[0]
+
+    connection.sendall(b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\na")
+    time.sleep(0.3)
+    status_line = b""
+    with suppress(OSError):
+        for _ in range((60 << 20) // (4 * len(piece))):
+            if is_answered():
+                break
+            connection.sendall(4 * piece)
+            while any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))) and not is_answered():
+                time.sleep(0)
+        else:
+            connection.sendall(b": end\r\n\r\n")
+        status_line = connection.recv(100).split(b"\r\n")[0]
+    assert b" 200 " not in status_line
+    assert peak_mib(peer) - before <= 100
+
+
+@open_bug("npy-header-stalls-peer")
+def test_an_array_with_a_huge_header_holds_up_nobody(site):
+    peer, *_ = site.found(5)
+    peer.save(descriptors(1))
+    header = b"{'descr':'|u1','fortran_order':False,'shape':(" + b"1," * (125 << 20) + b")}"
+    body = b"\x93NUMPY\x02\x00" + struct.pack("<I", len(header)) + header
+    with meanwhile(lambda: timed(lambda: peer.search(descriptors(1)))[0], pause=0.05) as seconds:
+        peer.search(body, anonymous=True, timeout=200)
+        time.sleep(1)
+    assert max(seconds) <= 3
+    assert peak_mib(peer) <= 1000
+
+
+@open_bug("vocabulary-export-bloats-peer")
+def test_150_unread_exports_of_the_vocabulary_hold_up_nobody(site):
+    peers = site.found(4)
+    peer = peers[0]
+    sure(lambda: peer.call("POST", "/v1/vocabulary", vocabularies.file_of(vocabularies.four_way_splits(20_000))))
+    calm_down(peers)
+    before = peak_mib(peer)
+    for _ in range(150):
+        connect(peer).sendall(b"GET /v1/vocabulary HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    waited, _ = timed(lambda: peer.call("GET", "/v1/status"))
+    time.sleep(3)
+    assert peak_mib(peer) - before <= 640
+    assert waited <= 3
+
+
+@open_bug("pipelining-closes-the-door", sometimes=True)
+def test_a_client_that_pipelines_does_not_make_an_idle_peer_busy(site):
+    peer, *_ = site.found(5)
+    peer.save(descriptors(1))
+    request, connection, seeds = raw_search(encoded(detailed(1))), connect(peer), itertools.count(100)
+    answers = connection.makefile("rb")
+
+    def ten_searches():
+        threading.Thread(target=connection.sendall, args=(request * 10,)).start()
+        for _ in range(10):
+            answers.readline()
+            head = dict(line.lower().split(b":", 1) for line in iter(answers.readline, b"\r\n"))
+            answers.read(int(head[b"content-length"]))
+
+    cpu_before = peer.status()["process"]["cpu_seconds"]
+    with (
+        meanwhile(ten_searches),
+        meanwhile(lambda: peer.search(descriptors(1)).status, pause=0.1) as searches,
+        meanwhile(lambda: peer.publish(descriptors(next(seeds), 20)).status, pause=0.5) as publishes,
+    ):
+        time.sleep(15)
+        require(peer.status()["process"]["cpu_seconds"] - cpu_before < 15 / 2, "the peer was not idle")
+    assert searches.count(503) <= len(searches) / 10
+    assert publishes.count(503) <= len(publishes) / 2
+
+
+@open_bug("departed-client-blocks-pictures", sometimes=True)
+@takes_minutes(2)
+def test_slow_pictures_of_a_client_that_has_gone_are_not_read(site):
+    peer, *_ = site.found(3)
+    one_black_pixel = b"," + struct.pack("<4HB", 0, 0, 1, 1, 0) + b"\x02\x02\x44\x01\x00"
+    animation = b"GIF89a" + struct.pack("<2H3B", 2000, 2000, 0x80, 0, 0) + bytes(6) + one_black_pixel * 3000 + b";"
+    for _ in range(6):
+        with connect(peer) as connection:
+            connection.sendall(raw_search(animation))
+    time.sleep(1)
+    # The two pictures that were being read may use up their 60 s.
+    assert peer.search(encoded(detailed(1)), timeout=75).status == 200
+
+
+@open_bug("stalled-disk-hangs-requests")
+@takes_minutes(1)
+def test_a_peer_whose_disk_stalls_still_answers(site):
+    peer, *_, stalled = found(on_own_disks(site.new_peers(4)))
+    peer.save(descriptors(1))
+    with (
+        meanwhile(lambda: timed(lambda: stalled.search(descriptors(1), deadline_ms=1000))[0], pause=0.2) as seconds,
+        stalled.disk.stalled(),
+    ):
+        took, _ = timed(lambda: peer.save(descriptors(2)))
+        time.sleep(max(0, 30 - took))
+    assert max(seconds) <= 8
+
+
+LOOPS = {
+    "of two merges": [merge(FIRST_WORD, 5), merge(5, FIRST_WORD)],
+    "through a stripe": [
+        vocabularies.stripe_in_two(FIRST_WORD),
+        merge(vocabularies.first_successor(FIRST_WORD, 2), FIRST_WORD),
+    ],
+}
+
+
+@open_bug("vocabulary-loop-ends-network")
+@pytest.mark.parametrize(("loop", "images"), [("of two merges", 1), ("through a stripe", 0)])
+def test_a_vocabulary_with_a_loop_does_not_end_the_network(site, loop, images):
+    peers = site.found(4)
+    peers[0].save_numbered(range(images))
+    Path("loop.words").write_bytes(vocabularies.file_of(LOOPS[loop]))
+    peers[0].run("words", "--import", "loop.words")
+    time.sleep(5)
+    for peer in peers:
+        peer.search(descriptors(0), timeout=10)
+    time.sleep(1)
+    assert running(peers) == peers
+    stop(peers)
+    start(peers)
+    wait_until_ready(peers)
+    time.sleep(15)
+    assert [peer.search(descriptors(0), timeout=10).status for peer in peers] == [200] * 4
+    assert peers[1].publish(descriptors(2)).status == 200
