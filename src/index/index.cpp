@@ -17,7 +17,7 @@ struct Index::Parts {
       : store(store),
         vocabulary(runtime.disk, dht.gossip()),
         traffic(runtime.clock.now()),
-        lookup_service(dht.reads(), store, traffic),
+        lookup_service(dht.reads(), store, vocabulary.known(), traffic),
         auditor(runtime.clock, dht, store, vocabulary.known()),
         writer(runtime, dht, vocabulary),
         handovers(runtime, dht, store, vocabulary, writer, options.handover_postings_per_second),

@@ -7,6 +7,7 @@
 #include "dht/reads/reads.h"
 #include "index/postings/ending.h"
 #include "index/vocabulary/vocabulary_file.h"
+#include "index/vocabulary/word_guesses.h"
 #include "runtime/hash.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
@@ -205,6 +206,93 @@ TEST_F(HandoverTest, AMergeIntoAWordThatIsSplittingFollowsTheSplit) {
   }
   network.settle();
   network.expect_stored_exactly();
+}
+
+class LoopTest : public testing::TestWithParam<Rule> {};
+
+TEST_P(LoopTest, ANetworkWhoseVocabularyLoopsKeepsEveryPostingAndTakesMore) {
+  IndexNetwork network(3, kPeers, kManual);
+  Random& random = network.world.random();
+  network.publish(random_codes(500, random));
+  const Plan there = plan_by(GetParam(), kFirstWord, random);
+  network.begin_proposal(0, {there, Plan::merge(there.successor(0), kFirstWord, Cause::imported)});
+  network.settle();
+  ASSERT_FALSE(HasFailure());
+  network.publish(random_codes(500, random));
+  network.expect_found(1);
+  network.expect_stored_exactly();
+
+  const std::vector<vision::Code> codes = random_codes(20, random);
+  const Vocabulary& vocabulary = network.peer(1).index.vocabulary();
+  const WordGuesses guesses(vocabulary, codes, std::vector(codes.size(), 0.1F));
+  for (size_t position = 0; position < codes.size(); ++position) {
+    EXPECT_EQ(std::ranges::count(guesses.of(position), vocabulary.quantize(codes[position]).word, &WordGuess::word), 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryRule, LoopTest, testing::Values(Rule::split, Rule::merge, Rule::stripe));
+
+class RebuiltWordTest : public HandoverTest {
+ protected:
+  // All holders of the first word are lost, and the others recover it. `client` is not among the lost.
+  void lose_first_word() {
+    for (const size_t holder : holders) {
+      network.cut_power(holder);
+    }
+    network.world.run_for(5s);
+    for (const size_t number : network.running()) {
+      std::ignore = network.world.run(network.peer(number).dht.force_recovery());
+    }
+    network.images.clear();
+  }
+
+  std::vector<size_t> holders_of(Word word) {
+    const std::vector<dht::PeerInfo> found = network.peer(0).dht.directory().route(word)->holders;
+    std::vector<size_t> numbers = network.running();
+    std::erase_if(numbers, [&](size_t number) {
+      return std::ranges::count(found, network.peer(number).dht.self().id, &dht::PeerInfo::id) == 0;
+    });
+    return numbers;
+  }
+
+  size_t first_other() {
+    const std::vector<size_t> running = network.running();
+    return *std::ranges::find_if(running, [this](size_t number) { return std::ranges::count(holders, number) == 0; });
+  }
+
+  std::vector<size_t> holders = holders_of(kFirstWord);
+  size_t client = first_other();
+};
+
+TEST_F(RebuiltWordTest, APeerThatKnewThePlanOfAFrozenWordPublishesWhereLookupsGo) {
+  network.publish(random_codes(4000, random), 200);
+  network.begin_proposal(client, {plan_by(Rule::split, kFirstWord, random)});
+  wait_until_frozen(kFirstWord);
+  network.begin_publish(client, random_codes(50, random));
+  network.finish_publishes();
+  lose_first_word();
+
+  network.begin_publish(client, random_codes(50, random));
+  network.finish_publishes();
+  network.expect_found(network.any_peer());
+  network.world.run_for(1min);
+  network.settle();
+  EXPECT_EQ(network.peer(client).index.status().splits, 1) << "the plan is offered again";
+  network.expect_found(network.any_peer());
+}
+
+TEST_F(RebuiltWordTest, ARetiredWordSendsOnAPeerThatHasNotHeardOfThat) {
+  const Plan plan = plan_by(Rule::split, kFirstWord, random);
+  network.begin_proposal(client, {plan});
+  network.settle();
+  lose_first_word();
+  network.settle();
+
+  dht::Batch batch;
+  storage::Posting{{dht::Key{1}, 0}, dht::Version{1}, storage::PostingValue{}}.add_to(batch, kFirstWord);
+  const dht::WriteResult result = network.world.run(network.peer(client).dht.write(std::move(batch), {}));
+  ASSERT_EQ(result.refusals.size(), 1);
+  EXPECT_EQ(Ending::parse(result.refusals.front().reason)->plan, plan);
 }
 
 TEST(Audit, CountsWhatHoldersReallyStore) {

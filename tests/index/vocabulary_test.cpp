@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "index/vocabulary/loops.h"
 #include "index/vocabulary/shared_vocabulary.h"
 #include "index/vocabulary/vocabulary_file.h"
 #include "runtime/simulated/seeded_random.h"
@@ -218,6 +219,34 @@ TEST_F(VocabularyTest, APoolStandsForTheWordThatWasDivided) {
   EXPECT_EQ(vocabulary.word_count(), 1);
 }
 
+TEST_F(VocabularyTest, AWordThatIsStripedAgainAndAgainCostsOneVisitOfEachStripe) {
+  std::vector<Word> live;
+  Word word = kFirstWord;
+  for (int round = 0; round < 40; ++round) {
+    const Plan stripes = Plan::stripe(word, Plan::kMaxFanout, Cause::length, 0);
+    vocabulary.add(stripes);
+    for (size_t stripe = 1; stripe < stripes.fanout(); ++stripe) {
+      vocabulary.add(Plan::merge(stripes.successor(stripe), stripes.pool(), Cause::shrunk));
+    }
+    live.push_back(stripes.successor(0));
+    word = stripes.pool();
+  }
+  live.push_back(word);
+  EXPECT_EQ(words_for(random_codes(1, random).front()), live);
+}
+
+TEST_F(VocabularyTest, StripesMayBeNestedToAnyDepth) {
+  constexpr size_t kDepth = 200'000;
+  Word word = kFirstWord;
+  for (size_t depth = 0; depth < kDepth; ++depth) {
+    const Plan stripes = Plan::stripe(word, 2, Cause::imported, 0);
+    vocabulary.add(stripes);
+    word = stripes.successor(0);
+  }
+  EXPECT_FALSE(vocabulary.heir_of(kFirstWord));
+  EXPECT_EQ(words_for(random_codes(1, random).front()).size(), kDepth + 1);
+}
+
 TEST_F(VocabularyTest, RivalPlansShareNoSuccessor) {
   std::set<Word> successors;
   for (const Plan& plan : {split(kFirstWord), split(kFirstWord), Plan::stripe(kFirstWord, 4, Cause::length, 0)}) {
@@ -226,6 +255,17 @@ TEST_F(VocabularyTest, RivalPlansShareNoSuccessor) {
     }
     EXPECT_TRUE(successors.insert(plan.pool()).second);
   }
+}
+
+TEST_F(VocabularyTest, ALoopIsFoundAlsoIfHalfOfItIsKnownAlready) {
+  const std::set<Word> live = grow(300);
+  const std::vector<Plan> grown(vocabulary.retirements().begin(), vocabulary.retirements().end());
+  EXPECT_FALSE(form_a_loop(grown, Vocabulary()));
+  EXPECT_FALSE(form_a_loop(grown, vocabulary));
+
+  const std::vector back{Plan::merge(*live.begin(), kFirstWord, Cause::imported)};
+  EXPECT_FALSE(form_a_loop(back, Vocabulary()));
+  EXPECT_TRUE(form_a_loop(back, vocabulary));
 }
 
 TEST_F(VocabularyTest, PlansSurviveEncodingAndCutOnesAreRefused) {

@@ -4,6 +4,7 @@
 #include "app/http/routes.h"
 #include "app/peer/invite.h"
 #include "dht/directory/directory.h"
+#include "index/vocabulary/loops.h"
 #include "index/vocabulary/vocabulary_file.h"
 
 namespace mosaic::app {
@@ -122,6 +123,9 @@ Reply import_words(Call call) {
   std::vector<index::Plan> plans;
   if (!index::read_vocabulary_file(call.body, [&](index::Plan plan) { plans.push_back(std::move(plan)); })) {
     co_return bad_request("this is not a whole vocabulary file; make one with `mosaic words --export`");
+  }
+  if (index::form_a_loop(plans, call.site.node.index().vocabulary())) {
+    co_return bad_request("this vocabulary leads from a word back to itself; make one with `mosaic words --export`");
   }
   const size_t count = plans.size();
   if (!co_await call.site.node.index().propose(std::move(plans), call.deadline())) {

@@ -24,8 +24,9 @@ void parse_lookups(std::span<const dht::Question> questions, std::vector<storage
 
 }  // namespace
 
-LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, TrafficMeter& traffic)
-    : store_(store), traffic_(traffic) {
+LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const Vocabulary& vocabulary,
+                             TrafficMeter& traffic)
+    : store_(store), vocabulary_(vocabulary), traffic_(traffic) {
   reads.serve(
       kLookupService,
       {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
@@ -69,7 +70,11 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
   }
   // The ending is read after the list, so that a list which has been deleted is never taken for an empty one.
   const auto reply = [&](const storage::Nearest& nearest) {
-    const std::optional<Ending> ending = stored_ending(store_, word);
+    std::optional<Ending> ending = stored_ending(store_, word);
+    // A word that `recover` has rebuilt may lack its ending.
+    if (const Plan* retirement = ending ? nullptr : vocabulary_.retirement_of(word)) {
+      ending = {*retirement, Phase::retired};
+    }
     const bool with_plan = ending && ending->phase == Phase::retired && told_.insert(word).second;
     append_answer(out, nearest, lookup->code, ending, with_plan);
   };

@@ -7,6 +7,7 @@
 
 #include "dht/reads/reads.h"
 #include "index/postings/traffic_meter.h"
+#include "index/vocabulary/vocabulary.h"
 #include "storage/disk_store.h"
 
 namespace mosaic::index {
@@ -14,7 +15,7 @@ namespace mosaic::index {
 // A holder's side of a lookup.
 class LookupService {
  public:
-  LookupService(dht::Reads& reads, storage::DiskStore& store, TrafficMeter& traffic);
+  LookupService(dht::Reads& reads, storage::DiskStore& store, const Vocabulary& vocabulary, TrafficMeter& traffic);
 
  private:
   // Looks a message's questions up together, so that their reads of memory overlap.
@@ -24,6 +25,7 @@ class LookupService {
   void answer(Word word, std::string_view question, std::string& out);
 
   storage::DiskStore& store_;
+  const Vocabulary& vocabulary_;
   TrafficMeter& traffic_;
   std::vector<storage::Lookup> prepared_;
   std::vector<storage::Nearest> answers_;

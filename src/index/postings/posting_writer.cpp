@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "dht/replication/retry_pause.h"
+#include "index/vocabulary/loops.h"
 
 namespace mosaic::index {
 namespace {
@@ -17,6 +18,8 @@ constexpr size_t kMaxOffersAtOnce = 8;
 constexpr size_t kTombstonesInABatch = 4096;
 // The first pause is then about the time that saving a plan takes.
 constexpr int kFirstPause = 2;
+// Shorter than a lease, so it ends before anyone can know that the word's holders are gone.
+constexpr Duration kFrozenPlanTrust = 2s;
 
 }  // namespace
 
@@ -117,22 +120,38 @@ Task<bool> PostingWriter::offer_in_turn(std::vector<Plan>& waiting, Time deadlin
   }
 }
 
+std::vector<Plan> PostingWriter::stale_plans() const {
+  std::vector<Plan> stale;
+  for (const auto& [word, frozen] : frozen_) {
+    if (ending_of(word) == nullptr) {
+      stale.push_back(frozen.plan);
+    }
+  }
+  return stale;
+}
+
 Word PostingWriter::word_for(const RoutedPosting& routed) const {
   const dht::Key image = routed.posting.id.image;
   Word word = vocabulary_.known().word_for(routed.code, image, routed.word);
-  for (size_t step = 0; step < frozen_.size(); ++step) {
-    const auto frozen = frozen_.find(word);
-    if (frozen == frozen_.end()) {
+  for (LoopWatch way(routed.word); !way.is_lost();) {
+    const Plan* frozen = frozen_plan_of(word);
+    if (frozen == nullptr) {
       break;
     }
-    word = vocabulary_.known().word_for(routed.code, image, frozen->second.successor_for(routed.code, image));
+    word = vocabulary_.known().word_for(routed.code, image, way.step_to(frozen->successor_for(routed.code, image)));
   }
   return word;
 }
 
-const Plan* PostingWriter::ending_of(Word word) const {
+const Plan* PostingWriter::frozen_plan_of(Word word) const {
   const auto frozen = frozen_.find(word);
-  return frozen != frozen_.end() ? &frozen->second : vocabulary_.known().retirement_of(word);
+  const bool is_fresh = frozen != frozen_.end() && runtime_.clock.now() < frozen->second.trusted_until;
+  return is_fresh ? &frozen->second.plan : nullptr;
+}
+
+const Plan* PostingWriter::ending_of(Word word) const {
+  const Plan* frozen = frozen_plan_of(word);
+  return frozen != nullptr ? frozen : vocabulary_.known().retirement_of(word);
 }
 
 Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, dht::WriteOptions options, int& waits) {
@@ -146,7 +165,7 @@ Task<bool> PostingWriter::heed(std::vector<dht::Refusal> refusals, dht::WriteOpt
     if (!ending || ending->phase == Phase::proposed) {
       undecided = true;
     } else if (ending->phase == Phase::frozen) {
-      frozen_.insert_or_assign(refusal.key, std::move(ending->plan));
+      frozen_.insert_or_assign(refusal.key, Frozen{std::move(ending->plan), runtime_.clock.now() + kFrozenPlanTrust});
     } else {
       vocabulary_.learn(std::move(ending->plan));
     }

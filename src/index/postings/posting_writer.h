@@ -29,11 +29,21 @@ class PostingWriter {
   Task<bool> spread(std::vector<storage::Posting> tombstones, Plan plan, dht::WriteOptions options);
   // See Index::propose.
   Task<bool> propose(std::vector<Plan> plans, Time deadline);
+  // The plans of frozen words that have not been heard of lately, and are not known to have retired.
+  std::vector<Plan> stale_plans() const;
 
  private:
+  struct Frozen {
+    Plan plan;
+    // Only the word's holders store the plan, and `recover` may rebuild the word without it. Lookups then no longer
+    // go on to the successors, so writes may skip the word only while its holders' answer is fresh.
+    Time trusted_until;
+  };
+
   // Takes plans from `waiting`, which several of these may share, until each one's word is ending.
   Task<bool> offer_in_turn(std::vector<Plan>& waiting, Time deadline);
   Word word_for(const RoutedPosting& routed) const;
+  const Plan* frozen_plan_of(Word word) const;
   // Null unless the word is known to be frozen or retired.
   const Plan* ending_of(Word word) const;
   // Learns the plans, and waits, longer each time, if some word's plan is not decided yet. False past the deadline.
@@ -43,7 +53,7 @@ class PostingWriter {
   dht::Dht& dht_;
   SharedVocabulary& vocabulary_;
   // The plans of frozen words. They spare writes a refusal, but lookups must not skip these words yet.
-  std::map<Word, Plan> frozen_;
+  std::map<Word, Frozen> frozen_;
 };
 
 }  // namespace mosaic::index

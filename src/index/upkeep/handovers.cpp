@@ -50,6 +50,10 @@ std::optional<std::string> Handovers::guard(const dht::Entry& entry) {
     }
     return stored ? stored->bytes() : "";
   }
+  // A word that `recover` has rebuilt may lack its ending.
+  if (const Plan* retirement = vocabulary_.known().retirement_of(entry.key)) {
+    return Ending{*retirement, Phase::retired}.bytes();
+  }
   if (!is_proposal) {
     return std::nullopt;
   }
@@ -214,6 +218,11 @@ void Handovers::review() {
       begin(std::move(ending->plan));
     } else if (std::optional<Ending> orphan = reminds ? stored_ending(store_, word) : std::nullopt) {
       scope_.spawn(remind(std::move(orphan->plan)));
+    }
+  }
+  if (reminds) {
+    for (Plan& plan : writer_.stale_plans()) {
+      scope_.spawn(remind(std::move(plan)));
     }
   }
   for (const Word word : retired_words(store_)) {

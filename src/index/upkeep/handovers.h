@@ -43,7 +43,8 @@ class Handovers {
 
   std::optional<std::string> guard(const dht::Entry& entry);
   Task<> run(Word word);
-  // Offers a stored plan to the first holder, which lacks it if the proposal reached only some holders.
+  // Offers a plan to the first holder again. That lacks it if the proposal reached only some holders, or if `recover`
+  // has rebuilt the word, and then this brings what lies at the successors back within reach.
   Task<> remind(Plan plan);
   Task<bool> hand_over(Ending& ending);
   Future<bool> record(const Ending& ending);

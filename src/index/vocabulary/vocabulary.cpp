@@ -5,12 +5,16 @@
 #include <cmath>
 #include <set>
 
+#include "index/vocabulary/loops.h"
+
 namespace mosaic::index {
 namespace {
 
 // A code keeps this many of its nearest borders, since the nearest may have vanished in a merge.
 constexpr size_t kBordersKept = 3;
 constexpr double kMarginUnitsPerStep = 16;
+// Bounds the recursion, whatever was imported. A deeper family counts as divided, which only costs lookups.
+constexpr size_t kMaxNesting = 64;
 
 // The distance from a code to the plane halfway between its two nearest centres.
 uint32_t margin_of(const vision::Centres& centres, const vision::NearestTwo& two) {
@@ -44,18 +48,18 @@ const Plan* Vocabulary::retirement_of(Word word) const {
 }
 
 Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) const {
-  for (size_t step = 0; step < kMaxSteps; ++step) {
+  for (LoopWatch way(from); !way.is_lost();) {
     const Plan* plan = retirement_of(from);
     if (plan == nullptr) {
       break;
     }
-    from = plan->successor_for(code, image);
+    from = way.step_to(plan->successor_for(code, image));
   }
   return from;
 }
 
 Vocabulary::Fork Vocabulary::next_fork(Word from) const {
-  for (size_t step = 0; step < kMaxSteps; ++step) {
+  for (LoopWatch way(from); !way.is_lost();) {
     const Plan* plan = retirement_of(from);
     if (plan == nullptr) {
       break;
@@ -66,7 +70,7 @@ Vocabulary::Fork Vocabulary::next_fork(Word from) const {
     if (plan->rule() == Rule::stripe && !has_reunited(*plan)) {
       return {.word = from, .striped = true};
     }
-    from = plan->rule() == Rule::merge ? plan->successor(0) : plan->pool();
+    from = way.step_to(plan->rule() == Rule::merge ? plan->successor(0) : plan->pool());
   }
   return {.word = from};
 }
@@ -74,21 +78,49 @@ Vocabulary::Fork Vocabulary::next_fork(Word from) const {
 template <typename OnSplit>
 Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_split) const {
   Fork fork = next_fork(from);
-  for (size_t step = 0; step < kMaxSteps && fork.split != nullptr; ++step) {
-    fork = next_fork(fork.split->successor(on_split(*fork.split, code)));
+  for (LoopWatch way(from); fork.split != nullptr && !way.is_lost();) {
+    fork = next_fork(way.step_to(fork.split->successor(on_split(*fork.split, code))));
   }
   return {.word = fork.word, .striped = fork.striped};
 }
 
+Quantized Vocabulary::follow(const vision::Code& code, Word from) const { return descend(code, from, nearest_centre); }
+
 void Vocabulary::words_for(const vision::Code& code, Word from, std::vector<Word>& words) const {
-  const Quantized end = descend(code, from, nearest_centre);
-  if (end.striped) {
-    const Plan& stripes = *retirement_of(end.word);
-    for (size_t stripe = 0; stripe < stripes.fanout(); ++stripe) {
-      words_for(code, stripes.successor(stripe), words);
+  const Quantized first = follow(code, from);
+  if (!first.striped) {
+    words.push_back(first.word);
+    return;
+  }
+  // Stripes may merge and be striped again, so many ways lead to one word. Each word is entered once, depth first.
+  struct Entered {
+    const Plan* stripes;
+    size_t next = 0;
+  };
+  std::vector<Entered> way;
+  boost::unordered_flat_map<Word, bool, std::hash<Word>> is_on_way;
+  bool has_loop = false;
+  const auto explore = [&](const Quantized& start) {
+    for (Quantized reached = start;;) {
+      if (const auto [known, is_new] = is_on_way.try_emplace(reached.word, reached.striped); !is_new) {
+        has_loop |= known->second;
+      } else if (reached.striped) {
+        way.push_back({retirement_of(reached.word)});
+      } else {
+        words.push_back(reached.word);
+      }
+      for (; !way.empty() && way.back().next == way.back().stripes->fanout(); way.pop_back()) {
+        is_on_way[way.back().stripes->word()] = false;
+      }
+      if (way.empty()) {
+        return;
+      }
+      reached = follow(code, way.back().stripes->successor(way.back().next++));
     }
-  } else if (std::ranges::find(words, end.word) == words.end()) {
-    words.push_back(end.word);
+  };
+  explore(first);
+  if (has_loop) {
+    explore(follow(code, kRefuge));
   }
 }
 
@@ -112,13 +144,13 @@ Quantized Vocabulary::quantize(const vision::Code& code) const {
   return result;
 }
 
-std::optional<Word> Vocabulary::heir_of(Word word) const {
-  for (size_t step = 0; step < kMaxSteps; ++step) {
+std::optional<Word> Vocabulary::heir_of(Word word, size_t nesting) const {
+  while (nesting < kMaxNesting) {
     const Plan* plan = unchecked_retirement_of(word);
     if (plan == nullptr || plan->rule() == Rule::merge) {
       return word;
     }
-    if (!has_reunited(*plan)) {
+    if (!has_reunited(*plan, nesting)) {
       break;
     }
     word = plan->pool();
@@ -126,9 +158,9 @@ std::optional<Word> Vocabulary::heir_of(Word word) const {
   return std::nullopt;
 }
 
-bool Vocabulary::has_reunited(const Plan& division) const {
+bool Vocabulary::has_reunited(const Plan& division, size_t nesting) const {
   for (size_t member = 0; member < division.fanout(); ++member) {
-    const std::optional<Word> heir = heir_of(division.successor(member));
+    const std::optional<Word> heir = heir_of(division.successor(member), nesting + 1);
     const Plan* merge = heir ? unchecked_retirement_of(*heir) : nullptr;
     if (merge == nullptr || merge->successor(0) != division.pool()) {
       return false;
@@ -142,7 +174,11 @@ uint64_t Vocabulary::word_count() const {
     word_count_ = 0;
     // Only a merge's successor can be reached twice.
     std::set<Word> merged;
-    for (std::vector<Word> open{kFirstWord}; !open.empty();) {
+    std::vector<Word> open{kFirstWord};
+    if (unchecked_retirement_of(kRefuge) != nullptr) {
+      open.push_back(kRefuge);
+    }
+    while (!open.empty()) {
       const Plan* plan = unchecked_retirement_of(open.back());
       open.pop_back();
       if (plan == nullptr) {

@@ -17,10 +17,6 @@ namespace mosaic::index {
 // code leads to a word whose holders either have its postings or know where those went.
 class Vocabulary {
  public:
-  // Ids derive from their predecessors' ids, so retirements form no cycle. This bound only keeps a peer running if it
-  // is ever handed one.
-  static constexpr size_t kMaxSteps = 100'000;
-
   // In large blocks, since a search reads hundreds of them, and finding a cold page costs more than reading from it.
   using Plans =
       boost::container::deque<Plan, void, boost::container::deque_options_t<boost::container::block_size<512>>>;
@@ -43,10 +39,12 @@ class Vocabulary {
 
   // The word that takes a posting, for one that belongs under `from`.
   Word word_for(const vision::Code& code, dht::Key image, Word from = kFirstWord) const;
-  // Appends, unless `words` has them, the words under `from` that may hold postings with the code. There is one unless
-  // the code leads into stripes.
+  // Appends, once each, the words under `from` that may hold postings with the code. There is one unless the code leads
+  // into stripes.
   void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
   Quantized quantize(const vision::Code& code) const;
+  // Like `quantize` for a code that belongs under `from`, but without its border.
+  Quantized follow(const vision::Code& code, Word from) const;
 
   // Where merges lead from a word: to a split, to a word whose stripes are still apart, or else to a live word.
   struct Fork {
@@ -58,7 +56,7 @@ class Vocabulary {
 
   // The word that stands for `word` in its family: itself or, if it was divided and its parts have all merged again,
   // their pool. That one is live or has merged. Nothing while the word is divided.
-  std::optional<Word> heir_of(Word word) const;
+  std::optional<Word> heir_of(Word word) const { return heir_of(word, 0); }
 
   // Words that have not retired. It takes a pass over the retirements if they have changed.
   uint64_t word_count() const;
@@ -74,8 +72,10 @@ class Vocabulary {
     Word beyond{};
   };
 
+  // `nesting` counts the divisions that this word is a part of, among those being asked about.
+  std::optional<Word> heir_of(Word word, size_t nesting) const;
   // Whether every successor of a split or stripe has merged into their pool.
-  bool has_reunited(const Plan& division) const;
+  bool has_reunited(const Plan& division, size_t nesting = 0) const;
   // Follows the code from `from` to a live word, or to a word whose stripes are still apart.
   template <typename OnSplit>
   Quantized descend(const vision::Code& code, Word from, OnSplit on_split) const;

@@ -99,6 +99,9 @@ struct Branch {
   bool may_go_on = false;
 };
 
+// Paths that are still going after so many splits stop branching, since they may be in a loop.
+constexpr size_t kMaxLevels = 1024;
+
 // Follows all paths a level at a time.
 class Walk {
  public:
@@ -118,7 +121,7 @@ class Walk {
     for (uint32_t position = first; position < last; ++position) {
       level_.push_back({kFirstWord, vocabulary_.unchecked_retirement_of(kFirstWord), 1, position});
     }
-    for (size_t depth = 0; !level_.empty() && depth < Vocabulary::kMaxSteps; ++depth) {
+    for (size_t depth = 0; !level_.empty() && depth < kMaxLevels; ++depth) {
       for (std::span<const Path> rest = level_; !rest.empty();) {
         const std::span<const Path> some = rest.first(std::min(rest.size(), kPathsAtOnce));
         rest = rest.subspan(some.size());
@@ -128,7 +131,14 @@ class Walk {
       level_.swap(next_level_);
       next_level_.clear();
     }
-    ends_.insert(ends_.end(), level_.begin(), level_.end());
+    for (Path path : level_) {
+      const Quantized end = vocabulary_.follow(codes_[path.position], path.word);
+      path.word = end.word;
+      path.plan = nullptr;
+      path.striped = end.striped;
+      path.merged = true;
+      ends_.push_back(path);
+    }
     return ends_;
   }
 
