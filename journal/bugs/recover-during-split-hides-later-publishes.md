@@ -1,6 +1,6 @@
 # After `recover` of a word in mid-split, later publishes could not be found
 
-**Found by** the tester of the core, a model.
+**Found by** the tester of the core and the tester of the operator's tools, both models, independently.
 
 **How it showed.** The four holders of a word died while it was being split, and the operator ran `recover`. Publishes through a peer that had
 published during the split were then acknowledged, and no search by a copy found them: 10 of 10, with audits of 0 copies.
@@ -13,9 +13,7 @@ ever, since a frozen plan is final. But only the word's holders store the plan. 
 - A remembered plan is trusted for 2 s, which is less than a lease. After that the write goes to the word again.
 - Every 30 s the peer offers such plans to their words again, until it hears that they have retired. A rebuilt word that has no plan yet takes it
   up, which also brings back what had been saved at the successors before the loss.
-- The mirror image was there too, read and then shown in the simulator. A word that had *retired* before its holders were lost was rebuilt without
-  its ending, and took postings from any peer that had not heard of the retirement. Its new holders now refuse writes and redirect lookups by
-  the vocabulary that they know.
+- The mirror image was there too: [a word that had retired](recover-revives-retired-words.md).
 
 **What was considered and dropped.** The tester proposed to drop the plan when the epoch of the word's range changes. The writer learns of epochs
 by gossip, and never contacts that range while it skips the word, so it would have had no bound. The first version offered stale plans at every
@@ -24,8 +22,7 @@ review. Among many peers that would poll a long handover's first holder every tw
 **What remains.** If no survivor has met the frozen word, or the rebuilt word splits anew first, the postings at the old successors stay out of
 reach. They are part of what `recover` warns of, since the lost peers alone held the way to them.
 
-**Cost.** During a handover, a peer's write to that word takes one more round trip every 2 s, where it took one in all. Each lookup at a live word
-asks the holder's vocabulary once more, in a hash table.
+**Cost.** During a handover, a peer's write to that word takes one more round trip every 2 s, where it took one in all.
 
-**Tests.** `RebuiltWordTest` in `tests/index/handover_test.cpp`: both cases failed without the fix. The redirect of lookups has no test of its own.
+**Tests.** `APeerThatKnewThePlanOfAFrozenWordPublishesWhereLookupsGo`, which failed without the fix.
 On real peers, `test_publishes_after_recover_of_a_word_in_mid_split_are_found`.

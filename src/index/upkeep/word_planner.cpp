@@ -61,7 +61,10 @@ Limits WordPlanner::limits() const {
                       tools_.dht.directory().peer_count(), options_);
 }
 
-bool WordPlanner::is_live(Word word) const { return !tools_.store.version_of(word, storage::kEndingName); }
+bool WordPlanner::is_live(Word word) const {
+  return !tools_.store.version_of(word, storage::kEndingName) &&
+         tools_.vocabulary.unchecked_retirement_of(word) == nullptr;
+}
 
 Task<> WordPlanner::tend_lists() {
   uint64_t postings = 0;
