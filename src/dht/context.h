@@ -62,6 +62,7 @@ inline constexpr Method kRelay{13, Priority::write};
 inline constexpr Method kProbe{14, Priority::write};
 inline constexpr Method kRecent{15, Priority::background};
 inline constexpr Method kResign{16, Priority::control};
+inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};
 
 }  // namespace method

@@ -69,6 +69,7 @@ struct Dht::Parts {
         acceptor(context, replicas),
         surveyor(context, replicas, leases, lateness),
         roll_call(context, replicas),
+        recovery(context, replicas, surveyor),
         reconfigurer(context, replicas, leases, lateness, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
@@ -156,6 +157,7 @@ struct Dht::Parts {
   Acceptor acceptor;
   Surveyor surveyor;
   RollCall roll_call;
+  ForcedRecovery recovery;
   Reconfigurer reconfigurer;
   Balancer balancer;
   Filler filler;
@@ -213,6 +215,8 @@ Directory& Dht::directory() { return parts_->directory; }
 
 Gossip& Dht::gossip() { return parts_->gossip; }
 
+Lineage& Dht::lineage() { return parts_->replicas.lineage(); }
+
 Load Dht::mean_load() const { return parts_->loads.mean(); }
 
 double Dht::holders_reads_per_second(Key key) const {
@@ -250,7 +254,7 @@ Status Dht::status() const {
                              suspended, parts_->loads.of(replica), parts_->replicas.can_answer(first),
                              replica.outdated()});
   }
-  parts_->was_ready |= caught_up && parts_->directory.covers_ring();
+  parts_->was_ready |= caught_up && parts_->directory.covers_ring() && parts_->replicas.lineage().is_confirmed();
   status.ready = parts_->was_ready;
   return status;
 }
@@ -261,8 +265,6 @@ Task<std::optional<std::string>> Dht::leave(Time deadline) {
   return dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
 }
 
-Task<std::vector<Range>> Dht::force_recovery() {
-  return dht::force_recovery(parts_->context, parts_->replicas, parts_->surveyor);
-}
+Task<std::vector<Range>> Dht::force_recovery() { return parts_->recovery.run(); }
 
 }  // namespace mosaic::dht

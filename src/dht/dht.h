@@ -18,6 +18,7 @@ namespace mosaic::dht {
 
 class Directory;
 class Gossip;
+class Lineage;
 class Reads;
 
 struct Options {
@@ -133,8 +134,8 @@ struct HubCounters {
 };
 
 struct Status {
-  // Routes are known for the whole ring, and this peer has been readmitted and serves where it is needed. It stays
-  // true.
+  // Routes are known for the whole ring, the lineage is confirmed, and this peer has been readmitted and serves where
+  // it is needed. It stays true.
   bool ready = false;
   // Ranges of this peer that lack holders, are being filled, or are about to lose a dead voter.
   size_t repairs_in_progress = 0;
@@ -181,6 +182,7 @@ class Dht {
   const PeerInfo& self() const;
   Directory& directory();
   Gossip& gossip();
+  Lineage& lineage();
   // The mean over a sample of the network's peers.
   Load mean_load() const;
   // Takes a larger sample at once. The usual one is up to a minute and a half old.
@@ -193,8 +195,9 @@ class Dht {
 
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
   Task<std::optional<std::string>> leave(Time deadline);
-  // The operator's override for ranges in which this peer has a part and that have lost their quorum: rebuilds them
-  // from the disks that still answer. Returns the ranges rebuilt.
+  // The operator's override: rebuilds every range that has lost its quorum or its data, from the disks that still
+  // answer. If that is half of the ring or more, the peers that answer go on as a lineage of their own. Returns the
+  // ranges rebuilt. It does nothing at a client.
   Task<std::vector<Range>> force_recovery();
 
  private:

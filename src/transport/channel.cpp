@@ -27,8 +27,15 @@ bool well_formed(const Frame& frame, std::string_view payload) {
       return payload.size() == sizeof(uint64_t);
     case FrameKind::busy:
       return payload.empty();
+    case FrameKind::callee_lineage:
+    case FrameKind::caller_lineage:
+      return true;
   }
   return false;
+}
+
+bool awaits_answer(const Frame& frame) {
+  return (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) && frame.ends_burst != 0;
 }
 
 }  // namespace
@@ -76,6 +83,8 @@ bool Channel::admits(size_t message_bytes, uint8_t method) {
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
   frame.host = self_.address.host;
   frame.port = self_.address.port;
+  frame.lineage = lineage_digest();
+  frame.unconfirmed = lineage_ != nullptr && !lineage_->is_confirmed() ? 1 : 0;
   frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
   const size_t start = batch_.size();
   cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
@@ -105,10 +114,47 @@ void Channel::receive(Address source, std::string_view datagram) {
   if (!accept(opened->envelope, frame, reader.rest())) {
     return;
   }
+  const Contact from{.address = frame.sender(), .incarnation = opened->envelope.sender};
+  if (frame.kind == FrameKind::callee_lineage || frame.kind == FrameKind::caller_lineage) {
+    compare_lineages(from, frame, reader.rest());
+    return;
+  }
+  // A hello tells only whom to ask, and may be a replay.
+  if (frame.kind != FrameKind::hello && frame.lineage != lineage_digest()) {
+    if (awaits_answer(frame)) {
+      state_lineage(from, FrameKind::callee_lineage, frame);
+    }
+    return;
+  }
+  if (frame.kind != FrameKind::hello && lineage_ != nullptr) {
+    lineage_->note_kin(frame.unconfirmed == 0);
+  }
   Traffic& received = counters_.received[index_of(frame.priority)];
   ++received.datagrams;
   received.bytes += datagram.size();
-  receiver_({.address = frame.sender(), .incarnation = opened->envelope.sender}, frame, reader.rest());
+  receiver_(from, frame, reader.rest());
+}
+
+void Channel::compare_lineages(Contact from, const Frame& frame, std::string_view statement) {
+  const bool is_caller = frame.kind == FrameKind::callee_lineage;
+  if (lineage_ != nullptr && frame.lineage != lineage_digest()) {
+    lineage_->hear(
+        {.from = from.address, .statement = statement, .is_confirmed = frame.unconfirmed == 0, .was_asked = is_caller});
+  }
+  const bool agree = frame.lineage == lineage_digest();
+  if (is_caller && agree) {
+    // As after a hello, the request goes again at once.
+    Frame hello = frame;
+    hello.kind = FrameKind::hello;
+    receiver_(from, hello, {});
+  } else if (is_caller || agree) {
+    state_lineage(from, is_caller ? FrameKind::caller_lineage : FrameKind::callee_lineage, frame);
+  }
+}
+
+void Channel::state_lineage(Contact to, FrameKind kind, const Frame& answered) {
+  send(to, {.call = answered.call, .kind = kind, .ends_burst = 1, .burst = answered.burst},
+       lineage_ != nullptr ? lineage_->statement() : std::string());
 }
 
 bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_view payload) {
@@ -126,8 +172,7 @@ bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_v
     routes_.heard_from({.address = frame.sender(), .incarnation = envelope.sender});
     return true;
   }
-  const bool from_caller = frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt;
-  if (verdict == Sessions::Verdict::past_era && from_caller && frame.ends_burst != 0) {
+  if (verdict == Sessions::Verdict::past_era && awaits_answer(frame)) {
     send_hello(envelope.sender, frame);
   }
   counters_.datagrams_rejected += for_this_run ? 1 : 0;

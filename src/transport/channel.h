@@ -5,13 +5,14 @@
 #include "runtime/runtime.h"
 #include "transport/congestion_meter.h"
 #include "transport/frame.h"
+#include "transport/lineage_check.h"
 #include "transport/routes.h"
 #include "transport/sessions.h"
 #include "transport/upload_limit.h"
 
 namespace mosaic::transport {
 
-// Single frames between incarnations: secret, authentic, and delivered at most once.
+// Single frames between incarnations of one lineage: secret, authentic, and delivered at most once.
 class Channel {
  public:
   // Gets only well-formed frames. The payload is valid during the call.
@@ -26,6 +27,8 @@ class Channel {
   // Whether a message of that method may be sent. If not, it is counted and reported.
   bool admits(size_t message_bytes, uint8_t method);
 
+  void check_lineage(LineageCheck* check) { lineage_ = check; }
+
   Contact self() const { return self_; }
   Routes& routes() { return routes_; }
   Counters& counters() { return counters_; }
@@ -37,11 +40,15 @@ class Channel {
   void receive(Address source, std::string_view datagram);
   bool accept(const Envelope& envelope, const Frame& frame, std::string_view payload);
   void send_hello(Incarnation to, const Frame& refused);
+  uint32_t lineage_digest() const { return lineage_ != nullptr ? lineage_->digest() : 0; }
+  void compare_lineages(Contact from, const Frame& frame, std::string_view statement);
+  void state_lineage(Contact to, FrameKind kind, const Frame& answered);
 
   Runtime& runtime_;
   Contact self_;
   const CongestionMeter& meter_;
   Receiver receiver_;
+  LineageCheck* lineage_ = nullptr;
   Cipher cipher_;
   Sessions sessions_;
   Routes routes_;

@@ -22,7 +22,7 @@ struct Envelope {
 // needed.
 class Cipher {
  public:
-  static constexpr uint8_t kFormatVersion = 3;
+  static constexpr uint8_t kFormatVersion = 4;
   static constexpr size_t kTagBytes = 16;
   static constexpr size_t kOverheadBytes = 1 + sizeof(Envelope) + kTagBytes;
 

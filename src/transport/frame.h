@@ -20,6 +20,10 @@ enum class FrameKind : uint8_t {
   hello,
   // Turns down a request that the receiver has no room or no time for.
   busy,
+  // Turns down a caller's datagram of another lineage, with the callee's statement. It comes again once the two agree.
+  callee_lineage,
+  // Answers that, unless the two agree by then.
+  caller_lineage,
 };
 
 struct Frame {
@@ -38,7 +42,9 @@ struct Frame {
   uint8_t fragments = 0;
   uint8_t ends_burst : 4 = 0;
   // See `CallOptions::patient`. The datagram's first byte repeats it in the clear.
-  uint8_t patient : 4 = 0;
+  uint8_t patient : 1 = 0;
+  // The sender's lineage is not.
+  uint8_t unconfirmed : 3 = 0;
   // Counts a message's bursts. A receipt or a hello repeats the number that it answers.
   uint16_t burst = 0;
   // Tells apart the replies to a request that was handled twice.
@@ -47,6 +53,8 @@ struct Frame {
   uint32_t stamp = 0;
   // In microseconds: how much longer the caller waits, or in any frame from a callee, its queue delay.
   uint32_t wait = 0;
+  // The sender's `LineageCheck::digest`.
+  uint32_t lineage = 0;
 
   Address sender() const { return {.host = host, .port = port}; }
 };

@@ -65,6 +65,8 @@ Rpc::~Rpc() = default;
 
 Contact Rpc::self() const { return parts_->channel.self(); }
 
+void Rpc::check_lineage(LineageCheck* check) { parts_->channel.check_lineage(check); }
+
 void Rpc::serve(Method method, std::function<void(Request)> handler) {
   parts_->queue.serve(method.id, std::move(handler));
 }

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "runtime/runtime.h"
+#include "transport/lineage_check.h"
 #include "transport/messages.h"
 #include "transport/retry_account.h"
 
@@ -47,6 +48,8 @@ class Rpc {
   ~Rpc();
 
   Contact self() const;
+  // Without a check, the digest is zero. It must live until it is replaced, or until this is destroyed.
+  void check_lineage(LineageCheck* check);
 
   // A request may reach its handler more than once if its reply is lost, so handlers must be idempotent.
   void serve(Method method, std::function<void(Request)> handler);

@@ -5,6 +5,7 @@
 
 #include "app/peer/addresses.h"
 #include "app/peer/probes.h"
+#include "dht/consensus/lineage.h"
 #include "dht/directory/address_book.h"
 #include "runtime/real/udp_socket.h"
 
@@ -93,6 +94,7 @@ Task<std::optional<Place>> AddressWatch::locate(std::vector<Address> helpers) {
   Runtime aside{runtime_.clock,   runtime_.random,      *socket,     runtime_.disk,
                 runtime_.workers, runtime_.spare_cores, runtime_.log};
   transport::Rpc client(aside, options_.secret, socket->address());
+  client.check_lineage(&node_.dht().lineage());
   wire::LocateQuestion question;
   question.set_port(options_.address.port);
   question.set_incarnation(static_cast<uint64_t>(node_.rpc().self().incarnation));

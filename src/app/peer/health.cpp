@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "dht/config.h"
+#include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "dht/gossip/gossip.h"
 
@@ -124,11 +125,17 @@ Health HealthWatch::assess() {
 
 Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Count& count) {
   Health health;
+  const bool is_cut_off = node_.dht().gossip().unanswered_for() > kCutOffAfter;
+  if (std::optional<std::string> refusal = node_.dht().lineage().why_refused();
+      refusal && (is_cut_off || !status.ready)) {
+    health.add(State::unavailable, std::move(*refusal));
+    return health;
+  }
   if (!node_.dht().directory().covers_ring()) {
     health.add(State::unavailable, fmt::format("This peer is {}.", why_not_ready(status).value_or("starting")));
     return health;
   }
-  if (node_.dht().gossip().unanswered_for() > kCutOffAfter) {
+  if (is_cut_off) {
     health.add(State::unavailable,
                "This peer is cut off: no other peer answers it. Check its connection and firewall, and that the "
                "others are running.");

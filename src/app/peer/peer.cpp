@@ -14,6 +14,7 @@
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/secret_files.h"
 #include "app/version.h"
+#include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "runtime/hash.h"
 
@@ -169,6 +170,13 @@ Task<> watch_joining(Runtime* runtime, search::Node* node, MembershipSaver* save
   runtime->log.info(fmt::format("ready, in a network of {} peers", node->dht().directory().peer_count()));
 }
 
+Task<> stop_once_outcast(real::Process* process, const dht::Lineage* lineage) {
+  while (!lineage->is_outcast()) {
+    co_await Sleep(process->runtime().clock, 1s, kSlackOfChores);
+  }
+  process->stop();
+}
+
 std::string describe(const KeptOptions& options) {
   std::string text;
   for (const auto& [name, option] : options) {
@@ -255,6 +263,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
   tasks.spawn(watch_joining(&runtime, &node, &saver));
+  tasks.spawn(stop_once_outcast(&process, &node.dht().lineage()));
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
                                exact_version()));
@@ -264,6 +273,9 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   }
   process.run();
   saver.note_if_joined(node);
+  if (!must_end && node.dht().lineage().is_outcast()) {
+    throw std::runtime_error(node.dht().lineage().why_refused().value());
+  }
   runtime.log.info("stopping");
   return must_end ? std::nullopt : moved_to;
 }

@@ -37,7 +37,8 @@ struct PeerSettings {
   search::NodeOptions node;
 };
 
-// Returns after SIGTERM or SIGINT, or once the peer has left its network. Throws std::runtime_error if it cannot start.
+// Returns after SIGTERM or SIGINT, or once the peer has left its network. Throws std::runtime_error if it cannot
+// start, or if the network turns its folder away.
 void run_peer(PeerSettings settings);
 
 }  // namespace mosaic::app

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/version.h"
+#include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 
 namespace mosaic::app {
@@ -77,6 +78,8 @@ Task<> Probes::keep_checking() {
       reachability_ = {true, options_.client_only
                                  ? fmt::format("The peer at {} answers this one.", answered->text())
                                  : fmt::format("The peer at {} reached this one at {}.", answered->text(), self)};
+    } else if (std::optional<std::string> refusal = node_.dht().lineage().why_refused()) {
+      reachability_ = {false, std::move(*refusal)};
     } else if (!silent.empty() && reachability_.reachable != false) {
       reachability_ = {
           false, fmt::format("No reply from {}. Check that they are running and that the invite is theirs.", silent)};

@@ -40,6 +40,18 @@ bool has_voted(const PeerInfo& peer, const std::vector<wire::Vote>& votes) {
   return std::ranges::any_of(votes, [&](const wire::Vote& vote) { return from_wire(vote.voter()).id == peer.id; });
 }
 
+bool has_run_voted(const PeerInfo& run, const std::vector<wire::Vote>& votes) {
+  return std::ranges::any_of(votes, [&](const wire::Vote& vote) { return from_wire(vote.voter()) == run; });
+}
+
+// If not, all peers may have been restored from a backup.
+bool has_unrestarted_majority(const Config& config, const std::vector<wire::Vote>& votes) {
+  return std::cmp_greater_equal(
+      std::ranges::count_if(config.members,
+                            [&](const Member& member) { return member.votes && has_run_voted(member.peer, votes); }),
+      config.majority());
+}
+
 }  // namespace
 
 bool Proposer::is_unwilling(PeerId peer) const {
@@ -147,11 +159,15 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
     co_return std::nullopt;
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
+  if (is_own && current.range.contains(Lineage::kAnchor) && !has_unrestarted_majority(current, *promises)) {
+    *proposal.mutable_value()->mutable_mark() = replicas_.lineage().draw_mark();
+  }
   if (!co_await run_second_phase(current, proposal, patience)) {
     co_return std::nullopt;
   }
 
   ++epochs_decided_;
+  replicas_.lineage().add(proposal.value().mark());
   wire::Configs decided;
   *decided.mutable_configs() = proposal.value().configs();
   std::vector<PeerInfo> former = members_of(current);

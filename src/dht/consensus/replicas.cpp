@@ -113,6 +113,10 @@ void Replicas::adopt(const Config& config) {
   if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
     drop_copy(replica);
   }
+  // It names this run, so it was decided after the last restart of all.
+  if (config.range.contains(Lineage::kAnchor) && replica.place()) {
+    lineage_.confirm();
+  }
   save(replica);
   publish_route(replica);
   drop_unneeded_data(replica);

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "dht/consensus/lineage.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
 #include "dht/replica_view.h"
@@ -20,6 +21,7 @@ class Replicas : public ReplicaView {
 
   std::map<Key, Replica>& all() { return replicas_; }
   const std::map<Key, Replica>& all() const { return replicas_; }
+  Lineage& lineage() { return lineage_; }
   Replica* containing(Key key);
   const Replica* containing(Key key) const;
   // Null unless exactly this range and epoch is the newest known.
@@ -68,6 +70,7 @@ class Replicas : public ReplicaView {
   Context& context_;
   std::function<void(Replica&, const std::optional<Config>&)> on_change_;
   std::map<Key, Replica> replicas_;
+  Lineage lineage_{context_, replicas_};
   TaskScope tasks_;
 };
 

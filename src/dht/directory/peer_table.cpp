@@ -102,7 +102,9 @@ void PeerTable::store(const PeerRow& row) {
     gossip_.removed(TopicId::peers, place_of(*old), old->fact());
     count_out(old->info);
     if (row.gone() && !row.condition.leaving) {
-      losses_.push_front(runtime_.clock.now());
+      // One broken path gets the same peer reported again and again.
+      std::erase_if(losses_, [&](const Loss& loss) { return loss.peer == row.info.id; });
+      losses_.push_front({row.info.id, runtime_.clock.now()});
       losses_.resize(std::min(losses_.size(), kFewLost + 1 + (rows_.size() / kPeersForEachLost)));
     }
   }
@@ -120,7 +122,7 @@ void PeerTable::store(const PeerRow& row) {
 
 bool PeerTable::has_mass_outage() const {
   const size_t bearable = std::max(kFewLost, alive_ / kPeersForEachLost);
-  return losses_.size() > bearable && runtime_.clock.now() < losses_[bearable] + kOutageMemory;
+  return losses_.size() > bearable && runtime_.clock.now() < losses_[bearable].at + kOutageMemory;
 }
 
 void PeerTable::count_in(const PeerInfo& peer) {

@@ -91,6 +91,10 @@ class PeerTable : public Topic {
   std::optional<PeerInfo> sample_missing() const;
 
  private:
+  struct Loss {
+    PeerId peer{};
+    Time at;
+  };
   struct Machine {
     uint32_t alive = 0;
     // Nothing if it has gone, until somebody asks for the next.
@@ -114,7 +118,7 @@ class PeerTable : public Topic {
   RingTable<PeerRow> rows_;
   size_t alive_ = 0;
   // When the latest peers went without leaving, newest first, and just enough of them to tell a mass outage.
-  std::deque<Time> losses_;
+  std::deque<Loss> losses_;
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;

@@ -2,11 +2,29 @@
 
 #include <vector>
 
+#include "dht/placement/muster.h"
 #include "dht/placement/survey.h"
 
 namespace mosaic::dht {
 
-// See Dht::force_recovery. It bypasses Paxos, so it is safe only if the silent members are really gone.
-Task<std::vector<Range>> force_recovery(Context& context, Replicas& replicas, Surveyor& surveyor);
+// See Dht::force_recovery. It bypasses Paxos, so a range keeps its promises only if the silent members are really gone.
+class ForcedRecovery {
+ public:
+  ForcedRecovery(Context& context, Replicas& replicas, Surveyor& surveyor)
+      : context_(context), replicas_(replicas), surveyor_(surveyor), muster_(context, replicas) {}
+
+  Task<std::vector<Range>> run();
+
+ private:
+  // Cuts `part` into ranges, each with the newest that is known of it. That has no members if nothing is.
+  void divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const;
+  Task<bool> is_stuck(Muster::Known range, const std::vector<PeerInfo>* present);
+  void rebuild(const Config& config, const std::vector<PeerInfo>& present);
+
+  Context& context_;
+  Replicas& replicas_;
+  Surveyor& surveyor_;
+  Muster muster_;
+};
 
 }  // namespace mosaic::dht

@@ -117,7 +117,10 @@ Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> ro
       co_await Sleep(context.clock(), kTellTimeout);
     }
     context.runtime.log.info(fmt::format("founding the network with {} peers", roster.size()));
+    replicas.lineage().confirm();
   }
+  // A run's incarnation is random, and a founding that starts over must give the same root.
+  replicas.lineage().found(static_cast<uint64_t>(roster.front().incarnation));
   co_await tell_members(context, replicas, std::move(roster));
   disk.remove(std::string(kRosterFile));
 }

@@ -80,7 +80,8 @@ std::map<Key, Batch> Replicator::admit(const Batch& batch, const wire::WriteRequ
     for (auto guard = guards_.begin(); leads && !part.past_guards() && !reason && guard != guards_.end(); ++guard) {
       reason = (*guard)(entry);
     }
-    if (reason && reason_bytes < kExplanationBytes) {
+    // A guard's read may have met damage, and its reason is then no truer than the copy.
+    if (reason && replica->leads() && reason_bytes < kExplanationBytes) {
       reason_bytes += reason->size();
       wire::WriteReply::Refusal& refusal = *outcome.add_refusals();
       refusal.set_key(static_cast<uint64_t>(entry.key));
@@ -160,8 +161,8 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
 Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
-  if (!replica.leads() || !context_.can_save_writes(replica.config()) || bytes_in_flight_ > kMaxBytesInFlight ||
-      batch.bytes().size() > kMaxUncutBatchBytes || !apply(replica, batch)) {
+  if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save_writes(replica.config()) ||
+      bytes_in_flight_ > kMaxBytesInFlight || batch.bytes().size() > kMaxUncutBatchBytes || !apply(replica, batch)) {
     saved.set(false);
     return saved.future();
   }

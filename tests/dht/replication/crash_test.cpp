@@ -187,6 +187,22 @@ TEST(Crashes, DamageIsRepairedAndNeverServed) {
   EXPECT_TRUE(damaged.stores(kKey));
 }
 
+TEST(Crashes, AGuardThatMeetsDamageRefusesNothing) {
+  TestNetwork network(5);
+  TestPeer& damaged = *network.holders(kKey).front();
+  bool has_read = false;
+  damaged.dht().add_write_guard([&](const Entry& /*entry*/) -> std::optional<std::string> {
+    if (std::exchange(has_read, true)) {
+      return std::nullopt;
+    }
+    damaged.running->store.lose(Range::around(kKey, 20));
+    return "what the damaged copy seems to hold";
+  });
+  ASSERT_TRUE(network.put(network.stranger_to(kKey), kKey, "value"));
+  EXPECT_TRUE(has_read);
+  network.expect_nothing_lost();
+}
+
 TEST(Crashes, AFillEndsAlthoughOneOfItsSourcesCannotBeReached) {
   TestNetwork network(5);
   for (uint64_t key = 0; key < 400; ++key) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "dht/config.h"
+#include "dht/consensus/lineage.h"
 #include "dht/context.h"
 #include "tests/simulator/simulation.h"
 
@@ -12,6 +13,7 @@ class OneDecision : public ::testing::Test {
  protected:
   OneDecision() {
     simulation.require_settling();
+    rpc.check_lineage(&simulation.cluster.peer(0).node->dht().lineage());
     const dht::RangeStatus status = simulation.cluster.peer(0).node->dht().status().ranges.at(0);
     next = {.range = status.range, .epoch = status.epoch + 1};
     for (const dht::PeerInfo& holder : status.serving) {

@@ -1,0 +1,202 @@
+#include "dht/consensus/lineage.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/hash.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr std::string_view kNote = "lineage";
+// With these, a statement fits a datagram.
+constexpr int kMarksKept = 256;
+constexpr int kInvitationsKept = 4;
+constexpr Duration kRefusalRemembered = 60s;
+constexpr Duration kWarningInterval = 10min;
+// By then a peer has knocked at the addresses that it knows.
+constexpr Duration kTimeToMeetKin = 5s;
+
+bool is_blank(const wire::Lineage& lineage) { return lineage.root() == 0 && lineage.length() == 0; }
+
+bool is_invited(const wire::Lineage& lineage, uint64_t root) {
+  return std::ranges::count(lineage.invitations(), root) > 0;
+}
+
+// False if `earlier` ends too long ago to tell.
+bool continues(const wire::Lineage& later, const wire::Lineage& earlier) {
+  if (later.root() != earlier.root() || later.length() <= earlier.length()) {
+    return false;
+  }
+  const int64_t shared = int64_t{later.marks_size()} - (later.length() - earlier.length());
+  return earlier.marks().empty() ||
+         (shared > 0 && later.marks(static_cast<int>(shared) - 1) == *earlier.marks().rbegin());
+}
+
+uint32_t digest_of(const wire::Lineage& lineage) {
+  const uint32_t last = lineage.marks().empty() ? 0 : *lineage.marks().rbegin();
+  return is_blank(lineage) ? 0 : static_cast<uint32_t>(hash64(bytes_of(last), lineage.root()));
+}
+
+template <typename Number>
+void add_within(int most, google::protobuf::RepeatedField<Number>& numbers, Number number) {
+  if (numbers.size() >= most) {
+    numbers.erase(numbers.begin());
+  }
+  numbers.Add(number);
+}
+
+}  // namespace
+
+Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
+    : context_(context), replicas_(replicas), started_(context.now()) {
+  if (const auto note = context_.store.notes().find(kNote); note != context_.store.notes().end()) {
+    own_.ParseFromString(note->second);
+  }
+  digest_ = digest_of(own_);
+  context_.rpc.check_lineage(this);
+}
+
+void Lineage::save() {
+  digest_ = digest_of(own_);
+  context_.store.put_note(kNote, own_.SerializeAsString());
+  // A client or a spare has no other cause to sync.
+  std::ignore = context_.store.sync();
+}
+
+void Lineage::found(uint64_t root) {
+  if (is_blank(own_)) {
+    own_.set_root(root);
+    save();
+  }
+}
+
+wire::Mark Lineage::draw_mark() {
+  wire::Mark mark;
+  mark.set_place(own_.length() + 1);
+  mark.set_value(static_cast<uint32_t>(context_.runtime.random()));
+  return mark;
+}
+
+void Lineage::add(const wire::Mark& mark) {
+  if (mark.place() == own_.length() + 1) {
+    own_.set_length(mark.place());
+    add_within(kMarksKept, *own_.mutable_marks(), mark.value());
+    save();
+  }
+}
+
+void Lineage::accept_invitation(uint64_t root) {
+  if (root != own_.root() && !is_invited(own_, root)) {
+    add_within(kInvitationsKept, *own_.mutable_invitations(), root);
+    save();
+  }
+}
+
+void Lineage::take_root(uint64_t root) {
+  if (is_invited(own_, root)) {
+    wire::Lineage next = own_;
+    next.set_root(root);
+    follow(next);
+  }
+}
+
+void Lineage::follow(const wire::Lineage& other) {
+  if (other.root() != own_.root()) {
+    // So two recoveries at once end with one root.
+    auto& invitations = *own_.mutable_invitations();
+    invitations.erase(std::ranges::remove_if(invitations, [&](uint64_t root) { return root <= other.root(); }).begin(),
+                      invitations.end());
+  }
+  own_.set_root(other.root());
+  own_.set_length(other.length());
+  *own_.mutable_marks() = other.marks();
+  save();
+}
+
+std::string Lineage::statement() const {
+  wire::LineageStatement statement;
+  statement.set_peer(static_cast<uint64_t>(context_.self.id));
+  *statement.mutable_lineage() = own_;
+  return statement.SerializeAsString();
+}
+
+void Lineage::note_kin(bool is_confirmed) {
+  has_met_kin_ = true;
+  is_confirmed_ |= is_confirmed;
+}
+
+bool Lineage::knows(PeerId peer) const {
+  return context_.directory.peer(peer) || std::ranges::any_of(replicas_ | std::views::values, [&](const Replica& one) {
+           return std::ranges::count(one.config().members, peer, [](const Member& member) { return member.peer.id; }) >
+                  0;
+         });
+}
+
+// A stranger's call is no ground: it may have joined after the backup that this folder has just been restored from.
+bool Lineage::should_follow(const wire::LineageStatement& other, bool was_asked) const {
+  if (is_invited(own_, other.lineage().root())) {
+    return true;
+  }
+  if (!is_blank(own_)) {
+    return continues(other.lineage(), own_) && (was_asked || knows(PeerId{other.peer()}));
+  }
+  // Data without a lineage may be of any network, and only its peers' ids tell which.
+  const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
+  return (was_asked && is_empty) || knows(PeerId{other.peer()});
+}
+
+void Lineage::hear(const Heard& heard) {
+  wire::LineageStatement other;
+  if (!other.ParseFromArray(heard.statement.data(), static_cast<int>(heard.statement.size()))) {
+    return;
+  }
+  const wire::Lineage& theirs = other.lineage();
+  if (should_follow(other, heard.was_asked)) {
+    follow(theirs);
+  } else if (!is_blank(theirs) && !continues(own_, theirs) && !is_invited(theirs, own_.root())) {
+    note_stranger(heard, theirs);
+  }
+}
+
+void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
+  const Time now = context_.now();
+  if (heard.was_asked) {
+    last_refusal_ = {.at = now, .by = heard.from, .has_same_root = other.root() == own_.root()};
+    if (heard.is_confirmed && refused_by_.size() < kMinCopies) {
+      refused_by_.insert(heard.from);
+    }
+  } else if (is_blank(own_) || continues(other, own_)) {
+    return;  // This peer's own calls will tell.
+  }
+  if (now >= next_warning_) {
+    next_warning_ = now + kWarningInterval;
+    context_.runtime.log.warn(
+        heard.was_asked && !has_met_kin_
+            ? *why_refused()
+            : fmt::format("ignoring the peer at {}, whose data is of another founding, restore or recovery",
+                          heard.from.text()));
+  }
+}
+
+std::optional<std::string> Lineage::why_refused() const {
+  if (!last_refusal_ || context_.now() - last_refusal_->at > kRefusalRemembered) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "The peer at {} turns this one away, since their data has different pasts: {}. Nothing was changed on either "
+      "side. To join that network, start on an empty folder with --join.",
+      last_refusal_->by.text(),
+      last_refusal_->has_same_root
+          ? "one side was restored from a backup without the other"
+          : "they are of different foundings, or `mosaic recover` was run on one side without the other");
+}
+
+bool Lineage::is_outcast() const {
+  return !has_met_kin_ && refused_by_.size() >= kMinCopies && context_.now() - started_ >= kTimeToMeetKin &&
+         why_refused();
+}
+
+}  // namespace mosaic::dht

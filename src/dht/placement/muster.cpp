@@ -1,0 +1,158 @@
+#include "dht/placement/muster.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "dht/common_wire.h"
+
+namespace mosaic::dht {
+namespace {
+
+constexpr Duration kTimeout = 3s;
+constexpr size_t kAskedAtOnce = 512;
+constexpr int kMaxRangesInMessage = 4096;
+
+void add_unserved(Range part, const std::set<Range>& served, std::vector<Range>& unserved) {
+  const auto inside = served.lower_bound(part);
+  if (inside == served.end() || !part.contains(inside->first)) {
+    unserved.push_back(part);
+  } else if (*inside != part) {
+    add_unserved(part.lower_half(), served, unserved);
+    add_unserved(part.upper_half(), served, unserved);
+  }
+}
+
+void add_routes(const Directory& directory, Range part, std::map<Key, Route>& routes) {
+  Route route = directory.route(part.first).value_or(Route{});
+  if (route.range.depth > part.depth) {
+    add_routes(directory, part.lower_half(), routes);
+    add_routes(directory, part.upper_half(), routes);
+  } else {
+    routes[part.first] = std::move(route);
+  }
+}
+
+void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Muster::Known>& known) {
+  for (const wire::Config& told : configs.configs()) {
+    if (Muster::Known& kept = known[from_wire(told.range())];
+        kept.config.members.empty() || told.epoch() > kept.config.epoch) {
+      kept = {.config = from_wire(told), .outdated = outdated};
+    }
+  }
+}
+
+}  // namespace
+
+struct Muster::Round {
+  wire::Muster question;
+  std::vector<transport::Contact> unasked;
+  std::map<PeerId, PeerInfo> present;
+  std::set<Range> served;
+  std::map<Range, Known> known;
+};
+
+Muster::Muster(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
+  context_.rpc.serve(method::kMuster, [this](const transport::Request& request) {
+    if (wire::Muster question; !context_.options.client_only && question.ParseFromString(request.body)) {
+      request.reply(answer(question).SerializeAsString());
+    }
+  });
+}
+
+wire::MusterReply Muster::answer(const wire::Muster& question) {
+  replicas_.lineage().accept_invitation(question.invitation());
+  wire::MusterReply reply;
+  *reply.mutable_peer() = to_wire(context_.self);
+  for (const auto& [first, replica] :
+       std::ranges::subrange(replicas_.all().lower_bound(Key{question.from()}), replicas_.all().end())) {
+    const Config& config = replica.config();
+    const bool is_asked = std::ranges::any_of(
+        question.ranges(), [&](const wire::Range& asked) { return from_wire(asked).overlaps(config.range); });
+    wire::Configs& page = replica.outdated() ? *reply.mutable_outdated() : *reply.mutable_decided();
+    if (reply.served_size() == kMaxRangesInMessage || (is_asked && !add_to_page(config, page))) {
+      reply.set_resume(static_cast<uint64_t>(first));
+      break;
+    }
+    if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first)) {
+      *reply.add_served() = to_wire(config.range);
+    }
+  }
+  return reply;
+}
+
+std::vector<transport::Contact> Muster::everybody() const {
+  std::map<Address, transport::Contact> contacts;
+  const auto add = [&](const PeerInfo& peer) { contacts.try_emplace(peer.address, peer.contact()); };
+  add(context_.self);
+  context_.directory.peers().rows().ascend({}, [&](const PeerRow& row) {
+    add(row.info);
+    return true;
+  });
+  for (const Replica& replica : replicas_.all() | std::views::values) {
+    std::ranges::for_each(replica.config().members, add, &Member::peer);
+    for (const DiskSet& set : replica.config().history) {
+      std::ranges::for_each(set, add);
+    }
+  }
+  std::vector<transport::Contact> found;
+  std::ranges::copy(contacts | std::views::values, std::back_inserter(found));
+  return found;
+}
+
+Task<bool> Muster::ask_in_turn(Round* round) {
+  while (!round->unasked.empty()) {
+    const transport::Contact contact = round->unasked.back();
+    round->unasked.pop_back();
+    wire::Muster question = round->question;
+    while (const auto reply =
+               co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, kTimeout)) {
+      const PeerInfo peer = from_wire(reply->peer());
+      round->present[peer.id] = peer;
+      for (const wire::Range& range : reply->served()) {
+        round->served.insert(from_wire(range));
+      }
+      keep_newest(reply->decided(), false, round->known);
+      keep_newest(reply->outdated(), true, round->known);
+      if (reply->resume() == 0) {
+        break;
+      }
+      question.set_from(reply->resume());
+    }
+  }
+  co_return true;
+}
+
+Task<> Muster::ask_all(Round* round) {
+  std::vector<Task<bool>> askers;
+  while (askers.size() < std::min(kAskedAtOnce, round->unasked.size())) {
+    askers.push_back(ask_in_turn(round));
+  }
+  co_await when_all(context_.clock(), std::move(askers));
+}
+
+Task<Muster::Findings> Muster::call(uint64_t invitation) {
+  Round round{.unasked = everybody()};
+  round.question.set_invitation(invitation);
+  co_await ask_all(&round);
+
+  Findings findings;
+  add_unserved(Range{}, round.served, findings.unserved);
+  if (findings.unserved.empty()) {
+    co_return findings;
+  }
+  for (const Range part : findings.unserved) {
+    add_routes(context_.directory, part, findings.routes);
+  }
+  for (const Range range : findings.unserved.size() <= kMaxRangesInMessage ? findings.unserved : std::vector{Range{}}) {
+    *round.question.add_ranges() = to_wire(range);
+  }
+  for (const PeerInfo& peer : round.present | std::views::values) {
+    round.unasked.push_back(peer.contact());
+  }
+  co_await ask_all(&round);
+  std::ranges::copy(round.present | std::views::values, std::back_inserter(findings.present));
+  findings.known = std::move(round.known);
+  co_return findings;
+}
+
+}  // namespace mosaic::dht

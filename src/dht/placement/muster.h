@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "dht/consensus/replicas.h"
+
+namespace mosaic::dht {
+
+// Asks every peer that can be reached what it serves and knows, as a forced recovery must. Also answers such questions.
+class Muster {
+ public:
+  struct Known {
+    Config config;
+    // See Replica::outdated.
+    bool outdated = false;
+  };
+  struct Findings {
+    // In ring order. Each has accepted the invitation.
+    std::vector<PeerInfo> present;
+    // The parts of the ring of which none of them is the first holder, with a lease.
+    std::vector<Range> unserved;
+    // Of those parts, each under the first key that it was found for. They are from before `known` was asked for.
+    std::map<Key, Route> routes;
+    // The newest that any of them knows of each range that overlaps those parts.
+    std::map<Range, Known> known;
+  };
+
+  Muster(Context& context, Replicas& replicas);
+
+  // `invitation` is for Lineage::accept_invitation.
+  Task<Findings> call(uint64_t invitation);
+
+ private:
+  struct Round;
+
+  wire::MusterReply answer(const wire::Muster& question);
+  std::vector<transport::Contact> everybody() const;
+  Task<> ask_all(Round* round);
+  Task<bool> ask_in_turn(Round* round);
+
+  Context& context_;
+  Replicas& replicas_;
+};
+
+}  // namespace mosaic::dht

@@ -1,0 +1,99 @@
+#include "dht/consensus/lineage.h"
+#include "dht/context.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+void give_up_what_no_live_disk_has(TestNetwork& network) {
+  std::erase_if(network.saved, [&](const auto& entry) {
+    return std::ranges::none_of(network.live(), [&](const TestPeer* peer) { return peer->stores(entry.first); });
+  });
+}
+
+void kill_members_of(TestNetwork& network, Key key) {
+  for (TestPeer* peer : network.live()) {
+    const std::vector<RangeStatus> ranges = peer->dht().status().ranges;
+    if (std::ranges::any_of(ranges, [&](const RangeStatus& one) { return one.range.contains(key); })) {
+      peer->kill();
+    }
+  }
+}
+
+class LostRange : public ::testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Peers, LostRange, ::testing::Values(10, 60));
+
+TEST_P(LostRange, IsRebuiltWithAllOtherStuckOnesAtAnyPeer) {
+  TestNetwork network(GetParam());
+  network.put_many(200);
+  kill_members_of(network, kKey);
+  network.world.run_for(15s);
+  const uint32_t lineage = network.live().back()->dht().lineage().digest();
+  const std::vector<Range> rebuilt = network.world.run(network.live().back()->dht().force_recovery());
+  EXPECT_TRUE(std::ranges::any_of(rebuilt, [](Range range) { return range.contains(kKey); }));
+  // Where most of the ring works, clients and absent peers need do nothing.
+  EXPECT_EQ(network.live().back()->dht().lineage().digest() == lineage, GetParam() == 60);
+  give_up_what_no_live_disk_has(network);
+  network.settle(120s);
+  network.expect_nothing_lost();
+  EXPECT_TRUE(network.put(*network.live().front(), kKey, "again"));
+  network.put_many(100);
+  EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).empty());
+}
+
+TEST(ForcedRecovery, ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack) {
+  TestNetwork network(7);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  network.world.fabric().isolate(holders[3]->host.address());
+  ASSERT_TRUE(network.put(*holders[0], kKey, "on three disks"));
+  for (size_t i = 0; i < 3; ++i) {
+    holders[i]->kill();
+  }
+  network.world.run_for(2s);
+  network.world.fabric().heal();
+  network.world.run_for(45s);
+  ASSERT_FALSE(holders[3]->stores(kKey));
+  // Its line is too poor for the fillers to read it yet.
+  holders[0]->start();
+  holders[0]->running->rpc.serve(method::kDifference, [](const transport::Request& /*ignored*/) {});
+  network.world.run_for(15s);
+
+  const std::vector<Range> rebuilt = network.world.run(holders[3]->dht().force_recovery());
+  ASSERT_TRUE(std::ranges::any_of(rebuilt, [](Range range) { return range.contains(kKey); }));
+  network.world.run_for(10s);
+  holders[0]->kill();
+  holders[0]->start();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
+  TestNetwork network(9);
+  network.put_many(50);
+  for (size_t i = 4; i < 9; ++i) {
+    network.peers[i].kill();
+  }
+  network.world.run_for(15s);
+  std::vector<Task<std::vector<Range>>> recoveries;
+  recoveries.push_back(network.peers[0].dht().force_recovery());
+  recoveries.push_back(network.peers[1].dht().force_recovery());
+  network.world.run(when_all(network.world.clock(), std::move(recoveries)));
+  give_up_what_no_live_disk_has(network);
+  network.settle();
+  network.expect_nothing_lost();
+  network.put_many(20);
+}
+
+TEST(ForcedRecovery, LeavesRangesAloneThatRepairThemselves) {
+  TestNetwork network(12);
+  network.put_many(50);
+  network.holders(kKey).front()->kill();
+  EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).empty());
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing

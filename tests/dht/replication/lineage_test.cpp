@@ -1,0 +1,240 @@
+// A folder with another past changes nothing in a live network, and one with the same past is always let in.
+#include "dht/consensus/lineage.h"
+
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+using Peers = std::vector<TestPeer*>;
+
+void stop(const Peers& peers) { std::ranges::for_each(peers, &TestPeer::kill); }
+void start(const Peers& peers) { std::ranges::for_each(peers, &TestPeer::start); }
+
+void restart_all(TestNetwork& network) {
+  const Peers peers = network.live();
+  stop(peers);
+  start(peers);
+  network.settle();
+}
+
+Peers add_peers(TestNetwork& network, size_t count) {
+  Peers added;
+  while (added.size() < count) {
+    added.push_back(&network.add());
+  }
+  network.settle();
+  return added;
+}
+
+void knock_at(TestPeer& peer, const Peers& contacts) {
+  peer.options.contacts.clear();
+  for (const TestPeer* contact : contacts) {
+    peer.options.contacts.push_back(contact->host.address());
+  }
+}
+
+void expect_refused(TestNetwork& network, const Peers& strangers) {
+  std::vector<size_t> stored;
+  for (const TestPeer* stranger : strangers) {
+    stored.push_back(stranger->disk.entries.size());
+  }
+  network.world.run_for(40s);
+  for (size_t i = 0; i < strangers.size(); ++i) {
+    EXPECT_TRUE(strangers[i]->dht().lineage().why_refused());
+    EXPECT_EQ(strangers[i]->disk.entries.size(), stored[i]);
+  }
+  EXPECT_EQ(strangers.front()->dht().lineage().is_outcast(), strangers.size() == 1);
+  stop(strangers);
+  for (const TestPeer* peer : network.live()) {
+    EXPECT_FALSE(peer->dht().lineage().is_outcast());
+  }
+  network.settle();
+  network.expect_nothing_lost();
+  network.put_many(20);
+}
+
+// With higher epochs than a new network has.
+MemoryStore::Contents foreign_folder() {
+  TestNetwork former(4, 1000, 2);
+  former.put_many(30);
+  restart_all(former);
+  restart_all(former);
+  return former.peers[0].disk;
+}
+
+TestPeer& add_stopped(TestNetwork& network, MemoryStore::Contents folder) {
+  const Peers contacts = network.live();
+  TestPeer& peer = network.peers.emplace_back(network.world.add_host(), Options(), std::move(folder), nullptr);
+  knock_at(peer, contacts);
+  return peer;
+}
+
+// Takes the folders back to before there were lineages.
+void forget_lineages(const Peers& peers) {
+  for (TestPeer* peer : peers) {
+    peer->disk.notes.erase("lineage");
+  }
+}
+
+TEST(Lineages, FolderOfAnotherFoundingIsRefused) {
+  TestNetwork network(4);
+  network.put_many(30);
+  TestPeer& stranger = add_stopped(network, foreign_folder());
+  stranger.start();
+  expect_refused(network, {&stranger});
+}
+
+TEST(Lineages, FoldersWithoutOneAgreeOnOneAndThenRefuseOthers) {
+  TestNetwork network(8);
+  network.put_many(30);
+  const Peers peers = network.live();
+  stop(peers);
+  forget_lineages(peers);
+  start({peers.begin(), peers.end() - 1});
+  network.settle();
+  peers.back()->start();
+  network.settle();
+
+  TestPeer& stranger = add_stopped(network, foreign_folder());
+  forget_lineages({&stranger});
+  stranger.start();
+  expect_refused(network, {&stranger});
+}
+
+TEST(Lineages, PeerThatHasLostItsNoteOrMissedRestartsOfAllIsLetIn) {
+  TestNetwork network(9);
+  network.put_many(30);
+  const Peers absent{&network.peers[7], &network.peers[8], &network.add_client()};
+  network.settle();
+  stop(absent);
+  forget_lineages({absent[0]});
+  network.world.run_for(40s);
+  restart_all(network);
+  restart_all(network);
+  start(absent);
+  network.settle();
+  EXPECT_EQ(network.peers[0].dht().directory().peer_count(), 9);
+  network.expect_nothing_lost();
+}
+
+// A backup of four peers, and a future that the restore gives up.
+class Restore : public ::testing::TestWithParam<size_t> {
+ protected:
+  Restore() {
+    network.put_many(30);
+    stop(restored);
+    for (const TestPeer* peer : restored) {
+      backup.push_back(peer->disk);
+    }
+    const std::map<Key, std::string> saved = network.saved;
+    start(restored);
+    network.settle();
+    latecomers = add_peers(network, GetParam());
+    network.put_many(200, 10'000);
+    network.world.run_for(60s);
+    network.saved = saved;
+    for (TestPeer* peer : latecomers) {
+      knock_at(*peer, restored);
+    }
+  }
+
+  void restore() {
+    stop(restored);
+    for (size_t i = 0; i < restored.size(); ++i) {
+      restored[i]->disk = backup[i];
+      restored[i]->host.disk().remove("addresses");
+    }
+    start(restored);
+  }
+
+  TestNetwork network{4};
+  const Peers restored = network.live();
+  std::vector<MemoryStore::Contents> backup;
+  Peers latecomers;
+};
+INSTANTIATE_TEST_SUITE_P(Latecomers, Restore, ::testing::Values(1, 4));
+
+TEST_P(Restore, LatecomersUndoNothing) {
+  stop(latecomers);
+  restore();
+  network.settle();
+  network.put_many(30);
+  start(latecomers);
+  expect_refused(network, latecomers);
+}
+
+TEST_P(Restore, LatecomersThatStartFirstChangeNothing) {
+  stop(latecomers);
+  stop(restored);
+  start(latecomers);
+  network.world.run_for(2s);
+  restore();
+  expect_refused(network, latecomers);
+}
+
+TEST(Lineages, NothingIsAcknowledgedAfterARestartOfAllUntilItsMarkIsDecided) {
+  TestNetwork network(40);
+  std::set<Address> voters;
+  const RangeStatus anchor = network.holders(Lineage::kAnchor).front()->dht().status().ranges.front();
+  std::ranges::transform(anchor.witnesses, std::inserter(voters, voters.end()), &PeerInfo::address);
+  ASSERT_EQ(voters.size(), 3);
+  Peers late;
+  Peers early;
+  for (TestPeer* peer : network.live()) {
+    (voters.contains(peer->host.address()) ? late : early).push_back(peer);
+  }
+  stop(network.live());
+  start(early);
+  network.world.run_for(20s);
+  size_t readable = 0;
+  for (uint64_t part = 0; part < 16; ++part) {
+    readable += network.get(*early.front(), Key{part << 60}) ? 1 : 0;
+    EXPECT_FALSE(network.put(*early.front(), Key{part << 60}, "early", 1s));
+  }
+  EXPECT_GT(readable, 0);
+  start(late);
+  network.settle();
+  network.put_many(20);
+}
+
+// The sleepers return after all the peers that they knew have left.
+class Sleepers : public ::testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Peers, Sleepers, ::testing::Values(1, 2));
+
+TEST_P(Sleepers, ThatRecoverAloneChangeNothingInTheNetworkThatLivedOn) {
+  TestNetwork network(5);
+  network.put_many(20);
+  const Peers founders = network.live();
+  const Peers sleepers(founders.end() - static_cast<ptrdiff_t>(GetParam()), founders.end());
+  stop(sleepers);
+  const Peers leavers = network.live();
+  const Peers newcomers = add_peers(network, 4);
+  network.world.run_for(40s);
+  for (TestPeer* leaver : leavers) {
+    ASSERT_EQ(network.world.run(leaver->dht().leave(leaver->host.clock().now() + 60s)), std::nullopt);
+    leaver->kill();
+  }
+  network.put_many(40);
+
+  // The others would otherwise find them.
+  for (const TestPeer* sleeper : sleepers) {
+    for (const TestPeer* newcomer : newcomers) {
+      network.world.fabric().partition({sleeper->host.address()}, {newcomer->host.address()});
+    }
+  }
+  start(sleepers);
+  network.world.run_for(10s);
+  ASSERT_EQ(network.world.run(sleepers.front()->dht().force_recovery()).size(), 16);
+  network.world.run_for(10s);
+  stop(sleepers);
+  network.world.fabric().heal();
+  for (TestPeer* sleeper : sleepers) {
+    knock_at(*sleeper, newcomers);
+  }
+  start(sleepers);
+  expect_refused(network, sleepers);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
