@@ -1,7 +1,7 @@
 # An edit that overlapped a removal undid it
 
 **Found by** the testers of listings and of the record, both models. A `PATCH` and a `DELETE` were both answered 200, and the image stayed for
-good: 9 of 40 races through a peer 100 ms away. A publish without texts kept the removed title in the same way.
+good: 9 of 40 races through a peer 100 ms away. The tester of the core showed that a publish without texts kept the removed title and thumbnail in the same way.
 
 **Cause.** A removal fixed its tombstone's version a round trip before sending it. An edit that was stored in between had a higher one, and
 the first holder accepted every tombstone, even one that ended nothing.

@@ -187,6 +187,10 @@ Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
   co_return result.version != Version::none ? std::optional(result.version) : std::nullopt;
 }
 
+Task<WriteResult> Dht::take_version_unless_refused(Batch probe, Time deadline) {
+  return parts_->writer.write(std::move(probe), {.deadline = deadline}, {.wants_version = true});
+}
+
 Reads& Dht::reads() { return parts_->reads; }
 
 Admission& Dht::admission() { return parts_->admission; }

@@ -162,6 +162,8 @@ class Dht {
   // A version for the key. A write that carries it, saved with `only_in_epoch`, outranks every write to the key that
   // was saved before this call began. Nothing if the deadline passed.
   Task<std::optional<Version>> take_version(Key key, Time deadline);
+  // The same, unless a guard refuses the probe, which is never stored. REQUIRES: one key.
+  Task<WriteResult> take_version_unless_refused(Batch probe, Time deadline);
   Reads& reads();
   Admission& admission();
 

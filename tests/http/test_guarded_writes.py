@@ -88,3 +88,10 @@ def test_a_replacement_can_name_the_images_that_it_ends(api, descriptors):
         kept: ("kept", "kept"),
         new: ("ended", ""),
     }
+
+
+def test_parameters_in_a_body_that_is_not_read_are_refused(api, descriptors):
+    image_id = api.publish(descriptors, "name=kept")
+    for method in ["DELETE", "PATCH"]:
+        api.call(method, "/v1/images/{id}", "", b"name=other", image_id=image_id, status=400)
+    assert api.call("DELETE", "/v1/images/{id}", "", b"{ }\n", image_id=image_id)["removed"] == 1

@@ -1,6 +1,7 @@
 """`mosaic init`, `peer` and `key`, without `mosaic cluster`."""
 
 import contextlib
+import http.client
 import json
 import os
 import shutil
@@ -196,6 +197,21 @@ def test_a_peer_exits_after_leaving_but_three_must_stay(operator):
     wait_for(lambda: peers[0].status()["peers"] == 4, "the fourth peer to be known")
     assert peers[0].request("POST", "/v1/leave").json() == {"left": True}
     assert operator.processes["a"].wait(60) == 0
+
+
+def test_a_peer_that_leaves_answers_the_requests_that_it_has_taken(operator, tmp_path):
+    invite, peers = operator.found()
+    wait_until_ready(operator.start("d", "--join", invite))
+    wait_for(lambda: peers[0].status()["peers"] == 4, "the fourth peer to be known")
+    subprocess.run(["vips", "gaussnoise", tmp_path / "noise.jpg", "3000", "3000"], check=True)
+    searches = [http.client.HTTPConnection(peers[0].url.removeprefix("http://"), timeout=120) for _ in range(12)]
+    for search in searches:
+        search.request("POST", "/v1/search", (tmp_path / "noise.jpg").read_bytes())
+    assert peers[0].request("POST", "/v1/leave").json() == {"left": True}
+    assert operator.processes["a"].wait(60) == 0
+    for search in searches:
+        assert search.getresponse().status in (200, 422, 503)
+        search.close()
 
 
 def test_a_peer_that_has_left_stays_out_until_it_is_told_to_rejoin(operator):

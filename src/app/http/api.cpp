@@ -158,6 +158,12 @@ std::optional<Asset> asset_for(const HttpRequest& request) {
   return is_get(request) ? find_asset(request.path) : std::nullopt;
 }
 
+// Some clients send "{}" or "null" with every POST.
+bool says_nothing(std::string body) {
+  std::erase_if(body, [](char c) { return std::string_view(" \t\r\n").find(c) != std::string_view::npos; });
+  return body.empty() || body == "{}" || body == "null";
+}
+
 Outcome<const Route*> find_route(const HttpRequest& request) {
   std::string other_methods;
   for (const Route& route : kRoutes) {
@@ -202,7 +208,6 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
     case Body::none:
       break;
   }
-  // Some clients send "{}" with every POST.
   return BodyLimit{1024, "; this request needs no body"};
 }
 
@@ -217,14 +222,29 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   const Time arrived = site_.runtime.clock.now() - request.waited;
   Outcome<HttpResponse> outcome =
       Failure{Failure::Kind::busy, "this peer is answering as many such requests as it can; try again shortly"};
-  if (size_t& in_flight = in_flight_[route.handler]; in_flight < route.most_at_once) {
+  if (is_ending_ && route.needs_network) {
+    outcome = Failure{Failure::Kind::busy, "this peer has left its network; ask another"};
+  } else if (size_t& in_flight = in_flight_[route.handler]; in_flight < route.most_at_once) {
     ++in_flight;
     outcome = co_await dispatch(std::move(request));
     --in_flight;
   }
   HttpResponse response = outcome ? std::move(*outcome) : HttpResponse::of(outcome.failure());
   site_.request_times[{route.method, route.path}].add(response.status, site_.runtime.clock.now() - arrived);
+  if (response.afterwards) {
+    co_await finish_requests();
+  }
   co_return response;
+}
+
+Task<> Api::finish_requests() {
+  is_ending_ = true;
+  Clock& clock = site_.runtime.clock;
+  const auto is_idle = [](const auto& route) { return route.second == 0; };
+  for (const Time end = clock.now() + search::kMaxSearchTime;
+       clock.now() < end && !std::ranges::all_of(in_flight_, is_idle);) {
+    co_await Sleep(clock, 20ms);
+  }
 }
 
 std::string Api::common_headers() const { return fmt::format("Mosaic-Clock: {}\r\n", clock_.reading()); }
@@ -254,6 +274,9 @@ Reply Api::dispatch(HttpRequest request) {
     if (!call.is_awaited()) {
       co_return search::abandoned();
     }
+  }
+  if (route.body == Body::none && !says_nothing(request.body)) {
+    co_return bad_request("this request takes no body; put its parameters in the URL");
   }
   const bool names_stored_image = call.parameters.text("id") && request.body.empty();
   if (route.body != Body::image) {

@@ -20,12 +20,15 @@ class Api final : public HttpService {
 
  private:
   Reply dispatch(HttpRequest request);
+  // Before the peer ends: refuses new requests, and waits a while for those that it has taken.
+  Task<> finish_requests();
 
   Site site_;
   Access access_;
   RunClock clock_;
   // Requests being answered, by their route.
   std::map<Reply (*)(Call), size_t> in_flight_;
+  bool is_ending_ = false;
 };
 
 }  // namespace mosaic::app

@@ -43,7 +43,7 @@ struct HttpResponse {
   std::shared_ptr<const std::string> shared_body;
   // Further header lines, each ending in CRLF.
   std::string_view headers;
-  // Runs once the response has been sent, or could not be.
+  // Ends the peer, once the response has been sent or could not be.
   std::function<void()> afterwards;
 
   std::string_view bytes() const { return shared_body ? *shared_body : body; }

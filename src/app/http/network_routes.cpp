@@ -165,6 +165,9 @@ Reply leave_network(Call call) {
 }
 
 Reply force_recovery(Call call) {
+  if (call.site.options.dht.client_only) {
+    co_return Failure{Failure::Kind::forbidden, "a client holds no copies; run this at a peer that does"};
+  }
   Json ranges = Json::array();
   for (const dht::Range range : co_await call.site.node.dht().force_recovery()) {
     ranges.push_back(range.text());

@@ -30,7 +30,7 @@ constexpr size_t kHeaderReadBytes = 2048;
 // Also the buffer's limit, which alone bounds a chunk's first line and the trailer. Beast throws on a field of 64 KiB.
 constexpr size_t kBodyReadBytes = size_t{60} * 1024;
 constexpr size_t kSmallBodyBytes = size_t{1} << 20;
-// An answer this small is always sent, so no write is carried out and then called busy for its answer's sake.
+// An answer this small is always sent, so that slow readers of large ones do not turn writes that succeeded into busy.
 constexpr size_t kFreeAnswerBytes = size_t{16} * 1024;
 constexpr Duration kAcceptPause = 100ms;
 // The kernel counts the time since an arrival in ticks.

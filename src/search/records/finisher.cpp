@@ -295,11 +295,33 @@ Task<bool> Finisher::delete_image(StoredRecord record) {
   if (!codes.empty() && !co_await index_.erase(id.key, version, codes, filing, while_leading(id.key))) {
     co_return false;
   }
+  if (!codes.empty() && !co_await restore_others_postings(id)) {
+    co_return false;
+  }
   dht::Batch deletions;
   for (const char kind : {layout::kSharedThumbnailKind, layout::kBodyKind, layout::kFilingKind, layout::kSummaryKind}) {
     deletions.add({id.key, layout::part_name(kind, id), version, {}});
   }
   co_return co_await save_everywhere(std::move(deletions));
+}
+
+// The guard keeps a key to one image, but 0.4.0 did not, and a publish that another first holder took may turn up late.
+Task<bool> Finisher::restore_others_postings(ImageId erased) {
+  for (const StoredRecord& found : others_under_key(store_, erased)) {
+    const StoredRecord other = StoredRecord::read(store_, found.id);
+    const std::optional<StoredBody> stored = other.read_body(store_);
+    const index::Filing filing = read_filing(store_, other.id).value_or(index::Filing());
+    if (!dht_.leads(erased.key)) {
+      co_return false;
+    }
+    // Its own fence, if it is ever removed, comes after this version.
+    if (other.has_live_listing() && stored &&
+        !co_await index_.save(erased.key, dht_.next_version(erased.key), postings_of(stored->body), filing,
+                              while_leading(erased.key))) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<bool> Finisher::settle_listings(StoredRecord record) {
@@ -373,7 +395,7 @@ Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredL
   if (std::ranges::any_of(record.listings,
                           [&](const auto& any) { return record.shows_shared_thumbnail(store_, any); })) {
     add_stored(parts, shared);
-  } else if (const auto stored = store_.get(id.key, shared); stored && !stored->value.empty() && dht_.leads(id.key)) {
+  } else if (record.has_unused_shared_thumbnail(store_) && dht_.leads(id.key)) {
     parts.add({id.key, shared, dht_.next_version(id.key), {}});
   }
   std::vector<dht::Batch> batches = {std::move(parts)};

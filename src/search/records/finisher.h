@@ -41,6 +41,7 @@ class Finisher {
   Task<bool> tidy(ImageId id);
   Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
+  Task<bool> restore_others_postings(ImageId erased);
   Task<bool> settle_listings(StoredRecord record);
   Task<bool> save_postings(StoredRecord record, StoredBody stored);
   // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.

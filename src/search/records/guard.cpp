@@ -32,8 +32,9 @@ const StoredListing* live_listing(const StoredRecord& record, layout::Slot slot)
 
 // Tells a writer which listing is live, if any.
 Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const StoredListing* stored) {
+  const bool is_unused = record.has_unused_shared_thumbnail(store);
   if (stored == nullptr) {
-    return {.kind = Objection::Kind::listing_differs};
+    return {.kind = Objection::Kind::listing_differs, .frees_shared_thumbnail = is_unused};
   }
   const auto shows_shared = [&](const StoredListing& listing) { return record.shows_shared_thumbnail(store, listing); };
   Objection objection{
@@ -44,7 +45,8 @@ Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const
       .replaces = dht::Batch::parse(stored->replaces).value_or(dht::Batch()),
       .done = record.is_done(store, *stored),
       .thumbnail = record.read_thumbnail(store, *stored),
-      .frees_shared_thumbnail = shows_shared(*stored) && std::ranges::count_if(record.listings, shows_shared) == 1};
+      .frees_shared_thumbnail =
+          is_unused || (shows_shared(*stored) && std::ranges::count_if(record.listings, shows_shared) == 1)};
   // A listing of 0.4.0 does not say why its picture has no thumbnail.
   objection.label.thumbnail_withdrawn |=
       !stored->thumbnail && objection.thumbnail.empty() && record.summary && record.summary->keypoint_count > 0;
@@ -72,7 +74,10 @@ std::optional<Objection> object_to_amendment(const Arrival& arrival) {
   const StoredListing* stored = live_listing(arrival.record, arrival.slot);
   const bool fits =
       stored == nullptr ? amends == dht::Version::none : stored->version == amends || changes_nothing(arrival, *stored);
-  return fits ? std::nullopt : std::optional(hand_over(arrival.store, arrival.record, stored));
+  // The arrival may overwrite the last sign of who sent it, and it would then pass for another publisher's.
+  const bool leaves_thumbnail =
+      !arrival.statement.frees_shared_thumbnail() && arrival.record.has_unused_shared_thumbnail(arrival.store);
+  return fits && !leaves_thumbnail ? std::nullopt : std::optional(hand_over(arrival.store, arrival.record, stored));
 }
 
 std::optional<Objection> object_to_revival(const Arrival& arrival) {
@@ -122,6 +127,15 @@ std::optional<Objection> object_to_geometry(const Arrival& arrival) {
   return std::nullopt;
 }
 
+std::optional<Objection> object_to_shared_key(const Arrival& arrival) {
+  const std::vector<StoredRecord> others = others_under_key(arrival.store, arrival.record.id);
+  if (others.empty() || arrival.record.has_live_listing()) {
+    return std::nullopt;
+  }
+  const bool listed = std::ranges::any_of(others, &StoredRecord::has_live_listing);
+  return Objection{.kind = listed ? Objection::Kind::key_taken : Objection::Kind::key_not_free_yet};
+}
+
 std::optional<Objection> object_to_size(const Arrival& arrival) {
   size_t bytes = arrival.statement.label().size() + kListingOverheadBytes;
   for (const StoredListing& other : arrival.record.listings) {
@@ -142,6 +156,18 @@ std::optional<Objection> object_to_filing(storage::DiskStore& store, const dht::
     return Objection{.kind = Objection::Kind::filing_stays, .filing = std::move(*stored)};
   }
   return std::nullopt;
+}
+
+std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::Entry& entry) {
+  const std::optional<layout::ParsedName> name = layout::parse_name(entry);
+  if (!name || !name->name) {
+    return std::nullopt;
+  }
+  Arrival arrival{
+      .store = store, .record = StoredRecord::read(store, name->id), .slot = {*name->publisher, *name->name}};
+  arrival.statement.set_label(std::string(entry.value));
+  const std::optional<Objection> objection = object_to_shared_key(arrival);
+  return objection ? objection : object_to_size(arrival);
 }
 
 // Holders may get writes in any order, so only the first can tell that the seal's writer has missed none.
@@ -222,6 +248,9 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
   if (entry.name.starts_with(layout::kFilingKind) && dht::epoch_of(entry.version) == epoch) {
     return object_to_filing(store, entry);
   }
+  if (entry.name.starts_with(layout::kProbeKind)) {
+    return object_to_probe(store, entry);
+  }
   if (entry.name.starts_with(layout::kSealKind)) {
     return object_to_seal(store, entry);
   }
@@ -247,7 +276,8 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
     return Objection{.kind = Objection::Kind::below_fence};
   }
   if (dht::epoch_of(entry.version) == epoch) {
-    for (const auto check : {object_to_revival, object_to_sealed, object_to_amendment, object_to_geometry}) {
+    for (const auto check :
+         {object_to_shared_key, object_to_revival, object_to_sealed, object_to_amendment, object_to_geometry}) {
       if (std::optional<Objection> objection = check(arrival)) {
         return objection;
       }

@@ -31,6 +31,9 @@ struct Objection {
     geometry_overtaken = 'o',
     // The first holder has several publishes that it cannot finish. Try later.
     in_debt = 'd',
+    // Another image has the same key, and postings know no more of an id. It is listed, or has yet to be cleaned up.
+    key_taken = 'c',
+    key_not_free_yet = 'w',
     too_many_listings = 'm',
     bad_signature = 's',
   };

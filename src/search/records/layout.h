@@ -20,6 +20,8 @@ inline constexpr char kFenceKind = 'f';
 inline constexpr char kIntentKind = 'i';
 inline constexpr char kListingKind = 'l';
 inline constexpr char kClaimKind = 'o';
+// Never stored. It asks whether a listing with this label would have room.
+inline constexpr char kProbeKind = 'q';
 inline constexpr char kSummaryKind = 's';
 // One for the whole image, as 0.4.0 and earlier stored it. It is only read and deleted.
 inline constexpr char kSharedThumbnailKind = 't';

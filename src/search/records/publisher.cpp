@@ -135,6 +135,12 @@ struct Publisher::Job {
         return Failure{Failure::Kind::busy,
                        "the network has yet to finish earlier publishes; try again later, and if that keeps failing, "
                        "see whether peers are down or their disks are full"};
+      case Objection::Kind::key_taken:
+        return bad_request(
+            "by a rare chance, another image's id begins with the same 16 digits, and the index cannot hold both; "
+            "publish a slightly different copy, such as one that was saved again or has one descriptor fewer");
+      case Objection::Kind::key_not_free_yet:
+        return Failure{Failure::Kind::busy, "a removed image with a similar id has yet to be cleaned up; try again"};
       case Objection::Kind::too_many_listings:
         return Failure{Failure::Kind::too_large,
                        fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",
@@ -203,7 +209,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLim
       .ticket = std::move(ticket),
       .keeps_geometry = true,
       .stored = {.version = dht::Version::final}};
-  co_return co_await save_all(std::move(job));
+  co_return co_await save_all(&job);
 }
 
 Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Job job) {
@@ -240,30 +246,32 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Jo
                         "this listing was removed; leave out unless_removed to bring it back"};
     }
   }
-  co_return co_await save_all(std::move(job));
+  const Outcome<Published> published = co_await save_all(&job);
+  const bool is_outraced = job.has_rivals && !published && published.failure().kind == Failure::Kind::busy;
+  co_return is_outraced ? outraced() : published;
 }
 
-Task<Outcome<Published>> Publisher::save_all(Job job) {
+Task<Outcome<Published>> Publisher::save_all(Job* job) {
   // The record goes first: postings without one could never be found again, to be finished or deleted.
-  const Outcome<dht::Version> version = co_await save_record(&job);
+  const Outcome<dht::Version> version = co_await save_record(job);
   if (!version) {
     co_return version.failure();
   }
 
-  const Time deadline = job.limit.deadline;
-  Published published{.id = job.record.id, .label = job.label(), .replaced = job.legacy.listings};
-  const auto slot = layout::Slot::of(id(), job.edit.name);
+  const Time deadline = job->limit.deadline;
+  Published published{.id = job->record.id, .label = job->label(), .replaced = job->legacy.listings};
+  const auto slot = layout::Slot::of(id(), job->edit.name);
   dht::Batch catalogue_entry;
   layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
   std::vector<Task<bool>> writes;
-  writes.push_back(index_.save(published.id.key, *version, postings_of(job.record.body), job.record.filing,
+  writes.push_back(index_.save(published.id.key, *version, postings_of(job->record.body), job->record.filing,
                                {.deadline = deadline, .through_hubs = true}));
   writes.push_back(save(std::move(catalogue_entry), {.deadline = deadline, .crowded = true, .through_hubs = true}));
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");
   }
-  if (!co_await names_.end(job.edit.name, std::move(job.replaced), deadline) ||
-      !co_await save_tombstones(&dht_, job.owed_tombstones(), {.deadline = deadline})) {
+  if (!co_await names_.end(job->edit.name, std::move(job->replaced), deadline) ||
+      !co_await save_tombstones(&dht_, job->owed_tombstones(), {.deadline = deadline})) {
     co_return Failure{Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
   }
   mark_done(published.id, slot, *version);
@@ -271,7 +279,6 @@ Task<Outcome<Published>> Publisher::save_all(Job job) {
 }
 
 Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
-  const ImageId id = job->record.id;
   // After such a try, a refusal can no longer promise that nothing changed.
   bool may_be_stored = false;
   for (;;) {
@@ -279,7 +286,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
         job->purpose == Purpose::replace ? announce_replacement(job) : announce(job);
     const Outcome<dht::Version> version = co_await announcing;
     if (!version) {
-      co_return job->has_rivals ? outraced() : version.failure();
+      co_return may_be_stored ? not_saved("the image's record") : version;
     }
     if (!job->limit.is_awaited()) {
       co_return abandoned();
@@ -293,10 +300,8 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
                  .origin = job->stored.origin,
                  .keeps_geometry = job->keeps_geometry,
                  .unless_removed = job->edit.unless_removed,
+                 .frees_shared_thumbnail = job->stored.frees_shared_thumbnail,
                  .replaces = tombstones_of(*job)});
-    if (job->stored.frees_shared_thumbnail) {
-      batch.add({id.key, layout::part_name(layout::kSharedThumbnailKind, id), *version, {}});
-    }
     const dht::WriteResult result = co_await dht_.write(
         std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     if (result.status == Status::busy) {
@@ -326,19 +331,27 @@ dht::Batch Publisher::tombstones_of(const Job& job) const {
 }
 
 Task<Outcome<dht::Version>> Publisher::announce(Job* job) {
-  const std::optional<dht::Version> version = co_await dht_.take_version(job->record.id.key, job->limit.deadline);
-  if (!version) {
+  const ImageId image = job->record.id;
+  const auto slot = layout::Slot::of(id(), job->edit.name);
+  // An intent cannot be taken back, so a publish that will be refused should hear so first.
+  dht::Batch probe;
+  probe.add({image.key, layout::slot_name(layout::kProbeKind, image, slot), {}, layout::encode_label(job->label())});
+  const dht::WriteResult result = co_await dht_.take_version_unless_refused(std::move(probe), job->limit.deadline);
+  if (!result.refusals.empty()) {
+    co_return job->meet(Objection::parse(result.refusals.front().reason)).value_or(not_saved("the image's record"));
+  }
+  if (result.version == dht::Version::none) {
     co_return not_saved("the image's record");
   }
   // A removal by name must be able to find every listing, however this publish ends.
   if (!job->edit.name.empty()) {
     dht::Batch intent;
-    layout::add_intent(intent, job->record.id, layout::Slot::of(id(), job->edit.name), *version);
+    layout::add_intent(intent, image, slot, result.version);
     if (!co_await save(std::move(intent), {.deadline = job->limit.deadline, .crowded = true})) {
       co_return not_saved("the listing's name");
     }
   }
-  co_return *version;
+  co_return result.version;
 }
 
 Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {

@@ -59,7 +59,7 @@ class Publisher {
   struct Job;
 
   Task<Outcome<Published>> draft_and_save(vision::Features features, Job job);
-  Task<Outcome<Published>> save_all(Job job);
+  Task<Outcome<Published>> save_all(Job* job);
   Task<Outcome<dht::Version>> save_record(Job* job);
   // These return a version under which the listing may be sent.
   Task<Outcome<dht::Version>> announce(Job* job);

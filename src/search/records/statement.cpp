@@ -38,6 +38,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_origin(static_cast<uint64_t>(listing.origin));
   statement.set_keeps_geometry(listing.keeps_geometry);
   statement.set_unless_removed(listing.unless_removed);
+  statement.set_frees_shared_thumbnail(listing.frees_shared_thumbnail);
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
@@ -47,6 +48,9 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
              std::move(statement));
   // A torn write that keeps the thumbnail must keep the listing, which is how clean-up finds it.
   batch.add({id.key, layout::slot_name(layout::kThumbnailKind, id, slot), version, listing.thumbnail});
+  if (listing.frees_shared_thumbnail) {
+    batch.add({id.key, layout::part_name(layout::kSharedThumbnailKind, id), version, {}});
+  }
 }
 
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,

@@ -22,6 +22,8 @@ struct NewListing {
   // The record's geometry was copied from the stored one, and is no correction of it.
   bool keeps_geometry = false;
   bool unless_removed = false;
+  // The write deletes the shared thumbnail.
+  bool frees_shared_thumbnail = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
   dht::Batch replaces;
 };

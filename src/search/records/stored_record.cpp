@@ -114,7 +114,16 @@ bool StoredRecord::shows_shared_thumbnail(storage::DiskStore& store, const Store
   const auto sender = std::ranges::find(listings, *sent, &StoredListing::version);
   return sender != listings.end()
              ? is_ours(*sender)
-             : std::ranges::all_of(listings, [&](const auto& other) { return is_ours(other) || other.thumbnail; });
+             : std::ranges::all_of(listings, [&](const auto& other) { return is_ours(other) || other.thumbnail; }) &&
+                   std::ranges::any_of(listings,
+                                       [&](const auto& other) { return is_ours(other) && other.version > *sent; });
+}
+
+bool StoredRecord::has_unused_shared_thumbnail(storage::DiskStore& store) const {
+  const std::optional<storage::StoredValue> stored =
+      store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
+  return stored && !stored->value.empty() &&
+         std::ranges::none_of(listings, [&](const StoredListing& any) { return shows_shared_thumbnail(store, any); });
 }
 
 std::optional<index::Filing> read_filing(storage::DiskStore& store, ImageId id) {
@@ -137,6 +146,17 @@ std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key) {
     return true;
   });
   return ids;
+}
+
+std::vector<StoredRecord> others_under_key(storage::DiskStore& store, ImageId id) {
+  std::vector<StoredRecord> others;
+  for (const ImageId other : images_under(store, id.key)) {
+    if (other != id) {
+      others.push_back(StoredRecord::read(store, other));
+    }
+  }
+  std::erase_if(others, [](const StoredRecord& other) { return !other.summary; });
+  return others;
 }
 
 dht::Version cleaned_at(storage::DiskStore& store, dht::Key key) {

@@ -59,6 +59,8 @@ struct StoredRecord {
   std::string read_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
   // Only if the shared thumbnail is known to come from this listing's publisher.
   bool shows_shared_thumbnail(storage::DiskStore& store, const StoredListing& listing) const;
+  // It is stored, and no listing shows it.
+  bool has_unused_shared_thumbnail(storage::DiskStore& store) const;
 };
 
 // Where the image's postings lie, if it has any. An image that was stored without a filing, as by 0.4.0 and earlier,
@@ -71,6 +73,9 @@ dht::Version cleaned_at(storage::DiskStore& store, dht::Key key);
 
 // Nearly always one, or none. Images that have been cleaned up count.
 std::vector<ImageId> images_under(storage::DiskStore& store, dht::Key key);
+
+// The other images with this one's key that may have postings. Nearly always none.
+std::vector<StoredRecord> others_under_key(storage::DiskStore& store, ImageId id);
 
 // True only if nothing is left to finish or clean up, and nearly always then. It looks at names and versions alone,
 // so it never touches the disk.

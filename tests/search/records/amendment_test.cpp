@@ -169,6 +169,18 @@ TEST_F(Amendments, AReleasedThumbnailIsItsSendersAndGoesWithTheirListing) {
   EXPECT_FALSE(is_stored("theirs"));
 }
 
+TEST_F(Amendments, AReleasedThumbnailThatWasRemovedDoesNotPassToAnotherPublisher) {
+  for (const bool ours_is_older : {true, false}) {
+    for (const bool ours : {ours_is_older, !ours_is_older}) {
+      store_released(ours ? RecordNetwork::kOurKey : RecordNetwork::kTheirKey, "a", ours ? "" : "theirs");
+    }
+    ASSERT_TRUE(network.remove(kTheirs, id, "a"));
+    ASSERT_TRUE(network.publish(kTheirs, image, {.name = "a", .withdraws_thumbnail = true}));
+    EXPECT_EQ(thumbnail(kOurs), "");
+    EXPECT_FALSE(is_stored("theirs"));
+  }
+}
+
 TEST_F(Amendments, AReleasedThumbnailOutlastsOtherPublishesAndCanBeWithdrawn) {
   store_released(RecordNetwork::kOurKey, "a", "ours");
   store_released(RecordNetwork::kOurKey, "a", "");
@@ -224,6 +236,7 @@ TEST_F(Amendments, ARefusedPublishOfTheLargestImageChangesNothing) {
   world.run_for(1s);
   EXPECT_EQ(network.stored_at(first_holder, id_of(bare)).body_version, before);
   EXPECT_FALSE(network.read(id_of(bare)).has_keypoints);
+  EXPECT_FALSE(world.run(network.node(kTheirs).publisher().remove_named(edit.name, network.in(10s, kTheirs)))->wrote);
 }
 
 }  // namespace

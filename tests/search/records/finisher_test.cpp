@@ -291,6 +291,50 @@ TEST_F(Tidying, KeepsUpWithABulkRemoval) {
   EXPECT_EQ(network.images_stored(), 0);
 }
 
+// Its descriptors are the same too, so that every posting has the same name and word.
+class SharedKey : public Tidying {
+ protected:
+  void store_other_image() {
+    NewRecord record = NewRecord::of(image);
+    record.id = other;
+    dht::Dht& first = network.node(holders[0]).dht();
+    const dht::Version version = first.next_version(id.key);
+    record.filing = read_filing(network.node(holders[0]).store(), id).value_or(index::Filing());
+    dht::Batch batch;
+    record.add_to(batch, version);
+    add_listing(batch, PublisherKey(RecordNetwork::kOurKey), record, version, {});
+    ASSERT_TRUE(world.run(first.write_as_first_holder(batch)));
+  }
+
+  const ImageId other{id.key, id.tail + 1};
+};
+
+TEST_F(SharedKey, ASecondImageIsRefusedUntilTheFirstIsCleanedUp) {
+  store_other_image();
+  const Outcome<ImageId> refused = network.publish(kOurs, image);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.failure().kind, Failure::Kind::bad_request);
+  ASSERT_TRUE(network.remove(kOurs, other));
+  EXPECT_EQ(network.publish(kOurs, image).failure().kind, Failure::Kind::busy);
+  world.run_for(RecordNetwork::kTidyTime);
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, other));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+}
+
+TEST_F(SharedKey, OfTwoThatAreStoredAlreadyOneKeepsItsPostingsWhenTheOtherIsRemoved) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  store_other_image();
+  ASSERT_TRUE(network.publish(kOurs, image, {.title = "it can still be changed"}));
+  ASSERT_TRUE(network.remove(kOurs, other));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.fewest_copies(id), 4);
+  ASSERT_TRUE(network.remove(kOurs, id));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.postings_stored(), 0);
+}
+
 TEST_F(Tidying, DoesNotFinishAPublishThatWasRemoved) {
   abandon_publish();
   ASSERT_TRUE(network.remove(0, id));

@@ -71,9 +71,10 @@ TEST_F(Replacements, ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals) {
   }
   const std::vector<Outcome<Published>> outcomes = world.run(when_all(world.clock(), std::move(racers)));
   const auto names_rivals = [](const Outcome<Published>& outcome) {
-    return !outcome && outcome.failure().message.starts_with("other replacements");
+    return outcome || outcome.failure().message.starts_with("other replacements");
   };
-  EXPECT_GT(std::ranges::count_if(outcomes, names_rivals), 32);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, names_rivals));
+  EXPECT_GT(std::ranges::count_if(outcomes, std::logical_not()), 0);
   world.run_for(RecordNetwork::kTidyTime);
   EXPECT_EQ(live_among(0, 64).size(), 1);
 }

@@ -1,0 +1,15 @@
+# A publish that was refused with 413 changed the catalogue
+
+**Found by** the tester of listings, a model. A later removal of that name answered 200 in place of 404, and recorded a removal.
+
+**Cause.** A named publish saved its intent before the first holder had judged the listing.
+
+**Fix.** The request for a version carries the label, and the first holder refuses it there if the listing has no room. That takes no further message.
+
+**Rejected on paper.** A mark that cancels the intent. All publishes of one image and name share that entry, so the mark could hide one that was `busy`, or one whose own intent is still on its way.
+
+**Cost.** The label travels once more, and the first holder reads the record once more.
+
+**What remains.** The intent is still left if the room goes between the two steps, or if only the texts that a replacement takes over pass the limit.
+
+**Test.** `Amendments.ARefusedPublishOfTheLargestImageChangesNothing`, whose last line failed before.
