@@ -187,6 +187,13 @@ def test_several_words_are_refused_and_not_cut_to_the_first(tmp_path, region, se
     assert message in done.stderr
 
 
+def test_up_does_not_take_another_clusters_peers_for_its_own(tmp_path):
+    with running_network(3) as running:
+        shutil.copytree(running.folder, tmp_path / "copy", ignore=lambda _, names: [n for n in names if "peer" in n])
+        done = mosaic("cluster", "up", "--dir", tmp_path / "copy", check=False)
+    assert done.returncode == 1 and "another program answers" in done.stderr
+
+
 def test_a_taken_port_is_named(tmp_path):
     base = free_ports(6)
     with socket.create_server(("127.0.0.1", base + 3)):

@@ -89,6 +89,22 @@ std::string listening_on(Address address) {
   return Address{app::is_loopback(address) ? address.host : app::kAnyHost, address.port}.text();
 }
 
+void require_running(const std::vector<ClusterPeer>& peers) {
+  for (const ClusterPeer& peer : peers) {
+    if (!is_running(peer.pid)) {
+      throw std::runtime_error(fmt::format("{} has exited. {}", peer.name, end_of_log(peer)));
+    }
+  }
+}
+
+// Whoever answers in the place of a peer that is down would pass for it.
+void require_silence_at(const ClusterPeer& stopped) {
+  if (app::HttpLoop("").fetch_now(app::resolve_url(stopped.http), app::readiness_request()).status != 0) {
+    throw std::runtime_error(fmt::format("{} cannot start, since another program answers at {}; stop that first",
+                                         stopped.name, stopped.http));
+  }
+}
+
 }  // namespace
 
 void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::seconds timeout) {
@@ -96,11 +112,7 @@ void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::second
   app::HttpLoop http("");
   for (const ClusterPeer& awaited : peers) {
     while (!app::says_ready(http.fetch_now(app::resolve_url(awaited.http), app::readiness_request()))) {
-      for (const ClusterPeer& peer : peers) {
-        if (!is_running(peer.pid)) {
-          throw std::runtime_error(fmt::format("{} has exited. {}", peer.name, end_of_log(peer)));
-        }
-      }
+      require_running(peers);
       if (app::SteadyClock::now() > deadline) {
         throw std::runtime_error(
             fmt::format("{} is not ready after {} s. {}", awaited.name, timeout.count(), end_of_log(awaited)));
@@ -108,6 +120,8 @@ void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::second
       std::this_thread::sleep_for(100ms);
     }
   }
+  // Another program may have answered for a peer that lost its port.
+  require_running(peers);
 }
 
 Cluster::Cluster(const fs::path& folder) : folder_(fs::weakly_canonical(fs::absolute(folder))) {
@@ -156,6 +170,11 @@ void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
   write_missing_secrets();
   const std::string joining = invite(file_.peers);
   const auto processes = find_peer_processes();
+  for (const ClusterPeer& peer : file_.peers) {
+    if (!processes.contains(peer.data)) {
+      require_silence_at(peer);
+    }
+  }
   for (ClusterPeer& peer : file_.peers) {
     if (const auto found = processes.find(peer.data); found != processes.end()) {
       peer.pid = found->second;
