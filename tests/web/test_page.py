@@ -1,122 +1,22 @@
 """The web page in headless Chromium, against real peers. Screenshots go to build/screenshots."""
 
-import base64
 import os
 import signal
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 import numpy as np
 import pytest
+from browsing import PHONE, Page
 from paintings import mirrored, on_wall, paint, village
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
-from selenium.webdriver.support.wait import WebDriverWait
 
-from local_network import REPOSITORY, running_network
-
-DESKTOP, PHONE = (1100, 900), (360, 740)
-
-
-class Page:
-    def __init__(self, browser, peer):
-        self.browser = browser
-        self.resize(DESKTOP)
-        browser.get(peer.url)
-        browser.execute_script("sessionStorage.clear()")
-        browser.refresh()
-        # Browsers from before 2023 lack it.
-        browser.execute_script("delete URL.canParse")
-        self.peer = peer
-
-    def all(self, selector):
-        return self.browser.find_elements(By.CSS_SELECTOR, selector)
-
-    def one(self, selector):
-        return self.browser.find_element(By.CSS_SELECTOR, selector)
-
-    def until(self, condition):
-        WebDriverWait(self.browser, 60, 0.05).until(lambda _: condition())
-
-    def until_it_says(self, words):
-        try:
-            self.until(lambda: words in self.one("main").text)
-        finally:
-            assert words in self.one("main").text
-
-    def press(self, *keys):
-        self.browser.switch_to.active_element.send_keys(*keys)
-
-    def click(self, label):
-        self.browser.find_element(By.XPATH, f'//button[.="{label}"]').click()
-
-    def open(self, view):
-        self.one(f'nav a[href="#{view}"]').click()
-        self.until(self.one(f"#{view}-view").is_displayed)
-
-    def enter_token(self):
-        self.open("mine")
-        self.one("#token").send_keys(self.peer.token, Keys.ENTER)
-        self.until(self.one("#publish").is_displayed)
-
-    def texts(self, selector):
-        return self.browser.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)", selector
-        )
-
-    def search(self, path):
-        self.one("#search-file").send_keys(str(path))
-
-    def hand_over(self, how, path):
-        """Drops or pastes the file."""
-        script = """
-            const [how, content] = arguments, data = new DataTransfer();
-            data.items.add(new File([Uint8Array.from(atob(content), (c) => c.charCodeAt(0))], `${how}.jpg`));
-            dispatchEvent(how === "drop" ? new DragEvent(how, {dataTransfer: data})
-                                         : new ClipboardEvent(how, {clipboardData: data}));"""
-        self.browser.execute_script(script, how, base64.b64encode(path.read_bytes()).decode())
-
-    def resize(self, size):
-        metrics = {"width": size[0], "height": size[1], "deviceScaleFactor": 1, "mobile": size == PHONE}
-        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
-
-    def photograph(self, name):
-        """At both sizes, at neither of which the page may scroll sideways."""
-        folder = REPOSITORY / "build/screenshots"
-        folder.mkdir(parents=True, exist_ok=True)
-        for size in (PHONE, DESKTOP):
-            self.resize(size)
-            assert self.browser.execute_script("return document.documentElement.scrollWidth") <= size[0]
-            self.browser.save_screenshot(str(folder / f"{name}-{size[0]}.png"))
-
-
-@pytest.fixture(scope="module")
-def browser():
-    options = webdriver.ChromeOptions()
-    # Chromium's sandbox does not start as root, and this browser opens only our own page.
-    for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--hide-scrollbars"):
-        options.add_argument(flag)
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as chromium:
-        yield chromium
-
-
-@pytest.fixture(scope="module")
-def network():
-    with running_network(5) as running:
-        yield running
-
-
-@pytest.fixture
-def page(browser, network):
-    yield Page(browser, network.peers[1])
-    # An error status is logged as "network". Anything else is a fault in a script, or a breach of the policy.
-    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+from local_network import running_network
 
 
 def publish(network, path, **label):
@@ -343,6 +243,35 @@ def test_a_batch_is_stopped_continued_and_retried(page, network, tmp_path):
     page.click("Retry the 2 that failed")
     page.until_it_says("Published 3 of 4 pictures.")
     assert "".join(page.browser.execute_script("return sent")) == "01220"
+
+
+@pytest.mark.parametrize("orientation", [2, 5, 6, 7, 8])
+def test_a_webp_is_shown_as_its_exif_data_turns_it(page, tmp_path, orientation):
+    corner = '<rect width="800" height="600" fill="white"/><rect width="400" height="300"/>'
+    subprocess.run(["vips", "copy", paint(tmp_path / "a.png", corner), f"{tmp_path}/a.webp[strip]"], check=True)
+    pixels = (tmp_path / "a.webp").read_bytes()
+    exif = b"II*\0" + struct.pack("<IHHHIII", 8, 1, 0x112, 3, 1, orientation, 0)
+    chunks = b"WEBPVP8X" + struct.pack("<II", 10, 8) + (799).to_bytes(3, "little") + (599).to_bytes(3, "little")
+    start = pixels.index(b"VP8 ")
+    (size,) = struct.unpack_from("<I", pixels, start + 4)
+    chunks += pixels[start : start + 8 + size + size % 2] + b"EXIF" + struct.pack("<I", len(exif)) + exif
+    (tmp_path / "a.webp").write_bytes(b"RIFF" + struct.pack("<I", len(chunks)) + chunks)
+    page.search(tmp_path / "a.webp")
+    page.until(lambda: page.all("#search-part button"))
+    page.click("Mark a part to search by")
+    page.until(lambda: page.one(".marker img").get_property("naturalWidth"))
+    is_wide, dark_corner = page.browser.execute_script("""
+        const image = document.querySelector(".marker img"), context = new OffscreenCanvas(2, 2).getContext("2d");
+        context.drawImage(image, 0, 0, 2, 2);
+        const reds = context.getImageData(0, 0, 2, 2).data.filter((_, index) => index % 4 === 0);
+        return [image.naturalWidth > image.naturalHeight, reds.indexOf(Math.min(...reds))];""")
+    assert (is_wide, dark_corner) == (orientation < 5, {2: 1, 5: 0, 6: 1, 7: 3, 8: 2}[orientation])
+
+
+def test_the_count_of_details_is_doubted_once_dead_peers_are_no_longer_asked(page):
+    rewrite_answers(page, 'if (answer.health) answer.health.state = "unavailable";')
+    page.open("network")
+    page.until_it_says("the details indexed may be too low")
 
 
 def test_a_marked_part_is_searched_by(page, network, tmp_path):

@@ -1,5 +1,7 @@
 // Requests to the peer that served this page. Paths are relative, so the page also works behind a proxy's prefix.
 
+import { doubtClock, isClockStale, notAfter, noteClock } from "./limits.js";
+
 export class ApiError extends Error {
   // `code` is the peer's error code, or one of the page's own. errors.js has a sentence for each.
   constructor(code) {
@@ -13,6 +15,9 @@ const TOKEN_KEY = "mosaic-token";
 const PATIENCE_MS = 15_000;
 const FILE_PATIENCE_MS = 60_000;
 const SLOW_LINE_BYTES_A_MS = 50;
+// How long a write may at first take to get its place in the order. It is also the wait after one that got no answer.
+const WRITE_MS = 12_000;
+const USUAL_LINE_BYTES_A_MS = 1000;
 const MAX_FILE_BYTES = 256 * 1024 * 1024;
 
 export const token = {
@@ -33,9 +38,53 @@ async function checkFile(file) {
   if (file.size > MAX_FILE_BYTES) throw new ApiError("large_file");
 }
 
+const patienceFor = (file) => (file ? FILE_PATIENCE_MS + file.size / SLOW_LINE_BYTES_A_MS : PATIENCE_MS);
+
+// Until then, a write that got no answer may still get its place in the order.
+let unsettledUntil = 0;
+
+const settled = (signal) =>
+  new Promise((resolve) => {
+    setTimeout(resolve, signal?.aborted ? 0 : unsettledUntil - performance.now());
+    signal?.addEventListener("abort", resolve, { once: true });
+  });
+
+// A request that changes a listing. It never overrides a later one of this page. Unless it was stopped, it does not
+// override anybody's that begins after it has failed, either.
+export async function write(method, path, options) {
+  const { file, signal } = options;
+  await settled(signal);
+  if (isClockStale()) await request("GET", "token", { signal });
+  const usualMs = WRITE_MS + (file?.size ?? 0) / USUAL_LINE_BYTES_A_MS;
+  const began = performance.now();
+  try {
+    return await writeWithin(usualMs, method, path, options);
+  } catch (error) {
+    // The line or the picture may have been too slow for that time.
+    if (!file || error.code !== "busy" || performance.now() - began < usualMs) throw error;
+    return await writeWithin(patienceFor(file), method, path, options);
+  }
+}
+
+async function writeWithin(milliseconds, method, path, options) {
+  const limit = performance.now() + milliseconds;
+  const header = notAfter(limit);
+  try {
+    return await request(method, path, { ...options, headers: header ? { "Mosaic-Not-After": header } : {} });
+  } catch (error) {
+    if (header && error.mayBeUnderWay) {
+      unsettledUntil = Math.max(unsettledUntil, limit);
+      doubtClock();
+      await settled(options.signal);
+    }
+    throw error;
+  }
+}
+
+const unanswered = (code) => Object.assign(new ApiError(code), { mayBeUnderWay: true });
+
 // Throws nothing but an ApiError, whose code is "stopped" if `signal` ended the request.
-export async function request(method, path, { query = {}, file, signal, secret = token.get() } = {}) {
-  const headers = {};
+export async function request(method, path, { query = {}, file, signal, secret = token.get(), headers = {} } = {}) {
   if (secret) headers.Authorization = `Bearer ${secret}`;
   if (file) {
     await checkFile(file);
@@ -46,23 +95,25 @@ export async function request(method, path, { query = {}, file, signal, secret =
 
   const ending = new AbortController();
   const end = () => ending.abort();
-  const timer = setTimeout(end, file ? FILE_PATIENCE_MS + file.size / SLOW_LINE_BYTES_A_MS : PATIENCE_MS);
+  const timer = setTimeout(end, patienceFor(file));
   signal?.addEventListener("abort", end);
   let response, answer;
   try {
     response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, body: file, signal: ending.signal });
+    noteClock(response);
     answer = await response.json();
   } catch {
-    if (ending.signal.aborted) throw new ApiError(signal?.aborted ? "stopped" : "timeout");
+    if (ending.signal.aborted) throw unanswered(signal?.aborted ? "stopped" : "timeout");
     if (file) await checkFile(file);
     // A proxy's errors are not JSON.
-    throw new ApiError(response?.status === 413 ? "large_file" : "unreachable");
+    throw response?.status === 413 ? new ApiError("large_file") : unanswered("unreachable");
   } finally {
     clearTimeout(timer);
     signal?.removeEventListener("abort", end);
   }
   if (signal?.aborted) throw new ApiError("stopped");
   if (response.ok) return answer;
+  if (response.status >= 500 && answer?.error !== "busy") throw unanswered("unreachable");
   throw new ApiError(file ? await causeWithFile(answer) : answer.error);
 }
 

@@ -1,7 +1,7 @@
 // This publisher's listings: filtering, sorting, editing and removing.
 
 import { access, askAgainIfRefused } from "./access.js";
-import { request, thumbnailUrl, token } from "./api.js";
+import { request, thumbnailUrl, token, write } from "./api.js";
 import { describeError } from "./errors.js";
 import { FIELDS, fieldsToSend, limitText } from "./label.js";
 import { button, byId, count, element, foreignText, listing, notice, number, picture } from "./parts.js";
@@ -23,7 +23,17 @@ let loading = new AbortController();
 let loadWarning = null;
 let cardsWanted = CARDS_AT_A_TIME;
 
-const say = (...notices) => byId("mine-status").replaceChildren(...notices);
+// Fires "change" for each edit or removal that was saved, with the listing's `id`, `name`, and the `fields` or null.
+export const changes = new EventTarget();
+
+// By listing: the texts that were sent and not confirmed, and the notice of a failure. Both stay until a success.
+const unconfirmed = new Map();
+const failures = new Map();
+// Changes are sent one at a time, so that they are made in their order.
+let lastChange = Promise.resolve();
+const inTurn = (change) => (lastChange = lastChange.then(change, change));
+
+const say = (...notices) => byId("mine-status").replaceChildren(...failures.values(), ...notices);
 const nameOf = (own) => own.name || own.title || "this picture";
 const pathOf = (own) => `images/${encodeURIComponent(own.id)}`;
 const keyOf = (own) => `${own.id} ${own.name}`;
@@ -100,18 +110,34 @@ function replace(own, changed) {
   if (!loading.signal.aborted) loadCollection();
 }
 
+function noteSuccess(own, fields) {
+  unconfirmed.delete(keyOf(own));
+  failures.delete(keyOf(own));
+  changes.dispatchEvent(new CustomEvent("change", { detail: { id: own.id, name: own.name, fields } }));
+}
+
+function noteFailure(own, what, error) {
+  askAgainIfRefused(error);
+  const dismiss = button("Dismiss", () => {
+    failures.get(keyOf(own)).remove();
+    failures.delete(keyOf(own));
+  });
+  failures.set(keyOf(own), notice("error", foreignText(nameOf(own)), `: ${what} `, describeError(error), dismiss));
+  say();
+}
+
 async function remove(own) {
   if (!confirm(`Remove ${nameOf(own)} from the network?`)) return;
   try {
-    const answer = await request("DELETE", pathOf(own), { query: { name: own.name } });
+    const answer = await inTurn(() => write("DELETE", pathOf(own), { query: { name: own.name } }));
+    noteSuccess(own, null);
     const others = answer.other_listings > 0 && ` It can still be found by ${count(answer.other_listings, "other listing")}.`;
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
     (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });
     say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
   } catch (error) {
-    askAgainIfRefused(error);
-    say(notice("error", foreignText(nameOf(own)), ": ", describeError(error)));
+    noteFailure(own, "It may still be published.", error);
   }
 }
 
@@ -120,23 +146,41 @@ function edit(own) {
   form.reset();
   byId("edit-name").replaceChildren(foreignText(nameOf(own)));
   byId("edit-status").replaceChildren();
-  for (const field of FIELDS) form.elements[field].value = own[field];
+  const key = keyOf(own);
+  for (const field of FIELDS) form.elements[field].value = unconfirmed.get(key)?.[field] ?? own[field];
+  const typed = () => fieldsToSend(form, () => true);
   // A field drops line breaks, so one that was left alone is not sent.
-  const before = fieldsToSend(form, () => true);
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    const query = { name: own.name, ...fieldsToSend(form, (text, field) => text !== before[field]) };
+  let before = typed();
+
+  const save = async (texts, changedFields) => {
+    const isOnScreen = () => byId("editor").open && form.onsubmit === submit;
+    // A save that failed may have taken effect, so its fields are sent again even if they are as they were.
+    const fields = { ...unconfirmed.get(key), ...changedFields };
+    unconfirmed.set(key, fields);
     try {
-      const changed = { ...(await request("PATCH", pathOf(own), { query })), publisher: own.publisher };
-      byId("editor").close();
+      const changed = { ...(await write("PATCH", pathOf(own), { query: { name: own.name, ...fields } })), publisher: own.publisher };
+      noteSuccess(own, fields);
+      const closes = isOnScreen() && FIELDS.every((field) => typed()[field] === texts[field]);
+      if (closes) byId("editor").close();
+      else if (isOnScreen()) byId("edit-status").replaceChildren(notice("warning", "What you have typed since is not saved yet."));
       replace(own, changed);
-      changed.card?.querySelector("button").focus({ preventScroll: true });
+      if (closes) changed.card?.querySelector("button").focus({ preventScroll: true });
       say(notice("", "Saved ", foreignText(nameOf(own)), "."));
     } catch (error) {
-      askAgainIfRefused(error);
-      byId("edit-status").replaceChildren(notice("error", describeError(error)));
+      noteFailure(own, "Your change may not be saved.", error);
+      if (isOnScreen()) byId("edit-status").replaceChildren(notice("error", describeError(error)));
     }
   };
+  const submit = (event) => {
+    event.preventDefault();
+    const texts = typed();
+    const changedFields = fieldsToSend(form, (text, field) => text !== before[field]);
+    before = texts;
+    byId("edit-status").replaceChildren(notice("", "Saving…"));
+    say(notice("", "Saving ", foreignText(nameOf(own)), "…"));
+    inTurn(() => save(texts, changedFields));
+  };
+  form.onsubmit = submit;
   byId("editor").showModal();
 }
 

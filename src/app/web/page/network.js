@@ -6,6 +6,7 @@ import { byId, count, element, foreignText, notice, number, percent } from "./pa
 
 const REFRESH_MS = 3000;
 const STALE_MS = 10_000;
+const FEWEST_COPIES = 3;
 const MAX_EVENTS = 6;
 const HEALTH = {
   healthy: ["good", "Healthy. Searching and publishing work, and every copy is in place."],
@@ -121,7 +122,11 @@ const SOURCES = {
       showWords(words);
       showFigures();
       const silent = words.peers_asked - words.peers_answered;
-      return silent > 0 ? `${count(silent, "peer")} did not answer, so these lists and the details indexed may be too low.` : "";
+      // Peers that are known to be gone are not asked.
+      const health = latest.status?.health;
+      const isShort = health?.state === "unavailable" || health?.copies < FEWEST_COPIES;
+      const cause = silent > 0 ? `${count(silent, "peer")} did not answer` : isShort && "Part of the network is missing";
+      return cause ? `${cause}, so these lists and the details indexed may be too low.` : "";
     },
   },
 };

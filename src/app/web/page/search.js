@@ -4,6 +4,7 @@ import { request, thumbnailUrl } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { marker } from "./marker.js";
 import { button, byId, count, element, foreignText, listing, notice, picture } from "./parts.js";
+import { upright } from "./preview.js";
 
 const FIRST_RESULTS = 30;
 const MOST_RESULTS = 200;
@@ -14,6 +15,7 @@ const VERDICTS = {
 };
 
 let running = new AbortController();
+let chosen = null;
 let preview = "";
 
 const figure = (content, caption) => element("figure", {}, content, element("figcaption", {}, caption));
@@ -121,9 +123,12 @@ async function search(file, region, wanted = FIRST_RESULTS) {
   }
 }
 
-export function searchBy(file) {
+export async function searchBy(file) {
+  chosen = file;
+  const shown = await upright(file);
+  if (chosen !== file) return;
   URL.revokeObjectURL(preview);
-  preview = URL.createObjectURL(file);
+  preview = URL.createObjectURL(shown);
   search(file);
 }
 

@@ -1,0 +1,28 @@
+// The peers' clocks, by which the page tells them when a write is too late. docs/http.md has the headers.
+
+const MOST_RUNS = 16;
+const FRESH_MS = 30_000;
+// Each of two clocks may be off by 2%.
+const SLOWEST_RATE = 0.96;
+
+// The latest reading of each run of a peer, newest last. A proxy may spread requests over several peers.
+const readings = new Map();
+let freshUntil = 0;
+
+export function noteClock(response) {
+  freshUntil = performance.now() + FRESH_MS;
+  const [run, milliseconds] = (response.headers.get("Mosaic-Clock") ?? "").split(".");
+  if (!milliseconds) return;
+  readings.delete(run);
+  readings.set(run, { milliseconds: Number(milliseconds), received: performance.now() });
+  if (readings.size > MOST_RUNS) readings.delete(readings.keys().next().value);
+}
+
+export const isClockStale = () => performance.now() > freshUntil;
+
+// After a request that got no answer. If the peer has restarted, it knows none of the runs.
+export const doubtClock = () => (freshUntil = 0);
+
+// A time that no peer's clock reaches later than ours reaches `limit`. Empty if no answer had a clock.
+export const notAfter = (limit) =>
+  [...readings].map(([run, { milliseconds, received }]) => `${run}.${milliseconds + Math.floor(SLOWEST_RATE * (limit - received))}`).join(",");

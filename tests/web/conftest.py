@@ -1,0 +1,30 @@
+import pytest
+from browsing import Page
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from local_network import running_network
+
+
+@pytest.fixture(scope="module")
+def browser():
+    options = webdriver.ChromeOptions()
+    # Chromium's sandbox does not start as root, and this browser opens only our own page.
+    for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--hide-scrollbars"):
+        options.add_argument(flag)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as chromium:
+        yield chromium
+
+
+@pytest.fixture(scope="module")
+def network():
+    with running_network(5) as running:
+        yield running
+
+
+@pytest.fixture
+def page(browser, network):
+    yield Page(browser, network.peers[1])
+    # An error status is logged as "network". Anything else is a fault in a script, or a breach of the policy.
+    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
