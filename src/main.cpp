@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <exception>
@@ -10,6 +11,7 @@
 #include <span>
 
 #include "app/client/commands.h"
+#include "app/client/output.h"
 #include "app/peer/commands.h"
 #include "app/version.h"
 #include "runtime/check.h"
@@ -43,9 +45,15 @@ int run(int argc, char** argv) {
   mosaic::tools::cluster::add_cluster_commands(program);
   mosaic::tools::load::add_load_commands(program);
 
+  const std::vector<std::string> arguments = arguments_of({argv + 1, argv + argc});
   try {
-    program.parse(arguments_of({argv + 1, argv + argc}));
+    program.parse(std::vector(arguments));
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && std::ranges::count(arguments, "--json") > 0) {
+      mosaic::app::client::print_json(mosaic::app::client::describe_error(error));
+    }
     return program.exit(error);
   }
   return 0;
@@ -56,7 +64,11 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   try {
-    return run(argc, argv);
+    const int code = run(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw std::runtime_error("the output could not be written; is the disk full?");
+    }
+    return code;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "mosaic: %s\n", error.what());
     return 1;

@@ -6,8 +6,10 @@ import http.client
 import io
 import ipaddress
 import json
+import math
 import os
 import socket
+import threading
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -25,6 +27,12 @@ Image: TypeAlias = str | os.PathLike[str] | bytes | NDArray[Any]
 
 _Parameters: TypeAlias = Mapping[str, object]
 
+_TIMEOUT_S = 120
+# How long a write may take to get its place in the order. It is also the wait after one that got no answer.
+_WRITE_TIME_S = 12
+# A picture also needs time to arrive.
+_USUAL_LINE_BYTES_A_SECOND = 1_000_000
+
 
 class MosaicError(Exception):
     """The peer refused. `code` is the interface's error code, such as "no_features"."""
@@ -36,6 +44,10 @@ class MosaicError(Exception):
 
 class Busy(MosaicError):
     """The network stayed busy for as long as the client was patient. A write may still take effect."""
+
+
+class _NotFoundAgain(MosaicError):
+    """`not_found`, after a try that was answered `busy` and may have taken effect."""
 
 
 @dataclass(frozen=True)
@@ -68,6 +80,52 @@ class Answer:
 class Removal:
     removed: int
     other_listings: int
+    at_least: bool = False
+    """If true, an earlier try that was answered `busy` may have removed more."""
+
+
+@dataclass(frozen=True)
+class _Response:
+    status: int
+    fields: dict[str, Any] | None
+    """None unless the body is a JSON object."""
+    retry_after_s: float
+    has_clock: bool
+    """A proxy's own answers have none."""
+
+
+class _PeerClocks:
+    """The clocks of the peers at one URL, by which a client tells them when a write is too late. See docs/http.md."""
+
+    _MOST_RUNS = 16
+    _FRESH_FOR_S = 30
+    # Each of two clocks may be off by 2%.
+    _SLOWEST_RATE = 0.96
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._readings: dict[str, tuple[int, float]] = {}
+        self._fresh_until = -math.inf
+
+    def note(self, header: str) -> None:
+        run, _, milliseconds = header.partition(".")
+        with self._lock:
+            self._fresh_until = time.monotonic() + self._FRESH_FOR_S
+            if milliseconds.isdecimal():
+                self._readings.pop(run, None)
+                self._readings[run] = (int(milliseconds), time.monotonic())
+                self._readings = dict(list(self._readings.items())[-self._MOST_RUNS :])
+
+    def is_stale(self) -> bool:
+        return time.monotonic() > self._fresh_until
+
+    def not_after(self, limit: float) -> str:
+        """A time that no peer's clock reaches later than ours reaches `limit`. Empty if no answer had a clock."""
+        with self._lock:
+            return ",".join(
+                f"{run}.{milliseconds + int(1000 * self._SLOWEST_RATE * (limit - received))}"
+                for run, (milliseconds, received) in self._readings.items()
+            )
 
 
 def _listing(fields: Mapping[str, str]) -> Listing:
@@ -76,6 +134,24 @@ def _listing(fields: Mapping[str, str]) -> Listing:
 
 def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
     return [_listing({"id": image["id"], **listing}) for listing in image["listings"]]
+
+
+def _removal(answer: Mapping[str, Any]) -> Removal:
+    return Removal(answer["removed"], answer["other_listings"], answer.get("at_least", False))
+
+
+def _response_of(response: http.client.HTTPResponse) -> _Response:
+    try:
+        fields = json.load(response)
+    except ValueError:
+        fields = None
+    retry_after = response.getheader("Retry-After", "")
+    return _Response(
+        response.status,
+        fields if isinstance(fields, dict) else None,
+        int(retry_after) if retry_after.isdecimal() else 1,
+        "Mosaic-Clock" in response.headers,
+    )
 
 
 def _listing_parameters(
@@ -126,6 +202,7 @@ class Client:
             raise ValueError(f"{url!r} is not a peer's URL, such as http://127.0.0.1:7101")
         self._given_token = (os.environ.get("MOSAIC_TOKEN") or None) if token is None else token
         self._patience_s = patience_s
+        self._clocks = _PeerClocks()
 
     def publish(
         self,
@@ -141,8 +218,12 @@ class Client:
         """Returns the id once the image is saved. A file's name defaults to the last part of its path.
 
         A text that is None keeps its value, and "" clears it. `thumbnail=False` withdraws the listing's thumbnail
-        until a publish says `thumbnail=True`.
+        until a publish says `thumbnail=True`. `replace=True` needs a `name`, and removes your other images of it.
         """
+        if replace and name is None:
+            raise MosaicError(
+                "bad_request", "replace=True needs a name, since unrelated files may have this file's own"
+            )
         if name is None and isinstance(image, str | os.PathLike):
             name = Path(image).name
         parameters: _Parameters = {**_listing_parameters(name, title, url, rights, thumbnail), "replace": replace}
@@ -183,12 +264,16 @@ class Client:
         return _listings_of(self._call("GET", f"/v1/images/{quote(image_id, safe='')}", {}))
 
     def remove(self, image_id: str) -> Removal:
-        answer = self._call("DELETE", f"/v1/images/{quote(image_id, safe='')}", {})
-        return Removal(answer["removed"], answer["other_listings"])
+        return _removal(self._call("DELETE", f"/v1/images/{quote(image_id, safe='')}", {}))
 
     def remove_named(self, name: str) -> Removal:
-        answer = self._call("DELETE", "/v1/listings", {"name": name})
-        return Removal(answer["removed"], answer["other_listings"])
+        listed = len(self._call("GET", "/v1/listings", {"name": name})["listings"])
+        try:
+            return _removal(self._call("DELETE", "/v1/listings", {"name": name}))
+        except _NotFoundAgain:
+            if not listed:
+                raise
+            return Removal(listed, 0, at_least=True)
 
     def listings(self) -> Iterator[Listing]:
         """All that the peer's publisher has listed, in no particular order."""
@@ -205,16 +290,53 @@ class Client:
         given = {name: value for name, value in parameters.items() if value is not None}
         texts = {name: str(value).lower() if isinstance(value, bool) else value for name, value in given.items()}
         query = urlencode(texts, quote_via=quote)
+        target = f"{path}?{query}" if query else path
+        is_write = method != "GET" and path != "/v1/search"
+        write_time_s = _WRITE_TIME_S + len(body) / _USUAL_LINE_BYTES_A_SECOND
         deadline = time.monotonic() + self._patience_s
+        is_repeated = False
         while True:
-            answer, retry_after_s = self._send(method, f"{path}?{query}" if query else path, body)
-            if "error" not in answer:
-                return answer
-            if answer["error"] != "busy":
-                raise MosaicError(answer["error"], answer["message"])
-            if time.monotonic() + retry_after_s > deadline:
-                raise Busy(answer["error"], answer["message"])
-            time.sleep(retry_after_s)
+            began = time.monotonic()
+            response = self._write(method, target, body, write_time_s) if is_write else self._send(method, target, body)
+            fields = response.fields or {}
+            if response.status == 200 and response.fields is not None:
+                return {**fields, "at_least": True} if is_repeated and method == "DELETE" else fields
+            if response.status != 503:
+                raise self._error_of(response, is_repeated)
+            if (taken_s := time.monotonic() - began) > write_time_s:
+                # The line or the picture may be too slow for that time, which says nothing of the network.
+                write_time_s = 2 * taken_s
+                deadline += 0 if is_repeated else taken_s + response.retry_after_s
+            if time.monotonic() + response.retry_after_s > deadline:
+                raise Busy("busy", fields.get("message", "the peer or its proxy is busy"))
+            time.sleep(response.retry_after_s)
+            is_repeated = True
+
+    def _error_of(self, response: _Response, is_repeated: bool) -> Exception:
+        match response.fields:
+            case {"error": "not_found", "message": str(message)} if is_repeated:
+                return _NotFoundAgain("not_found", message)
+            case {"error": str(code), "message": str(message)} if response.status < 500:
+                return MosaicError(code, message)
+        return OSError(f"{self._url.geturl()} answered {response.status}, and not as a Mosaic peer does")
+
+    def _write(self, method: str, target: str, body: bytes, time_s: float) -> _Response:
+        """Once this has returned or raised, the request cannot override a later write."""
+        if self._clocks.is_stale() and (response := self._send("GET", "/v1/token")).status != 200:
+            return response
+        limit = time.monotonic() + time_s
+        not_after = self._clocks.not_after(limit)
+        may_be_under_way = False
+        try:
+            response = self._send(method, target, body, {"Mosaic-Not-After": not_after} if not_after else {})
+            may_be_under_way = not response.has_clock
+            return response
+        except OSError as error:
+            may_be_under_way = not isinstance(error, ConnectionRefusedError)
+            raise
+        finally:
+            if may_be_under_way and not_after:
+                time.sleep(max(0, limit - time.monotonic()))
 
     def _token_for(self, connection: socket.socket) -> str:
         """The user's own token goes to no other machine, which could use it here."""
@@ -222,18 +344,21 @@ class Client:
             return self._given_token
         return _users_own_token() if _leads_to_this_machine(connection) else ""
 
-    def _send(self, method: str, target: str, body: bytes) -> tuple[dict[str, Any], float]:
+    def _send(self, method: str, target: str, body: bytes = b"", headers: Mapping[str, str] | None = None) -> _Response:
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
-        connection = kind(self._url.netloc, timeout=120)
+        connection = kind(self._url.netloc, timeout=_TIMEOUT_S)
         try:
             connection.connect()
             # The peer tells pictures from arrays by their content.
-            headers = {
+            usual = {
                 "Content-Type": "application/octet-stream",
                 "Authorization": f"Bearer {self._token_for(connection.sock)}",
             }
-            connection.request(method, self._url.path.rstrip("/") + target, body, headers)
+            connection.request(method, self._url.path.rstrip("/") + target, body, {**usual, **(headers or {})})
             response = connection.getresponse()
-            return json.load(response), float(response.getheader("Retry-After", "1"))
+            self._clocks.note(response.getheader("Mosaic-Clock", ""))
+            return _response_of(response)
+        except http.client.HTTPException as error:
+            raise OSError(f"the answer of {self._url.geturl()} broke off or is not HTTP: {error!r}") from error
         finally:
             connection.close()

@@ -82,6 +82,22 @@ TEST(Manifest, RefusesWhatItCouldMisread) {
   EXPECT_TRUE(error_of("file,title\na.jpg,\"Oak\nb.jpg,\"Elm\"\n").starts_with("line 2: a cell opens with a quote"));
 }
 
+TEST(Manifest, RefusesASeparatorInATextThatOnlyPushesOutAnEmptyCell) {
+  for (const char* rows : {"1.jpg,Wave,first,http://a,\n2.jpg,Two,,CC0\n", "1.jpg,Wave, first,http://a,\n"}) {
+    EXPECT_TRUE(error_of(std::string("file,title,url,rights\n") + rows).starts_with("line 2: there are 5 cells"))
+        << rows;
+  }
+  EXPECT_EQ(error_of("file,title\n1.jpg,One,\n2.jpg,Two,\n"), "no error");
+}
+
+TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
+  for (const char* text : {"file,title,rights\n1.jpg,\"Wave,Reserved\n2.jpg,Print 12\",CC0\n",
+                           "title;file\n\"Wave;1.jpg\nPrint 12\";2.jpg\n"}) {
+    EXPECT_TRUE(error_of(text).starts_with("line 2: a cell opens with a quote")) << text;
+  }
+  EXPECT_EQ(error_of("file,title\n1.jpg,\"Oak, elm, ash\nand yew, in 1.jpg and others\"\n"), "no error");
+}
+
 TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
   const std::vector<InputFile> files{{.path = "/absent/x/a.jpg", .name = "x/a.jpg"},
                                      {.path = "/absent/y/a.jpg", .name = "y/a.jpg"},
@@ -89,11 +105,12 @@ TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
   const Manifest manifest =
       parse_manifest("file,title\n.\\x\\a.jpg,1\nb.jpg,2\na.jpg,3\nc.jpg,4\ny/b.jpg,5\ny/b.jpg,2\n,6\n");
   const ManifestMatch match = match_manifest(manifest, "/absent", files);
-  EXPECT_EQ(match.row_of_file, (std::vector<const ManifestRow*>{&manifest.rows[0], nullptr, &manifest.rows[1]}));
+  EXPECT_EQ(match.row_of_file, (std::vector<const ManifestRow*>{&manifest.rows[0], nullptr, &manifest.rows[4]}));
   EXPECT_EQ(match.problems, (std::vector<std::string>{
                                 "line 4: \"a.jpg\" could be /absent/x/a.jpg or /absent/y/a.jpg; add its folder",
                                 "line 5: there is no file \"c.jpg\"",
-                                "line 6: line 3 says something else about \"y/b.jpg\", and was used",
+                                "line 3: line 6 says something else about \"b.jpg\", and was used",
+                                "line 7: line 6 says something else about \"y/b.jpg\", and was used",
                                 "line 8: the row names no file",
                             }));
 }

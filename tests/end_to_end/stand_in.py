@@ -29,6 +29,8 @@ class StandIn:
             return 503, {"error": "busy", "message": "try again"}
         if path.startswith("/v1/listings"):
             return 200, {"listings": [], "next": ""}
+        if "/mine" in path:
+            return 200, {"listings": [], "removed": False, "any_name_removed": False}
         if path.startswith("/v1/search"):
             return 200, self.search(split(body))
         if method == "POST":

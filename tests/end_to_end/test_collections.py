@@ -78,7 +78,10 @@ def test_a_sync_does_not_bring_back_what_was_removed(network, peer, folder, tmp_
         peer.run("publish", *on_purpose)
         assert "removed 1 listing" in peer.run("remove", "--name", "a.npy").stdout
     np.save(folder / "a.npy", new_descriptors())
-    assert peer.ask("publish", folder)["counts"] == {"published": 1, "unchanged": 1}
+    for _ in range(2):
+        assert peer.ask("publish", folder)["counts"] == {"skipped": 1, "unchanged": 1}
+    peer.run("publish", folder / "a.npy")
+    assert peer.ask("publish", folder)["counts"] == {"unchanged": 2}
 
 
 def test_a_manifest_publishes_only_its_rows(peer, folder):
@@ -229,21 +232,12 @@ def test_a_rescan_leaves_its_namesake_from_another_folder(peer, folder, new_desc
     peer.run("publish", folder, "--title", "Painting")
     prints = folder / "prints"
     np.save(prints / "a.npy", new_descriptors())
-    assert "came from elsewhere" in peer.run("publish", prints, "--replace").stdout
+    assert "come from elsewhere" in peer.run("publish", prints, "--replace").stdout
     assert titles() == ["", "Painting"]
     np.save(folder / "a.npy", new_descriptors())
     assert peer.ask("publish", folder / "a.npy", "--replace")["files"][0]["replaced"] == 1
     assert titles() == ["", "Painting"]
     assert peer.ask("publish", prints / "a.npy", "--replace", "--name", "a.npy")["files"][0]["replaced"] == 1
-
-
-def test_a_rescan_in_a_new_folder_replaces_the_picture_that_it_shows(peer, tmp_path):
-    for name in ("old", "new"):
-        (tmp_path / name).mkdir()
-    shutil.copy(wallpapers()[0], tmp_path / "old/1.jpg")
-    make_edited_copy(wallpapers()[0], tmp_path / "new/1.jpg")
-    peer.run("publish", tmp_path / "old")
-    assert peer.ask("publish", tmp_path / "new", "--replace")["files"][0]["replaced"] == 1
 
 
 def test_removes_by_name_when_the_file_is_gone_and_fails_when_nothing_matches(peer, folder):

@@ -3,6 +3,7 @@
 import re
 import struct
 import subprocess
+import zlib
 
 import numpy as np
 import pytest
@@ -50,11 +51,17 @@ def sync(peer, scan, *options):
 
 
 @pytest.fixture
-def former_id(peer, scan):
+def picture(request):
+    """One that no other test has, since what one test removes stays removed in the next one's syncs."""
+    return tiles(zlib.crc32(request.node.name.encode()))
+
+
+@pytest.fixture
+def former_id(peer, scan, picture):
     """`scan` has a saved selection, and is listed as 0.4.0 read it: with that selection for transparency."""
     selection = np.where(np.arange(SIDE) < SIDE // 2, 255, 0)
-    scan.write_bytes(tiff([tiles(1)], UNSPECIFIED, selection))
-    misread = tiff([tiles(1)], ALPHA, selection)
+    scan.write_bytes(tiff([picture], UNSPECIFIED, selection))
+    misread = tiff([picture], ALPHA, selection)
     return peer.request("POST", f"/v1/images?name={scan.name}&title=Kept", misread, "image/tiff").json()["id"]
 
 
@@ -65,8 +72,8 @@ def test_removing_a_file_removes_its_former_id(peer, scan, former_id):
     assert listed(peer) == {}
 
 
-def test_removing_two_files_that_now_have_one_id_is_no_failure(peer, scan, former_id):
-    scan.with_name("plain.tif").write_bytes(tiff([tiles(1)], UNSPECIFIED))
+def test_removing_two_files_that_now_have_one_id_is_no_failure(peer, scan, picture, former_id):
+    scan.with_name("plain.tif").write_bytes(tiff([picture], UNSPECIFIED))
     peer.run("publish", scan.parent)
     assert peer.ask("remove", scan.parent, "--jobs", 1)["counts"] == {"removed": 1, "duplicate": 1}
 
@@ -81,8 +88,8 @@ def test_a_sync_moves_a_listing_to_the_new_id(peer, scan, former_id, options):
     assert sync(peer, scan, *options)["status"] == "unchanged"
 
 
-def test_a_file_under_two_names_moves_both_listings(peer, scan, former_id):
-    misread = tiff([tiles(1)], ALPHA, np.where(np.arange(SIDE) < SIDE // 2, 255, 0))
+def test_a_file_under_two_names_moves_both_listings(peer, scan, picture, former_id):
+    misread = tiff([picture], ALPHA, np.where(np.arange(SIDE) < SIDE // 2, 255, 0))
     peer.request("POST", "/v1/images?name=again&title=Too", misread, "image/tiff")
     new_id = sync(peer, scan)["id"]
     peer.run("publish", scan, "--name", "again")
@@ -156,9 +163,9 @@ def test_each_page_of_a_document_is_published_found_and_removed(peer, scan):
 
 
 def test_replacing_a_document_keeps_all_its_new_pages(peer, scan):
-    scan.write_bytes(tiff([tiles(6), tiles(7)]))
+    scan.write_bytes(tiff([tiles(16), tiles(17)]))
     sync(peer, scan, "--title", "Book")
-    scan.write_bytes(tiff([tiles(8), tiles(7), tiles(9)]))
+    scan.write_bytes(tiff([tiles(18), tiles(17), tiles(19)]))
     result = sync(peer, scan, "--replace")
     assert result["replaced"] == 1
     assert listed(peer) == dict.fromkeys(result["page_ids"], "Book")

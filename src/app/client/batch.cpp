@@ -107,8 +107,19 @@ void Batch::add_rejection(const InputFile& file, const Rejected& rejected) { add
 size_t Batch::count(const std::string& status) const { return counts_.contains(status) ? counts_.at(status) : 0; }
 
 bool Batch::finish() const {
-  if (options_.json && !(stopped_by_ && results_.empty())) {
-    print_json({{"files", results_}, {"counts", counts_}});
+  Json report{{"files", results_}, {"counts", counts_}};
+  try {
+    if (stopped_by_) {
+      std::rethrow_exception(stopped_by_);
+    }
+    if (results_.size() == count("ignored")) {
+      throw std::runtime_error("there is no picture or file of descriptors there");
+    }
+  } catch (const std::exception& error) {
+    report.update(describe_error(error));
+  }
+  if (options_.json) {
+    print_json(report);
   } else if (results_.size() > 1) {
     std::string line;
     for (const auto& [status, count] : counts_) {
@@ -116,13 +127,10 @@ bool Batch::finish() const {
     }
     fmt::print("{}\n", line);
   }
-  if (stopped_by_) {
-    std::rethrow_exception(stopped_by_);
+  if (report.contains("error")) {
+    fmt::print(stderr, "mosaic: {}\n", report["message"].get<std::string>());
   }
-  if (results_.size() == count("ignored")) {
-    throw std::runtime_error("there is no picture or file of descriptors there");
-  }
-  return count("failed") == 0;
+  return count("failed") == 0 && !report.contains("error");
 }
 
 }  // namespace mosaic::app::client

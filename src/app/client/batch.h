@@ -29,14 +29,14 @@ class Batch {
   // Unless JSON is wanted, prints what `describe` makes of each good result as it comes.
   Batch(const PeerOptions& options, Describe describe) : options_(options), describe_(std::move(describe)) {}
 
-  // If `work` throws anything but Rejected, no more files are begun, and `finish` throws it.
+  // If `work` throws anything but Rejected, no more files are begun, and `finish` reports it.
   void run(std::span<const InputFile> files, unsigned jobs, const Work& work);
   void add(Json result);
   void add_rejection(const InputFile& file, const Rejected& rejected);
 
   const std::vector<Json>& results() const { return results_; }
   size_t count(const std::string& status) const;
-  // Prints the results as JSON, or how many had each status. Returns whether none failed.
+  // Prints the results as JSON, or how many had each status. Returns whether all were done and none failed.
   bool finish() const;
 
  private:

@@ -148,9 +148,11 @@ class Commands {
       arguments->peer = *options;
       try {
         run(*arguments);
-      } catch (const Rejected& rejected) {
+      } catch (const CLI::RuntimeError&) {
+        throw;
+      } catch (const std::exception& error) {
         if (arguments->peer.json) {
-          print_json({{"error", rejected.code}, {"message", rejected.what()}});
+          print_json(describe_error(error));
         }
         throw;
       }

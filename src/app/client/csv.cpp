@@ -26,6 +26,7 @@ class CsvParser {
     CsvRow row{.line = line_};
     do {
       std::string cell;
+      row.has_spaced_separator |= !row.cells.empty() && rest_.starts_with(' ');
       skip_spaces();
       if (rest_.starts_with('"')) {
         row.badly_quoted |= !read_quoted(cell);

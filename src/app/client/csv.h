@@ -13,6 +13,8 @@ struct CsvRow {
   std::vector<std::string> cells;
   // A quote was opened and not closed at the end of its cell, so the cells may be cut in the wrong places.
   bool badly_quoted = false;
+  // A separator has a space after it, as it does within a sentence.
+  bool has_spaced_separator = false;
 };
 
 // Reads RFC 4180 with any line ending, and leaves out rows whose cells are all empty.

@@ -45,6 +45,9 @@ std::string head_of(const PeerUrl& peer, const ClientRequest& request, const std
   if (!request.content_type.empty()) {
     head += fmt::format("Content-Type: {}\r\n", request.content_type);
   }
+  if (!request.not_after.empty()) {
+    head += fmt::format("Mosaic-Not-After: {}\r\n", request.not_after);
+  }
   if (!token.empty()) {
     head += fmt::format("Authorization: Bearer {}\r\n", token);
   }
@@ -76,6 +79,7 @@ Task<ClientResponse> exchange_over(Layer& connection, std::string_view head, std
   auto& response = parser.get();
   co_return ClientResponse{.status = static_cast<int>(response.result_int()),
                            .has_retry_after = response.count(beast::http::field::retry_after) > 0,
+                           .clock = std::string(response["Mosaic-Clock"]),
                            .body = std::move(response.body())};
 }
 
@@ -134,16 +138,13 @@ PeerUrl PeerUrl::parse(std::string_view url) {
   if (scheme == "https") {
     parsed.tls_name = authority.substr(0, authority.find(':'));
   }
-  // A proxy chooses its site by name. A peer answers to every address, but only to the names that it was given.
-  if (scheme == "https" || !parsed.prefix.empty()) {
-    parsed.host = authority;
-  }
+  parsed.host = authority;
   return parsed;
 }
 
 Address resolve_url(std::string_view url) {
   const PeerUrl parsed = PeerUrl::parse(url);
-  if (!parsed.host.empty()) {
+  if (parsed.needs_proxy()) {
     throw std::runtime_error(fmt::format("\"{}\" is a proxy's URL; this needs the peer's own http://HOST:PORT", url));
   }
   return parsed.address;
@@ -212,6 +213,7 @@ Task<ClientResponse> HttpLoop::fetch(PeerUrl peer, const ClientRequest& request)
     co_return ClientResponse{.failure = was_kept ? Failure::broken : Failure::not_connected, .body = std::move(*cause)};
   }
   ClientResponse response = co_await exchange(*connection, head, request.body);
+  response.was_sent_twice = was_kept;
   state_->keep_if_open(peer.address, std::move(connection));
   co_return response;
 }

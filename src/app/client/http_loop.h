@@ -26,6 +26,8 @@ struct PeerUrl {
   // The Host header, if it is not the address.
   std::string host;
   std::string prefix;
+
+  bool needs_proxy() const { return !tls_name.empty() || !prefix.empty(); }
 };
 
 // For those who need the peer itself, and no proxy. Throws std::runtime_error.
@@ -38,6 +40,8 @@ struct ClientRequest {
   std::string target;
   std::string content_type;
   std::string body;
+  // The Mosaic-Not-After header, or empty.
+  std::string not_after;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
 };
 
@@ -55,6 +59,10 @@ struct ClientResponse {
   // Zero after a failure.
   int status = 0;
   bool has_retry_after = false;
+  // The Mosaic-Clock header, which a proxy's own answers lack.
+  std::string clock;
+  // A kept connection broke, so this answers a second copy. The peer may have acted on the first, or may yet.
+  bool was_sent_twice = false;
   // After a failure, its cause.
   std::string body;
 

@@ -25,6 +25,10 @@ constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
 constexpr auto kImageEndings = std::to_array<std::string_view>(
     {".avif", ".bmp",  ".bvecs", ".fvecs", ".gif", ".heic", ".heif", ".hif", ".j2k",  ".jp2",
      ".jpx",  ".jfif", ".jpeg",  ".jpg",   ".jxl", ".npy",  ".png",  ".tif", ".tiff", ".webp"});
+// They hold deleted files, earlier states and previews, and are hidden where their owners look at them.
+constexpr auto kSystemFolders = std::to_array<std::string_view>(
+    {"#recycle", "#snapshot", "$recycle.bin", "@eadir", "@recently-snapshot", "@recycle", "__macosx", "lost+found",
+     "network trash folder", "recycler", "system volume information", "~snapshot"});
 
 std::string ending_of(const fs::path& path) { return lower_case(path.extension().string()); }
 
@@ -37,15 +41,13 @@ void add_folder(const fs::path& folder, const fs::path& name, std::vector<InputF
   std::ranges::sort(entries);
   for (const fs::directory_entry& entry : entries) {
     const fs::path own_name = entry.path().filename();
-    if (own_name.string().starts_with('.')) {
+    if (own_name.string().starts_with('.') || std::ranges::count(kSystemFolders, lower_case(own_name.string())) > 0) {
       continue;
     }
     if (entry.is_directory(error) && !entry.is_symlink(error)) {
       add_folder(entry, name / own_name, files);
     } else {
-      files.push_back({.path = entry,
-                       .name = name / own_name,
-                       .optional = std::ranges::count(kImageEndings, ending_of(entry)) == 0});
+      files.push_back({.path = entry, .name = name / own_name, .optional = !has_image_ending(entry)});
     }
   }
 }
@@ -73,6 +75,8 @@ std::string read_descriptor_file(const fs::path& path) {
 }
 
 }  // namespace
+
+bool has_image_ending(const fs::path& path) { return std::ranges::count(kImageEndings, ending_of(path)) > 0; }
 
 std::vector<InputFile> find_input_files(std::span<const fs::path> paths) {
   std::vector<InputFile> files;
@@ -122,13 +126,13 @@ vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vi
   return std::get<vision::Features>(std::move(extraction));
 }
 
-std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors) {
-  std::vector<vision::Features> pages{read_image(file, extractors)};
+std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors, uint32_t version) {
+  std::vector<vision::Features> pages{read_image(file, extractors, {.version = version})};
   const vision::Paging first = pages.front().paging;
   std::set<search::ImageId> seen{search::ImageId::of(pages.front().descriptors)};
   for (uint32_t page = first.page + 1; page <= first.pages && !first.is_animation; ++page) {
     try {
-      vision::Features features = read_image(file, extractors, {.page = page});
+      vision::Features features = read_image(file, extractors, {.page = page, .version = version});
       if (seen.insert(search::ImageId::of(features.descriptors)).second) {
         pages.push_back(std::move(features));
       }
@@ -149,15 +153,24 @@ std::vector<search::ImageId> ids_of(std::span<const vision::Features> images) {
   return ids;
 }
 
-std::optional<search::ImageId> former_id_of(const InputFile& file, ExtractorPool& extractors) {
-  try {
-    return search::ImageId::of(read_image(file, extractors, {.version = 1}).descriptors);
-  } catch (const Rejected& rejected) {
-    if (rejected.code == "busy") {
-      throw;
+std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extractors) {
+  std::vector<FormerId> ids;
+  for (uint32_t version = 1; version < vision::kFeaturesVersion; ++version) {
+    try {
+      if (version == 1) {
+        ids.push_back({search::ImageId::of(read_image(file, extractors, {.version = version}).descriptors)});
+        continue;
+      }
+      for (const vision::Features& page : read_pages(file, extractors, version)) {
+        ids.push_back({search::ImageId::of(page.descriptors), page.paging.page});
+      }
+    } catch (const Rejected& rejected) {
+      if (rejected.code == "busy") {
+        throw;
+      }
     }
-    return std::nullopt;
   }
+  return ids;
 }
 
 std::optional<search::ImageId> id_in_place_of(const InputFile& file) {

@@ -24,16 +24,27 @@ struct InputFile {
   std::string problem;
 };
 
-// Goes through folders in order of name. It leaves out hidden entries, and does not follow links to other folders.
+bool has_image_ending(const std::filesystem::path& path);
+
+// Goes through folders in order of name. It leaves out hidden entries and the folders that file servers and Windows
+// keep for themselves, and does not follow links to other folders.
 std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths);
 
 // Pictures and features are known by their content, and .npy, .bvecs and .fvecs by their ending. Throws Rejected.
 vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading = {});
 // The same for each different page of a document that is not blank. An animation is one image.
-std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors);
+std::vector<vision::Features> read_pages(const InputFile& file, ExtractorPool& extractors,
+                                         uint32_t version = vision::kFeaturesVersion);
 std::vector<search::ImageId> ids_of(std::span<const vision::Features> images);
-// The id that features version 1 gave the file, if it could read it.
-std::optional<search::ImageId> former_id_of(const InputFile& file, ExtractorPool& extractors);
+
+struct FormerId {
+  search::ImageId id;
+  // Zero if it stood for the whole file.
+  uint32_t page = 0;
+};
+
+// The ids that earlier versions of the features gave the file, where they could read it.
+std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extractors);
 
 // Where a command takes either: the id that was given, unless a file has that name.
 std::optional<search::ImageId> id_in_place_of(const InputFile& file);

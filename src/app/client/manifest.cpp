@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <iconv.h>
-#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
@@ -110,16 +109,53 @@ void require_distinct_names(std::span<const ManifestRow> rows) {
   }
 }
 
-// The header and the rows below it. Only the right separator yields a header, so nothing is guessed.
-std::vector<CsvRow> find_table(std::string_view text) {
+struct Table {
+  // The header and the rows below it.
+  std::vector<CsvRow> rows;
+  char separator = ',';
+};
+
+// Only the right separator yields a header, so nothing is guessed.
+Table find_table(std::string_view text) {
   for (const char separator : {',', ';', '\t', '|'}) {
     std::vector<CsvRow> rows = parse_csv(text, separator);
     if (const auto header = std::ranges::find_if(rows, is_header); header != rows.end()) {
       rows.erase(rows.begin(), header);
-      return rows;
+      return {std::move(rows), separator};
     }
   }
   throw std::runtime_error("no row has the heading \"file\" beside \"title\", \"url\", \"rights\" or \"listing name\"");
+}
+
+// A quote that is not closed takes the rest of its row and the start of a later one into its cell, up to an inch mark
+// or the like. That cell then has a row's worth of separators, and a file's name between them.
+bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_position) {
+  const std::string file = file_position < row.cells.size() ? row.cells[file_position] : "";
+  const auto names_a_file = [&](const std::string& part) {
+    return has_image_ending(part) ||
+           (fs::path(file).has_extension() && part.ends_with(fs::path(file).extension().string()));
+  };
+  return std::ranges::any_of(row.cells, [&](const std::string& cell) {
+    const auto separators = static_cast<size_t>(std::ranges::count(cell, table.separator));
+    return cell.find('\n') != std::string::npos && separators + 1 >= std::max<size_t>(row.cells.size(), 2) &&
+           std::ranges::any_of(parse_csv(cell, table.separator),
+                               [&](const CsvRow& line) { return std::ranges::any_of(line.cells, names_a_file); });
+  });
+}
+
+// An empty cell past the headings shows a separator within a text, unless the program ended every row so.
+void require_no_surplus_cells(std::span<const CsvRow> table) {
+  const CsvRow& header = table.front();
+  const bool all_end_alike = std::ranges::all_of(table.subspan(1), [&](const CsvRow& row) {
+    return row.cells == header.cells || (row.cells.size() == table.back().cells.size() && !row.has_spaced_separator);
+  });
+  for (const CsvRow& row : table) {
+    if (row.cells.size() > header.cells.size() && !all_end_alike) {
+      throw std::runtime_error(
+          fmt::format("line {}: there are {} cells under {} headings; quote a cell that holds the separator", row.line,
+                      row.cells.size(), header.cells.size()));
+    }
+  }
 }
 
 std::string to_utf8(std::string bytes, const std::string& encoding) {
@@ -143,13 +179,6 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
                     bad < text.size() ? "has a NUL character, which is not" : "is not", encoding));
   }
   return text;
-}
-
-// Spells each accented letter one way. Names from a Mac have a letter and an accent where typed text has one character.
-std::string composed(const std::string& name) {
-  const std::unique_ptr<uint8_t, decltype(&std::free)> result(
-      utf8proc_NFC(reinterpret_cast<const uint8_t*>(name.c_str())), std::free);
-  return result ? reinterpret_cast<const char*>(result.get()) : name;
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
@@ -188,8 +217,8 @@ fs::path with_its_folder(const InputFile& file) {
 
 Manifest parse_manifest(std::string_view utf8) {
   utf8.remove_prefix(utf8.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  const std::vector<CsvRow> table = find_table(utf8);
-  const CsvRow& header = table.front();
+  const Table table = find_table(utf8);
+  const CsvRow& header = table.rows.front();
 
   Manifest manifest;
   const std::map<Column, size_t> positions = find_columns(header);
@@ -203,8 +232,8 @@ Manifest parse_manifest(std::string_view utf8) {
     }
   }
 
-  for (const CsvRow& row : table) {
-    if (row.badly_quoted) {
+  for (const CsvRow& row : table.rows) {
+    if (row.badly_quoted || has_swallowed_a_row(table, row, positions.at(Column::file))) {
       throw std::runtime_error(fmt::format(
           "line {}: a cell opens with a quote and does not close with one; double the quotes inside it", row.line));
     }
@@ -230,6 +259,7 @@ Manifest parse_manifest(std::string_view utf8) {
            {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)}});
     }
   }
+  require_no_surplus_cells(table.rows);
   if (manifest.rows.empty()) {
     throw std::runtime_error("there is no row below the headings, and only files with a row are published");
   }
@@ -248,7 +278,13 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
     }
     std::ostringstream bytes;
     bytes << input.rdbuf();
-    Manifest manifest = parse_manifest(to_utf8(std::move(bytes).str(), encoding));
+    const std::string text = to_utf8(bytes.str(), encoding);
+    // Nearly any bytes pass for a one-byte encoding, but hardly any text of one passes for UTF-8.
+    if (text.size() > bytes.view().size() && as_utf8(bytes.view()) == bytes.view() &&
+        bytes.view().find('\0') == std::string_view::npos) {
+      throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
+    }
+    Manifest manifest = parse_manifest(text);
     manifest.encoding = encoding;
     return manifest;
   } catch (const std::runtime_error& error) {
@@ -277,12 +313,14 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   }
 
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
+  // Whether each file's row has its very path.
+  std::vector<bool> is_exact(files.size());
+  const auto problem = [&](const ManifestRow& row, const std::string& text) {
+    match.problems.push_back(fmt::format("line {}: {}", row.line, text));
+  };
   for (const ManifestRow& row : manifest.rows) {
-    const auto problem = [&](const std::string& text) {
-      match.problems.push_back(fmt::format("line {}: {}", row.line, text));
-    };
     if (row.file.empty()) {
-      problem("the row names no file");
+      problem(row, "the row names no file");
       continue;
     }
     std::string name = row.file;
@@ -292,20 +330,26 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     std::error_code ignored;
     const bool exists = fs::is_regular_file(path, ignored);
     const std::vector<size_t>& at_path = by_path[composed(as_utf8(plain_path(path).string()))];
-    const std::vector<size_t>& fitting = !at_path.empty()         ? at_path
-                                         : !by_name[name].empty() ? by_name[name]
-                                                                  : by_ending[name];
+    std::vector<size_t> fitting = !at_path.empty() ? at_path : !by_name[name].empty() ? by_name[name] : by_ending[name];
+    if (exists && at_path.empty()) {
+      // The row is for the file at that path, and not for its namesakes.
+      std::erase_if(fitting, [&](size_t position) { return !fs::equivalent(files[position].path, path, ignored); });
+    }
     if (fitting.size() > 1) {
-      problem(fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
-                          files[fitting[1]].path.string()));
+      problem(row, fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
+                               files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
-      problem(fmt::format("there is no file \"{}\"", row.file));
+      problem(row, fmt::format("there is no file \"{}\"", row.file));
     } else if (!fitting.empty()) {
       const ManifestRow*& chosen = match.row_of_file[fitting.front()];
-      if (chosen == nullptr) {
-        chosen = &row;
-      } else if (chosen->label != row.label) {
-        problem(fmt::format("line {} says something else about \"{}\", and was used", chosen->line, row.file));
+      const ManifestRow* other = &row;
+      if (chosen == nullptr || (!at_path.empty() && !is_exact[fitting.front()])) {
+        std::swap(chosen, other);
+        is_exact[fitting.front()] = !at_path.empty();
+      }
+      if (other != nullptr && other->label != chosen->label) {
+        problem(*other,
+                fmt::format("line {} says something else about \"{}\", and was used", chosen->line, other->file));
       }
     }
   }

@@ -132,6 +132,11 @@ void request_recovery(const PeerOptions& peer) {
   const Json answer = PeerClient(peer).call(operation("/v1/recover"));
   print_answer(peer, answer,
                fmt::format("Rebuilt {}. {}\n", counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
+  if (!answer["ranges"].empty()) {
+    fmt::print(
+        stderr,
+        "note: to put back what was lost, each publisher deletes ~/.cache/mosaic and publishes its folders again\n");
+  }
 }
 
 }  // namespace mosaic::app::client

@@ -4,8 +4,18 @@
 #include <utf8proc.h>
 
 #include <fstream>
+#include <memory>
 
 namespace mosaic::app::client {
+namespace {
+
+std::string normalized(const std::string& text, decltype(&utf8proc_NFC) to_form) {
+  const std::unique_ptr<uint8_t, decltype(&std::free)> result(to_form(reinterpret_cast<const uint8_t*>(text.c_str())),
+                                                              std::free);
+  return result ? reinterpret_cast<const char*>(result.get()) : text;
+}
+
+}  // namespace
 
 std::string as_utf8(std::string_view bytes) {
   std::string text;
@@ -17,6 +27,9 @@ std::string as_utf8(std::string_view bytes) {
   }
   return text;
 }
+
+std::string composed(const std::string& text) { return normalized(text, utf8proc_NFC); }
+std::string decomposed(const std::string& text) { return normalized(text, utf8proc_NFD); }
 
 std::string printable(std::string_view bytes) {
   const std::string text = as_utf8(bytes);
@@ -52,6 +65,11 @@ std::string describe_listing(const Json& listing) {
 
 std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+Json describe_error(const std::exception& error) {
+  const auto* coded = dynamic_cast<const CommandError*>(&error);
+  return {{"error", coded != nullptr ? coded->code : "bad_request"}, {"message", error.what()}};
 }
 
 void print_json(const Json& value) { fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace)); }

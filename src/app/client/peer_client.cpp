@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
+#include "app/client/output.h"
 #include "app/client/readiness.h"
 #include "app/client/token.h"
 #include "app/peer/addresses.h"
@@ -15,6 +17,16 @@ namespace {
 
 constexpr auto kFirstPause = 100ms;
 constexpr auto kLongestPause = 2000ms;
+
+bool writes_listings(const ClientRequest& request) {
+  return request.method != "GET" &&
+         (request.target.starts_with("/v1/images") || request.target.starts_with("/v1/listings"));
+}
+
+const ClientRequest& clock_request() {
+  static const ClientRequest kRequest{.target = "/v1/token"};
+  return kRequest;
+}
 
 }  // namespace
 
@@ -38,39 +50,80 @@ bool PeerClient::answers() {
   return http_.fetch_now(url_, readiness_request()).failure == ClientResponse::Failure::none;
 }
 
+ClientResponse PeerClient::exchange(const ClientRequest& request) {
+  ClientResponse response = http_.fetch_now(url_, request);
+  // A peer answers to every address, but only to the names that it was given. A proxy may lead to another site by its
+  // address, so that is used only if the same peer answers there.
+  if (response.status == 403 && !url_.host.empty() && !url_.needs_proxy()) {
+    const ClientResponse direct = HttpLoop("").fetch_now(url_.address, readiness_request());
+    if (!direct.clock.empty() && PeerClocks::run_of(direct.clock) == PeerClocks::run_of(response.clock)) {
+      url_.host.clear();
+      response = http_.fetch_now(url_, request);
+    }
+  }
+  if (response.failure == ClientResponse::Failure::none) {
+    clocks_.note(response.clock, SteadyClock::now());
+  }
+  return response;
+}
+
+ClientResponse PeerClient::try_write(ClientRequest request) {
+  if (clocks_.is_stale(SteadyClock::now())) {
+    if (ClientResponse response = exchange(clock_request()); !response.ok()) {
+      return response;
+    }
+  }
+  const SteadyClock::time_point limit = SteadyClock::now() + write_time_;
+  request.not_after = clocks_.not_after(limit);
+  ClientResponse response = exchange(request);
+  if (response.busy() && SteadyClock::now() > limit) {
+    // The line may be too slow for that time.
+    write_time_ = std::min<SteadyClock::duration>(2 * write_time_, request.timeout);
+  }
+  const bool may_be_under_way =
+      response.was_sent_twice || (response.clock.empty() && response.failure != ClientResponse::Failure::not_connected);
+  if (may_be_under_way && !request.not_after.empty()) {
+    std::this_thread::sleep_until(limit);
+  }
+  return response;
+}
+
 std::string PeerClient::fetch(const ClientRequest& request) {
   const auto deadline = [this, began = SteadyClock::now()] {
     return (progress_ != nullptr ? std::max(began, progress_->load()) : began) +
            std::chrono::duration<double>(options_.patience_s);
   };
-  was_repeated_ = false;
-  ClientResponse response = http_.fetch_now(url_, request);
+  const auto try_once = [&] { return writes_listings(request) ? try_write(request) : exchange(request); };
+  ClientResponse response = try_once();
+  was_repeated_ = response.was_sent_twice;
   for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline();
        pause = std::min(2 * pause, kLongestPause)) {
     std::this_thread::sleep_for(pause);
     was_repeated_ = true;
-    response = http_.fetch_now(url_, request);
+    response = try_once();
   }
   if (response.ok()) {
     return std::move(response.body);
   }
   if (response.failure != ClientResponse::Failure::none) {
-    throw std::runtime_error(fmt::format("no answer from {} ({}). Is a peer running there? Choose one with --peer URL",
-                                         options_.url, response.body));
+    throw CommandError("no_answer",
+                       fmt::format("no answer from {} ({}). Is a peer running there? Choose one with --peer URL",
+                                   options_.url, response.body));
   }
   const Json error = Json::parse(response.body, nullptr, false);
-  if (!error.contains("error") || !error.contains("message")) {
-    throw std::runtime_error(
-        fmt::format("{} answered {}, and not as a Mosaic peer does", options_.url, response.status));
+  const auto has_text = [&](const char* key) { return error.contains(key) && error[key].is_string(); };
+  if (!has_text("error") || !has_text("message")) {
+    throw CommandError(response.busy() ? "busy" : "no_answer",
+                       fmt::format("{} answered {}, and not as a Mosaic peer does", options_.url, response.status));
   }
   const std::string code = error["error"];
   const std::string message = error["message"];
   if (code == "busy") {
-    throw std::runtime_error(fmt::format("the network is still busy after {} s: {}", options_.patience_s, message));
+    throw CommandError(code, fmt::format("the network is still busy after {} s: {}", options_.patience_s, message));
   }
   if (code == "unauthorized") {
-    throw std::runtime_error(
-        fmt::format("{} wants its token; set MOSAIC_TOKEN to it. It said: {}", options_.url, message));
+    throw CommandError(code,
+                       fmt::format("{} wants its token; set MOSAIC_TOKEN to it. It said: {}", options_.url, message));
   }
   throw Rejected(code, message);
 }
@@ -78,7 +131,7 @@ std::string PeerClient::fetch(const ClientRequest& request) {
 Json PeerClient::call(const ClientRequest& request) {
   Json answer = Json::parse(fetch(request), nullptr, false);
   if (!answer.is_object()) {
-    throw std::runtime_error(fmt::format("{} does not answer as a Mosaic peer does", options_.url));
+    throw CommandError("no_answer", fmt::format("{} does not answer as a Mosaic peer does", options_.url));
   }
   return answer;
 }
@@ -94,7 +147,25 @@ Json PeerClient::listings(const std::string& name, const std::string& publisher)
   return all_pages({{"name", name}, {"publisher", publisher}});
 }
 
+Json PeerClient::listings_named_like(const std::string& name, const std::string& publisher) {
+  std::vector<Json> found;
+  const std::set<std::string> spellings{name, composed(name), decomposed(name)};
+  for (const std::string& spelling : spellings) {
+    std::ranges::copy(listings(spelling, publisher), std::back_inserter(found));
+  }
+  // A typed prefix and a file's name may each have their own spelling.
+  if (found.empty() && spellings.size() > 1) {
+    std::ranges::copy_if(listings("", publisher), std::back_inserter(found),
+                         [&](const Json& listing) { return composed(listing["name"]) == composed(name); });
+  }
+  return found;
+}
+
 Json PeerClient::removed_listings(const std::string& name) { return all_pages({{"name", name}, {"removed", true}}); }
+
+Json PeerClient::own_record(const std::string& id, const std::string& name) {
+  return get(with_parameters("/v1/images/" + id + "/mine", {{"name", name}}));
+}
 
 Json PeerClient::all_pages(std::vector<Parameter> parameters) {
   parameters.emplace_back("after", std::nullopt);

@@ -10,19 +10,26 @@
 #include <vector>
 
 #include "app/client/http_loop.h"
+#include "app/client/peer_clocks.h"
 #include "app/peer/defaults.h"
 
 namespace mosaic::app::client {
 
 using Json = nlohmann::ordered_json;
 
-// One input is unusable, and a command can go on with the next. Every other exception ends the command.
-class Rejected : public std::runtime_error {
+class CommandError : public std::runtime_error {
  public:
-  Rejected(std::string error_code, const std::string& message) : runtime_error(message), code(std::move(error_code)) {}
+  CommandError(std::string error_code, const std::string& message)
+      : runtime_error(message), code(std::move(error_code)) {}
 
-  // One of the interface's error codes.
+  // One of the interface's error codes, or "no_answer".
   std::string code;
+};
+
+// One input is unusable, and a command can go on with the next. Every other exception ends the command.
+class Rejected : public CommandError {
+ public:
+  using CommandError::CommandError;
 };
 
 struct PeerOptions {
@@ -57,27 +64,36 @@ class PeerClient {
   explicit PeerClient(const PeerOptions& options, const Progress* progress = nullptr);
 
   bool answers();
-  // The body of a 200 answer.
+  // The body of a 200 answer. Once it has returned or thrown, no try of a write to listings can override a later write.
   std::string fetch(const ClientRequest& request);
   Json call(const ClientRequest& request);
   Json get(std::string target) { return call({.target = std::move(target)}); }
-  // Whether the last call met `busy`. An attempt that was answered so may have taken effect.
+  // Whether the last call was sent more than once. An earlier try may have taken effect.
   bool was_repeated() const { return was_repeated_; }
 
   // The peer's own, in hexadecimal.
   const std::string& publisher();
   // With an empty name, all of them. With an empty publisher, the peer's own.
   Json listings(const std::string& name, const std::string& publisher = "");
+  // The same, however the name's accents are spelled.
+  Json listings_named_like(const std::string& name, const std::string& publisher = "");
   // The images that had a listing of this name by the peer's publisher, until it was removed or replaced.
   Json removed_listings(const std::string& name);
+  // What the image's record says of the peer's publisher: the answer of /v1/images/ID/mine.
+  Json own_record(const std::string& id, const std::string& name = "");
 
  private:
+  ClientResponse exchange(const ClientRequest& request);
+  ClientResponse try_write(ClientRequest request);
   Json all_pages(std::vector<Parameter> parameters);
 
   const PeerOptions& options_;
   const Progress* progress_;
   PeerUrl url_;
   HttpLoop http_;
+  PeerClocks clocks_;
+  // How long a write may take to get its place in the order. It is also the wait after one that got no answer.
+  SteadyClock::duration write_time_ = std::chrono::seconds(12);
   std::string publisher_;
   bool was_repeated_ = false;
 };

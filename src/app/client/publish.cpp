@@ -17,14 +17,27 @@ namespace {
 struct Plan {
   std::vector<InputFile> files;
   std::vector<LabelChange> labels;
-  // The names that a manifest chose.
-  std::map<std::string, NameSource> chosen_names;
+  // For the names that a manifest chose, and those that several files have.
+  std::map<std::string, NameSource> name_sources;
 };
+
+std::string describe_what_is_left(const Json& result) {
+  std::string text;
+  for (const Json& id : result.value("skipped_page_ids", Json::array())) {
+    text += fmt::format("skipped: {}: its page {} was removed or replaced; --force publishes it again\n",
+                        shown(result["file"]), shown(id));
+  }
+  for (const Json& listing : result.value("keeps", Json::array())) {
+    text += fmt::format("{}: keeps {}  {}: {}\n", shown(result["file"]), shown(listing["id"]),
+                        describe_listing(listing), shown(listing["reason"]));
+  }
+  return text;
+}
 
 std::string describe(const Json& result) {
   const std::string status = result["status"];
   if (status == "unchanged") {
-    return "";
+    return describe_what_is_left(result);
   }
   if (status == "skipped") {
     return fmt::format("skipped: {}: {}\n", shown(result["file"]), shown(result["message"]));
@@ -33,7 +46,9 @@ std::string describe(const Json& result) {
   std::string line =
       planned ? describe_listing(result) : fmt::format("{}  {}", shown(result["id"]), shown(result["name"]));
   if (const size_t pages = result.value("page_ids", Json::array()).size(); pages > 0) {
-    line += fmt::format("  ({} pages, each an image)", pages);
+    const size_t skipped = result.value("skipped_page_ids", Json::array()).size();
+    line +=
+        fmt::format("  ({}{} pages, each an image)", skipped > 0 ? fmt::format("{} of ", pages - skipped) : "", pages);
   }
   if (result.contains("frame")) {
     line += fmt::format("  (frame {} of {})", result.value("frame", 0), result.value("frames", 0));
@@ -48,14 +63,14 @@ std::string describe(const Json& result) {
     line += fmt::format("  (keeps {} of this name; see --replace)", counted(others, "other image"));
   }
   if (const size_t spared = result.value("unrelated_of_this_name", 0); spared > 0) {
-    line += fmt::format("  (keeps {} of this name that came from elsewhere; give --name to replace those too)",
+    line += fmt::format("  (keeps {} of this name that may have come from elsewhere; give --name to replace those too)",
                         counted(spared, "other image"));
   }
   for (const Json& listing : result.value("removes", Json::array())) {
     line += fmt::format("\n  {} {}  {}", planned ? "would remove" : "replaces", shown(listing["id"]),
                         describe_listing(listing));
   }
-  return line + "\n";
+  return line + "\n" + describe_what_is_left(result);
 }
 
 LabelChange label_of(const InputFile& file, const ManifestRow* row, const PublishOptions& options) {
@@ -97,13 +112,21 @@ Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& op
       plan.files.emplace_back(file).optional = false;
       plan.labels.push_back(label_of(file, row, options));
       if (!row->label.name.empty()) {
-        plan.chosen_names[plan.labels.back().name] =
+        plan.name_sources[plan.labels.back().name] =
             manifest.has_short_name_heading ? NameSource::name_column : NameSource::listing_name_column;
       }
     } else if (!file.optional) {
       batch.add({{"file", as_utf8(file.path.string())},
                  {"status", "skipped"},
                  {"message", "the manifest has no row for it"}});
+    }
+  }
+  // A name that the manifest also gives to another file stands for neither, even if that file is not given now.
+  std::map<std::string, std::string> file_of_name;
+  for (const ManifestRow& row : manifest.rows) {
+    const std::string name = as_utf8(options.name_prefix + row.label.name);
+    if (!row.label.name.empty() && file_of_name.emplace(name, row.file).first->second != row.file) {
+      plan.name_sources[name] = NameSource::file;
     }
   }
   if (plan.files.empty() && match.problems.empty()) {
@@ -120,11 +143,15 @@ Plan plan_all(std::span<const InputFile> files, const PublishOptions& options) {
   return plan;
 }
 
-void require_distinct_names(const Plan& plan) {
+// Files that may hold no image are not refused, but replace only their own earlier images.
+void require_distinct_names(Plan& plan) {
   std::map<std::string, const InputFile*> seen;
   for (size_t position = 0; position < plan.files.size(); ++position) {
     const InputFile& file = plan.files[position];
-    if (const auto [earlier, is_new] = seen.emplace(plan.labels[position].name, &file); !is_new && !file.optional) {
+    const auto [earlier, is_new] = seen.emplace(plan.labels[position].name, &file);
+    if (!is_new && file.optional) {
+      plan.name_sources[earlier->first] = NameSource::file;
+    } else if (!is_new) {
       throw std::runtime_error(printable(fmt::format(
           "{} and {} would both be named \"{}\", so one would replace the other; give each a name of its own, or "
           "publish their common folder",
@@ -152,7 +179,7 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
     throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
   }
   Batch batch(peer, describe);
-  const Plan plan = options.manifest.empty() ? plan_all(files, options) : plan_by_manifest(files, options, batch);
+  Plan plan = options.manifest.empty() ? plan_all(files, options) : plan_by_manifest(files, options, batch);
   if (options.replace) {
     require_distinct_names(plan);
   }
@@ -167,10 +194,10 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   PublishedFiles published;
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];
-    const auto chosen = plan.chosen_names.find(label.name);
+    const auto chosen = plan.name_sources.find(label.name);
     return publish_file(
         worker, plan.files[position], label, options, published,
-        {.is_sync = is_sync, .name_source = chosen == plan.chosen_names.end() ? usual_source : chosen->second});
+        {.is_sync = is_sync, .name_source = chosen == plan.name_sources.end() ? usual_source : chosen->second});
   });
   return batch.finish();
 }

@@ -3,25 +3,37 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "app/user_folders.h"
 #include "runtime/hash.h"
 #include "vision/extraction.h"
 
+// Each line of the log is "KEY COUNT ID...". With ids, the key is a fingerprint, or kNoFingerprint. Without, it is
+// an origin that belongs to the next line with ids, or a fingerprint that is to be forgotten.
+
 namespace mosaic::app::client {
 namespace {
 
 namespace fs = std::filesystem;
 
-// About two million files. A larger cache is begun again.
+// Over a million files. A larger cache is begun again.
 constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
+constexpr uint64_t kNoFingerprint = 0;
 
-// Stands in the cache like the fingerprint of a file that never changes.
 uint64_t origin_of(const fs::path& file, const std::string& id) {
   std::error_code ignored;
   return hash64(
       fmt::format("{} {}", (fs::canonical(fs::absolute(file).parent_path(), ignored) / file.filename()).string(), id));
+}
+
+std::string line_of(uint64_t key, std::span<const search::ImageId> ids = {}) {
+  std::string line = fmt::format("{} {}", key, ids.size());
+  for (const search::ImageId id : ids) {
+    line += ' ' + id.text();
+  }
+  return line + '\n';
 }
 
 }  // namespace
@@ -33,28 +45,47 @@ PublishedFiles::PublishedFiles() {
   if (error) {
     return;
   }
-  const fs::path file = folder / fmt::format("published-files-{}", vision::kFeaturesVersion);
-  if (fs::file_size(file, error) > kMaxCacheBytes) {
-    fs::remove(file, error);
+  const auto log_of = [&](uint32_t version) { return folder / fmt::format("published-files-{}", version); };
+  if (fs::file_size(log_of(vision::kFeaturesVersion), error) > kMaxCacheBytes) {
+    fs::remove(log_of(vision::kFeaturesVersion), error);
   }
-  std::ifstream input(file);
+  for (uint32_t version = 1; version <= vision::kFeaturesVersion; ++version) {
+    load(log_of(version), version == vision::kFeaturesVersion);
+  }
+  log_.open(log_of(vision::kFeaturesVersion), std::ios::app);
+}
+
+void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
+  std::ifstream input(log);
+  std::vector<uint64_t> origins;
   for (std::string line; std::getline(input, line);) {
-    uint64_t fingerprint = 0;
+    uint64_t key = 0;
     size_t count = 0;
     std::istringstream words(line);
-    words >> fingerprint >> count;
+    words >> key >> count;
     std::vector<search::ImageId> ids;
     for (std::string word; words >> word;) {
       if (const auto id = search::ImageId::parse(word)) {
         ids.push_back(*id);
       }
     }
+    if (count == 0) {
+      by_fingerprint_.erase(key);
+      origins.push_back(key);
+      continue;
+    }
     // A crash may have cut the line.
     if (ids.size() == count) {
-      earlier_[fingerprint] = std::move(ids);
+      for (const uint64_t origin : origins) {
+        by_origin_[origin] = states_.size();
+      }
+      if (has_current_ids && key != kNoFingerprint) {
+        by_fingerprint_[key] = states_.size();
+      }
+      states_.push_back({std::move(ids), states_.size()});
     }
+    origins.clear();
   }
-  log_.open(file, std::ios::app);
 }
 
 uint64_t PublishedFiles::fingerprint(const fs::path& file) {
@@ -66,24 +97,35 @@ uint64_t PublishedFiles::fingerprint(const fs::path& file) {
 }
 
 std::vector<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
-  const auto found = earlier_.find(fingerprint);
-  return found == earlier_.end() ? std::vector<search::ImageId>() : found->second;
+  const auto found = by_fingerprint_.find(fingerprint);
+  return found == by_fingerprint_.end() ? std::vector<search::ImageId>() : states_[found->second].ids;
 }
 
-bool PublishedFiles::came_from(const fs::path& file, const std::string& id) const {
-  return earlier_.contains(origin_of(file, id));
+const PublishedFiles::State* PublishedFiles::state_with(const fs::path& file, const std::string& id) const {
+  const auto found = by_origin_.find(origin_of(file, id));
+  if (found == by_origin_.end()) {
+    return nullptr;
+  }
+  const State& state = states_[found->second];
+  return id.empty() || std::ranges::count(state.ids, id, &search::ImageId::text) > 0 ? &state : nullptr;
 }
 
-void PublishedFiles::remember(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids) {
+void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> state) {
+  std::string lines = line_of(fingerprint) + line_of(origin_of(file, ""));
+  for (const search::ImageId id : state) {
+    lines += line_of(origin_of(file, id.text()));
+  }
+  append(lines + line_of(kNoFingerprint, state));
+}
+
+void PublishedFiles::acknowledge(uint64_t fingerprint, std::span<const search::ImageId> ids) {
+  append(line_of(fingerprint, ids));
+}
+
+// In one write, since other commands may be appending too.
+void PublishedFiles::append(const std::string& lines) {
   const std::lock_guard lock(mutex_);
-  for (const search::ImageId id : ids) {
-    log_ << origin_of(file, id.text()) << " 0\n";
-  }
-  log_ << fingerprint << ' ' << ids.size();
-  for (const search::ImageId id : ids) {
-    log_ << ' ' << id.text();
-  }
-  log_ << '\n' << std::flush;
+  log_ << lines << std::flush;
 }
 
 }  // namespace mosaic::app::client

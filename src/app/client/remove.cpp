@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -27,24 +28,30 @@ std::string describe(const Json& result) {
   return line + "\n";
 }
 
-Json remove_at(PeerClient& peer, const std::string& target) {
-  Json result{{"status", "removed"}};
-  result.update(peer.call({.method = "DELETE", .target = target}));
+// `listed` is how many listings it is known to be for. A try that was repeated may have removed them uncounted.
+Json remove_at(PeerClient& peer, const std::string& target, size_t listed) {
+  Json result = peer.call({.method = "DELETE", .target = target});
   if (peer.was_repeated()) {
-    // An earlier try may have removed more.
+    result["removed"] = std::max(result.at("removed").get<size_t>(), listed);
     result["at_least"] = true;
   }
   return result;
 }
 
+Json nothing_removed() { return {{"status", "removed"}, {"removed", 0}, {"other_listings", 0}}; }
+
+void add_to(Json& sum, Json part) {
+  for (const char* count : {"removed", "other_listings"}) {
+    part[count] = part.at(count).get<size_t>() + sum[count].get<size_t>();
+  }
+  sum.update(part);
+}
+
 Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids) {
-  Json result{{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
+  Json result = nothing_removed();
   for (const search::ImageId id : ids) {
-    Json part = remove_at(peer, "/v1/images/" + id.text());
-    for (const char* count : {"removed", "other_listings"}) {
-      part[count] = part[count].get<size_t>() + result[count].get<size_t>();
-    }
-    result.update(part);
+    // It is sent even if nothing is listed, to end any publish that is still under way.
+    add_to(result, remove_at(peer, "/v1/images/" + id.text(), peer.own_record(id.text()).at("listings").size()));
   }
   return result;
 }
@@ -61,40 +68,75 @@ Rejected not_listed(const InputFile& file, size_t other_listings) {
 }
 
 // `if_none` is the failure to report when nothing was listed.
-Json remove_named(PeerClient& peer, const std::string& name, const std::string& if_none) {
-  try {
-    return remove_at(peer, with_parameters("/v1/listings", {{"name", as_utf8(name)}}));
-  } catch (const Rejected& rejected) {
-    if (rejected.code != "not_found") {
-      throw;
-    }
-    if (!peer.was_repeated()) {
-      throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
-    }
-    // An earlier try, whose answer was lost or busy, may have removed it.
-    return {{"status", "removed"}, {"removed", 0}, {"other_listings", 0}};
+Json remove_named(PeerClient& peer, const std::string& given, const std::string& if_none) {
+  std::map<std::string, size_t> listed{{as_utf8(given), 0}};
+  for (const Json& listing : given.empty() ? Json::array() : peer.listings_named_like(as_utf8(given))) {
+    ++listed[listing["name"]];
   }
+  Json result = nothing_removed();
+  bool found = false;
+  for (const auto& [name, count] : listed) {
+    try {
+      add_to(result, remove_at(peer, with_parameters("/v1/listings", {{"name", name}}), count));
+      found = true;
+    } catch (const Rejected& rejected) {
+      if (rejected.code != "not_found") {
+        throw;
+      }
+      if (peer.was_repeated() && count > 0) {
+        add_to(result, {{"removed", count}, {"other_listings", 0}, {"at_least", true}});
+        found = true;
+      }
+    }
+  }
+  if (!found) {
+    throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
+  }
+  return result;
 }
 
+struct PossibleIds {
+  std::set<search::ImageId> ids;
+  // Why some pages' ids may be missing.
+  std::optional<Rejected> unread;
+};
+
 // Every id under which the file may be listed. `known` are those of its pages, or none.
-std::set<search::ImageId> possible_ids(const InputFile& file, std::vector<search::ImageId> known,
-                                       ExtractorPool& extractors) {
+PossibleIds possible_ids(const InputFile& file, const std::vector<search::ImageId>& known, ExtractorPool& extractors) {
   if (const auto given = id_in_place_of(file)) {
-    return {*given};
+    return {.ids = {*given}};
   }
-  const std::optional<search::ImageId> former = former_id_of(file, extractors);
+  PossibleIds possible;
+  for (const FormerId& former : former_ids_of(file, extractors)) {
+    possible.ids.insert(former.id);
+  }
   try {
-    known = known.empty() ? ids_of(read_pages(file, extractors)) : known;
+    const std::vector<search::ImageId> ids = known.empty() ? ids_of(read_pages(file, extractors)) : known;
+    possible.ids.insert(ids.begin(), ids.end());
   } catch (const Rejected& rejected) {
     // A damaged file may have been published before its damage was noticed.
-    if (!former || rejected.code == "busy") {
+    if (possible.ids.empty() || rejected.code == "busy") {
       throw;
     }
+    possible.unread = rejected;
   }
-  if (former) {
-    known.push_back(*former);
+  return possible;
+}
+
+// The pages that cannot be read have the name of one that can.
+void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
+  for (const search::ImageId id : possible.ids) {
+    const Json record = peer.own_record(id.text());
+    for (const Json& listing : record.at("listings")) {
+      const std::string name = listing["name"];
+      if (!name.empty() && peer.listings(name).size() > 1) {
+        throw Rejected(
+            possible.unread->code,
+            fmt::format("nothing was removed, since not all its pages can be told ({}). Remove it by --name \"{}\"",
+                        possible.unread->what(), name));
+      }
+    }
   }
-  return {known.begin(), known.end()};
 }
 
 }  // namespace
@@ -125,17 +167,25 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     }
     const auto known =
         published ? published->find(PublishedFiles::fingerprint(file.path)) : std::vector<search::ImageId>();
-    std::set<search::ImageId> ids = possible_ids(file, known, worker.extractors);
+    PossibleIds possible = possible_ids(file, known, worker.extractors);
+    if (possible.unread) {
+      require_no_unread_pages(worker.peer, possible);
+    }
+    std::set<search::ImageId>& ids = possible.ids;
     std::unique_lock lock(mutex);
     const bool is_shared = std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); }) > 0;
     begun.insert(ids.begin(), ids.end());
     lock.unlock();
     Json result = remove_all(worker.peer, ids);
-    if (result["removed"] != 0 || result.contains("at_least")) {
+    if (result["removed"] != 0) {
       return result;
     }
     if (is_shared) {
       return Json{{"status", "duplicate"}};
+    }
+    if (possible.unread) {
+      throw Rejected(possible.unread->code,
+                     fmt::format("nothing was removed: {}. Remove it by --name", possible.unread->what()));
     }
     throw not_listed(file, result["other_listings"]);
   });

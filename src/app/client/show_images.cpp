@@ -44,7 +44,7 @@ void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path
 }
 
 void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher) {
-  const Json listings = PeerClient(peer).listings(name, publisher);
+  const Json listings = PeerClient(peer).listings_named_like(as_utf8(name), publisher);
   std::string text;
   for (const Json& listing : listings) {
     text += fmt::format("{}  {}\n", shown(listing["id"]), describe_listing(listing));

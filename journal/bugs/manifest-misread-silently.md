@@ -1,0 +1,19 @@
+# Three kinds of manifest were misread and published
+
+**Found by** the tester of the clients, a model.
+
+**How it showed.** UTF-8 was read as windows-1252, an unquoted comma shifted a row that ended in an empty cell, and an inch mark closed the
+quote of the row above.
+
+**Cause.** Each is well formed, as far as the reader looked.
+
+**Fix.** UTF-8 text is refused under another encoding. An empty cell past the headings is refused, unless every row ends alike and no
+separator has a space after it. A cell of several lines is refused if it holds a row's worth of separators and a file's name between them.
+
+**Rejected.** Refusing every surplus cell refuses programs that end each row with a separator. Refusing every cell with line breaks and
+commas refuses ordinary descriptions.
+
+**Cost.** None.
+
+**Test.** `tests/app/manifest_test.cpp`, and `test_utf8_is_not_read_in_another_encoding` in `tests/end_to_end/test_syncs.py`. It failed
+before the fix.

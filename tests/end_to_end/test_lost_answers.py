@@ -1,0 +1,139 @@
+"""What the commands and the Python client report when answers are lost, late, or not the peer's."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+from proxy import BUSY, Request, proxying
+
+from local_network import PROGRAM, mosaic
+from mosaic_client import Busy, Client, MosaicError, Removal
+
+
+@pytest.fixture
+def peer(network):
+    return network.peers[0]
+
+
+@pytest.fixture
+def client(peer):
+    return Client(peer.url, peer.token)
+
+
+def spoiling_first_write(peer, answer, takes_effect):
+    """The first write is answered so. Also returns a list that then holds it."""
+    spoiled = []
+
+    def respond(request):
+        if not request.is_write() or spoiled:
+            return request.send_to(peer)
+        spoiled.append(request)
+        if takes_effect:
+            request.send_to(peer)
+        if answer is BUSY:
+            return *BUSY, Request("GET", "/v1/status", {}, b"").send_to(peer)[2]
+        return answer
+
+    return respond, spoiled
+
+
+@pytest.mark.parametrize("by", ["command", "python"])
+def test_a_write_that_a_proxy_passes_on_late_overrides_nothing(peer, client, new_descriptors, by):
+    descriptors = new_descriptors()
+    image_id = client.publish(descriptors, name="kept")
+    respond, held = spoiling_first_write(peer, (504, b"<html>"), takes_effect=False)
+    with proxying(respond) as url:
+        if by == "command":
+            assert mosaic("remove", image_id, "--peer", url, token=peer.token, check=False).returncode == 1
+        else:
+            with pytest.raises(OSError):
+                Client(url, peer.token).remove(image_id)
+    client.publish(descriptors, name="kept", title="Later")
+    assert held[0].send_to(peer)[0] == 503
+    assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
+@pytest.mark.parametrize("target", [["0" * 32], ["--name", "no such name"]])
+def test_a_removal_of_nothing_fails_after_busy_too(peer, target):
+    with proxying(spoiling_first_write(peer, BUSY, takes_effect=False)[0]) as url:
+        done = mosaic("remove", *target, "--peer", url, token=peer.token, check=False)
+    assert done.returncode == 1 and "nothing was removed" in done.stderr
+
+
+@pytest.mark.parametrize(("answer", "by_name"), [(BUSY, True), (BUSY, False), (None, False)])
+def test_a_removal_whose_first_answer_is_lost_succeeds(peer, client, new_descriptors, answer, by_name):
+    image_id = client.publish(new_descriptors(), name="once")
+    with proxying(spoiling_first_write(peer, answer, takes_effect=True)[0]) as url:
+        target = ["--name", "once"] if by_name else [image_id]
+        (result,) = json.loads(mosaic("remove", *target, "--peer", url, "--json", token=peer.token).stdout)["files"]
+    assert (result["status"], result["removed"], result["at_least"]) == ("removed", 1, True)
+
+
+def test_python_marks_a_count_after_busy(peer, client, new_descriptors):
+    def after_busy(call, takes_effect=True):
+        with proxying(spoiling_first_write(peer, BUSY, takes_effect)[0]) as url:
+            return call(Client(url, peer.token))
+
+    image_id = client.publish(new_descriptors())
+    assert after_busy(lambda proxied: proxied.remove(image_id)) == Removal(0, 0, at_least=True)
+    client.publish(new_descriptors(), name="twice")
+    assert after_busy(lambda proxied: proxied.remove_named("twice")) == Removal(1, 0, at_least=True)
+    with pytest.raises(MosaicError, match="no listing"):
+        after_busy(lambda proxied: proxied.remove_named("twice"), takes_effect=False)
+
+
+@pytest.mark.parametrize(
+    ("answer", "error"),
+    [
+        ((502, b'{"message": "Bad Gateway"}'), OSError),
+        ((502, b"<html>"), OSError),
+        ((413, b"<html>"), OSError),
+        ((200, b"<html>"), OSError),
+        (None, OSError),
+        ((503, b"<html>"), Busy),
+    ],
+)
+def test_python_takes_no_answer_of_a_proxy_for_success(answer, error):
+    with proxying(lambda _: answer) as url, pytest.raises(error):
+        Client(url, "token", patience_s=0).edit("0" * 32, title="New")
+
+
+def test_a_proxy_is_told_the_name_in_the_url(peer):
+    hosts = []
+    with proxying(lambda request: hosts.append(request.headers["Host"]) or request.send_to(peer)) as url:
+        mosaic("list", "--peer", url.replace("127.0.0.1", "localhost"))
+    assert hosts[0].startswith("localhost:")
+
+
+@pytest.mark.parametrize(("site", "succeeds"), [(0, True), (1, False)])
+def test_a_name_that_the_peer_refuses_gives_way_to_the_address_only_at_that_peer(network, site, succeeds):
+    def respond(request):
+        if request.headers["Host"].startswith("127."):
+            return request.send_to(network.peers[site])
+        request.headers["Host"] = "mosaic.example"
+        return request.send_to(network.peers[0])
+
+    with proxying(respond) as url:
+        done = mosaic("list", "--peer", url.replace("127.0.0.1", "localhost"), check=False)
+    assert (done.returncode == 0, "--http-name" not in done.stderr) == (succeeds, succeeds)
+
+
+def test_json_is_printed_for_every_error(peer, tmp_path, new_descriptors):
+    def error_of(*arguments, url=peer.url, token=peer.token):
+        done = mosaic(*arguments, "--peer", url, "--json", "--patience", 0, token=token, check=False)
+        assert done.returncode != 0
+        return json.loads(done.stdout)["error"]
+
+    np.save(file := tmp_path / "a.npy", new_descriptors())
+    assert error_of("publish", file, token="wrong") == "unauthorized"
+    for manifest in (file, tmp_path / "missing.csv"):
+        assert error_of("publish", file, "--manifest", manifest) == "bad_request"
+    for answer, code in ((BUSY, "busy"), (None, "no_answer")):
+        with proxying(lambda _, answer=answer: answer) as url:
+            assert error_of("list", url=url) == error_of("publish", file, url=url) == code
+
+
+def test_output_that_cannot_be_written_is_a_failure(peer):
+    done = subprocess.run(f"{PROGRAM} list --json --peer {peer.url} > /dev/full", shell=True, capture_output=True)
+    assert done.returncode == 1 and done.stderr

@@ -1,0 +1,260 @@
+"""A sync removes only what the user named, brings back nothing that was removed, and reports what is so."""
+
+import json
+import shutil
+import unicodedata
+import zlib
+
+import numpy as np
+import pytest
+from proxy import before_first_write, proxying
+from test_picture_files import tiff, tiles
+
+from local_network import mosaic
+from mosaic_client import Client, MosaicError
+
+
+@pytest.fixture
+def peer(network):
+    yield network.peers[0]
+    if ids := {listing["id"] for listing in network.peers[0].ask("list")["listings"]}:
+        network.peers[0].run("remove", *ids)
+
+
+@pytest.fixture
+def client(peer):
+    return Client(peer.url, peer.token)
+
+
+@pytest.fixture
+def scan(tmp_path, monkeypatch, request):
+    """Writes a file of pictures that no other test has. 1.1 is a rescan of 1."""
+    monkeypatch.chdir(tmp_path)
+
+    def page(number):
+        picture = tiles([zlib.crc32(request.node.name.encode()), int(number)])
+        return np.roll(picture, round(30 * (number % 1)), axis=1)
+
+    def write(name, *numbers):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(tiff([page(number) for number in numbers]))
+        return name
+
+    return write
+
+
+def sync(peer, *arguments):
+    (result,) = peer.ask("publish", *arguments)["files"]
+    return result
+
+
+def titles(peer):
+    return {listing["id"]: listing["title"] for listing in peer.ask("list")["listings"]}
+
+
+def has_thumbnail(peer, image_id):
+    return peer.request("GET", f"/v1/images/{image_id}/thumbnail").status == 200
+
+
+def through(url, peer, *arguments):
+    return json.loads(mosaic(*arguments, "--peer", url, "--json", token=peer.token).stdout)["files"][0]
+
+
+def test_replace_after_a_plain_sync_takes_over_the_texts_and_the_withdrawal(peer, scan):
+    scan("scans/a.tif", 1)
+    sync(peer, "scans", "--title", "Wave", "--no-thumbnails")
+    scan("scans/a.tif", 2)
+    new = sync(peer, "scans")["id"]
+    assert not has_thumbnail(peer, new)
+    assert sync(peer, "scans", "--replace", "--dry-run")["title"] == "Wave"
+    sync(peer, "scans", "--replace")
+    assert titles(peer) == {new: "Wave"}
+    assert not has_thumbnail(peer, new)
+
+
+def test_a_namesake_that_is_published_meanwhile_stays(peer, scan):
+    scan("paintings/1.tif", 1)
+    sync(peer, "paintings")
+    scan("paintings/1.tif", 2)
+    scan("prints/1.tif", 3)
+    with proxying(before_first_write(peer, lambda: sync(peer, "prints", "--title", "Print"))) as url:
+        assert through(url, peer, "publish", "paintings", "--replace")["replaced"] == 1
+    assert sorted(titles(peer).values()) == ["", "Print"]
+
+
+def test_an_edit_during_a_replacement_is_taken_over(peer, client, scan):
+    scan("scans/a.tif", 1)
+    old = sync(peer, "scans", "--title", "Old")["id"]
+    scan("scans/a.tif", 2)
+    with proxying(before_first_write(peer, lambda: client.edit(old, name="a.tif", title="Edited"))) as url:
+        new = through(url, peer, "publish", "scans", "--replace")["id"]
+    assert titles(peer) == {new: "Edited"}
+
+
+def test_a_namesake_stays_even_if_it_looks_the_same(peer, scan):
+    scan("old/1.tif", 1)
+    sync(peer, "old")
+    assert peer.ask("search", scan("new/1.tif", 1.1))["results"][0]["match"] == "copy"
+    assert sync(peer, "new", "--replace")["unrelated_of_this_name"] == 1
+    assert len(titles(peer)) == 2
+
+
+def test_a_name_that_the_manifest_gives_to_two_files_stands_for_neither(peer, scan, tmp_path):
+    scan("front.tif", 1), scan("back.tif", 2)
+    (tmp_path / "list.csv").write_text("file,listing name,title\nfront.tif,7,Front\nback.tif,7,Back\n")
+    peer.run("publish", "front.tif", "back.tif", "--manifest", "list.csv")
+    for number in (1, 3):
+        peer.run("publish", scan("front.tif", number), "--manifest", "list.csv", "--replace")
+        assert sorted(titles(peer).values()) == ["Back", "Front"]
+
+
+def test_python_replaces_only_by_a_chosen_name_and_never_a_whole_document(peer, client, scan):
+    pages = sync(peer, scan("album.tif", 1, 2))["page_ids"]
+    for call in (
+        lambda: client.publish(scan("prints/album.tif", 3), replace=True),
+        lambda: client.publish("album.tif", name="album.tif", replace=True),
+    ):
+        with pytest.raises(MosaicError):
+            call()
+    assert titles(peer).keys() == set(pages)
+
+
+@pytest.mark.parametrize("synced_first", [False, True])
+def test_rescanned_pages_keep_their_own_texts(peer, client, scan, synced_first):
+    scan("albums/a.tif", 1, 2, 3, 4)
+    for number, image_id in enumerate(sync(peer, "albums")["page_ids"], 1):
+        client.edit(image_id, name="a.tif", title=f"Plate {number}", thumbnail=False if number == 3 else None)
+    # Two pages have changed places, and the last does not look like its earlier scan.
+    scan("albums/a.tif", 1, 3.1, 2.1, 5)
+    if synced_first:
+        sync(peer, "albums")
+    ids = sync(peer, "albums", "--replace")["page_ids"]
+    assert titles(peer) == dict(zip(ids, ["Plate 1", "Plate 3", "Plate 2", "Plate 4"], strict=True))
+    assert [has_thumbnail(peer, image_id) for image_id in ids] == [True, False, not synced_first, not synced_first]
+
+
+def test_a_page_whose_texts_would_be_lost_is_kept(peer, client, scan):
+    scan("albums/a.tif", 1, 2)
+    second = sync(peer, "albums")["page_ids"][1]
+    client.edit(second, name="a.tif", title="Plate 2")
+    scan("albums/a.tif", 1, 3, 4)
+    assert [listing["id"] for listing in sync(peer, "albums", "--replace")["keeps"]] == [second]
+    assert titles(peer)[second] == "Plate 2"
+
+
+def test_a_shorter_document_loses_pages_only_if_it_is_given_alone(peer, scan):
+    scan("albums/a.tif", 1, 2, 3)
+    ids = sync(peer, "albums")["page_ids"]
+    for pages in ([1], [1, 2]):
+        scan("albums/a.tif", *pages)
+        assert "fewer pages" in peer.run("publish", "albums", "--replace").stdout
+        assert titles(peer).keys() == set(ids)
+    assert sync(peer, "albums/a.tif", "--replace")["replaced"] == 1
+
+    scan("albums/a.tif", 1, 2, 3)
+    for status in ("published", "unchanged"):
+        result = sync(peer, "albums", "--replace")
+        assert (result["status"], result["skipped_page_ids"]) == (status, [ids[2]])
+    assert "skipped: " in peer.run("publish", "albums").stdout
+
+
+def test_a_removed_page_stays_removed_through_rescans(peer, scan):
+    scan("albums/a.tif", 1, 2, 3)
+    peer.run("remove", sync(peer, "albums")["page_ids"][1])
+    for pages in ([1, 2, 3.1], [1.1, 2.1, 3.2], [1.1, 2.2, 3.2]):
+        scan("albums/a.tif", *pages)
+        first, _, third = sync(peer, "albums", "--replace")["page_ids"]
+        assert titles(peer).keys() == {first, third}
+
+
+def test_a_removed_rescan_stays_removed_without_the_cache_and_the_next_is_published(peer, scan, tmp_path):
+    scan("scans/a.tif", 1)
+    first = sync(peer, "scans")["id"]
+    scan("scans/a.tif", 1.1)
+    peer.run("remove", sync(peer, "scans")["id"])
+    shutil.move(tmp_path / "cache", tmp_path / "aside")
+    assert sync(peer, "scans", "--replace")["status"] == "skipped"
+    assert titles(peer).keys() == {first}
+    shutil.copytree(tmp_path / "aside", tmp_path / "cache", dirs_exist_ok=True)
+    scan("scans/a.tif", 1.2)
+    assert sync(peer, "scans", "--replace")["replaced"] == 1
+
+
+@pytest.mark.parametrize("by", [["scans/new/gone.tif"], ["--name", "new/gone.tif"]])
+def test_removals_and_withdrawals_follow_a_renamed_file(peer, client, scan, tmp_path, by):
+    scan("scans/new/gone.tif", 1), scan("scans/new/hidden.tif", 2)
+    hidden = peer.ask("publish", "scans")["files"][1]["id"]
+    peer.run("remove", *by)
+    client.edit(hidden, name="new/hidden.tif", thumbnail=False)
+    (tmp_path / "scans/new").rename(tmp_path / "scans/2026")
+    assert peer.ask("publish", "scans")["counts"] == {"skipped": 1, "published": 1}
+    assert titles(peer).keys() == {hidden}
+    assert not has_thumbnail(peer, hidden)
+
+
+@pytest.mark.parametrize("has_cache", [True, False])
+def test_a_removal_during_a_sync_is_not_undone(peer, client, scan, tmp_path, has_cache):
+    scan("scans/a.tif", 1)
+    image_id = sync(peer, "scans")["id"]
+    if not has_cache:
+        shutil.rmtree(tmp_path / "cache")
+    with proxying(before_first_write(peer, lambda: client.remove(image_id))) as url:
+        assert through(url, peer, "publish", "scans", "--title", "New")["status"] == "skipped"
+    assert titles(peer) == {}
+
+
+@pytest.mark.parametrize("change", [{"done": False}, {"title": "Of a failed command"}, {"name": "lost"}])
+def test_a_file_is_unchanged_only_if_its_record_says_so(peer, scan, change):
+    scan("scans/a.tif", 1)
+    sync(peer, "scans", "--title", "Right")
+
+    def answer(request):
+        status, body, clock = request.send_to(peer)
+        if "/mine" in request.target:
+            record = json.loads(body)
+            record["listings"][0].update(change)
+            body = json.dumps(record).encode()
+        return status, body, clock
+
+    assert sync(peer, "scans", "--title", "Right")["status"] == "unchanged"
+    with proxying(answer) as url:
+        assert through(url, peer, "publish", "scans", "--title", "Right")["status"] == "published"
+
+
+def test_removing_a_document_that_cannot_be_read_to_its_end_fails(peer, scan, tmp_path):
+    sync(peer, scan("a.tif", 1, 2, 3))
+    whole = (tmp_path / "a.tif").read_bytes()
+    # The last page's pixels are said to begin past the end of the file.
+    offset = whole.rindex(b"\x11\x01\x04\x00\x01\x00\x00\x00") + 8
+    (tmp_path / "a.tif").write_bytes(whole[:offset] + b"\xff\xff\xff\x00" + whole[offset + 4 :])
+    done = peer.run("remove", "a.tif", check=False)
+    assert done.returncode == 1 and "--name" in done.stderr
+
+
+def test_recycle_bins_are_left_out_unless_they_are_given(peer, scan):
+    for number, folder in enumerate(("#recycle", "@Recycle", "$Recycle.Bin/S-1", "@eaDir", "#1 box")):
+        scan(f"share/{folder}/a.tif", number)
+    assert sync(peer, "share")["name"] == "#1 box/a.tif"
+    assert sync(peer, "share/#recycle")["status"] == "published"
+
+
+@pytest.mark.parametrize("prefix", ["", "été/"])
+def test_a_name_is_found_however_its_accents_are_spelled(peer, scan, prefix):
+    sync(peer, scan(unicodedata.normalize("NFD", "Müller.tif"), 1), "--name-prefix", prefix)
+    assert len(peer.ask("list", "--name", f"{prefix}Müller.tif")["listings"]) == 1
+    peer.run("remove", "--name", f"{prefix}Müller.tif")
+    assert titles(peer) == {}
+
+
+def test_a_row_is_not_given_to_a_namesake_of_its_file(peer, scan, tmp_path):
+    scan("scans/1.tif", 1), scan("scans/loans/1.tif", 2), scan("scans/loans/2.tif", 3)
+    (tmp_path / "scans/list.csv").write_text("file,title\n1.tif,Ours\nloans/2.tif,Loan\n")
+    peer.run("publish", "scans/loans", "--manifest", "scans/list.csv")
+    assert list(titles(peer).values()) == ["Loan"]
+
+
+def test_utf8_is_not_read_in_another_encoding(peer, scan, tmp_path):
+    (tmp_path / "list.csv").write_text("file,title\na.tif,Café\n")
+    done = peer.run("publish", scan("a.tif", 1), "--manifest", "list.csv", "--encoding", "windows-1252", check=False)
+    assert "it is UTF-8 text" in done.stderr
+    assert titles(peer) == {}
