@@ -22,6 +22,9 @@ struct Context {
   std::optional<Time> store_failed_at = std::nullopt;
 
   bool had_teams = false;
+  Time started_at = now();
+  // Until then, a sample has shown that most peers answer this one.
+  Time reaches_most_until{};
 
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
@@ -62,6 +65,7 @@ inline constexpr Method kRelay{13, Priority::write};
 inline constexpr Method kProbe{14, Priority::write};
 inline constexpr Method kRecent{15, Priority::background};
 inline constexpr Method kResign{16, Priority::control};
+inline constexpr Method kReach{17, Priority::control};
 inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};
 

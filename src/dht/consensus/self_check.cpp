@@ -26,10 +26,11 @@ void SelfCheck::tick() {
   }
   const bool is_held_up = std::ranges::any_of(replicas, [this](const Replica& one) { return takes_no_writes(one); });
   stalled_ticks_ = is_held_up ? stalled_ticks_ + 1 : 0;
-  // A partition stalls thousands of a large network's peers, whose news would add to the flood when it heals. There
-  // the others go by a range's lost holders, since it has witnesses to spare.
+  // A partition stalls thousands of a large network's peers, whose news would add to the flood when it heals. So
+  // there only those tell that are on its large side.
+  const bool is_news = !context_.has_teams() || now < context_.reaches_most_until;
   context_.directory.declare(
-      {.slow = now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && !context_.has_teams()});
+      {.slow = now < slow_until_, .full = now < full_until_, .stalled = is_stalled() && is_news});
 }
 
 bool SelfCheck::is_stalled() const { return stalled_ticks_ >= kTicksToStall; }

@@ -38,7 +38,7 @@ Duration times(double factor, Duration span) { return std::chrono::duration_cast
 std::vector<Candidate> no_worse_than(size_t holder, const Config& config, std::vector<Candidate> candidates) {
   std::erase_if(candidates, [&](const Candidate& candidate) {
     const std::optional<size_t> place = config.place_of(candidate.peer.incarnation);
-    return candidate.unreliable && (!place || config.members[*place].suspensions > config.members[holder].suspensions);
+    return candidate.slow && (!place || config.members[*place].suspensions > config.members[holder].suspensions);
   });
   return candidates;
 }
@@ -51,7 +51,21 @@ Duration Attendance::silence(const Replica& replica, size_t member) const {
 
 Duration Attendance::unanswered_for(const Member& witness) const {
   const Time now = context_.now();
-  return now - std::max(now - leases_.unanswered_for(witness), lateness_.last_answered_trial(witness.peer.incarnation));
+  const Incarnation run = witness.peer.incarnation;
+  return now - std::max({now - leases_.unanswered_for(witness), lateness_.last_answered_trial(run),
+                         second_opinions_.last_reached(run)});
+}
+
+void Attendance::check_on_witnesses(const Replica& replica) {
+  const Config& config = replica.config();
+  for (const Member& member : std::span(config.members).subspan(config.holder_count())) {
+    if (unanswered_for(member) > lateness_.stretch(kHeartbeatInterval)) {
+      std::vector<PeerInfo> others = config.peers(Role::serving);
+      std::erase(others, context_.self);
+      others.resize(std::min(others.size(), kHolders - 1));
+      second_opinions_.ask(member.peer, others);
+    }
+  }
 }
 
 // A holder without a vote gets no heartbeats, so the last one that it left unanswered says nothing of it now.
@@ -219,6 +233,12 @@ void Attendance::staff(ConfigDraft& draft, const Replica& replica, const Survey&
   for (size_t member = 0; member < survey.replies.size(); ++member) {
     if (survey.replies[member]) {
       draft.take_back_if_needed(member);
+    }
+  }
+  // So is a full one that still has its copy, since it takes removals.
+  for (size_t member = 0; member < survey.replies.size(); ++member) {
+    if (survey.replies[member] && replica.config().lists(replica.config().members[member].peer)) {
+      draft.make_up_three_with(member);
     }
   }
   for (const size_t member : slow) {

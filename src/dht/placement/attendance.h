@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "dht/placement/config_draft.h"
+#include "dht/placement/second_opinions.h"
 #include "dht/placement/survey.h"
 
 namespace mosaic::dht {
@@ -21,10 +22,12 @@ class Attendance {
   };
 
   Attendance(Context& context, Leases& leases, Lateness& lateness)
-      : context_(context), leases_(leases), lateness_(lateness) {}
+      : context_(context), leases_(leases), lateness_(lateness), second_opinions_(context) {}
 
   // When it is this holder's turn to act on a slow or silent one, if nothing changes. The caller keeps `slow_since`.
   Time turn_to_suspend(const Replica& replica, std::optional<Time>& slow_since) const;
+  // Has other holders try the members that hold nothing and do not answer this first holder. Call it every second.
+  void check_on_witnesses(const Replica& replica);
   // Only the first holder can tell these three.
   bool has_silent_voter(const Replica& replica) const;
   bool has_member_to_dismiss(const Replica& replica) const;
@@ -39,7 +42,8 @@ class Attendance {
 
  private:
   Duration silence(const Replica& replica, size_t member) const;
-  // Of a member that holds nothing. A suspended one on a lossy line has its trials to answer as well.
+  // Of a member that holds nothing. A suspended one on a lossy line has its trials to answer as well, and one
+  // behind a broken path the other holders.
   Duration unanswered_for(const Member& witness) const;
   Duration silence_to_suspend(const Replica& replica) const;
   Duration silence_to_unseat(const Replica& replica) const;
@@ -52,6 +56,7 @@ class Attendance {
   Context& context_;
   Leases& leases_;
   Lateness& lateness_;
+  SecondOpinions second_opinions_;
 };
 
 }  // namespace mosaic::dht

@@ -81,9 +81,14 @@ void ConfigDraft::suspend(size_t member, bool is_relapse) {
   slot.suspensions = is_relapse ? slot.suspensions + 1 : 1;
 }
 
+bool ConfigDraft::wants_back(size_t member) const {
+  return slots_[member].suspended && (staying_holders() < wanted_holders() || is_widened_by(slots_[member].peer));
+}
+
 void ConfigDraft::take_back(size_t member) {
-  if (Slot& slot = slots_[member]; slot.suspended && staying_holders() < wanted_holders()) {
-    add_holder(slot.peer);
+  if (wants_back(member)) {
+    add_holder(slots_[member].peer);
+    retire_surplus();
   }
 }
 
@@ -102,10 +107,14 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
 }
 
 void ConfigDraft::take_back_if_needed(size_t member) {
-  Slot& slot = slots_[member];
-  if (slot.suspended && (staying_holders() < kMinCopies || (is_confined() && holders_on(slot.peer.machine) == 0))) {
+  if (staying_holders() < kMinCopies || (is_confined() && holders_on(slots_[member].peer.machine) == 0)) {
+    take_back(member);
+  }
+}
+
+void ConfigDraft::make_up_three_with(size_t member) {
+  if (const Slot& slot = slots_[member]; !slot.holds() && !slot.absence && holder_count() < kMinCopies) {
     add_holder(slot.peer);
-    retire_surplus();
   }
 }
 
@@ -183,6 +192,8 @@ size_t ConfigDraft::present_count() const {
 
 size_t ConfigDraft::staying_holders() const { return std::ranges::count_if(slots_, &Slot::stays_as_holder); }
 
+size_t ConfigDraft::holder_count() const { return std::ranges::count_if(slots_, &Slot::holds); }
+
 std::vector<PeerInfo> ConfigDraft::staying(const Slot* besides) const {
   return peers_if([&](const Slot& slot) { return slot.stays_as_holder() && &slot != besides; });
 }
@@ -238,7 +249,7 @@ const Candidate* ConfigDraft::best_holder(std::span<const Candidate> candidates)
       return std::nullopt;
     }
     const size_t on_machine = holders_on(peer.machine);
-    return Rank(confined && on_machine > 0, candidate.unreliable, on_machine, holders_in(peer.region), candidate.load,
+    return Rank(confined && on_machine > 0, candidate.slow, on_machine, holders_in(peer.region), candidate.load,
                 present_on(peer.machine, peer.id));
   });
 }
@@ -277,17 +288,20 @@ void ConfigDraft::add_holder(const PeerInfo& peer) {
   slot.suspended = slot.awaited = false;
 }
 
+bool ConfigDraft::is_widened_by(const PeerInfo& peer) const {
+  ConfigDraft moved = *this;
+  moved.add_holder(peer);
+  moved.retire_surplus();
+  return Spread(moved.staying()) > Spread(staying());
+}
+
 void ConfigDraft::spread_out(std::span<const Candidate> candidates) {
   const Candidate* better = best_holder(candidates);
-  if (better == nullptr ||
-      (!is_confined() && (better->unreliable || any_filling() || staying_holders() != wanted_holders()))) {
-    return;
-  }
-  ConfigDraft moved = *this;
-  moved.add_holder(better->peer);
-  moved.retire_surplus();
-  if (Spread(moved.staying()) > Spread(staying())) {
-    *this = std::move(moved);
+  if (better != nullptr &&
+      (is_confined() || (!better->slow && !any_filling() && staying_holders() == wanted_holders())) &&
+      is_widened_by(better->peer)) {
+    add_holder(better->peer);
+    retire_surplus();
   }
 }
 
@@ -400,7 +414,7 @@ std::optional<Config> ConfigDraft::finish() const {
     for (size_t place = 0; place < slots_.size(); ++place) {
       Member member = static_cast<const Member&>(slots_[place]);
       member.votes = votes[place];
-      member.suspended &= !is_complete;
+      member.suspended &= !is_complete || (slots_[place].awaited && wants_back(place));
       if (member.role == role && (member.holds() || member.votes || member.suspended)) {
         next.members.push_back(member);
       }

@@ -14,8 +14,8 @@ struct Candidate {
   // Only the order matters: the lowest is chosen, other things being equal.
   double load = 0;
   bool can_hold = true;
-  // It has lately been suspended or replaced against its will, so it holds only what no other peer can.
-  bool unreliable = false;
+  // It has lately been slow, so it holds only what no other peer can.
+  bool slow = false;
 };
 
 // The next epoch's configuration while it is being worked out. It knows nothing of time or the network.
@@ -43,14 +43,19 @@ class ConfigDraft {
   void refill(size_t member);
   void promote(size_t member);
   // Writes no longer wait for the holder. It keeps its vote, and its place unless fewer than three holders are left.
+  // Even then it stays suspended while it is awaited and wanted back.
   void suspend(size_t member, bool is_relapse);
-  // A suspended member becomes a holder again, and must fill. Ignored if the range has all its holders.
+  // Whether the member is suspended, and the range lacks a holder or would gain a machine or region by it.
+  bool wants_back(size_t member) const;
+  // If so, it becomes a holder again, and must fill.
   void take_back(size_t member);
-  // The same, but if it has none, the holder that was recruited last retires to make room, unless that would cost a
-  // machine or a region.
+  // The same, but if the range has all its holders, the holder that was recruited last retires to make room, unless
+  // that would cost a machine or a region.
   void take_back_for_newcomer(size_t member);
   // The same, if the range could save no write without it.
   void take_back_if_needed(size_t member);
+  // A witness becomes a holder, whatever its room, if the range has fewer than three.
+  void make_up_three_with(size_t member);
   // A suspended member's place is no longer kept for it.
   void give_up_on(size_t member) { slots_[member].awaited = false; }
   void note_present(size_t member) { slots_[member].absence.reset(); }
@@ -75,6 +80,8 @@ class ConfigDraft {
   void recruit(std::span<const Candidate> candidates);
   // Holders that are not retiring.
   size_t staying_holders() const;
+  // Retiring and filling ones included.
+  size_t holder_count() const;
   // Whether the holders that stay are all on one machine, in a network that must be able to lose it.
   bool is_confined() const { return are_confined(staying()); }
   // Whether the serving holders would be so without this one, and are not with it.
@@ -119,6 +126,8 @@ class ConfigDraft {
   void add_holder(const PeerInfo& peer);
   // Those go that add least to the spread, and the latest among equals.
   void retire_surplus();
+  // Whether the spread would grow with the peer as a holder, and any surplus retired.
+  bool is_widened_by(const PeerInfo& peer) const;
   void spread_out(std::span<const Candidate> candidates);
   // A member that is absent in this way keeps its vote while the range has fewer voters.
   size_t least_voters(Absence absence) const;

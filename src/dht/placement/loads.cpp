@@ -36,7 +36,9 @@ constexpr Duration kUnreliableAfterSlowness = 10min;
 constexpr Duration kLongestUnreliable = 1h;
 constexpr Duration kReservation = 1s;
 constexpr size_t kAskedForRepair = 18;
-constexpr Duration kRepairOfferLife = 500ms;
+constexpr Duration kRoundLife = 500ms;
+// Of a sample. The survivors of a lost quarter nearly always reach as many, and each half of a partition seldom does.
+constexpr double kMostPeers = 0.6;
 // So that an offer fits a message. A peer with more mates is in no team anyway.
 constexpr size_t kMostMatesTold = 4096;
 
@@ -49,7 +51,7 @@ void add(wire::Load& total, Load range) {
 }  // namespace
 
 Loads::Loads(Context& context, Replicas& replicas)
-    : context_(context), replicas_(replicas), averaged_at_(context.now()) {
+    : context_(context), replicas_(replicas), has_restarted_(!replicas.all().empty()), averaged_at_(context.now()) {
   own_.mutable_load()->set_capacity(static_cast<float>(context.options.capacity));
   context_.rpc.serve(method::kOffer, [this](const transport::Request& request) {
     if (wire::OfferRequest asked; asked.ParseFromString(request.body)) {
@@ -143,13 +145,15 @@ void Loads::measure_own() {
   *own_.mutable_peer() = to_wire(context_.self);
   own_.set_can_vote(!context_.options.client_only && !context_.leaving);
   const uint64_t room = context_.store.room_bytes();
-  own_.set_room_bytes(context_.store_is_failing() ? 0 : room);
+  // It may be crashing again and again.
+  const bool is_unproven = has_restarted_ && context_.now() < context_.started_at + kLease;
+  own_.set_room_bytes(context_.store_is_failing() || is_unproven ? 0 : room);
   own_.mutable_load()->set_full(room == 0);
   own_.mutable_load()->set_capacity(static_cast<float>(context_.options.capacity));
-  bool unreliable = context_.now() < unreliable_until_;
+  bool suspended = false;
   bool settling = context_.now() < settling_until_;
   for (const auto& [first, replica] : replicas_.all()) {
-    unreliable |= replica.place() && !replica.outdated() && replica.me()->suspended;
+    suspended |= replica.place() && !replica.outdated() && replica.me()->suspended;
     if (!replica.holds() || replica.me()->retiring) {
       continue;
     }
@@ -167,7 +171,9 @@ void Loads::measure_own() {
       }
     }
   }
+  const bool unreliable = suspended || context_.now() < unreliable_until_;
   own_.mutable_load()->set_unreliable(unreliable);
+  own_.set_slow(suspended || (unreliable && was_slow_));
   own_.set_settling(unreliable || settling);
   heard(context_.self.address, own());
 }
@@ -222,9 +228,9 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
       !earlier->members[*earlier->place_of(context_.self.incarnation)].retiring && !context_.store_is_failing()) {
     const bool is_relapse = now - unreliable_until_ < kLongestUnreliable;
     // A silent peer hears nothing of its suspension.
-    const bool was_slow = earlier->members[*earlier->place_of(context_.self.incarnation)].suspended;
+    was_slow_ = earlier->members[*earlier->place_of(context_.self.incarnation)].suspended;
     unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s,
-                                 was_slow ? kUnreliableAfterSlowness : kUnreliableAfterSilence, kLongestUnreliable);
+                                 was_slow_ ? kUnreliableAfterSlowness : kUnreliableAfterSilence, kLongestUnreliable);
     unreliable_until_ = now + unreliable_for_;
   }
 }
@@ -276,17 +282,28 @@ Task<bool> Loads::reserve(std::vector<PeerInfo> peers) {
 
 Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<PeerId> silent,
                                                      std::optional<Duration> grace) {
-  RepairRound& round = grace ? full_round_ : hasty_round_;
+  const auto choose = [&] {
+    std::vector<PeerInfo> near = peers_near(config);
+    std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
+    return varied(near, kAskedForRepair);
+  };
+  co_return co_await join(grace ? full_round_ : hasty_round_, choose,
+                          grace ? Asking{.grace = *grace} : Asking{.hasty = true});
+}
+
+Task<bool> Loads::reaches_most_peers() {
+  const size_t asked = std::min(kPeersResampled, context_.directory.peer_count());
+  const std::vector<wire::Offer> offers =
+      co_await join(reach_round_, [&] { return context_.directory.random_peers(asked); }, {});
+  co_return static_cast<double>(offers.size()) > kMostPeers* static_cast<double>(asked);
+}
+
+Task<std::vector<wire::Offer>> Loads::join(Round& round, std::function<std::vector<PeerInfo>()> choose, Asking how) {
   if (context_.now() >= round.fresh_until) {
     Future<> answered = round.waiting.emplace_back(context_.clock()).future();
     if (round.waiting.size() == 1) {
-      std::vector<PeerInfo> near = peers_near(config);
-      std::erase_if(near, [&](const PeerInfo& peer) { return std::ranges::count(silent, peer.id) > 0; });
-      near = varied(near, kAskedForRepair);
-      // Dead peers are likely among them, but the holders' own answers do not make up for a missing one.
-      const Asking hasty{.unawaited = (near.size() - std::min(near.size(), kHolders)) / 4};
-      round.offers = co_await ask(near, grace ? Asking{.grace = *grace} : hasty);
-      round.fresh_until = context_.now() + kRepairOfferLife;
+      round.offers = co_await ask(choose(), how);
+      round.fresh_until = context_.now() + kRoundLife;
       std::ranges::for_each(std::exchange(round.waiting, {}), [](const Promise<>& waiting) { waiting.set(); });
     }
     co_await answered;
@@ -295,7 +312,7 @@ Task<std::vector<wire::Offer>> Loads::ask_for_repair(Config config, std::vector<
 }
 
 void Loads::note_repair(const Replica& replica, const Config& next) {
-  for (RepairRound* round : {&hasty_round_, &full_round_}) {
+  for (Round* round : {&hasty_round_, &full_round_}) {
     for (wire::Offer& offer : round->offers) {
       const std::optional<size_t> place = next.place_of(from_wire(offer.peer()).incarnation);
       if (place && next.members[*place].admitted == next.epoch) {
@@ -310,7 +327,8 @@ Task<std::vector<wire::Offer>> Loads::ask(std::vector<PeerInfo> peers, Asking ho
   std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
   wire::OfferRequest request;
   request.set_reserve(how.reserve);
-  const size_t enough = contacts.size() - how.unawaited;
+  // The holders' own answers do not make up for a missing one.
+  const size_t enough = contacts.size() - (how.hasty ? (contacts.size() - std::min(contacts.size(), kHolders)) / 4 : 0);
   std::vector<wire::Offer> offers = co_await gather<wire::Offer>(
       context_, contacts, method::kOffer, request.SerializeAsString(), kOfferTimeout,
       [enough](const std::vector<wire::Offer>& so_far) { return so_far.size() >= enough; }, how.grace);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -34,6 +35,9 @@ class Loads {
   // Replaces the older samples by new ones from random peers, unless that has just been done.
   Task<> resample();
 
+  // Whether well over half of a sample answers. Callers that come together share one.
+  Task<bool> reaches_most_peers();
+
   const wire::Load& own() const { return own_.load(); }
   const wire::Offer& own_offer() const { return own_; }
   Load of(const Replica& replica) const;
@@ -66,11 +70,12 @@ class Loads {
     wire::Load load;
   };
   struct Asking {
-    size_t unawaited = 0;
+    // Dead peers are likely among them, so it does not wait for the last few.
+    bool hasty = false;
     Duration grace = 500ms;
     bool reserve = false;
   };
-  struct RepairRound {
+  struct Round {
     std::vector<Promise<>> waiting;
     std::vector<wire::Offer> offers;
     Time fresh_until{};
@@ -86,6 +91,8 @@ class Loads {
   void average_samples();
   Task<> sample(size_t count);
   std::vector<PeerInfo> peers_near(const Config& config) const;
+  // Asks the peers that `choose` returns, unless the round is under way or fresh.
+  Task<std::vector<wire::Offer>> join(Round& round, std::function<std::vector<PeerInfo>()> choose, Asking how);
   Task<std::vector<wire::Offer>> ask(std::vector<PeerInfo> peers, Asking how);
 
   Context& context_;
@@ -94,8 +101,10 @@ class Loads {
   Load mean_;
   double mean_ranges_ = 0;
   std::map<Address, Sample> samples_;
-  RepairRound hasty_round_;
-  RepairRound full_round_;
+  Round hasty_round_;
+  Round full_round_;
+  Round reach_round_;
+  const bool has_restarted_;
   Time averaged_at_;
   double peers_when_sampled_ = 0;
   Time next_sample_{};
@@ -103,6 +112,7 @@ class Loads {
   Time settling_until_{};
   Time unreliable_until_{};
   Duration unreliable_for_{};
+  bool was_slow_ = false;
   TaskScope tasks_;
 };
 

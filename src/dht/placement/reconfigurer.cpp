@@ -22,6 +22,7 @@ constexpr Duration kVoteTimeout = 3s;
 constexpr Duration kHoldersLostAfter = 30s;
 // It looks for them sooner: once the first holder's check, which waits for a beat, is a beat overdue.
 constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
+constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
@@ -90,12 +91,15 @@ void Reconfigurer::review() {
     if (peers_joined) {
       efforts.next_routine = now;
     }
+    if (replica.leads()) {
+      attendance_.check_on_witnesses(replica);
+    }
     if (now >= efforts.next_look_for_holders && misses_holders(replica)) {
       efforts.next_look_for_holders = now + kHoldersLostAfter;
       to_look_for.push_back(replica.config());
     }
     // On the small side of a partition nobody tries. Restarted members look silent too, but they act for themselves.
-    const bool is_in_vain = !reaches_quorum(replica) && !has_own_business(replica);
+    const bool is_in_vain = !reaches_quorum(replica, kHeartbeatInterval) && !has_own_business(replica);
     const std::optional<Time> wanted = efforts.under_way || is_in_vain ? std::nullopt : due(replica, efforts);
     if (!wanted) {
       continue;
@@ -128,8 +132,11 @@ Time Reconfigurer::last_heard_a_holder(const Replica& replica) const {
 }
 
 bool Reconfigurer::misses_holders(const Replica& replica) const {
-  return replica.place() && !replica.holds() &&
-         context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
+  if (replica.holds()) {
+    // In a smaller network gossip soon finds the dead.
+    return context_.has_teams() && !reaches_quorum(replica, kLease);
+  }
+  return replica.place() && context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
 }
 
 Task<> Reconfigurer::look_for_holders(Config config) {
@@ -141,14 +148,21 @@ Task<> Reconfigurer::look_for_holders(Config config) {
     only_holders_lack &=
         member.holds() ? !survey.replies[place] : survey.replies[place] || context_.directory.is_gone(member.peer.id);
   }
-  for (size_t holder = 0; holder < config.holder_count() && only_holders_lack; ++holder) {
-    context_.directory.report_gone(config.members[holder].peer);
+  const bool is_stranded = !only_holders_lack && replicas_.at(config) != nullptr &&
+                           !config.is_quorum(survey.answered()) && co_await loads_.reaches_most_peers();
+  if (is_stranded) {
+    context_.reaches_most_until = context_.now() + (kHoldersLostAfter * 3 / 2);
+  }
+  for (size_t holder = 0; holder < config.holder_count() && (only_holders_lack || is_stranded); ++holder) {
+    if (!survey.replies[holder]) {
+      context_.directory.report_gone(config.members[holder].peer);
+    }
   }
 }
 
-bool Reconfigurer::reaches_quorum(const Replica& replica) const {
-  const size_t answering = std::ranges::count_if(replica.config().members, [this](const Member& member) {
-    return member.votes && leases_.unanswered_for(member) <= lateness_.stretch(kHeartbeatInterval);
+bool Reconfigurer::reaches_quorum(const Replica& replica, Duration within) const {
+  const size_t answering = std::ranges::count_if(replica.config().members, [&](const Member& member) {
+    return member.votes && leases_.unanswered_for(member) <= lateness_.stretch(within);
   });
   return !replica.holds() || answering >= replica.config().majority();
 }
@@ -172,7 +186,7 @@ std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, co
     return Time::min();
   }
   for (size_t member = 0; member < replica.config().members.size(); ++member) {
-    if (attendance_.may_return(replica, member) && draft.staying_holders() < draft.wanted_holders()) {
+    if (attendance_.may_return(replica, member) && draft.wants_back(member)) {
       return Time::min();
     }
   }
@@ -221,6 +235,11 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
   std::vector<PeerInfo> dead;
   const std::optional<wire::Successors> value = co_await plan(config, wish, patience * kSurveyGrace, dead);
   const Replica* replica = replicas_.at(config);
+  if (replica != nullptr && context_.now() < surveyor_.joins_from(*replica)) {
+    efforts = {.rest_until = surveyor_.joins_from(*replica)};
+    review_soon();
+    co_return;
+  }
   if (replica != nullptr && (value || replica->accepted()) && context_.now() >= replica->contested_until()) {
     if (const auto decided = co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
       report(config, *decided, dead);
@@ -242,7 +261,8 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
 
 Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wish, Duration grace,
                                                          std::vector<PeerInfo>& dead) {
-  const Survey survey = co_await surveyor_.survey(config, grace);
+  const Survey heard = co_await surveyor_.survey(config, grace);
+  const Survey survey = heard.without_hesitant();
   Replica* replica = replicas_.at(config);
   if (replica == nullptr || !config.is_quorum(survey.answered())) {
     co_return std::nullopt;
@@ -253,7 +273,8 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   dead = findings.dead;
   // A new epoch is a fresh promise to all its holders. Deciding one while a holder's death is not yet certain would
   // stall writes for a second lease.
-  if (!findings.certain) {
+  // And a holder that has just restarted is worth a wait if the range would otherwise have to be copied.
+  if (!findings.certain || (heard.answered() != survey.answered() && draft.staying_holders() < kMinCopies)) {
     std::optional<Time>& since = efforts_[{config.range, config.epoch}].waiting_for_holder_since;
     since = since.value_or(context_.now());
     if (context_.now() - *since < kLease + kHeartbeatInterval) {
@@ -318,9 +339,9 @@ bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) 
   }
   const size_t me = *replica.place();
   const bool copies_suffice = draft.serving_besides(me, true) >= kMinCopies;
-  // While an unfit holder stays, the range takes no writes.
+  // While an unfit holder stays, the range takes removals at best. With two holders it would take nothing.
   if (replica.unfit()) {
-    return copies_suffice || replica.me()->role == Role::filling;
+    return copies_suffice || (replica.me()->role == Role::filling && draft.holder_count() > kMinCopies);
   }
   const bool replaced = draft.serving_besides(me, false) >= draft.wanted_holders();
   return replica.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.any_filling()));
@@ -345,8 +366,8 @@ Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey
     // The noise keeps repairs that are planned at the same moment from all choosing the idlest peer.
     const double noise = static_cast<double>(context_.runtime.random.below(1000)) / 4000;
     const double load = (loads_.share(offer.load()) + (range * (1 / offer.load().capacity()))).largest();
-    candidates.push_back(
-        {from_wire(offer.peer()), load + noise, offer.room_bytes() > bytes, offer.load().unreliable()});
+    candidates.push_back({from_wire(offer.peer()), load + noise + (offer.load().unreliable() ? kLoadOfUnreliable : 0),
+                          offer.room_bytes() > bytes, offer.slow()});
   }
   co_return candidates;
 }

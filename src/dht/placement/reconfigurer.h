@@ -52,9 +52,10 @@ class Reconfigurer {
   void review();
   Time last_heard_a_holder(const Replica& replica) const;
   bool misses_holders(const Replica& replica) const;
-  // Reports all the holders gone if only the other voters answer. No epoch can be decided then, so nothing else would.
+  // Reports the silent holders gone if no epoch can be decided, so that nothing else would, unless this peer seems to
+  // be on the small side of a partition.
   Task<> look_for_holders(Config config);
-  bool reaches_quorum(const Replica& replica) const;
+  bool reaches_quorum(const Replica& replica, Duration within) const;
   // When this peer should next act for the seat, if nothing changes.
   std::optional<Time> due(const Replica& replica, Efforts& efforts) const;
   // The same for what only the first holder watches: witnesses, suspended members and the range's shape.

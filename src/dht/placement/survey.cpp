@@ -23,6 +23,16 @@ std::vector<PeerInfo> Survey::answered() const {
   return peers;
 }
 
+Survey Survey::without_hesitant() const {
+  Survey firm = *this;
+  for (std::optional<wire::SurveyReply>& reply : firm.replies) {
+    if (reply && reply->hesitates()) {
+      reply.reset();
+    }
+  }
+  return firm;
+}
+
 bool Survey::finds_dead(const Config& config, size_t holder) const {
   const auto run = static_cast<uint64_t>(config.members[holder].peer.incarnation);
   size_t not_hearing = 0;
@@ -53,6 +63,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
     replicas_.answer_mismatch(config.range, config.epoch, *reply.mutable_newer());
     return reply;
   }
+  reply.set_hesitates(!replica->place() && (seeks_later_epoch(config) || context_.now() < joins_from(*replica)));
   reply.set_intact(replica->intact());
   for (size_t member = 0; member < config.members.size(); ++member) {
     if (config.members[member].holds() &&
@@ -63,6 +74,40 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   reply.set_filled(replica->filled());
   reply.set_damaged(replica->damaged());
   return reply;
+}
+
+Time Surveyor::joins_from(const Replica& replica) const {
+  const std::optional<size_t> seat = replica.place() ? std::nullopt : replica.config().seat_of(context_.self);
+  const bool would_hold =
+      seat && (replica.config().members[*seat].holds() || replica.config().members[*seat].suspended);
+  return would_hold ? context_.started_at + kLease : Time::min();
+}
+
+bool Surveyor::seeks_later_epoch(const Config& config) {
+  const std::optional<Route> route = context_.directory.route(config.range.first);
+  if (!route || route->epoch <= config.epoch) {
+    return false;
+  }
+  std::erase_if(sought_,
+                [this](const auto& entry) { return replicas_.at(entry.first.first, entry.first.second) == nullptr; });
+  const auto [entry, is_new] = sought_.try_emplace({config.range, config.epoch}, false);
+  const bool is_over = entry->second;
+  if (is_new) {
+    tasks_.spawn(ask_holders(config, route->holders));
+  }
+  return !is_over;
+}
+
+Task<> Surveyor::ask_holders(Config config, std::vector<PeerInfo> holders) {
+  const auto knows_more = [](const std::vector<wire::SurveyReply>& so_far) {
+    return so_far.back().newer().configs_size() > 0;
+  };
+  for (const wire::SurveyReply& reply : co_await gather<wire::SurveyReply>(
+           context_, replicas_.contacts(holders), method::kSurvey, to_wire(config).SerializeAsString(),
+           lateness_.stretch(kSurveyTimeout), knows_more)) {
+    replicas_.adopt(reply.newer());
+  }
+  sought_[{config.range, config.epoch}] = true;
 }
 
 Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
@@ -85,7 +130,9 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
     // may be all that can replace it.
     const bool may_be_needed = prompt_machines.size() == 1 && !prompt_machines.contains(member.peer.machine);
     const bool is_spare = !slow.empty() && !member.holds() && !member.suspended && !may_be_needed;
-    awaited.push_back(!grace || !(late || is_spare || context_.directory.is_gone(member.peer.id)));
+    // A leaver is listed as gone, and acts on its own reply.
+    awaited.push_back(!grace || member.peer.id == context_.self.id ||
+                      !(late || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 
   Survey survey;
@@ -99,7 +146,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       awaited[*member] = false;
     }
     return so_far.back().has_newer() ||
-           (std::ranges::none_of(awaited, std::identity()) && config.is_quorum(survey.answered()));
+           (std::ranges::none_of(awaited, std::identity()) && config.is_quorum(survey.without_hesitant().answered()));
   };
   const std::vector<wire::SurveyReply> replies = co_await gather<wire::SurveyReply>(
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,8 @@ struct Survey {
   std::vector<std::optional<wire::SurveyReply>> replies;
 
   std::vector<PeerInfo> answered() const;
+  // As if those that hesitate had not answered.
+  Survey without_hesitant() const;
   // Whether a majority of the voters has stopped hearing the holder, so that one deaf voter evicts nobody.
   bool finds_dead(const Config& config, size_t holder) const;
 };
@@ -26,13 +29,24 @@ class Surveyor {
   // slow or dead are waited for only if a quorum needs them. Without `grace` it waits for all.
   Task<Survey> survey(Config config, std::optional<Duration> grace);
 
+  // A run that takes over a holder's seat proposes nothing and is not readmitted before then. Voters must wait out
+  // its first lease anyway, and one that keeps crashing would hold them up for ever.
+  Time joins_from(const Replica& replica) const;
+
  private:
   wire::SurveyReply answer(const Config& config);
+  // Whether the routes show a later epoch, whose holders have yet to be asked for it. A former member may have lost
+  // what it knew of the range long ago, and nothing else would tell it again.
+  bool seeks_later_epoch(const Config& config);
+  Task<> ask_holders(Config config, std::vector<PeerInfo> holders);
 
   Context& context_;
   Replicas& replicas_;
   Leases& leases_;
   Lateness& lateness_;
+  // Whether the asking is over.
+  std::map<std::pair<Range, Epoch>, bool> sought_;
+  TaskScope tasks_;
 };
 
 }  // namespace mosaic::dht

@@ -18,8 +18,10 @@ class MemoryStore final : public Store {
   MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
 
   bool apply(const Batch& batch) override {
-    if (full) {
-      return false;
+    for (const Entry& entry : batch) {
+      if (full && !(takes_deletions && entry.value.empty())) {
+        return false;
+      }
     }
     for (const Entry& entry : batch) {
       auto& stored = contents_.entries[{entry.key, std::string(entry.name)}];
@@ -72,6 +74,8 @@ class MemoryStore final : public Store {
   }
 
   bool full = false;
+  // Even when it is full.
+  bool takes_deletions = false;
   std::function<Duration()> sync_time = [] { return 1ms; };
 
  private:

@@ -176,6 +176,21 @@ TEST(Placement, AFullNetworkKeepsItsDataAndTakesWritesAgainOncePeersJoin) {
   network.expect_nothing_lost();
 }
 
+TEST(Placement, AFullPeerOfThreeTakesDeletionsAfterARestartThoughItCannotFill) {
+  TestNetwork network(3);
+  TestPeer& full = *network.holders(Key{}).back();
+  TestPeer& writer = *network.holders(Key{}).front();
+  ASSERT_TRUE(network.put(writer, Key{1}, "value"));
+  full.running->store.full = true;
+  ASSERT_FALSE(network.put(writer, Key{2}, "only the others have room", 1s));
+  full.kill();
+  full.start();
+  full.running->store.full = full.running->store.takes_deletions = true;
+  network.world.run_for(60s);
+  EXPECT_TRUE(network.put(writer, Key{1}, "", 1s));
+  EXPECT_LT(writer.dht().status().ranges.front().epoch, 10);
+}
+
 TEST(Placement, ALargerPeerTakesMoreRanges) {
   TestNetwork network(16);
   network.peers[5].kill();

@@ -159,6 +159,23 @@ TEST(Spread, ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine) {
   EXPECT_LT(highest_epoch(network.peers[0]), 20);
 }
 
+TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {
+  constexpr Duration kLongestProbation = 100s;
+  for (const Duration length : {8s, 40s}) {
+    TestNetwork network(machines("AAAAAAAABCD"));
+    for (int relapse = 0; relapse < 2; ++relapse) {
+      for (size_t small = 8; small < 11; ++small) {
+        network.world.fabric().isolate(network.peers[small].host.address());
+      }
+      network.put_many(10);
+      network.world.run_for(length);
+      network.world.fabric().heal();
+      network.world.run_for(kLongestProbation);
+      EXPECT_EQ(fewest(network, &PeerInfo::machine), 4) << length / 1s << " s, relapse " << relapse;
+    }
+  }
+}
+
 TEST(Spread, EveryRangeGetsACopyInANewRegion) {
   TestNetwork network(16);
   network.put_many(100);

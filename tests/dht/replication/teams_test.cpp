@@ -1,6 +1,7 @@
 // Networks that are large enough to keep their ranges with teams of four.
 #include <ranges>
 
+#include "dht/directory/copy_counter.h"
 #include "dht/placement/config_draft.h"
 #include "tests/dht/replication/crowded_machines.h"
 #include "tests/dht/replication/test_network.h"
@@ -467,6 +468,27 @@ TEST(Teams, AllHearWithinFifteenSecondsThatAWholeTeamHasDied) {
     network.world.run_for(15s);
     for (const TestPeer* peer : network.live()) {
       ASSERT_EQ(peer->dht().directory().peer_count(), before - kHolders) << quarter;
+    }
+  }
+}
+
+TEST(Teams, AllHearWithinFifteenSecondsThatARangeHasLostItsQuorum) {
+  for (const size_t dead_holders : {1, 2, 4}) {
+    TestNetwork network(kPeers, kMachines);
+    network.world.run_for(30s);
+    const RangeStatus range = held_by(leader_of_first_range(network)).front();
+    std::vector<PeerInfo> dead(range.serving.end() - static_cast<ptrdiff_t>(dead_holders), range.serving.end());
+    dead.insert(dead.end(), range.witnesses.begin(), range.witnesses.begin() + (dead_holders == 1 ? 3 : 2));
+    for (TestPeer* peer : network.live()) {
+      if (std::ranges::count(dead, peer->dht().self()) > 0) {
+        peer->kill();
+      }
+    }
+    network.world.run_for(15s);
+    for (const TestPeer* peer : network.live()) {
+      const Directory& directory = peer->dht().directory();
+      const CopyCounter::Count count = CopyCounter(directory.peers(), directory.routes()).count_now({});
+      ASSERT_TRUE(count.broken_ranges > 0 || !count.stalled.empty()) << dead_holders;
     }
   }
 }

@@ -66,6 +66,73 @@ TEST(Voters, OneOfFourMayDieWhileAnotherIsCutOffForHalfAMinute) {
   network.expect_nothing_lost();
 }
 
+TEST(Voters, AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain) {
+  TestNetwork network(3);
+  std::deque<TestPeer>& peers = network.peers;
+  const MemoryStore::Contents backup = peers[0].disk;
+  peers[2].kill();
+  while (peers.size() < 40) {
+    network.add();
+  }
+  network.world.run_for(3min);
+  network.put_many(100);
+  peers[1].options.contacts = {peers[5].host.address()};
+  restart_on(peers[1], {});
+  network.world.run_for(1min);
+
+  // These two hear the rest of the network only later.
+  restart_on(peers[0], backup);
+  peers[2].start();
+  for (size_t other = 3; other < peers.size(); ++other) {
+    network.world.fabric().partition({peers[0].host.address(), peers[2].host.address()}, {peers[other].host.address()});
+  }
+  network.world.run_for(20s);
+  for (const RangeStatus& range : peers[2].dht().status().ranges) {
+    EXPECT_NE(range.role, "serving");
+  }
+  network.world.fabric().heal();
+  network.world.run_for(30s);
+  network.expect_nothing_lost();
+}
+
+TEST(Voters, ABrokenPathCostsNoVote) {
+  for (size_t other = 1; other < 5; ++other) {
+    TestNetwork network(5);
+    network.put_many(50);
+    network.world.fabric().partition({network.peers[0].host.address()}, {network.peers[other].host.address()});
+    network.world.run_for(90s);
+    for (const RangeStatus& range : network.peers[0].dht().status().ranges) {
+      EXPECT_EQ(range.serving.size() + range.witnesses.size(), 5);
+    }
+    network.peers[0].kill();
+    network.peers[(other % 4) + 1].kill();
+    network.settle();
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(Voters, APeerThatKeepsCrashingSoonAfterItsStartHoldsUpWritesOnlyOnce) {
+  for (const Duration lifetime : {500ms, 2000ms, 2900ms}) {
+    TestNetwork network(7, 4);
+    TestPeer& crasher = *network.holders(kKey)[1];
+    TestPeer& writer = network.stranger_to(kKey);
+    const Time began = network.world.now();
+    for (uint64_t run = 0; network.world.now() < began + 90s; ++run) {
+      crasher.kill();
+      crasher.start();
+      const Time dies_at = network.world.now() + lifetime;
+      if (network.world.now() > began + 5s) {
+        const WriteOptions options{.deadline = writer.host.clock().now() + 400ms};
+        ASSERT_EQ(network.world.run(writer.dht().write(network.spread_over_ring(64), options)).status,
+                  WriteResult::Status::saved)
+            << run;
+      }
+      network.world.run_for(dies_at - network.world.now());
+    }
+    network.settle();
+  }
+}
+
 class LeaveAfterDeaths : public ::testing::TestWithParam<std::tuple<size_t, int>> {};
 INSTANTIATE_TEST_SUITE_P(PeersAndSeconds, LeaveAfterDeaths,
                          ::testing::Combine(::testing::Values(4, 5, 6, 7, 9), ::testing::Values(0, 2, 4)));

@@ -128,7 +128,7 @@ TEST_F(VoteRules, HolderResignsWhenAskedButOnlyInItsOwnEpoch) {
 }
 
 TEST_F(VoteRules, ProposerReportsAResignationOnlyOnceItHasHeardOfIt) {
-  const Config current = config(1, 0);
+  const Config current = config(1, kVoters - 1);
   vote_time = 1500ms;
   script_voters(successor_without(current, puppets[0].info));
   script<wire::Resignation>(puppets[0], method::kResign, std::identity(), 1s);
