@@ -67,3 +67,48 @@ def test_recycle_bins_are_left_out_unless_they_are_named(site):
     assert sorted(listing["name"] for listing in peer.catalogue()) == sorted(kept)
     peer.must("publish", "share/#recycle")
     assert peer.catalogue(name="deleted.jpg")
+
+
+@open_bug("brackets-name-another-listing")
+def test_an_argument_in_square_brackets_is_taken_as_it_is(site):
+    peer, *_ = site.found(4)
+    peer.must("publish", save("a.jpg", picture(1)), "--name", "[Untitled]")
+    peer.must("publish", save("b.jpg", picture(2)), "--name", "Untitled")
+    peer.must("remove", "--name", "[Untitled]")
+    assert [listing["name"] for listing in peer.catalogue()] == ["Untitled"]
+    save("[2019]/public.jpg", picture(3))
+    peer.run("publish", "[2019]")
+    assert peer.listings_of("[2019]/public.jpg")
+
+
+@open_bug("second-heading-row-swaps-columns")
+def test_two_exports_in_one_manifest_do_not_swap_columns(site):
+    peer, *_ = site.found(4)
+    for number in (1, 2):
+        save(f"scans/{number}.jpg", picture(number))
+    peer.must("publish", "scans/2.jpg", "--title", "Red Fuji", "--rights", "Reserved")
+    Path("scans/all.csv").write_text("file,title,rights\n1.jpg,Wave,CC0\nfile,rights,title\n2.jpg,Reserved,Red Fuji\n")
+    peer.run("publish", "scans", "--manifest", "scans/all.csv")
+    assert [(one["title"], one["rights"]) for one in peer.listings_of("scans/2.jpg")] == [("Red Fuji", "Reserved")]
+
+
+@open_bug("row-of-a-deleted-file-wins")
+def test_the_row_of_a_deleted_file_does_not_go_to_a_namesake(site):
+    peer, *_ = site.found(4)
+    deleted, loan = save("scans/0001.jpg", picture(1)), save("scans/loans/0001.jpg", picture(2))
+    Path("scans/catalogue.csv").write_text("file,title\n0001.jpg,The Wave\nloans/0001.jpg,A loan\n")
+    peer.must("publish", "scans", "--manifest", "scans/catalogue.csv")
+    deleted.unlink()
+    peer.run("publish", "scans", "--manifest", "scans/catalogue.csv")
+    assert [listing["title"] for listing in peer.listings_of(loan)] == ["A loan"]
+
+
+@open_bug("manifest-rows-passed-over-silently")
+def test_rows_for_a_linked_subfolder_are_published_or_reported(site):
+    peer, *_ = site.found(4)
+    save("scans/1.jpg", picture(1))
+    linked = save("nas/prints/2.jpg", picture(2))
+    Path("scans/prints").symlink_to("../nas/prints")
+    Path("scans/catalogue.csv").write_text("file,title\n1.jpg,One\nprints/2.jpg,Two\n")
+    sync = peer.run("publish", "scans", "--manifest", "scans/catalogue.csv")
+    assert sync.returncode != 0 or peer.listings_of(linked) or "prints" in sync.stdout + sync.stderr

@@ -15,7 +15,8 @@ from promises.hosts import Namespaces
 from local_network import PROGRAM, REPOSITORY
 from mosaic_client import Client, MosaicError
 
-from .marks import open_bug, require
+from .faults import shell
+from .marks import open_bug, require, takes_minutes
 from .peers import TOKEN, command
 from .pictures import picture, save
 
@@ -58,6 +59,13 @@ def proxy(peer_for, *, own_error=b"", loses_answer=lambda request: False):
             server.shutdown()
 
 
+def raised_by(call):
+    try:
+        call()
+    except Exception as error:
+        return error
+
+
 @open_bug("python-client-ignores-the-http-status")
 @pytest.mark.parametrize("page", [b"<html><h1>502 Bad Gateway</h1></html>", b'{"message": "Bad Gateway"}'])
 def test_python_raises_a_documented_error_for_a_proxys_502(site, page):
@@ -66,11 +74,7 @@ def test_python_raises_a_documented_error_for_a_proxys_502(site, page):
         client = Client(f"http://127.0.0.1:{port}", peer.token, patience_s=2)
         image_id = client.publish(save("a.jpg", picture(1)), rights="CC0")
         peer.kill()
-        raised = None
-        try:
-            client.edit(image_id, name="a.jpg", rights="All rights reserved", thumbnail=False)
-        except Exception as error:
-            raised = error
+        raised = raised_by(lambda: client.edit(image_id, name="a.jpg", rights="All rights reserved", thumbnail=False))
     assert isinstance(raised, OSError | MosaicError)
 
 
@@ -122,3 +126,21 @@ def test_the_own_token_stays_on_a_machine_that_may_bind_any_address(monkeypatch,
             user.kill()
     require("/v1/status" in request, request)
     assert TOKEN not in request
+
+
+@open_bug("python-refusal-on-a-slow-line")
+@takes_minutes(1)
+def test_python_hears_a_refusal_of_an_upload_on_a_slow_line(site):
+    peer, *_ = site.found(4)
+    scan = save("scan.tif", picture(1).resize((4000, 3000)))
+    shell(f"""tc qdisc add dev lo root handle 1: htb &&
+        tc class add dev lo parent 1: classid 1:1 htb rate 8mbit burst 128k quantum 65536 &&
+        tc filter add dev lo parent 1: protocol ip u32 match ip protocol 6 0xff \
+          match ip dport {peer.http_port} 0xffff flowid 1:1""")
+    assert isinstance(raised_by(lambda: Client(peer.url, "wrong").publish(scan)), MosaicError)
+    # Another upload is under way for 3 s, which leaves no room for this one, so the first answer is `busy`.
+    other = socket.create_connection((peer.http_host, peer.http_port))
+    other.sendall(b"POST /v1/search HTTP/1.1\r\nHost: localhost\r\nContent-Length: 260000000\r\n\r\nII*\0")
+    threading.Timer(3, other.close).start()
+    peer.status()
+    assert raised_by(lambda: Client(peer.url, peer.token).publish(scan)) is None

@@ -17,7 +17,7 @@ from .images import descriptors
 from .marks import open_bug, require, takes_minutes
 from .peers import calm_down, finish, kill, ranges, running, settle, stop, wait_until_ready
 from .pictures import picture, rescan, save
-from .timing import together, until
+from .timing import each, together, until
 
 
 def save_arrays(folder, seeds, count):
@@ -187,3 +187,18 @@ def test_a_command_fails_if_its_output_cannot_be_written(site):
     peer.must("list", "--json")
     with Path("/dev/full").open("w") as output:
         assert subprocess.run([PROGRAM, "list", "--json", "--peer", peer.url], stdout=output).returncode != 0
+
+
+@open_bug("unchanged-after-a-broken-off-removal", sometimes=True)
+@takes_minutes(1)
+def test_publishing_a_file_puts_it_back_after_a_removal_that_lost_its_peer(site):
+    other, *_, peer = site.found(5)
+    save_arrays("scans", range(330), 40)
+    for attempt in range(3):
+        files = other.ask("publish", "scans", "--force")["files"][100:]
+        lose_peer_during(peer.begin("remove", "scans", "--jobs", 100), peer, 0.005 + 0.01 * attempt)
+        time.sleep(1)
+        each(lambda file: other.must("publish", file["file"]), files, 32)
+        wait_until_ready([peer.start()])
+        time.sleep(5)
+        assert [file["file"] for file in files if not other.has(file["id"])] == []

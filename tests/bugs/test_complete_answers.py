@@ -1,17 +1,19 @@
 """An answer that is not `partial` is complete, and its order and verdicts are right."""
 
+import itertools
 import random
 import struct
 import subprocess
 import time
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 from PIL import Image, ImageDraw, ImageFilter, ImageFont
 
 from local_network import PROGRAM, wait_for
 
-from .images import clustered, descriptors, one_changed
+from .images import clustered, descriptors, features, one_changed
 from .marks import open_bug, require, takes_minutes
 from .peers import calm_down, sure
 from .pictures import colour, detailed, encoded, save
@@ -28,6 +30,10 @@ def save_all(peers, images, threads=8):
 
 def lacks_on_top(answer, image_id):
     return answer.is_complete and answer.ids[:1] != [image_id]
+
+
+def features_of(file, *options):
+    return subprocess.check_output([PROGRAM.with_name("mosaic-extract"), *options, file])
 
 
 def speckled(seed):
@@ -86,7 +92,7 @@ def test_retouched_copies_come_after_the_original(site):
     peers = site.found(4)
     for seed in range(5):
         files = [save(f"{n}.png", with_a_spot(speckled(seed), 100 * seed + n, 3)) for n in range(8)]
-        copies = [subprocess.check_output([PROGRAM.with_name("mosaic-extract"), file]) for file in files]
+        copies = [features_of(file) for file in files]
         for place, (copy, image_id) in enumerate(zip(copies, list(map(peers[0].save, copies)), strict=True)):
             start = struct.calcsize("<4sIIIHHI") + 128 * place
             query = copy[:start] + descriptors(place, 1).tobytes() + copy[start + 128 :]
@@ -226,3 +232,64 @@ def test_a_word_that_is_striped_again_and_again_does_not_freeze_a_search(site):
         peers[0].erase(large)
         wait_for_words(lambda words, before=before: words <= before + 1, 100)
         assert timed(lambda: peers[1].search(of_one_code(255, 24), timeout=20))[0] <= 4
+
+
+@open_bug("parts-of-an-image-outrank-it")
+def test_parts_of_an_image_come_after_it(site):
+    peer, other, *_ = site.found(4)
+    for seed in range(10):
+        rows = descriptors(seed, 300)
+        whole, *_ = (peer.save(part) for part in (rows, rows[250:], rows[:250], rows[1:250], rows[2:250]))
+        assert not lacks_on_top(other.search(one_changed(rows, 100, seed)), whole)
+
+
+@open_bug("few-keypoints-original-not-found")
+def test_an_image_with_few_keypoints_is_found_first(site):
+    peer, other, *_ = site.found(4)
+    # The original's descriptors, and how many of them a second image without keypoints has.
+    for count, shared in (3, 0), (5, 0), (12, 9), (20, 17), (31, 28):
+        rows = descriptors(count, count)
+        original = peer.save(features(rows))
+        if shared:
+            peer.save(rows[:shared])
+        assert not lacks_on_top(other.search(features(one_changed(rows, -1, count))), original)
+
+
+@open_bug("own-versions-hide-a-crop")
+def test_versions_of_a_photograph_do_not_hide_its_crops(site):
+    peer, *_ = site.found(4)
+    other = site.client(peer, own_key=True)
+
+    def copies(photograph):
+        query = features_of(save("query.jpg", photograph, quality=99), "--search")
+        answer = sure(lambda: peer.search(query, k=50))
+        require(not answer["partial"] and len(answer["results"]) < 50, answer)
+        return {result["id"] for result in answer["results"] if result["match"] == "copy"}
+
+    for name in ("Picture_1A", "aitzgorri", "life", "picosdeeuropa", "seeding", "Wine"):
+        photograph = Image.open(next(Path("/usr/share/backgrounds").glob(f"{name}_by_*.jpg"))).convert("RGB")
+        photograph.thumbnail((1000, 1000))
+        w, h = photograph.size
+        for x, y in itertools.product((0, 0.33, 0.66), repeat=2):
+            box = tuple(map(int, (w * x, h * y, w * (x + 0.33), h * (y + 0.33))))
+            other.publish(encoded(photograph.crop(box), quality=80))
+        crops = copies(photograph)
+        for quality in (98, 95, 92, 90, 88, 85, 80, 75):
+            peer.save(encoded(photograph, quality=quality))
+        assert crops <= copies(photograph)
+
+
+@open_bug("min-score-passed-by-a-view")
+def test_no_result_of_a_view_is_below_min_score(site):
+    peer, *_ = site.found(3)
+    part = features(descriptors(1, 300))
+    peer.save(part)
+    left_half = struct.pack("<4sIIHHHHI", b"MOSF", 2, 0, 0, 0, 32768, 65535, len(part)) + part
+    assert all(result["score"] >= 1 for result in sure(lambda: peer.search(left_half, min_score=1))["results"])
+
+
+@open_bug("region-at-the-edge-is-malformed")
+def test_a_region_may_end_a_rounding_error_beyond_the_edge(site):
+    peer, *_ = site.found(3)
+    answer = peer.search(encoded(detailed(1)), region="0.5,0,0.501,1")
+    assert answer.status == 200 or "malformed" not in answer.body["message"]

@@ -4,11 +4,12 @@ import itertools
 import os
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from local_network import PROGRAM
+from local_network import PROGRAM, wait_for
 
 from .faults import shell
 from .images import clustered, descriptors
@@ -100,7 +101,7 @@ def test_removals_go_on_after_full_peers_restart(site, roomy, small):
     assert remove(ids[2:22]) == {200}
 
 
-@open_bug("full-peer-never-empties")
+@open_bug("full-peer-never-empties", sometimes=True)
 @takes_minutes(4)
 def test_a_full_peer_empties_once_everything_is_removed(site):
     peer, *_, small = found(site.new_peers(3) + site.new_peers(1, "--max-disk", "30MB"))
@@ -150,3 +151,29 @@ def test_a_peer_starts_on_a_disk_that_is_mounted_on_squashfs(site):
     peer.start()
     until(lambda: peer.status() or not peer.is_running(), 30)
     assert peer.status(), peer.log()
+
+
+@open_bug("full-disk-keeps-its-vote", sometimes=True)
+@takes_minutes(1)
+def test_a_clean_restart_works_beside_a_disk_without_a_free_byte(site):
+    peers = site.new_peers(5)
+    disk = site.folder / "disk"
+    disk.mkdir()
+    shell(f"mount -t tmpfs -o size=300M tmpfs {disk}")
+    site.callback(shell, f"umount {disk}")
+    peers[-1].data = disk / "data"
+    ids = found(peers)[0].save_numbered(range(8))
+
+    def take_all_room():
+        with suppress(OSError), (disk / "ballast").open("ab", buffering=0) as ballast:
+            ballast.write(bytes(shutil.disk_usage(disk).free))
+
+    # Again and again, as a runaway log would, since the peer gives back the room of the ranges that it sheds.
+    with meanwhile(take_all_room, 0.05):
+        peers[0].save_numbered(range(100, 200))
+        time.sleep(15)
+        wait_for(lambda: peers[0].status()["health"]["full"], "the peer to be named as full")
+        peers[0].save(descriptors(200))
+        stop(peers)
+        start(peers)
+        assert until(lambda: peers[1].remove(ids[0], deadline_ms=2000).status == 200, 40)

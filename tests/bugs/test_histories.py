@@ -11,7 +11,7 @@ from local_network import wait_for
 
 from .images import descriptors, near_copy
 from .marks import open_bug, require, takes_minutes
-from .peers import command, is_settled, kill, ranges, running, settle, start, stop, succeeded
+from .peers import command, is_settled, kill, patiently, ranges, running, settle, start, stop, succeeded, sure
 from .timing import each, until
 
 
@@ -193,27 +193,32 @@ def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
         shutil.copytree(peer.data, f"{peer.data}.backup")
         peer.resume()
     fourth.kill()
-    for _ in range(35):
+    for _ in range(60):
         first.save(descriptors(0), name="n0")
         time.sleep(1)
     third.kill()
     fourth.start()
-    new = first.save_numbered(range(20, 40))
-    each(first.erase, old.values())
+    # Without the third, the network may refuse these. Only what it acknowledges is checked.
+    publishes = each(lambda number: patiently(partial(first.publish, descriptors(number)), 30), range(20, 40), 20)
+    removals = each(lambda number: patiently(partial(first.remove, old[number]), 10), old, 20)
+    new = {number: answer.body["id"] for number, answer in enumerate(publishes, 20) if answer.status == 200}
+    removed = {number: old[number] for number, answer in enumerate(removals) if answer.status == 200}
     kill([first, second, fourth])
     put_back([first, second])
     start([first, second, third])
 
     def assert_no_wrong_answer(peer):
         assert not peer.tally(new)["missing"]
-        assert not peer.tally(old)["found"]
+        assert not peer.tally(removed)["found"]
 
     time.sleep(15)
     assert_no_wrong_answer(first)
     fourth.start()
-    until(lambda: is_settled(peers), 45)
+    is_healthy = until(lambda: is_settled(peers), 90)
     time.sleep(5)
     each(assert_no_wrong_answer, peers)
+    assert is_healthy
+    first.save(descriptors(99))
 
 
 @open_bug("recover-discards-a-returned-disk", sometimes=True)
@@ -260,3 +265,80 @@ def test_recover_rebuilds_a_range_that_has_lost_all_its_members(site):
         peer.run("recover", "--accept-data-loss")
     assert until(lambda: survivors[0].health() != "unavailable", 60)
     each(partial(survivors[0].save, deadline_ms=3000), map(descriptors, range(500, 524)), 4)
+
+
+def lose_holders_of_the_first_word(site, holders):
+    kill([site.at(holder) for holder in holders])
+    time.sleep(5)
+    survivors = running(site.peers)
+    for peer in survivors:
+        peer.run("recover", "--accept-data-loss")
+    survivors[0].save(descriptors(9999, 10))
+    return survivors
+
+
+def holders_of_the_largest_word(peer):
+    return sure(lambda: peer.call("GET", "/v1/words"))["largest"][0]["holders"]
+
+
+@open_bug("recover-during-split-hides-later-publishes")
+def test_publishes_after_recover_of_a_word_in_mid_split_are_found(site):
+    # The rate makes a small list take as long to move as a large one.
+    peers = site.found(7, "--handover-rate", 200)
+    peers[0].save(descriptors(0))
+    holders = holders_of_the_largest_word(peers[0])
+    publisher, other, _ = (peer for peer in peers if peer.address not in holders)
+    # The first word splits at 4,000 postings.
+    publisher.save_numbered(range(1, 45))
+    wait_for(lambda: sure(lambda: publisher.call("GET", "/v1/words"))["handovers"], "a handover")
+    time.sleep(0.5)
+    publisher.save(descriptors(45))
+    lose_holders_of_the_first_word(site, holders)
+    assert not other.tally(publisher.save_numbered(range(100, 110)), near_copy)["missing"]
+
+
+@open_bug("recover-revives-retired-words")
+@takes_minutes(1)
+def test_newcomers_find_images_after_recover_of_a_retired_word(site):
+    peers = site.found(10, "--split-at", 200)
+    peers[0].save(descriptors(0))
+    holders = holders_of_the_largest_word(peers[0])
+    peers[0].save_numbered(range(1, 300))
+    settle(peers)
+    survivor, *_ = lose_holders_of_the_first_word(site, holders)
+    invite, wanted = survivor.new_invite(), survivor.save(descriptors(999))
+    for _ in range(10):
+        # The delay stands for a line across a country. The search comes before gossip has brought the vocabulary.
+        newcomer = site.new_peer("--client-only", "--impair-delay-ms", 20).start("--join", invite)
+        while (answer := newcomer.search(near_copy(999))).status != 200:
+            require(newcomer.is_running(), newcomer.log())
+        assert wanted in answer.ids or answer.body["partial"]
+
+
+@open_bug("swapped-addresses-and-one-old-disk-lose-data", sometimes=True)
+@takes_minutes(1)
+def test_peers_at_a_holders_former_address_do_not_stand_in_for_its_disk(site):
+    # These options only keep the first word, and its range, where they are.
+    peers = site.found(12, "--no-adapt", "--freeze-vocabulary")
+    peers[0].save_numbered(range(10))
+    settle(peers)
+    word = sure(lambda: peers[0].call("GET", "/v1/words"))["largest"][0]
+    first, *late = map(site.at, word["holders"])
+    first.pause()
+    shutil.copytree(first.data, f"{first.data}.backup")
+    first.resume()
+    ids = peers[0].save_numbered(range(100, 130))
+    settle(peers)
+    view = [view for view in ranges(peers) if view["range"][:16] <= word["word"]][-1]
+    outsiders = [peer for peer in peers if peer.address not in word["holders"] + view["witnesses"]]
+
+    kill(peers)
+    put_back([first])
+    for holder, outsider in zip(late[:2], outsiders, strict=False):
+        holder.port, outsider.port = outsider.port, holder.port
+    start([peer for peer in peers if peer not in late])
+    time.sleep(25)
+    start(late)
+    until(lambda: is_settled(peers), 60)
+    assert not peers[0].tally(ids)["missing"]
+    assert not peers[0].tally(ids, near_copy)["missing"]

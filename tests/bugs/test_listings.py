@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import threading
 import time
 from functools import partial
@@ -154,3 +155,17 @@ def test_removed_images_leave_a_holder_with_a_slow_disk(site):
             peer.erase(image_id)
         time.sleep(60)
         assert b"\nmosaic_postings_stored 0\n" in sure(lambda: slow.call("GET", "/metrics"))
+
+
+@open_bug("parameters-in-the-body-are-dropped")
+def test_parameters_in_the_body_are_used_or_refused(site):
+    peer, *_ = site.found(4)
+    image_id, _ = (peer.save(descriptors(1), name=name, rights="CC0") for name in ("keep", "drop"))
+
+    def send(method, query, form):
+        arguments = ["-X", method, "-H", f"Authorization: Bearer {peer.token}", "-d", form]
+        return subprocess.run(["curl", "-sf", *arguments, f"{peer.url}/v1/images/{image_id}{query}"]).returncode == 0
+
+    send("DELETE", "", "name=drop")
+    assert peer.catalogue(name="keep")
+    assert not send("PATCH", "?name=keep", "rights=Reserved") or peer.catalogue(name="keep")[0]["rights"] == "Reserved"

@@ -1,7 +1,9 @@
 """Founding, joining, moving and leaving."""
 
+import http.client
 import json
 import time
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -11,8 +13,9 @@ from local_network import wait_for
 from .faults import shell
 from .images import descriptors
 from .marks import needs_many_cores, open_bug, takes_minutes
-from .peers import command, found, kill, settle, stop, succeeded
-from .timing import each, until
+from .peers import command, found, kill, running, settle, stop, succeeded
+from .pictures import encoded, picture
+from .timing import each, meanwhile, until
 
 
 @open_bug("leave-after-deaths-strands")
@@ -125,3 +128,76 @@ def test_cluster_up_does_not_take_another_clusters_peers_for_its_own(site):
     up = command("cluster", "up", "--dir", first, "--timeout", 30)
     time.sleep(2)
     assert up.returncode != 0 or first_peer().tally(saved) == {"found": 1}
+
+
+def move_to_three_new_peers(site, old):
+    new = site.join(old[0], 3)
+    for peer in old:
+        settle(running(old + new))
+        peer.must("leave")
+        peer.process.wait(20)
+    return new
+
+
+@open_bug("leaver-exits-before-its-news-is-out", sometimes=True)
+@takes_minutes(2)
+def test_peers_that_leave_one_by_one_are_not_named_as_gone(site):
+    peers = site.found(3)
+    for _ in range(12):
+        old, peers = {peer.address for peer in peers}, move_to_three_new_peers(site, peers)
+
+        def are_marked_as_left(old=old, peer=peers[0]):
+            return all(row["left"] for row in peer.call("GET", "/v1/peers").body["peers"] if row["address"] in old)
+
+        assert until(are_marked_as_left, 35) or peers[0].health() == "healthy"
+
+
+@open_bug("client-forgets-the-peers-it-knew", sometimes=True)
+@takes_minutes(1)
+def test_a_restarted_client_finds_a_network_that_has_just_moved(site):
+    old = site.found(3)
+    ids, client = old[0].save_numbered(range(5)), site.client(old[0])
+    # Much news in the directory, as in a network that has run for a while.
+    for _ in range(11):
+        old[2].stop()
+        old[2].start()
+        time.sleep(3)
+    settle(old)
+    move_to_three_new_peers(site, old)
+    wait_for(lambda: client.tally(ids) == {"found": 5}, "the client to follow")
+    client.stop()
+    client.start_with_only("--data", client.data)
+    assert until(lambda: client.tally(ids) == {"found": 5}, 30)
+
+
+@open_bug("leave-drops-requests-in-flight", sometimes=True)
+def test_a_peer_that_leaves_answers_the_requests_that_it_has(site):
+    *_, peer = site.found(5)
+    file = encoded(picture(1).resize((3000, 2250)), "PNG", compress_level=1)
+
+    def seconds_held_without_an_answer():
+        with closing(http.client.HTTPConnection(peer.http_host, peer.http_port, timeout=60)) as connection:
+            sent = None
+            try:
+                connection.request("POST", "/v1/search", file)
+                sent = time.monotonic()
+                connection.getresponse().read()
+            except OSError:
+                return time.monotonic() - sent if sent else 0
+            return 0
+
+    with ExitStack() as stack:
+        clients = [stack.enter_context(meanwhile(seconds_held_without_an_answer, 0.001)) for _ in range(6)]
+        time.sleep(1)
+        peer.must("leave")
+    assert max(map(max, clients)) <= 0.1
+
+
+@open_bug("single-quoted-hash-cuts-the-value")
+def test_a_hash_in_single_quotes_is_kept_or_refused(site):
+    invite = site.found(3)[0].new_invite()
+    peer, wanted, config = site.new_peer(), site.folder / "disk#2/mosaic", Path("peer.conf")
+    config.write_text(f"data = '{wanted}'\nlisten = '{peer.address}'\nhttp = '{peer.address}'\njoin = '{invite}'\n")
+    peer.start_with_only("--config", config)
+    wait_for(lambda: not peer.is_running() or peer.status().get("ready"), "a start or an exit")
+    assert not peer.is_running() or (wanted / "membership.json").exists()

@@ -124,3 +124,15 @@ def test_a_paused_peer_drops_the_writes_of_commands_that_were_ended(site, monkey
     time.sleep(15)
     assert other.listings_of(kept)
     assert not other.listings_of(gone)
+
+
+@open_bug("publish-beside-removal-keeps-removed-text", sometimes=True)
+def test_a_publish_does_not_keep_the_texts_of_a_removal_that_it_overlaps(site):
+    peer, other, *_ = site.found(4)
+    distant = site.distant_client(peer, 60)
+    for number in range(30):
+        rows, name = descriptors(number), f"n{number}"
+        image_id = peer.save(rows, name=name, title="private")
+        calls = partial(distant.remove, image_id), partial(peer.publish, rows, name=name)
+        require({answer.status for answer in together(*calls, delays=[0, 0.08 + number * 0.003])} == {200}, "busy")
+        assert not other.has(image_id) or not sure(partial(other.get, image_id))["listings"][0]["title"]

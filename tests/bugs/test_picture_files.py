@@ -12,8 +12,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from PIL import Image
+from PIL import Image, ImageCms
 
+from .faults import shell
 from .marks import open_bug, require, takes_minutes
 from .peers import sure
 from .pictures import detailed, encoded, save
@@ -201,3 +202,41 @@ def test_a_damaged_heic_shows_nothing_of_the_previous_users_picture(site):
             ids.add(answer.body["id"])
             assert answer.body["id"] not in elsewhere.search(encoded(private), min_score=0.5).ids
     assert len(ids) <= 1
+
+
+@open_bug("lab-tiff-misread")
+def test_lab_in_planes_is_read_as_it_looks(site):
+    peer, *_ = site.found(3)
+    picture = detailed(1)
+    to_lab = ImageCms.buildTransform(ImageCms.createProfile("sRGB"), ImageCms.createProfile("LAB"), "RGB", "LAB")
+    pixels = np.frombuffer(ImageCms.applyTransform(picture, to_lab).tobytes(), np.uint8).reshape(360, 480, 3)
+    answer = peer.publish(tiff((pixels, True, {PHOTOMETRIC: [8]})))
+    assert answer.status == 200, answer
+    results = sure(lambda: peer.search(encoded(picture, quality=90)))["results"]
+    assert (answer.body["id"], "copy") in [(result["id"], result["match"]) for result in results]
+
+
+@open_bug("pyramid-levels-published-as-pages")
+def test_the_levels_of_imagemagicks_pyramid_are_no_pages(site):
+    peer, *_ = site.found(3)
+    save("scan.png", detailed(1).resize((2400, 1800)))
+    shell("convert scan.png -define tiff:tile-geometry=256x256 ptif:scan.tif")
+    peer.must("publish", "scan.tif")
+    assert len(peer.catalogue()) == 1
+
+
+def grainy(seed):
+    size = (900, 700)
+    return Image.blend(
+        detailed(seed, size), Image.frombytes("RGB", size, np.random.default_rng(seed).bytes(1890000)), 0.03
+    )
+
+
+@open_bug("damaged-file-replaces-the-sound-one")
+def test_a_deflate_tiff_with_a_zeroed_block_is_refused(site):
+    peer, *_ = site.found(3)
+    shell(f"convert {save('a.png', grainy(1))} -compress zip a.tif")
+    sound, block = Path("a.tif").read_bytes(), 4096
+    require(peer.search(sound).status == 200, "the sound file is refused")
+    places = range(block, len(sound) - 2 * block, len(sound) // 20 // block * block)
+    assert [at for at in places if peer.search(sound[:at] + bytes(block) + sound[at + block :]).status == 200] == []

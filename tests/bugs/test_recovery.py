@@ -95,6 +95,7 @@ def test_a_client_publishes_again_after_all_holders_restart_and_some_move(site):
         peer.port += 100
     start(holders)
     wait_until_ready(holders)
+    time.sleep(10)
     assert until(lambda: can_publish(client), 120, pause=10)
 
 

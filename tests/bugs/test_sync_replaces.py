@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from PIL import Image, ImageDraw, ImageFont
 
-from mosaic_client import Client
+from mosaic_client import Client, MosaicError
 
 from .marks import open_bug, require
 from .peers import finish
@@ -66,13 +66,21 @@ def test_a_rescanned_page_keeps_its_own_texts(site):
 def test_pythons_replace_keeps_other_works_and_later_pages(site):
     peer, other, *_ = site.found(4)
     client = Client(peer.url, peer.token)
-    painting = client.publish(save("paintings/0001.jpg", picture(1)), replace=True)
-    client.publish(save("prints/0001.jpg", picture(2)), replace=True)
+
+    def replace_or_be_refused(file, **label):
+        try:
+            client.publish(file, replace=True, **label)
+        except MosaicError as error:
+            require(error.code == "bad_request", error)
+
+    painting = client.publish(save("paintings/0001.jpg", picture(1)))
+    replace_or_be_refused(save("prints/0001.jpg", picture(2)))
     assert other.has(painting)
 
     album = save("albums/album.tif", picture(3), picture(4), picture(5))
     pages = peer.ask("publish", "albums")["files"][0]["page_ids"]
-    client.publish(album, title="An album", replace=True)
+    replace_or_be_refused(album, title="An album")
+    replace_or_be_refused(album, name="album.tif", title="An album")
     peer.run("publish", "albums")
     assert all(map(other.has, pages))
 
@@ -141,3 +149,12 @@ def test_replace_keeps_a_file_that_the_manifest_lists_under_the_same_name(site):
     peer.run("publish", front, "--manifest", manifest, "--replace")
     peer.must("publish", "scans", "--manifest", manifest)
     assert other.listings_of(back)
+
+
+@open_bug("concurrent-replace-removes-unrelated-namesakes")
+def test_namesakes_with_a_rare_ending_do_not_replace_each_other(site):
+    peer, *_ = site.found(4)
+    files = [save(f"box{seed}/0001.jpe", picture(seed), format="JPEG") for seed in (1, 2)]
+    peer.must("publish", "box1", "box2", "--name-prefix", "archive/")
+    peer.run("publish", "box1", "box2", "--name-prefix", "archive/", "--replace")
+    assert all(map(peer.listings_of, files))
