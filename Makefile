@@ -9,6 +9,7 @@ DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers
 DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \
   python3-pytest-xdist chromium chromium-driver python3-selenium iproute2 nftables systemd curl openssl
+BUG_TEST_PACKAGES := $(TEST_PACKAGES) python3-pil imagemagick fonts-dejavu-core squashfs-tools e2fsprogs
 LINT_PACKAGES := clang-format-19 clang-tidy-19 mypy python3-numpy
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
@@ -16,7 +17,7 @@ TYPED_PYTHON = $(shell find $(wildcard scripts bench python) -name '*.py' -not -
   $(shell find tests/promises -name '*.py' -not -name 'test_*')
 RUFF ?= $(or $(shell command -v ruff),build/ruff/bin/ruff)
 
-.PHONY: programs configure test sanitize lint format demo bench profile deb clean
+.PHONY: programs configure test test-bugs sanitize lint format demo bench profile deb clean
 
 programs: configure
 	ninja -C build -j $(JOBS) programs
@@ -30,6 +31,11 @@ test: configure
 	ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --dist loadfile --numprocesses $$(($(JOBS) / 8))
+
+# These mostly wait for the peers' own timers, so many run at once.
+test-bugs: programs
+	@scripts/install-packages $(BUG_TEST_PACKAGES)
+	$(PYTHON) -m pytest tests/bugs --numprocesses $$(($(JOBS) * 3 / 4))
 
 # The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
 # No test reads the output of a peer in the background, so the sanitizers write to files, and any such file is a failure.

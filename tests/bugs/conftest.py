@@ -20,8 +20,9 @@ def system_call(name, *arguments):
 
 
 def pytest_collection_modifyitems(items):
-    """The longest first, so that no worker is left with one of them at the end."""
-    items.sort(key=lambda item: -next((mark.args[0] for mark in item.iter_markers("takes_minutes")), 0))
+    """The longest first, so that no worker is left with one at the end. Workers take two at once, hence in turn."""
+    items.sort(key=lambda item: next((mark.args[0] for mark in item.iter_markers("takes_minutes")), 0))
+    items[:] = [items[place // 2 if place % 2 else -1 - place // 2] for place in range(len(items))]
 
 
 @pytest.fixture

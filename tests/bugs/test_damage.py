@@ -29,7 +29,6 @@ def key_of(image_id):
     return bytes.fromhex(image_id)[:8]
 
 
-@open_bug("damaged-thumbnail-erased-everywhere")
 @pytest.mark.parametrize("change", ["edit", "publish"])
 def test_a_flipped_bit_in_the_first_holders_thumbnail_does_not_spread(site, change):
     def thumbnail(number):

@@ -52,7 +52,6 @@ def assert_unharmed_by(stranger, peers):
     assert peers[1].tally(saved) == {"found": 30}
 
 
-@open_bug("foreign-folder-wipes-network")
 @takes_minutes(1)
 def test_a_folder_of_another_network_with_a_damaged_membership_does_no_harm(site):
     former = site.found(4)
@@ -65,7 +64,6 @@ def test_a_folder_of_another_network_with_a_damaged_membership_does_no_harm(site
     assert_unharmed_by(former[0], site.found(4))
 
 
-@open_bug("foreign-folder-wipes-network")
 @takes_minutes(1)
 def test_a_folder_of_an_earlier_founding_with_the_same_secret_does_no_harm(site):
     folder, hosts, secret = (site.folder / name for name in ("cluster", "hosts", "secret"))
@@ -92,7 +90,6 @@ def test_a_folder_of_an_earlier_founding_with_the_same_secret_does_no_harm(site)
     assert_unharmed_by(volunteer, up(site.new_peers(4)))
 
 
-@open_bug("recover-at-returning-peer-wipes-network")
 @takes_minutes(2)
 def test_recover_at_a_long_absent_peer_does_no_harm(site):
     sleeper, *old = site.found(4)
@@ -120,7 +117,6 @@ def test_recover_at_a_long_absent_peer_does_no_harm(site):
     assert not new[1].tally(early)["found"]
 
 
-@open_bug("restore-newer-vocabulary")
 @takes_minutes(2)
 @pytest.mark.parametrize("kind", [["--client-only"], []], ids=["client", "holder"])
 def test_a_newer_vocabulary_does_not_hide_the_restored_images(site, kind):
@@ -154,7 +150,6 @@ def test_a_newer_vocabulary_does_not_hide_the_restored_images(site, kind):
     assert not peers[1].tally(fresh, near_copy)["missing"]
 
 
-@open_bug("restore-then-later-peer-returns", sometimes=True)
 @takes_minutes(2)
 @pytest.mark.parametrize("latecomers", [1, 4])
 def test_peers_that_joined_after_the_backup_undo_nothing_after_the_restore(site, latecomers):
@@ -183,7 +178,6 @@ def test_peers_that_joined_after_the_backup_undo_nothing_after_the_restore(site,
     assert not peers[1].tally(removed)["found"]
 
 
-@open_bug("two-old-disks-fork-the-network", sometimes=True)
 @takes_minutes(2)
 def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
     peers = first, second, third, fourth = site.found(4)
@@ -221,7 +215,6 @@ def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
     first.save(descriptors(99))
 
 
-@open_bug("recover-discards-a-returned-disk", sometimes=True)
 @takes_minutes(2)
 def test_recover_uses_the_disk_of_a_holder_that_has_come_back(site):
     returning, lost, also_lost, paused = map(site.at, ranges(site.found(7))[0]["serving"])
@@ -250,7 +243,6 @@ def test_recover_uses_the_disk_of_a_holder_that_has_come_back(site):
     assert 404 not in statuses()
 
 
-@open_bug("range-without-members-cannot-be-recovered")
 @takes_minutes(3)
 def test_recover_rebuilds_a_range_that_has_lost_all_its_members(site):
     peers = site.found(12, "--no-adapt")
@@ -281,7 +273,6 @@ def holders_of_the_largest_word(peer):
     return sure(lambda: peer.call("GET", "/v1/words"))["largest"][0]["holders"]
 
 
-@open_bug("recover-during-split-hides-later-publishes")
 def test_publishes_after_recover_of_a_word_in_mid_split_are_found(site):
     # The rate makes a small list take as long to move as a large one.
     peers = site.found(7, "--handover-rate", 200)
@@ -297,7 +288,6 @@ def test_publishes_after_recover_of_a_word_in_mid_split_are_found(site):
     assert not other.tally(publisher.save_numbered(range(100, 110)), near_copy)["missing"]
 
 
-@open_bug("recover-revives-retired-words")
 @takes_minutes(1)
 def test_newcomers_find_images_after_recover_of_a_retired_word(site):
     peers = site.found(10, "--split-at", 200)

@@ -22,7 +22,6 @@ def crash_once_the_record_is_saved(coordinator, witness, rows, **query):
     coordinator.kill()
 
 
-@open_bug("replace-after-plain-sync-loses-texts")
 def test_replace_after_a_plain_publish_takes_over_the_texts(site):
     peer, other, *_ = site.found(4)
     texts = {"title": "The harbour, 1902", "url": "https://example.org/1902", "rights": "CC-BY"}
@@ -32,7 +31,6 @@ def test_replace_after_a_plain_publish_takes_over_the_texts(site):
     assert any(texts.items() <= listing.items() for listing in other.catalogue(name="harbour"))
 
 
-@open_bug("edit-cancels-unfinished-replacement")
 @takes_minutes(2)
 def test_a_replacement_is_finished_although_its_listing_is_edited_first(site):
     peer, *_ = site.found(4)
@@ -44,7 +42,6 @@ def test_a_replacement_is_finished_although_its_listing_is_edited_first(site):
     assert until(lambda: not peer.has(old), 120)
 
 
-@open_bug("torn-publish-never-finished")
 @takes_minutes(2)
 def test_a_torn_publish_is_finished_although_a_full_disk_refused_its_retry(site):
     peers = found(on_own_disks(site.new_peers(3)))
@@ -67,7 +64,6 @@ def test_a_torn_publish_is_finished_although_a_full_disk_refused_its_retry(site)
     assert until(all_agree, 100, pause=2)
 
 
-@open_bug("replaced-count-is-zero", sometimes=True)
 @takes_minutes(1)
 def test_a_replacement_counts_the_image_that_it_removes(site):
     peer, *_ = site.found(4)
@@ -92,7 +88,6 @@ def test_a_refused_publish_leaves_the_catalogue_alone(site):
     assert peers[2].catalogue(name="refused", removed=True) == []
 
 
-@open_bug("edit-changes-default-thumbnail")
 def test_the_first_publisher_keeps_the_thumbnail_through_an_edit(site):
     visitor, *_ = site.found(4)
     first, second = (site.client(visitor, own_key=True) for _ in range(2))
@@ -108,7 +103,6 @@ def publish_all(peers, images):
     each(lambda n: peers[n % len(peers)].save(images[n][0], name=images[n][1]), range(len(images)), 100)
 
 
-@open_bug("bulk-removal-cleans-up-for-minutes")
 @takes_minutes(1)
 def test_a_bulk_removal_is_cleaned_up_within_half_a_minute(site):
     peers = site.found(4)
@@ -119,7 +113,6 @@ def test_a_bulk_removal_is_cleaned_up_within_half_a_minute(site):
     assert until(lambda: peers[0].status()["stored"]["postings"] == 0, 30)
 
 
-@open_bug("many-ended-names-abort-every-holder", sometimes=True)
 @takes_minutes(3)
 def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
     peers = site.found(5)

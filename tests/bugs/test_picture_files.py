@@ -105,7 +105,6 @@ def test_a_rare_kind_of_tiff_is_read_as_it_looks_or_refused(site, kind):
         assert unlikeness(peer, answer.body["id"], picture) <= 15
 
 
-@open_bug("published-scan-cannot-be-searched")
 @takes_minutes(1)
 def test_a_large_scan_that_was_published_can_be_searched_for(site):
     width, height = 17_000 // 6, 14_000 // 6
@@ -156,7 +155,6 @@ def end_extractor(_peer, extractor):
     os.kill(extractor, signal.SIGTERM)
 
 
-@open_bug("paused-peer-blames-the-picture", sometimes=True)
 @takes_minutes(1)
 @pytest.mark.parametrize("fault", [pause_both, end_extractor])
 def test_a_fault_of_the_peer_is_not_blamed_on_the_picture(site, fault):
@@ -186,7 +184,6 @@ def heic_that_ends_early():
     return tall[:start] + short[short.find(b"mdat") + 8 :].ljust(len(tall) - start, b"\0")
 
 
-@open_bug("damaged-heic-shows-another-users-picture")
 def test_a_damaged_heic_shows_nothing_of_the_previous_users_picture(site):
     peer, elsewhere, _ = site.found(3)
     damaged, ids = heic_that_ends_early(), set()

@@ -14,7 +14,6 @@ def machines_of(site, view):
     return [site.at(holder).machine for holder in view["serving"]]
 
 
-@open_bug("distant-machines-get-no-copies")
 @takes_minutes(3)
 def test_machines_that_are_20_ms_away_get_copies(site):
     museum = site.found(["museum"] * 24)
@@ -26,7 +25,6 @@ def test_machines_that_are_20_ms_away_get_copies(site):
         assert audit.status != 200 or audit.body["min_machines"] >= 2
 
 
-@open_bug("all-copies-on-one-machine", sometimes=True)
 @takes_minutes(2)
 def test_a_healthy_network_survives_its_largest_machine_after_the_others_were_off(site):
     peers = site.found(["big"] * 5 + ["left", "right"])
@@ -105,7 +103,6 @@ def assert_copies_reach(second_region, site, seconds):
     assert until(lambda: all(map(is_in_both, ranges(site.peers))), seconds, pause=10)
 
 
-@open_bug("ranges-never-spread-to-a-new-region")
 @takes_minutes(3)
 def test_copies_spread_to_a_new_region(site):
     first = site.found(8, "--region", "eu")

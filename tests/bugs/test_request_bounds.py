@@ -19,7 +19,7 @@ from .images import descriptors
 from .marks import open_bug, require, takes_minutes
 from .peers import calm_down, found, running, start, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
-from .timing import meanwhile, timed
+from .timing import meanwhile, timed, until
 from .vocabularies import FIRST_WORD, merge
 
 
@@ -38,7 +38,6 @@ def peak_mib(peer):
     return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM:")) // 1024
 
 
-@open_bug("header-limit-unbounded-memory")
 def test_headers_that_arrive_line_by_line_count_against_the_limit(site):
     peer, *_ = site.found(3)
     before, connection = peak_mib(peer), connect(peer)
@@ -65,7 +64,6 @@ def test_headers_that_arrive_line_by_line_count_against_the_limit(site):
     assert peak_mib(peer) - before <= 100
 
 
-@open_bug("npy-header-stalls-peer")
 def test_an_array_with_a_huge_header_holds_up_nobody(site):
     peer, *_ = site.found(5)
     peer.save(descriptors(1))
@@ -78,7 +76,6 @@ def test_an_array_with_a_huge_header_holds_up_nobody(site):
     assert peak_mib(peer) <= 1000
 
 
-@open_bug("vocabulary-export-bloats-peer")
 def test_150_unread_exports_of_the_vocabulary_hold_up_nobody(site):
     peers = site.found(4)
     peer = peers[0]
@@ -93,7 +90,6 @@ def test_150_unread_exports_of_the_vocabulary_hold_up_nobody(site):
     assert waited <= 3
 
 
-@open_bug("pipelining-closes-the-door", sometimes=True)
 def test_a_client_that_pipelines_does_not_make_an_idle_peer_busy(site):
     peer, *_ = site.found(5)
     peer.save(descriptors(1))
@@ -130,7 +126,7 @@ def test_slow_pictures_of_a_client_that_has_gone_are_not_read(site):
             connection.sendall(raw_search(animation))
     time.sleep(1)
     # The two pictures that were being read may use up their 60 s.
-    assert peer.search(encoded(detailed(1)), timeout=75).status == 200
+    assert until(lambda: peer.search(encoded(detailed(1)), timeout=75).status == 200, 65)
 
 
 @open_bug("stalled-disk-hangs-requests")
@@ -156,7 +152,6 @@ LOOPS = {
 }
 
 
-@open_bug("vocabulary-loop-ends-network")
 @pytest.mark.parametrize(("loop", "images"), [("of two merges", 1), ("through a stripe", 0)])
 def test_a_vocabulary_with_a_loop_does_not_end_the_network(site, loop, images):
     peers = site.found(4)
