@@ -20,6 +20,19 @@
 
 namespace {
 
+// CLI11 would take "[a,b]" for a list of two. So an argument that ends like that gets this after it, which no real
+// argument can hold, and loses it again before it is checked or used.
+constexpr char kGuard = '\0';
+
+void take_guards_off(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](const std::string& value) { return value.substr(0, value.find(kGuard)); });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    take_guards_off(*subcommand);
+  }
+}
+
 // In the reverse order that CLI11 takes. It would give `--title=` the next argument for its value.
 std::vector<std::string> arguments_of(std::span<char*> given) {
   std::vector<std::string> arguments;
@@ -28,7 +41,7 @@ std::vector<std::string> arguments_of(std::span<char*> given) {
       arguments.emplace_back();
       argument.remove_suffix(1);
     }
-    arguments.emplace_back(argument);
+    arguments.emplace_back(argument).append(argument.ends_with(']') ? 1 : 0, kGuard);
   }
   return arguments;
 }
@@ -44,6 +57,7 @@ int run(int argc, char** argv) {
   mosaic::app::add_key_commands(program);
   mosaic::tools::cluster::add_cluster_commands(program);
   mosaic::tools::load::add_load_commands(program);
+  take_guards_off(program);
 
   const std::vector<std::string> arguments = arguments_of({argv + 1, argv + argc});
   try {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import io
 import ipaddress
@@ -9,6 +10,7 @@ import json
 import math
 import os
 import socket
+import ssl
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -354,7 +356,9 @@ class Client:
                 "Content-Type": "application/octet-stream",
                 "Authorization": f"Bearer {self._token_for(connection.sock)}",
             }
-            connection.request(method, self._url.path.rstrip("/") + target, body, {**usual, **(headers or {})})
+            # A peer may refuse a body before taking all of it, so a failed write can still have an answer.
+            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                connection.request(method, self._url.path.rstrip("/") + target, body, {**usual, **(headers or {})})
             response = connection.getresponse()
             self._clocks.note(response.getheader("Mosaic-Clock", ""))
             return _response_of(response)

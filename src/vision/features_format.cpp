@@ -112,7 +112,12 @@ std::variant<Features, MalformedFeatures> parse_plain(std::string_view bytes) {
 
 void append_view(std::string& out, View::Kind kind, const Features& features) {
   const auto units = [](double part) { return static_cast<uint16_t>(std::lround(std::min(part, 1.0) * kAreaUnits)); };
-  const Region& area = features.area;
+  Region area = features.area;
+  // It may pass the edge by all that is allowed, and rounding must not add to that.
+  if (area.lies_within_picture()) {
+    area.width = std::clamp(1 - area.x, 0.0, area.width);
+    area.height = std::clamp(1 - area.y, 0.0, area.height);
+  }
   const std::string plain = serialize_plain(features);
   append(out, ViewHeader{.kind = static_cast<uint32_t>(kind),
                          .area = {units(area.x), units(area.y), std::max<uint16_t>(1, units(area.width)),

@@ -98,6 +98,14 @@ TEST(Manifest, RefusesAQuoteThatALaterRowCloses) {
   EXPECT_EQ(error_of("file,title\n1.jpg,\"Oak, elm, ash\nand yew, in 1.jpg and others\"\n"), "no error");
 }
 
+TEST(Manifest, JoinsTablesOnlyIfTheirColumnsAgree) {
+  const std::string first = "\ufefffile,title,rights\n1.jpg,One,CC0\n";
+  EXPECT_EQ(parse_manifest(first + "\ufeff\"File Name\",Title,Licence\n2.jpg,Two,CC0\n").rows.size(), 2U);
+  for (const char* second : {"file,rights,title\n2.jpg,CC0,Two\n", "\ufefffile,rights\n2.jpg,CC0\n"}) {
+    EXPECT_TRUE(error_of(first + second).starts_with("line 3: these headings")) << second;
+  }
+}
+
 TEST(Manifest, MatchesRowsToFilesOrSaysWhyNot) {
   const std::vector<InputFile> files{{.path = "/absent/x/a.jpg", .name = "x/a.jpg"},
                                      {.path = "/absent/y/a.jpg", .name = "y/a.jpg"},

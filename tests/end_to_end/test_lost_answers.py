@@ -1,7 +1,9 @@
 """What the commands and the Python client report when answers are lost, late, or not the peer's."""
 
 import json
+import socket
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -97,6 +99,19 @@ def test_python_marks_a_count_after_busy(peer, client, new_descriptors):
 def test_python_takes_no_answer_of_a_proxy_for_success(answer, error):
     with proxying(lambda _: answer) as url, pytest.raises(error):
         Client(url, "token", patience_s=0).edit("0" * 32, title="New")
+
+
+def test_python_reads_a_refusal_that_cuts_its_upload_short():
+    refusal = b'{"error": "too_large", "message": "send less"}'
+
+    def refuse():
+        with server.accept()[0] as connection:
+            connection.recv(1000)
+            connection.sendall(b"HTTP/1.1 413 \r\nContent-Length: %d\r\n\r\n%s" % (len(refusal), refusal))
+
+    with socket.create_server(("127.0.0.1", 0)) as server, pytest.raises(MosaicError, match="send less"):
+        threading.Thread(target=refuse).start()
+        Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token").search(bytes(50_000_000))
 
 
 def test_a_proxy_is_told_the_name_in_the_url(peer):

@@ -258,3 +258,30 @@ def test_utf8_is_not_read_in_another_encoding(peer, scan, tmp_path):
     done = peer.run("publish", scan("a.tif", 1), "--manifest", "list.csv", "--encoding", "windows-1252", check=False)
     assert "it is UTF-8 text" in done.stderr
     assert titles(peer) == {}
+
+
+def test_a_row_for_a_file_behind_a_link_fails(peer, scan, tmp_path):
+    scan("scans/1.tif", 1), scan("elsewhere/2.tif", 2)
+    (tmp_path / "scans/prints").symlink_to("../elsewhere")
+    (tmp_path / "scans/list.csv").write_text("file,title\n1.tif,One\nprints/2.tif,Two\n")
+    done = peer.run("publish", "scans", "--manifest", "scans/list.csv", check=False)
+    assert done.returncode == 1 and "line 3" in done.stderr
+    peer.run("publish", "scans", "scans/prints", "--manifest", "scans/list.csv")
+    assert sorted(titles(peer).values()) == ["One", "Two"]
+
+
+def test_square_brackets_are_part_of_a_name(peer, scan):
+    scan("2019/private.tif", 1), scan("[2019]/a.tif", 2)
+    assert sync(peer, "[2019]", "--title=[Untitled]")["name"] == "a.tif"
+    assert list(titles(peer).values()) == ["[Untitled]"]
+    for number, name in enumerate(("Untitled", "[Untitled]"), 3):
+        sync(peer, scan("b.tif", number), "--name", name)
+    peer.run("remove", "--name", "[Untitled]")
+    assert [listing["name"] for listing in peer.ask("list")["listings"]] == ["Untitled", "a.tif"]
+
+
+def test_namesakes_with_rare_endings_do_not_replace_each_other(peer, scan):
+    scan("one/1.ptif", 1), scan("two/1.ptif", 2)
+    for _ in range(2):
+        peer.run("publish", "one", "two", "--name-prefix", "archive/", "--replace", "--jobs", 1)
+        assert len(titles(peer)) == 2

@@ -55,6 +55,13 @@ TEST(FeaturesFormat, KeepsViewsAndRefusesThoseThatAreCutOffOrOutOfRange) {
   EXPECT_NE(fault_in(serialize_features(sent)), "");
 }
 
+TEST(FeaturesFormat, KeepsAnAreaThatOnlyJustLiesWithinThePicture) {
+  Features sent = two_features();
+  sent.area = {.x = 0.5, .y = 0.5, .width = 0.501, .height = 0.501};
+  ASSERT_TRUE(sent.area.lies_within_picture());
+  EXPECT_EQ(fault_in(serialize_features(sent)), "");
+}
+
 TEST(FeaturesFormat, HeaderIsAsDocumented) {
   using namespace std::string_view_literals;
   EXPECT_EQ(serialize_features(two_features()).substr(0, kFeaturesHeaderBytes),

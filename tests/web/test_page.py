@@ -56,6 +56,19 @@ def test_a_picture_can_be_dropped_or_pasted(page, network, tmp_path, how):
     assert page.one(".verdict").text == "Identical"
 
 
+@pytest.mark.parametrize(("field", "is_taken"), [("publish-title", False), ("publish-files", True), ("publish", True)])
+def test_text_that_is_pasted_with_a_picture_of_it_goes_to_its_field(page, field, is_taken):
+    page.enter_token()
+    script = """
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text/plain", "A title");
+        clipboardData.items.add(new File(["pixels"], "image.png"));
+        const paste = new ClipboardEvent("paste", {clipboardData, bubbles: true, cancelable: true});
+        document.getElementById(arguments[0]).dispatchEvent(paste);
+        return [paste.defaultPrevented, document.getElementById("publish-files").files.length];"""
+    assert page.browser.execute_script(script, field) == [is_taken, is_taken]
+
+
 def test_it_says_when_nothing_is_found_and_what_is_wrong_with_a_file(page, tmp_path):
     page.search(paint(tmp_path / "unknown.png", '<text y="300" font-size="110">Not published</text>'))
     page.until_it_says("Nothing was found.")

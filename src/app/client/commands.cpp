@@ -123,7 +123,7 @@ class Commands {
 
     add("invite", "Print an invite for a new peer", [](const Arguments& given) { show_invite(given.peer); });
     add("leave", "Make a peer hand over its data and stop", [](const Arguments& given) { request_leave(given.peer); });
-    add("recover", "Rebuild a peer's ranges that have lost their quorum for good",
+    add("recover", "Rebuild the ranges that have lost their quorum for good",
         [](const Arguments& given) { request_recovery(given.peer); })
         .add_flag("--accept-data-loss")
         ->description("The missing peers will never return, and writes that only they held are lost")

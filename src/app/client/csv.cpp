@@ -5,6 +5,8 @@
 namespace mosaic::app::client {
 namespace {
 
+constexpr std::string_view kByteOrderMark = "\ufeff";
+
 std::string without_surrounding_space(std::string_view text) {
   for (size_t size = 0; size != text.size();) {
     size = text.size();
@@ -24,6 +26,8 @@ class CsvParser {
 
   CsvRow read_row() {
     CsvRow row{.line = line_};
+    // Files that were joined have one at the start of each.
+    rest_.remove_prefix(rest_.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
     do {
       std::string cell;
       row.has_spaced_separator |= !row.cells.empty() && rest_.starts_with(' ');

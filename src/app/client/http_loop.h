@@ -42,7 +42,8 @@ struct ClientRequest {
   std::string body;
   // The Mosaic-Not-After header, or empty.
   std::string not_after;
-  std::chrono::milliseconds timeout = std::chrono::seconds(60);
+  // Over the longest deadline that a peer takes, so that its answer at that time is not missed.
+  std::chrono::milliseconds timeout = std::chrono::seconds(70);
 };
 
 struct ClientResponse {

@@ -25,7 +25,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxManifestBytes = size_t{512} << 20;
 constexpr std::string_view kShortNameHeading = "name";
-constexpr std::string_view kByteOrderMark = "\ufeff";
 
 enum class Column : uint8_t { file, name, title, url, rights };
 
@@ -147,7 +146,7 @@ bool has_swallowed_a_row(const Table& table, const CsvRow& row, size_t file_posi
 void require_no_surplus_cells(std::span<const CsvRow> table) {
   const CsvRow& header = table.front();
   const bool all_end_alike = std::ranges::all_of(table.subspan(1), [&](const CsvRow& row) {
-    return row.cells == header.cells || (row.cells.size() == table.back().cells.size() && !row.has_spaced_separator);
+    return is_header(row) || (row.cells.size() == table.back().cells.size() && !row.has_spaced_separator);
   });
   for (const CsvRow& row : table) {
     if (row.cells.size() > header.cells.size() && !all_end_alike) {
@@ -204,6 +203,12 @@ std::set<std::string> spellings_of(const fs::path& path, const std::string& enco
 
 fs::path plain_path(const fs::path& path) { return fs::absolute(path).lexically_normal(); }
 
+bool lies_in_one_of(std::span<const fs::path> folders, const fs::path& file) {
+  return std::ranges::any_of(folders, [path = plain_path(file).string()](const fs::path& folder) {
+    return path.starts_with((plain_path(folder) / "").string());
+  });
+}
+
 // Its name after that of the folder being published, which is how a manifest beside that folder has it.
 fs::path with_its_folder(const InputFile& file) {
   fs::path folder = plain_path(file.path);
@@ -216,7 +221,6 @@ fs::path with_its_folder(const InputFile& file) {
 }  // namespace
 
 Manifest parse_manifest(std::string_view utf8) {
-  utf8.remove_prefix(utf8.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
   const Table table = find_table(utf8);
   const CsvRow& header = table.rows.front();
 
@@ -252,7 +256,12 @@ Manifest parse_manifest(std::string_view utf8) {
       }
       return found->second < row.cells.size() ? row.cells[found->second] : "";
     };
-    if (row.cells != header.cells) {
+    if (is_header(row) && find_columns(row) != positions) {
+      throw std::runtime_error(fmt::format(
+          "line {}: these headings are not in the columns of those in line {}; join the tables in a spreadsheet",
+          row.line, header.line));
+    }
+    if (!is_header(row)) {
       manifest.rows.push_back(
           {row.line,
            cell(Column::file).value_or(""),
@@ -293,7 +302,7 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
 }
 
 ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_folder,
-                             std::span<const InputFile> files) {
+                             std::span<const InputFile> files, std::span<const fs::path> folders) {
   using Index = std::map<std::string, std::vector<size_t>>;
   Index by_name;
   Index by_path;
@@ -340,6 +349,10 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
                                files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
       problem(row, fmt::format("there is no file \"{}\"", row.file));
+    } else if (fitting.empty() && lies_in_one_of(folders, path)) {
+      problem(row, fmt::format(
+                       "\"{}\" is hidden or behind a link to a folder, so it was not read; give it or its folder too",
+                       row.file));
     } else if (!fitting.empty()) {
       const ManifestRow*& chosen = match.row_of_file[fitting.front()];
       const ManifestRow* other = &row;

@@ -41,8 +41,8 @@ struct ManifestMatch {
 
 // A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after
 // the folder's own, or by the last part of its path alone. A row for a file that exists but is not among `files` is no
-// problem.
+// problem, unless it lies in one of the `folders` that they were found in.
 ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
-                             std::span<const InputFile> files);
+                             std::span<const InputFile> files, std::span<const std::filesystem::path> folders = {});
 
 }  // namespace mosaic::app::client

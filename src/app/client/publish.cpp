@@ -100,7 +100,12 @@ void note_unused_columns(const Manifest& manifest) {
 // Reports to the batch the rows that do not fit, and the files that have none.
 Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& options, Batch& batch) {
   const Manifest manifest = read_manifest(options.manifest, options.manifest_encoding);
-  const ManifestMatch match = match_manifest(manifest, options.manifest.parent_path(), files);
+  std::vector<std::filesystem::path> folders = options.paths;
+  std::erase_if(folders, [](const std::filesystem::path& path) {
+    std::error_code ignored;
+    return !std::filesystem::is_directory(path, ignored);
+  });
+  const ManifestMatch match = match_manifest(manifest, options.manifest.parent_path(), files, folders);
   for (const std::string& problem : match.problems) {
     batch.add_rejection({.path = options.manifest}, Rejected("bad_request", problem));
   }

@@ -33,7 +33,11 @@ function takeFiles(event, files) {
 
 addEventListener("hashchange", showView);
 addEventListener("visibilitychange", () => watchNetwork(currentView() === "network" && !document.hidden));
-addEventListener("paste", (event) => takeFiles(event, event.clipboardData.files));
+addEventListener("paste", (event) => {
+  // Spreadsheets put a picture of the text beside it.
+  const isTyping = event.target.matches?.("input:read-write:not([type=file])") && event.clipboardData.types.includes("text/plain");
+  if (!isTyping) takeFiles(event, event.clipboardData.files);
+});
 addEventListener("dragover", (event) => {
   event.preventDefault();
   document.body.classList.add("dragging");
