@@ -10,6 +10,11 @@
 file has another id, so there the cache tells what the path held last. It is skipped too, unless an earlier scan is still listed, which
 shows that only a bad scan was removed.
 
+**A bug that the fix brought.** A record does not tell a replaced listing from a removed one. When files were renumbered and synced with
+`--replace`, each picture was replaced under its old name, and then skipped under its new one. It was found by reading the change. The cache
+now notes which images this command has replaced, and whether their thumbnails were withdrawn, until they are saved again. An image that another
+machine replaced is still skipped, and named. `test_renumbered_files_are_not_taken_for_removed_ones` failed before that.
+
 **What cannot be told.** A file that is both changed and moved between two syncs, or changed after the cache was deleted, has nothing in
 common with the removed image, of which the network keeps no features.
 

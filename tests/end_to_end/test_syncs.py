@@ -285,3 +285,30 @@ def test_namesakes_with_rare_endings_do_not_replace_each_other(peer, scan):
     for _ in range(2):
         peer.run("publish", "one", "two", "--name-prefix", "archive/", "--replace", "--jobs", 1)
         assert len(titles(peer)) == 2
+
+
+@pytest.mark.parametrize("at_once", [True, False])
+def test_renumbered_files_are_not_taken_for_removed_ones(peer, client, scan, tmp_path, at_once):
+    scan("scans/1.tif", 1), scan("scans/2.tif", 2), scan("scans/3.tif", 3)
+    first, second, third = (file["id"] for file in peer.ask("publish", "scans")["files"])
+    client.remove(third)
+    client.edit(second, name="2.tif", thumbnail=False)
+    # The second picture is replaced under its old name before its turn comes, and takes the path of a removed one.
+    (tmp_path / "scans/3.tif").unlink()
+    scan("scans/2.tif", 1)
+    if not at_once:
+        peer.run("publish", "scans", "--replace")
+    scan("scans/3.tif", 2)
+    peer.run("publish", "scans", "--replace", "--jobs", 1)
+    assert titles(peer).keys() == {first, second}
+    assert not has_thumbnail(peer, second)
+
+    peer.run("remove", "--name", "3.tif")
+    (tmp_path / "scans/3.tif").rename(tmp_path / "scans/4.tif")
+    peer.run("publish", "scans")
+    assert titles(peer).keys() == {first}
+
+
+def test_a_picture_that_replaces_bare_descriptors_has_a_thumbnail(peer, client, scan, new_descriptors):
+    client.publish(new_descriptors(), name="work")
+    assert has_thumbnail(peer, sync(peer, scan("a.tif", 1), "--name", "work", "--replace")["id"])

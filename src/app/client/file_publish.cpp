@@ -10,6 +10,8 @@
 namespace mosaic::app::client {
 namespace {
 
+using Replaced = PublishedFiles::Replaced;
+
 // A name that more images have says nothing about any one of them.
 constexpr size_t kMostNamesakesAsked = 16;
 
@@ -29,6 +31,8 @@ struct Page {
   // Under the file's name, or null.
   Json listing;
   Json in_catalogue;
+  // It has a listing of ours, or had one until this command replaced it.
+  bool is_published_under_any_name = false;
   bool is_withdrawn_under_any_name = false;
   bool stays_removed = false;
 
@@ -100,11 +104,14 @@ class FilePublish {
     state_ = ids_;
     for (const search::ImageId id : ids_) {
       const Json record = worker_.peer.own_record(id.text(), label_.name);
+      const Json& listings = record.at("listings");
+      const Replaced replaced = published_.replaced(id.text());
       pages_.push_back({.id = id.text(),
-                        .listing = listing_with(record.at("listings"), "name", label_.name),
+                        .listing = listing_with(listings, "name", label_.name),
                         .in_catalogue = listing_with(catalogue, "id", id.text()),
-                        .is_withdrawn_under_any_name =
-                            std::any_of(record["listings"].begin(), record["listings"].end(), is_withdrawn),
+                        .is_published_under_any_name = !listings.empty() || replaced != Replaced::no,
+                        .is_withdrawn_under_any_name = std::any_of(listings.begin(), listings.end(), is_withdrawn) ||
+                                                       replaced == Replaced::without_thumbnail,
                         .stays_removed = is_careful_ && was_removed(record)});
     }
     sort_namesakes(catalogue);
@@ -119,7 +126,8 @@ class FilePublish {
     const Json& listings = record.at("listings");
     return listing_with(listings, "name", label_.name).is_null() &&
            (record.at("removed") == true || record.value("name_removed", false) ||
-            (listings.empty() && record.at("any_name_removed") == true));
+            (listings.empty() && record.at("any_name_removed") == true &&
+             published_.replaced(record.at("id")) == Replaced::no));
   }
 
   // Null unless an earlier version gave the file this id. A document must have been read, to tell its pages apart.
@@ -156,7 +164,7 @@ class FilePublish {
       }
       const PublishedFiles::State* state = published_.state_with(file_.path, id);
       if (const FormerId* former = has_moved ? nullptr : as_former(id)) {
-        former_.emplace_back(read_earlier(listing, state)).heir = index_of(*former);
+        former_.emplace_back(read_earlier(listing, state, true)).heir = index_of(*former);
       } else if (state != nullptr || name_source_ != NameSource::file) {
         earlier_.push_back({.listing = listing, .state = state});
       } else {
@@ -165,7 +173,7 @@ class FilePublish {
     }
     if (options_.replace || std::ranges::any_of(pages_, &Page::is_new)) {
       for (EarlierImage& image : earlier_) {
-        image = read_earlier(image.listing, image.state);
+        image = read_earlier(image.listing, image.state, image.state != nullptr);
       }
     }
     std::ranges::sort(earlier_, std::greater(),
@@ -177,8 +185,9 @@ class FilePublish {
     return listing_with(worker_.peer.own_record(id).at("listings"), "name", label_.name);
   }
 
-  EarlierImage read_earlier(Json listing, const PublishedFiles::State* state) const {
-    const Json saved = listing_in_record(listing["id"]);
+  EarlierImage read_earlier(Json listing, const PublishedFiles::State* state, bool is_of_this_file) const {
+    const Json listings = worker_.peer.own_record(listing["id"]).at("listings");
+    const Json saved = listing_with(listings, "name", label_.name);
     if (saved.is_null()) {
       return {.listing = std::move(listing), .state = state};
     }
@@ -187,7 +196,8 @@ class FilePublish {
     }
     // Version 0.4.0 kept no note of a withdrawal.
     return {.listing = std::move(listing),
-            .is_thumbnail_withdrawn = is_withdrawn(saved) || saved["has_thumbnail"] == false,
+            .is_thumbnail_withdrawn = is_withdrawn(saved) || (is_of_this_file && saved["has_thumbnail"] == false),
+            .is_last_listing = listings.size() == 1,
             .state = state};
   }
 
@@ -215,7 +225,7 @@ class FilePublish {
     }
     for (size_t page = 0; page < pages_.size(); ++page) {
       const search::ImageId before = last->ids[page];
-      if (pages_[page].is_new() && std::ranges::count(ids_, before) == 0 &&
+      if (pages_[page].is_new() && !pages_[page].is_published_under_any_name && std::ranges::count(ids_, before) == 0 &&
           was_removed(worker_.peer.own_record(before.text(), label_.name))) {
         pages_[page].stays_removed = true;
         state_[page] = before;
@@ -366,6 +376,12 @@ class FilePublish {
 
   // Returns the number replaced, where that was asked for.
   Json send() {
+    for (const EarlierImage& image : replaced_) {
+      if (image.is_last_listing) {
+        published_.note_replaced(image.id(),
+                                 image.is_thumbnail_withdrawn ? Replaced::without_thumbnail : Replaced::with_thumbnail);
+      }
+    }
     size_t replaced = 0;
     for (size_t page = 0; page < pages_.size(); ++page) {
       if (!pages_[page].stays_removed) {
@@ -433,6 +449,7 @@ class FilePublish {
   size_t save(size_t index) {
     try {
       const size_t replaced = worker_.peer.call(request_for(index)).value("replaced", 0);
+      published_.note_saved(pages_[index].id);
       return worker_.peer.was_repeated() ? std::max(replaced, predecessors_of(pages_[index]).size()) : replaced;
     } catch (const Rejected& rejected) {
       if (rejected.code != "not_found") {

@@ -16,6 +16,7 @@ namespace mosaic::app::client {
 struct EarlierImage {
   Json listing;
   bool is_thumbnail_withdrawn = false;
+  bool is_last_listing = false;
   // The file as it was then, or null if that is not known.
   const PublishedFiles::State* state = nullptr;
   // The index of the page that takes its place.

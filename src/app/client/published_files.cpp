@@ -10,8 +10,8 @@
 #include "runtime/hash.h"
 #include "vision/extraction.h"
 
-// Each line of the log is "KEY COUNT ID...". With ids, the key is a fingerprint, or kNoFingerprint. Without, it is
-// an origin that belongs to the next line with ids, or a fingerprint that is to be forgotten.
+// Each line of the log is "KEY COUNT ID...". With ids, the key is a fingerprint, a mark, or kNoFingerprint. Without, it
+// is an origin that belongs to the next line with ids, or a key that is to be forgotten.
 
 namespace mosaic::app::client {
 namespace {
@@ -26,6 +26,10 @@ uint64_t origin_of(const fs::path& file, const std::string& id) {
   std::error_code ignored;
   return hash64(
       fmt::format("{} {}", (fs::canonical(fs::absolute(file).parent_path(), ignored) / file.filename()).string(), id));
+}
+
+uint64_t mark_of(const std::string& id, PublishedFiles::Replaced how) {
+  return hash64(fmt::format("replaced {} {}", static_cast<int>(how), id));
 }
 
 std::string line_of(uint64_t key, std::span<const search::ImageId> ids = {}) {
@@ -120,6 +124,35 @@ void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span
 
 void PublishedFiles::acknowledge(uint64_t fingerprint, std::span<const search::ImageId> ids) {
   append(line_of(fingerprint, ids));
+}
+
+void PublishedFiles::note_replaced(const std::string& id, Replaced how) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
+  if (parsed && replaced_in_this_run_.emplace(id, how).second) {
+    append(line_of(mark_of(id, how), {&*parsed, 1}));
+  }
+}
+
+void PublishedFiles::note_saved(const std::string& id) {
+  const std::lock_guard lock(mutex_);
+  if (replaced(id) != Replaced::no) {
+    append(line_of(mark_of(id, Replaced::with_thumbnail)) + line_of(mark_of(id, Replaced::without_thumbnail)));
+  }
+  replaced_in_this_run_[id] = Replaced::no;
+}
+
+PublishedFiles::Replaced PublishedFiles::replaced(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = replaced_in_this_run_.find(id); found != replaced_in_this_run_.end()) {
+    return found->second;
+  }
+  for (const Replaced how : {Replaced::without_thumbnail, Replaced::with_thumbnail}) {
+    if (by_fingerprint_.contains(mark_of(id, how))) {
+      return how;
+    }
+  }
+  return Replaced::no;
 }
 
 // In one write, since other commands may be appending too.

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <mutex>
 #include <span>
+#include <string>
 #include <unordered_map>
 #include <vector>
 
@@ -15,8 +16,8 @@
 
 namespace mosaic::app::client {
 
-// Thread-safe. Questions are answered from earlier runs alone. If its file cannot be read or written, it remembers
-// nothing.
+// Thread-safe. Questions about files are answered from earlier runs alone. If its file cannot be read or written, it
+// remembers nothing.
 class PublishedFiles {
  public:
   // What a file held at one time.
@@ -43,6 +44,14 @@ class PublishedFiles {
   void begin(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> state);
   void acknowledge(uint64_t fingerprint, std::span<const search::ImageId> ids);
 
+  // The network does not tell a replaced listing from a removed one, but a replaced image may only have moved to
+  // another name. These answer for this run too.
+  enum class Replaced : uint8_t { no, with_thumbnail, without_thumbnail };
+  // Before an image's last listing is replaced. It holds until the image is saved again.
+  void note_replaced(const std::string& id, Replaced how);
+  void note_saved(const std::string& id);
+  Replaced replaced(const std::string& id) const;
+
  private:
   void load(const std::filesystem::path& log, bool has_current_ids);
   void append(const std::string& lines);
@@ -51,7 +60,8 @@ class PublishedFiles {
   // Positions in `states_`.
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
-  std::mutex mutex_;
+  mutable std::recursive_mutex mutex_;
+  std::unordered_map<std::string, Replaced> replaced_in_this_run_;
   std::ofstream log_;
 };
 
