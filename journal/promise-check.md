@@ -24,7 +24,7 @@ were **not** acknowledged, or about clean-up.
 | | what the record showed | how often | outcome |
 | --- | --- | --- | --- |
 | 1 | A publish is answered `busy`. `DELETE /v1/listings?name` then answers `200 {"removed": 0}`, and searches go on showing the listing | from the first run on, with no fault | That removal now answers 404, so it acknowledges nothing, and the manual says that it removes what the catalogue shows. It still misses such a publish until a holder finishes it |
-| 2 | A client gives up on a publish to a paused peer, and a removal is acknowledged elsewhere. The peer wakes, reads the request and publishes | the first run | No server can prevent it. The guarantees had promised otherwise, and now count such a write as still running. The check counts it so until the peer answers it |
+| 2 | A client gives up on a publish to a paused peer, and a removal is acknowledged elsewhere. The peer wakes, reads the request and publishes | the first run | No server can prevent it. The guarantees had promised otherwise, and now count such a write as still running. The check counts it so until the peer answers it. That was wrong, and [has since been fixed](bugs/K1-late-write-overrides.md) |
 | 3 | After a `busy` publish and an acknowledged removal, the catalogue lists the image for good | 3 of 12 long runs before the fix and a short one, with 1 to 9 listings each | fixed |
 | 4 | With every image removed, up to 210 postings a peer remain after 120 s | 5 of 12 long runs before the fix, all on 12 or 32 peers, and one short run; 0 of 12 after | fixed for the path found. The simulator still counted 28 left of 38,380 after that fix |
 | 5 | A publish answered `busy` during a 40 s partition is returned by `GET`, but has no posting 120 s after all is at rest | 2 of 5 long runs on 3 peers before the fix | fixed. The seed that showed it passes, once |

@@ -17,4 +17,4 @@ machine whose clock stands still while it is frozen.
 **Cost.** A few `poll` calls for each write, and a header of 35 to 45 bytes on each answer. A client that half closes before the answer, as `nc` may, gets `busy`.
 
 **Tests.** `AbandonedWrites.*` hold up each kind of write at every step; the mutations are `abandoned-publish-sent` and `abandoned-removal-sent`. `tests/http/test_guarded_writes.py` pauses a real peer.
-The promise check again counts a write as over once its client hangs up, and now abandons removals too.
+The promise check again counts a write as over once its client hangs up, and now abandons removals too. With four pauses, it fails on the programs from before the fix.

@@ -9,4 +9,4 @@ the visits counted as stuck, and the holder would then refuse publishes.
 
 **Cost.** Up to 6 MB more of postings in memory at a first holder, and more background writes at once.
 
-**Test.** `Tidying.KeepsUpWithABulkRemoval`, which failed before.
+**Test.** `Tidying.KeepsUpWithABulkRemoval`, which failed before. In one run of the tester's script, the 6,000 images were gone within 20 s.

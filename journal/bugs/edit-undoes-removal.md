@@ -26,3 +26,9 @@ A removal is `busy` while edits of that listing follow each other faster than it
 **What remains.** A replacement that overlaps the removal of the old image may still take over its texts. The old image is gone either way.
 
 **Tests.** `OverlappingWrites.NoEditUndoesARemoval` and `.APublishKeepsNoTextThatWasRemoved` try every overlap, and both failed before. The mutation is `removal-misses-edit`.
+
+`MixedRaces` races every kind of write while first holders restart, and then compares records, catalogues and postings. The tester of listings had twice seen a few postings left after such races.
+300 seeds left none, so we have neither shown nor explained that.
+
+With an early form of this fix, the simulator's seed 29 took another course and failed: a holder with a slow disk was taken back while still slow, and a publish took over 5 s. By reading, that is the
+remembered stall of [seed 1277](../simulator.md). Nothing here mends it.

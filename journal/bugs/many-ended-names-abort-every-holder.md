@@ -9,4 +9,5 @@ The transport [no longer aborts](waking-peer-aborts-others.md) either.
 
 **What remains.** Ended names are kept for good, and each read of that record walks them. Only a holder of the token can add them.
 
-**Test.** `Tidying.SettlesMoreEndedListingsThanOneMessageHasRoomForAfterARestart`, which aborted before.
+**Test.** `Tidying.SettlesMoreEndedListingsThanOneMessageHasRoomForAfterARestart`, which aborted before. We also let three of five real peers abort with the old program, and restarted all five with the new one.
+None aborted, and a publish succeeded.
