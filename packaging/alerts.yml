@@ -28,8 +28,9 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The peer at {{ $labels.instance }} is running out of room."}
+      # It lasts until the peer is restarted. An increase would miss what a peer finds before its first scrape.
       - alert: MosaicDiskDamage
-        expr: increase(mosaic_disk_damage_total[1h]) > 0
+        expr: mosaic_disk_damage_total > 0
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} returned damaged data."}
       - alert: MosaicBusy

@@ -28,12 +28,15 @@ class AppendFile {
 };
 
 // A file's bytes as of when it was mapped. They stay readable, from any thread, after the file is removed.
+// A part that the disk has lost reads as zeros.
 class MappedFile {
  public:
   virtual ~MappedFile() = default;
   virtual std::string_view bytes() const = 0;
   // From now on, touching a byte that is not cached reads one page from the disk, and not megabytes around it.
   virtual void expect_scattered_reads() const = 0;
+  // From now on, a part that the disk has lost ends the process. For readers that check no checksum.
+  virtual void expect_unchecked_reads() const = 0;
   // Starts to read what is not cached of `part`, which lies within `bytes`.
   virtual void read_ahead(std::string_view part) const = 0;
   // Whether touching this one of `bytes` would not wait for the disk, just now.
@@ -48,7 +51,7 @@ class UnreadableFile : public std::runtime_error {
 };
 
 // One peer's flat data folder. What it returns may be damaged, out of date or missing.
-// `create`, `remove` and `append_soon` hold the caller up only once the disk is megabytes or seconds behind with them.
+// `create`, `remove` and `append_soon` hold the caller up only briefly, once the disk is megabytes or seconds behind.
 class Disk {
  public:
   virtual ~Disk() = default;

@@ -73,6 +73,7 @@ TEST_F(VocabularyTest, APlanThatItsFileDamagesIsUnknownUntilItIsLearnedAgain) {
   struct ChangingFile : MappedFile {
     std::string_view bytes() const override { return contents; }
     void expect_scattered_reads() const override {}
+    void expect_unchecked_reads() const override {}
     void read_ahead(std::string_view /*part*/) const override {}
     bool is_cached(const char* /*byte*/) const override { return true; }
     std::string contents;

@@ -1,11 +1,15 @@
 // What the real disk does about syncs, against the kernel's own behaviour.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <linux/fs.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "runtime/real/folder_disk.h"
 #include "tests/runtime/real_process.h"
@@ -133,6 +137,18 @@ class FrozenDisk : public ThinDisk {
     return wait(seen.future());
   }
 
+  bool hears_itself_within(Duration longest) {
+    Clock& clock = runtime().clock;
+    bool heard = false;
+    runtime().network.set_receiver([&](Address /*from*/, std::string_view /*datagram*/) { heard = true; });
+    for (const Time until = clock.now() + longest; !heard && clock.now() < until;) {
+      runtime().network.send(process->address(), "A");
+      timer_runs_while_frozen(10ms);
+    }
+    runtime().network.set_receiver(nullptr);
+    return heard;
+  }
+
   std::atomic<bool> frozen = true;
   std::jthread thawing;
 };
@@ -157,19 +173,62 @@ TEST_F(FrozenDisk, DoesNotHoldUpThePeerAndGetsItsChangesInOrder) {
   EXPECT_EQ(disk.list(), (std::vector<std::string>{"again", "log"}));
 }
 
-TEST_F(FrozenDisk, SilencesThePeerInTheEnd) {
-  freeze_for(FolderDisk::kLongestBacklog + 2s);
+TEST_F(FrozenDisk, SilencesThePeerInTheEndAndLeavesItsThreadRunning) {
+  ASSERT_TRUE(hears_itself_within(1min));
+  freeze_for(1min);
   runtime().disk.create("log")->append_soon("waiting");
-  EXPECT_FALSE(timer_runs_while_frozen(FolderDisk::kLongestBacklog + 10ms));
+  EXPECT_TRUE(timer_runs_while_frozen(FolderDisk::kLongestBacklog + 10ms));
+  EXPECT_FALSE(hears_itself_within(300ms));
+  EXPECT_THROW(runtime().disk.map("log"), UnreadableFile);
+  thawing = {};
+  EXPECT_TRUE(hears_itself_within(1min));
 }
 
-TEST_F(FrozenDisk, TakesOnlySoMuchMemory) {
-  freeze_for(1s);
+TEST_F(FrozenDisk, TakesInNoMoreOnceMegabytesAreWaiting) {
+  freeze_for(1min);
   const std::unique_ptr<AppendFile> log = runtime().disk.create("log");
   while (log->size() <= FolderDisk::kMaxBacklogBytes) {
     log->append_soon(std::string(size_t{256} * 1024, '.'));
   }
-  EXPECT_FALSE(frozen);
+  EXPECT_FALSE(hears_itself_within(300ms));
+  EXPECT_TRUE(frozen);
+}
+
+// Its device is made shorter, so that reading the end of "list" fails as a bad stretch of a disk does.
+class BadDisk : public ThinDisk {
+ protected:
+  static constexpr size_t kPage = 4096;
+  static constexpr size_t kPages = 64;
+
+  std::shared_ptr<const MappedFile> list_that_is_readable_for(size_t pages) {
+    EXPECT_TRUE(wait(runtime().disk.replace("list", std::string(kPages * kPage, 'x'))));
+    const int file = open((folder / "disk/data/list").c_str(), O_RDONLY);
+    int block = static_cast<int>(pages);
+    EXPECT_EQ(ioctl(file, FIBMAP, &block), 0);
+    syncfs(file);
+    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+    close(file);
+    std::shared_ptr<const MappedFile> mapping = runtime().disk.map("list");
+    EXPECT_TRUE(run(fmt::format("truncate -s {} room/image && losetup -c $(findmnt -no SOURCE disk)", block * kPage)));
+    return mapping;
+  }
+};
+
+TEST_F(BadDisk, GivesZerosForAStretchThatStaysUnreadable) {
+  EXPECT_TRUE(list_that_is_readable_for(50)->bytes() ==
+              std::string(50 * kPage, 'x') + std::string((kPages - 50) * kPage, '\0'));
+}
+
+TEST_F(BadDisk, EndsTheProcessIfNothingOfAFileCanBeRead) {
+  const std::shared_ptr<const MappedFile> list = list_that_is_readable_for(0);
+  EXPECT_EXIT(std::exit(list->bytes().back()), testing::KilledBySignal(SIGBUS), "cannot read /.*/data/list: ");
+}
+
+TEST_F(ThinDisk, GivesZerosForWhatIsCutFromAMappedFile) {
+  ASSERT_TRUE(wait(runtime().disk.replace("list", std::string(20'000, 'x'))));
+  const std::shared_ptr<const MappedFile> list = runtime().disk.map("list");
+  ASSERT_TRUE(run("truncate -s 5000 disk/data/list"));
+  EXPECT_TRUE(list->bytes() == std::string(5000, 'x') + std::string(15'000, '\0'));
 }
 
 TEST_F(RealProcess, WritesWhatNobodySyncs) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "runtime/real/doze.h"
+#include "runtime/real/folder_disk.h"
 #include "tests/runtime/real_process.h"
 
 namespace mosaic::real {
@@ -236,11 +237,36 @@ TEST_F(RealProcess, ScatteredReadFetchesOnePageAndReadAheadTheWholePart) {
   EXPECT_EQ(cached_pages(bytes.substr(kBytes / 2)), 1);
 }
 
-TEST_F(RealProcess, NamesAMappedFileThatCannotBeRead) {
+TEST_F(RealProcess, NamesAMappedFileWhoseReadersWouldNotNoticeItsLoss) {
   std::ofstream(folder / "data/list") << "lost";
   const auto mapping = runtime().disk.map("list");
+  mapping->expect_unchecked_reads();
   std::filesystem::resize_file(folder / "data/list", 0);
   EXPECT_EXIT(std::exit(mapping->bytes().front()), testing::KilledBySignal(SIGBUS), "cannot read /.*/data/list: ");
+}
+
+TEST_F(RealProcess, EndsRatherThanSyncAFileThatWasDeleted) {
+  const std::unique_ptr<AppendFile> log = runtime().disk.create("log");
+  ASSERT_TRUE(log->append("saved") && wait(log->sync()));
+  std::filesystem::remove_all(folder / "data");
+  log->append_soon("on no disk");
+  EXPECT_THROW(wait(log->sync()), std::runtime_error);
+}
+
+TEST_F(RealProcess, EndsWhenAFileIsDeletedWhileItIsIdleButNotForItsOwnRemovals) {
+  Disk& disk = runtime().disk;
+  const auto pause = [this] {
+    const Promise<bool> over(runtime().clock);
+    runtime().clock.schedule(runtime().clock.now() + (2 * FolderDisk::kRollCallInterval), [over] { over.set(true); });
+    wait(over.future());
+  };
+  const std::unique_ptr<AppendFile> old = disk.create("old");
+  disk.remove("old");
+  ASSERT_TRUE(disk.create("list")->append("kept") && wait(old->sync()));
+  const auto mapping = disk.map("list");
+  EXPECT_NO_THROW(pause());
+  std::filesystem::remove(folder / "data/list");
+  EXPECT_THROW(pause(), std::runtime_error);
 }
 
 TEST_F(RealProcess, WorksOffThePeersThread) {

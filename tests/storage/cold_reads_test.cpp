@@ -8,6 +8,7 @@ namespace {
 struct CountingFile : MappedFile {
   std::string_view bytes() const override { return "part"; }
   void expect_scattered_reads() const override {}
+  void expect_unchecked_reads() const override {}
   void read_ahead(std::string_view /*part*/) const override { ++reads_ahead; }
   bool is_cached(const char* /*byte*/) const override {
     ++checks;

@@ -48,6 +48,7 @@ void SharedVocabulary::leave_centres_to_file() {
   if (const std::shared_ptr<const MappedFile> mapping = disk_.map_if_readable(kFileName);
       mapping && mapping->bytes().size() == file_->size()) {
     mapping->expect_scattered_reads();
+    mapping->expect_unchecked_reads();
     const size_t first = vocabulary_.retirements().size() - plan_ends_.size();
     for (size_t i = 0; i < plan_ends_.size(); ++i) {
       vocabulary_.leave_centres_to(first + i, mapping, plan_ends_[i]);

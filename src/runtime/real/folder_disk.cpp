@@ -10,9 +10,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/post.hpp>
 #include <thread>
 
 #include "runtime/real/folders.h"
+#include "runtime/real/mapping_faults.h"
 
 namespace mosaic::real {
 
@@ -97,17 +99,23 @@ std::shared_ptr<T> released_by(const std::shared_ptr<HelperThreads>& helper, std
 
 class Mapping final : public MappedFile {
  public:
-  Mapping(void* start, size_t size) : start_(start), size_(size) {}
+  Mapping(void* start, const struct stat& status, std::filesystem::path file) : start_(start), size_(status.st_size) {
+    if (size_ > 0) {
+      watch_mapping(bytes(), std::move(file), status.st_ino);
+    }
+  }
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping() override {
     if (size_ > 0) {
+      forget_mapping(bytes());
       munmap(start_, size_);
     }
   }
 
   std::string_view bytes() const override { return {static_cast<const char*>(start_), size_}; }
   void expect_scattered_reads() const override { madvise(start_, size_, MADV_RANDOM); }
+  void expect_unchecked_reads() const override { forbid_zeros_in(bytes()); }
 
   void read_ahead(std::string_view part) const override {
     // Linux cuts a request down to the disk's read-ahead size, which is seldom less than this.
@@ -192,6 +200,8 @@ class FolderDisk::Appender final : public AppendFile {
       if (!file.emplace(disk.folder_->handle(), name, O_WRONLY | O_CREAT | O_EXCL).valid()) {
         disk.log_.warn(fmt::format("cannot create {}: {}", (disk.path_ / name).string(), last_error()));
         write_failed = true;
+      } else {
+        disk.kept_.add(name, file->handle());
       }
     }
 
@@ -222,6 +232,10 @@ class FolderDisk::Appender final : public AppendFile {
         sync_failed = true;
         write_again(*disk.folder_, name);
       }
+      if (!sync_failed && disk.kept_.is_deleted(name, file->handle())) {
+        sync_failed = true;
+        disk.end_for_loss_of(name);
+      }
       name_durable = true;
       return !sync_failed;
     }
@@ -247,6 +261,7 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
       log_(log),
       path_(std::move(folder)),
       folder_(open_and_lock(path_)),
+      roll_call_timer_(loop),
       backlog_timer_(loop),
       releases_(std::make_shared<HelperThreads>(
           loop, HelperThreads::Options{.name = "mosaic-release", .max_threads = 1, .niceness = 0})),
@@ -262,6 +277,7 @@ FolderDisk::FolderDisk(EventLoop& loop, Log& log, std::filesystem::path folder)
   std::ranges::for_each(list(), sync);
   sync_folder(path_);
   sync_name_of(path_);
+  roll_call_timer_.set(loop_.now() + kRollCallInterval, [this] { watch_for_deletions(); });
 }
 
 FolderDisk::~FolderDisk() { backlog_.finish(); }
@@ -269,7 +285,7 @@ FolderDisk::~FolderDisk() { backlog_.finish(); }
 void FolderDisk::change_soon(std::string name, size_t bytes, std::function<void()> change) {
   backlog_.add({std::move(name), bytes, loop_.now(), std::move(change)});
   if (backlog_.bytes() > kMaxBacklogBytes) {
-    backlog_.finish();
+    catch_up(kPatience);
   }
   // A sync usually follows at once, and its helper then does the work without a second wake-up.
   if (!std::exchange(needs_helper_, true)) {
@@ -285,12 +301,56 @@ void FolderDisk::change_soon(std::string name, size_t bytes, std::function<void(
 }
 
 void FolderDisk::watch_backlog() {
+  constexpr Duration kStallCheckInterval = 100ms;
+  if (has_stalled() && catching_up_.wait_for(0s) == std::future_status::ready) {
+    catching_up_ = {};
+    // Not earlier, since the log may be on the same disk.
+    log_.warn("The disk had stalled, and this peer was silent to the others until it caught up.");
+  }
   const std::optional<Time> since = backlog_.waiting_since();
-  if (since && loop_.now() >= *since + kLongestBacklog) {
-    backlog_.finish();
+  if (has_stalled()) {
+    backlog_timer_.set(loop_.now() + kStallCheckInterval, [this] { watch_backlog(); });
+  } else if (since && loop_.now() >= *since + kLongestBacklog) {
+    catch_up(kPatience);
   } else if (since) {
     backlog_timer_.set(*since + kLongestBacklog, [this] { watch_backlog(); });
   }
+}
+
+bool FolderDisk::catch_up(Duration patience) {
+  if (has_stalled()) {
+    return false;
+  }
+  std::future<void> done = std::async(std::launch::async, [this] { backlog_.finish(); });
+  if (done.wait_for(patience) != std::future_status::ready) {
+    catching_up_ = std::move(done);
+    backlog_timer_.set(loop_.now(), [this] { watch_backlog(); });
+  }
+  return !has_stalled();
+}
+
+void FolderDisk::watch_for_deletions() {
+  roll_call_timer_.set_loosely(loop_.now() + kRollCallInterval, kRollCallInterval / 5,
+                               [this] { watch_for_deletions(); });
+  struct stat status{};
+  fstat(folder_->handle(), &status);
+  if (const std::pair changed_at(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+      std::exchange(folder_changed_at_, changed_at) != changed_at) {
+    releases_->start([this] {
+      if (const std::optional<std::string> name = kept_.find_deleted(folder_->handle())) {
+        end_for_loss_of(*name);
+      }
+    });
+  }
+}
+
+void FolderDisk::end_for_loss_of(const std::string& name) {
+  boost::asio::post(loop_.io(), [path = path_ / name] {
+    throw std::runtime_error(
+        fmt::format("{} was deleted while the peer was using it, so the peer has stopped. Start it again, with --join "
+                    "INVITE if the whole folder is gone, and other peers will supply what it held",
+                    path.string()));
+  });
 }
 
 void FolderDisk::finish_changes_to(const std::string& name) {
@@ -323,14 +383,17 @@ std::unique_ptr<AppendFile> FolderDisk::create(const std::string& name) {
 }
 
 std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
-  finish_changes_to(name);
+  if (backlog_.touches(name) && !catch_up(kLongestBacklog)) {
+    throw unreadable(path_ / name, ETIMEDOUT);
+  }
   const Descriptor file(folder_->handle(), name, O_RDONLY);
   struct stat status{};
   if (file.valid() && fstat(file.handle(), &status) == 0) {
     void* start =
         status.st_size == 0 ? nullptr : mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, file.handle(), 0);
     if (start != MAP_FAILED) {
-      return released_by(releases_, std::make_shared<Mapping>(start, status.st_size));
+      kept_.add(name, file.handle());
+      return released_by(releases_, std::make_shared<Mapping>(start, status, path_ / name));
     }
   }
   // A link to a disk that is not mounted gives ENOENT too.
@@ -345,6 +408,7 @@ std::shared_ptr<const MappedFile> FolderDisk::map(const std::string& name) {
 Future<bool> FolderDisk::replace(const std::string& name, std::string contents) {
   return replacements_.run<bool>([this, name, contents = std::move(contents)] {
     finish_changes_to(name);
+    kept_.forget(name);
     const int folder = folder_->handle();
     const std::string unfinished = name + std::string(kUnfinishedSuffix);
     const Descriptor file(folder, unfinished, O_WRONLY | O_CREAT | O_TRUNC);
@@ -363,6 +427,7 @@ void FolderDisk::remove(const std::string& name) {
 }
 
 void FolderDisk::unlink(const std::string& name) {
+  kept_.forget(name);
   auto file = std::make_shared<Descriptor>(folder_->handle(), name, O_PATH);
   if (unlinkat(folder_->handle(), name.c_str(), 0) == 0) {
     releases_->release(std::move(file));

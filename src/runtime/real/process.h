@@ -35,7 +35,8 @@ class Process {
   // For other sockets and signals on the same thread. Its handlers may use the runtime. Do not run it yourself.
   boost::asio::io_context& io();
 
-  // Runs callbacks until `stop` or `io().stop()`. May be called again.
+  // Runs callbacks until `stop` or `io().stop()`. May be called again. Throws std::runtime_error if a file of the
+  // data folder is deleted while it is in use.
   void run();
   // May be called from any thread.
   void stop();

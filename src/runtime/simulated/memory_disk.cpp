@@ -13,6 +13,7 @@ class Mapping final : public MappedFile {
   explicit Mapping(std::shared_ptr<const std::string> bytes) : bytes_(std::move(bytes)) {}
   std::string_view bytes() const override { return *bytes_; }
   void expect_scattered_reads() const override {}
+  void expect_unchecked_reads() const override {}
   void read_ahead(std::string_view /*part*/) const override {}
   bool is_cached(const char* /*byte*/) const override { return true; }
 

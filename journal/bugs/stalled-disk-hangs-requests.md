@@ -1,0 +1,21 @@
+# A peer whose disk stalled left its clients hanging
+
+**Found by** the tester who checked a record of requests against the promises, a model.
+
+**How it showed.** One peer's file system was frozen for 30 s. From 5 s after the next write, a search there with `deadline_ms=1000` got no answer until the thaw.
+
+**Cause.** A peer with a hung disk must fall silent, so that it is replaced. It did so by making its one thread wait for the disk, and that thread also serves HTTP.
+
+**Fix.** The thread gives a helper half a second to catch up. If that fails the disk has stalled, and until it catches up the runtime drops
+the peer's datagrams, both ways. To the protocol that is a partition, which it already survives, and requests get `busy` at their deadline.
+Mapping a file with changes still waiting is bounded in the same way. The helper is a thread of its own, since the usual ones may all be in
+slow syncs, which are no stall. The warning is logged only afterwards, since the log may be on that disk.
+
+**Not taken.** Serving searches from other holders meanwhile would need the peer to be silent as a holder and alive as a client.
+
+**What remains.** The thread still waits to read a page that is not cached, or to write to standard error, on a disk that hangs.
+
+**Cost.** One more indirect call for each datagram. In the tester's case the slowest answer now takes 1.1 s.
+
+**Tests.** `FrozenDisk.SilencesThePeerInTheEndAndLeavesItsThreadRunning` and `TakesInNoMoreOnceMegabytesAreWaiting`. They replace two that
+asserted that the thread waits, and both failed with the old waiting put back.
