@@ -64,6 +64,10 @@ bool Config::takes_writes() const {
   return holder_count() >= kMinCopies && first_holder() != nullptr && history.size() < kMaxDiskSets;
 }
 
+bool Config::cannot_spare(const Member& member) const {
+  return member.holds() && count(Role::serving) - (member.role == Role::serving ? 1 : 0) < kMinCopies;
+}
+
 bool Config::lists(const PeerInfo& peer) const {
   return std::ranges::any_of(history,
                              [&](const DiskSet& set) { return answers_for(peer, set, std::identity()).has_value(); });

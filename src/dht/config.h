@@ -76,6 +76,8 @@ struct Config {
   const Member* first_holder() const;
   // Whether its first holder may acknowledge writes.
   bool takes_writes() const;
+  // Whether the member is a holder, and too few others serve.
+  bool cannot_spare(const Member& member) const;
   // Whether recovery may need the peer's disk.
   bool lists(const PeerInfo& peer) const;
   // Leaves out retiring holders once they have been replaced, so that their going is no news.

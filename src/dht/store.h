@@ -25,6 +25,11 @@ class Store {
   // Merges the entries in. They are visible at once, and durable after the next successful `sync`.
   // False if the disk is full or has failed; some entries may have been merged even so.
   [[nodiscard]] virtual bool apply(const Batch& batch) = 0;
+  // The same, for a copy that its range cannot do without. A store that has just become full still takes these.
+  [[nodiscard]] virtual bool apply_from_reserve(const Batch& batch) = 0;
+  // A full store refuses the batches that need room. Removals need none, and nor does what the store has already.
+  virtual uint64_t bytes_until_full() const = 0;
+  virtual bool needs_room(const Batch& batch) = 0;
   // True once all entries and notes given before the call are durable. Concurrent calls share disk syncs.
   virtual Future<bool> sync() = 0;
 

@@ -9,7 +9,9 @@ constexpr Duration kReviewDelay = 2s;
 constexpr Duration kUnsearchedAfter = 5min;
 // Bounds the memory of a merge, and the room that it needs on the disk.
 constexpr uint64_t kMaxSegmentBytes = (uint64_t{2} << 20) * kStoredRowBytes[RowKind::posting];
-constexpr uint64_t kSegmentShareOfLimit = 16;
+constexpr uint64_t kSegmentShareOfLimit = 64;
+// A full store empties a file of which one part in this many would come back.
+constexpr uint64_t kWasteShareWhenFull = 16;
 // Small merges share a file, up to this many times the size of a log.
 constexpr uint64_t kLogsPerSharedFile = 2;
 constexpr uint64_t kLogsPerShortMerge = 4;
@@ -93,7 +95,7 @@ Task<> Compactor::merge_short_segments() {
       .max_segment_bytes = std::min(kLogsPerShortMerge * options_.log_file_bytes, max_segment_bytes()),
       .activity = std::min(activity_, Activity::writing),
       .only_by_size = true};
-  while (co_await merge_some(short_only) && co_await saver_.commit_files()) {
+  while (!is_full() && co_await merge_some(short_only) && co_await saver_.commit_files()) {
     // The other lane may have passed over these segments while they were busy.
     start();
   }
@@ -111,6 +113,9 @@ Task<bool> Compactor::train_lists() {
   });
   bool trained = false;
   for (const dht::Key word : words) {
+    if (is_full()) {
+      break;
+    }
     const PostingList* list = contents_.list(word);
     const uint64_t length = list != nullptr ? trainable_length(*list) : 0;
     std::shared_ptr<const CellTree> tree = contents_.untrained_tree();
@@ -145,34 +150,49 @@ uint64_t Compactor::max_segment_bytes() const {
   return std::min(kMaxSegmentBytes, files_.limit_bytes() / kSegmentShareOfLimit);
 }
 
+uint64_t Compactor::shared_file_bytes(const MergeConditions& conditions) const {
+  return std::min(kLogsPerSharedFile * options_.log_file_bytes, conditions.max_segment_bytes);
+}
+
 Task<MergeConditions> Compactor::conditions() {
   MergeConditions conditions{.max_segment_bytes = max_segment_bytes(),
                              .activity = activity_,
+                             .only_to_shrink = is_full(),
                              .now = contents_.running_seconds(),
                              .tombstone_seconds = options_.tombstone_seconds()};
   struct Use {
     uint64_t used_bytes = 0;
     uint64_t file_bytes = 0;
+
+    double share() const { return static_cast<double>(used_bytes) / static_cast<double>(file_bytes); }
   };
   std::map<FileNumber, Use> uses;
   co_await contents_.visit_lists([&](const PostingList& list) {
     for (const std::shared_ptr<Segment>& segment : list.segments()) {
       Use& use = uses[segment->file().number];
-      use = {use.used_bytes + segment->stored_bytes(), segment->file().body.size()};
+      const uint64_t reclaimable = conditions.only_to_shrink ? reclaimable_bytes(*segment, conditions) : 0;
+      use = {use.used_bytes + segment->stored_bytes() - reclaimable, segment->file().body.size()};
     }
     return true;
   });
-  for (const auto& [number, use] : uses) {
-    if (2 * use.used_bytes < use.file_bytes) {
-      conditions.sparse_files.insert(number);
+  std::vector<std::pair<FileNumber, Use>> emptiest(uses.begin(), uses.end());
+  std::ranges::sort(emptiest, {}, [](const auto& file) { return std::pair(file.second.share(), file.first); });
+  const double most_share = conditions.only_to_shrink ? 1 - (1.0 / kWasteShareWhenFull) : 0.5;
+  uint64_t moved_bytes = 0;
+  for (const auto& [number, use] : emptiest) {
+    // Nothing comes back before a file is empty, so a full store takes on no more than one merge can finish.
+    moved_bytes += use.used_bytes;
+    const bool is_enough =
+        conditions.only_to_shrink && !conditions.sparse_files.empty() && moved_bytes > shared_file_bytes(conditions);
+    if (use.share() >= most_share || is_enough) {
+      break;
     }
+    conditions.sparse_files.insert(number);
   }
   co_return conditions;
 }
 
 Task<std::vector<MergePlan>> Compactor::plan_merges(MergeConditions conditions) {
-  const uint64_t shared_file_bytes =
-      std::min(kLogsPerSharedFile * options_.log_file_bytes, conditions.max_segment_bytes);
   // Merging is how a full store shrinks, so only the disk's own free space stops it.
   const uint64_t free_bytes = files_.free_bytes();
   std::vector<MergePlan> plans;
@@ -185,7 +205,7 @@ Task<std::vector<MergePlan>> Compactor::plan_merges(MergeConditions conditions) 
     }
     MergePlan plan = list.plan_merge(chosen);
     const uint64_t bytes = planned_bytes + plan.expected_bytes();
-    if (!plans.empty() && bytes > shared_file_bytes) {
+    if (!plans.empty() && bytes > shared_file_bytes(conditions)) {
       next_turn = list.word();
       return false;
     }

@@ -35,7 +35,9 @@ class Compactor {
   // These return whether they changed anything.
   Task<bool> train_lists();
   Task<bool> merge_some(MergeConditions conditions);
+  bool is_full() const { return files_.bytes_below(kGrowthEndsAt) == 0; }
   uint64_t max_segment_bytes() const;
+  uint64_t shared_file_bytes(const MergeConditions& conditions) const;
   Task<MergeConditions> conditions();
   Task<std::vector<MergePlan>> plan_merges(MergeConditions conditions);
   Task<> await_tombstones();

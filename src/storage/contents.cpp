@@ -50,10 +50,12 @@ size_t Contents::load(const Manifest& manifest) {
 
 Manifest Contents::describe(FileNumber first_log) const {
   Manifest manifest{.first_log = first_log};
+  const auto add = [&](const auto& segment) {
+    manifest.segments.push_back({segment->file().number, static_cast<uint32_t>(segment->end())});
+  };
   for (const auto& [word, list] : lists_) {
-    for (const std::shared_ptr<Segment>& segment : list.segments()) {
-      manifest.segments.push_back({segment->file().number, static_cast<uint32_t>(segment->end())});
-    }
+    std::ranges::for_each(list.segments(), add);
+    std::ranges::for_each(list.salvaged_segments(), add);
   }
   values_.describe(manifest);
   return manifest;
@@ -157,7 +159,7 @@ bool Contents::settle_damage(PostingList& list) {
   }
   const auto recalled = recall();
   ++losses_;
-  list.discard_damaged_runs();
+  list.salvage_damaged_runs();
   on_loss_(list.word());
   return true;
 }

@@ -43,7 +43,7 @@ class Contents {
   void scan(dht::Key key, std::string_view name, dht::Key last, const dht::Store::Visitor& visit);
   // Null if the word has none.
   PostingList* list(dht::Key word);
-  // Call it after reading a list. Discards and reports the runs found damaged, and says whether there were any.
+  // Call it after reading a list. Salvages and reports the runs found damaged, and says whether there were any.
   bool settle_damage(PostingList& list);
   // Puts each written segment in place of its plan's inputs, unless the list has been dropped. False if a list has
   // lost an input, or a segment cannot be read: then that list stays as it was.

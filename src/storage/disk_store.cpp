@@ -12,14 +12,21 @@
 namespace mosaic::storage {
 namespace {
 
-// In sixteenths of the limit: where the peer asks for no more, and where it takes no more. Merges need the rest.
-constexpr uint64_t kRoomEndsAt = 12;
-constexpr uint64_t kGrowthEndsAt = 14;
 // Entries up to this size, other than live postings, are taken on a full disk, so that removals still work.
 constexpr size_t kSmallValueBytes = 1024;
 
 bool takes_room(const dht::Entry& entry) {
   return entry.value.size() > (entry.name.starts_with(kPostingKind) ? 0 : kSmallValueBytes);
+}
+
+// A checkpoint's files take this much for so many bytes of the log, which is removed only afterwards.
+uint64_t flushed_size(uint64_t logged_bytes) { return logged_bytes + (logged_bytes / 4); }
+
+// A few logs, their copies and the values that a checkpoint moves must fit beside a full store.
+StoreOptions with_logs_to_scale(StoreOptions options) {
+  constexpr uint64_t kLogsInLimit = 128;
+  options.log_file_bytes = std::min(options.log_file_bytes, options.max_disk_bytes / kLogsInLimit);
+  return options;
 }
 
 dht::Batch entries_before(const dht::Batch& batch, const dht::Entry& end) {
@@ -35,7 +42,7 @@ dht::Batch entries_before(const dht::Batch& batch, const dht::Entry& end) {
 struct DiskStore::Parts {
   Parts(Runtime& runtime, StoreOptions store_options)
       : runtime(runtime),
-        options(store_options),
+        options(with_logs_to_scale(store_options)),
         files(runtime.disk, options),
         contents(runtime.clock, files, options, [this](dht::Key key) { report_loss(key); }),
         writer(runtime, files, contents, options),
@@ -61,6 +68,8 @@ struct DiskStore::Parts {
     runtime.log.warn(fmt::format("The disk returned damaged data for key {:016x}. Other peers will supply it again.",
                                  static_cast<uint64_t>(key)));
     if (opened) {
+      // Salvaged rows are in memory until then.
+      saver.request_checkpoint();
       compactor.review_soon();
     }
     if (loss_handler) {
@@ -83,9 +92,13 @@ struct DiskStore::Parts {
     compactor.count_lookups(count);
   }
 
-  uint64_t bytes_below(uint64_t sixteenths) const {
-    const uint64_t mark = files.limit_bytes() / 16 * sixteenths;
-    return mark - std::min(mark, files.used_bytes());
+  // Before it says that there is none, it looks whether the disk has more free space by now.
+  uint64_t room_below(uint64_t mark) {
+    const uint64_t promised = flushed_size(saver.unflushed_bytes());
+    if (files.bytes_below(mark) <= promised) {
+      files.measure_disk();
+    }
+    return files.bytes_below(mark) - std::min(promised, files.bytes_below(mark));
   }
 
   Runtime& runtime;
@@ -106,14 +119,27 @@ DiskStore::DiskStore(Runtime& runtime, StoreOptions options) : parts_(std::make_
 
 DiskStore::~DiskStore() = default;
 
-bool DiskStore::apply(const dht::Batch& batch) {
+bool DiskStore::apply(const dht::Batch& batch) { return apply_below(kGrowthEndsAt, batch); }
+
+bool DiskStore::apply_from_reserve(const dht::Batch& batch) { return apply_below(kReserveEndsAt, batch); }
+
+uint64_t DiskStore::bytes_until_full() const { return parts_->room_below(kGrowthEndsAt); }
+
+bool DiskStore::needs_room(const dht::Batch& batch) {
+  for (const dht::Entry& entry : batch) {
+    if (takes_room(entry) && version_of(entry.key, entry.name) < entry.version) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
   if (!parts_->saver.accepts_entries()) {
     return false;
   }
-  if (parts_->bytes_below(kGrowthEndsAt) == 0) {
-    parts_->files.measure_disk();
-  }
-  const bool full = parts_->bytes_below(kGrowthEndsAt) == 0;
+  const uint64_t room = parts_->room_below(mark);
+  uint64_t taken = 0;
   const uint32_t now = parts_->contents.running_seconds();
   // What follows a missing entry under its key may depend on it, as a listing does on its image's body.
   std::optional<dht::Key> incomplete;
@@ -122,12 +148,13 @@ bool DiskStore::apply(const dht::Batch& batch) {
   const auto recalled = parts_->contents.recall();
   for (const dht::Entry& entry : batch) {
     bool won = false;
-    if (full && (takes_room(entry) || entry.key == incomplete)) {
+    if (taken + flushed_size(taken) >= room && (takes_room(entry) || entry.key == incomplete)) {
       if (version_of(entry.key, entry.name) < entry.version) {
         incomplete = entry.key;
       }
     } else {
       won = parts_->contents.merge(entry, now);
+      taken += won ? entry.name.size() + entry.value.size() : 0;
     }
     if (won && winners) {
       winners->add(entry);
@@ -163,7 +190,7 @@ uint64_t DiskStore::bytes_in(dht::Range range) const {
 
 uint64_t DiskStore::room_bytes() const {
   parts_->files.measure_disk();
-  return parts_->saver.accepts_entries() ? parts_->bytes_below(kRoomEndsAt) : 0;
+  return parts_->saver.accepts_entries() ? parts_->files.bytes_below(kRoomEndsAt) : 0;
 }
 
 void DiskStore::on_loss(std::function<void(dht::Range)> handler) { parts_->loss_handler = std::move(handler); }

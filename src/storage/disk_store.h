@@ -57,6 +57,9 @@ class DiskStore final : public dht::Store {
   ~DiskStore() override;
 
   [[nodiscard]] bool apply(const dht::Batch& batch) override;
+  [[nodiscard]] bool apply_from_reserve(const dht::Batch& batch) override;
+  uint64_t bytes_until_full() const override;
+  bool needs_room(const dht::Batch& batch) override;
   Future<bool> sync() override;
   void scan(dht::Key key, std::string_view name, dht::Key last, const Visitor& visit) override;
   void drop(dht::Range range) override;
@@ -97,6 +100,9 @@ class DiskStore final : public dht::Store {
 
  private:
   struct Parts;
+
+  bool apply_below(uint64_t mark, const dht::Batch& batch);
+
   std::unique_ptr<Parts> parts_;
 };
 

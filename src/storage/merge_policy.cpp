@@ -37,16 +37,24 @@ constexpr uint64_t kSignaturesPerTrainedPosting = 1000;
 // Crowded cells are no reason to train again until this share of the list is new, since identical codes stay crowded.
 constexpr uint64_t kNewShareBeforeTraining = 16;
 
-bool must_be_rewritten(const Segment& segment, const PostingList& list, const MergeConditions& conditions) {
-  uint64_t row_bytes = 0;
+uint64_t row_bytes_of(const Segment& segment) {
+  uint64_t bytes = 0;
   for (const RowKind kind : kRowKinds) {
-    row_bytes += segment.row_count(kind) * kStoredRowBytes[kind];
+    bytes += segment.row_count(kind) * kStoredRowBytes[kind];
   }
+  return bytes;
+}
+
+bool has_tombstones_due(const Segment& segment, const MergeConditions& conditions) {
+  const std::optional<uint64_t> due = tombstones_due_at(segment, conditions.tombstone_seconds);
+  return due && *due <= conditions.now;
+}
+
+bool must_be_rewritten(const Segment& segment, const PostingList& list, const MergeConditions& conditions) {
+  const uint64_t row_bytes = row_bytes_of(segment);
   const uint64_t waste = row_bytes - segment.current_bytes();
-  const std::optional<uint64_t> tombstones_due = tombstones_due_at(segment, conditions.tombstone_seconds);
   return segment.tree() != list.tree() || conditions.sparse_files.contains(segment.file().number) ||
-         waste * patience_when(conditions.activity).waste_share >= row_bytes ||
-         (tombstones_due && *tombstones_due <= conditions.now);
+         waste * patience_when(conditions.activity).waste_share >= row_bytes || has_tombstones_due(segment, conditions);
 }
 
 }  // namespace
@@ -58,6 +66,12 @@ std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, cons
   std::ranges::sort(by_size, {}, [](const std::shared_ptr<Segment>& segment) {
     return std::tuple(segment->current_bytes(), segment->file().number, segment->end());
   });
+
+  if (conditions.only_to_shrink) {
+    std::erase_if(by_size, [&](const std::shared_ptr<Segment>& segment) {
+      return !conditions.sparse_files.contains(segment->file().number);
+    });
+  }
 
   // The largest segment that must be rewritten takes smaller ones along.
   const auto due = std::find_if(by_size.rbegin(), by_size.rend(), [&](const std::shared_ptr<Segment>& segment) {
@@ -92,6 +106,11 @@ std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, cons
   }
   by_size.resize(count);
   return by_size;
+}
+
+uint64_t reclaimable_bytes(const Segment& segment, const MergeConditions& conditions) {
+  const uint64_t expired = has_tombstones_due(segment, conditions) ? segment.current_count(RowKind::tombstone) : 0;
+  return row_bytes_of(segment) - segment.current_bytes() + (expired * kStoredRowBytes[RowKind::tombstone]);
 }
 
 std::optional<uint64_t> tombstones_due_at(const Segment& segment, uint32_t tombstone_seconds) {

@@ -25,6 +25,8 @@ struct MergeConditions {
   Activity activity = Activity::writing;
   // Only merge segments of like size, and leave all that must be rewritten for other reasons.
   bool only_by_size = false;
+  // Only empty the sparse files, since any other merge takes more room at first.
+  bool only_to_shrink = false;
   // In running seconds.
   uint32_t now = 0;
   uint32_t tombstone_seconds = 0;
@@ -35,6 +37,8 @@ struct MergeConditions {
 // The segments to merge next, or none. `busy` are in another merge.
 std::vector<std::shared_ptr<Segment>> choose_merge(const PostingList& list, const MergeConditions& conditions,
                                                    const std::unordered_set<const Run*>& busy);
+// What a merge of the segment would leave out, at least, unless its old tombstones still hide rows.
+uint64_t reclaimable_bytes(const Segment& segment, const MergeConditions& conditions);
 // The running time at which the segment will be worth rewriting for its tombstones, if ever.
 std::optional<uint64_t> tombstones_due_at(const Segment& segment, uint32_t tombstone_seconds);
 

@@ -16,6 +16,14 @@ struct Found {
   const Row& row() const { return run->unchecked_row(place); }
 };
 
+Posting posting_of(const Row& row, RowKind kind) {
+  Posting posting{.id = row.id(), .version = row.version};
+  if (kind == RowKind::posting) {
+    posting.value = static_cast<const PostingRow&>(row).value;
+  }
+  return posting;
+}
+
 Found find_current(std::span<Run* const> runs, PostingId id) {
   Found found;
   for (Run* run : runs) {
@@ -90,11 +98,7 @@ std::optional<Posting> PostingList::find(PostingId id) const {
   if (found.run == nullptr) {
     return std::nullopt;
   }
-  Posting posting{.id = id, .version = found.row().version};
-  if (found.place.kind() == RowKind::posting) {
-    posting.value = static_cast<const PostingRow&>(found.row()).value;
-  }
-  return posting;
+  return posting_of(found.row(), found.place.kind());
 }
 
 bool PostingList::scan(PostingId from, const std::function<bool(const Row&, RowKind)>& visit) {
@@ -148,7 +152,36 @@ std::vector<vision::Code> PostingList::sample_codes(size_t count, Random& random
 
 bool PostingList::has_damage() const { return std::ranges::any_of(runs_, &Run::damaged); }
 
-void PostingList::discard_damaged_runs() { remove_runs(&Run::damaged); }
+void PostingList::salvage_damaged_runs() {
+  // Taking a row searches the other runs, which may turn out to be damaged too.
+  while (has_damage()) {
+    const Run* const damaged = *std::ranges::find_if(runs_, &Run::damaged);
+    // These keep it alive.
+    const std::vector<std::shared_ptr<Segment>> segments = segments_;
+    const std::vector<OrderedTail> tails = tails_;
+    remove_runs([damaged](const Run& run) { return &run == damaged; });
+    // A new tail, since a scan may be pointing into the one that is growing.
+    growing_ = nullptr;
+    take_intact_rows(*damaged);
+    const auto segment = std::ranges::find(segments, damaged, &std::shared_ptr<Segment>::get);
+    if (growing_ != nullptr && segment != segments.end()) {
+      salvaged_.push_back({*segment, growing_});
+    }
+  }
+}
+
+void PostingList::take_intact_rows(const Run& run) {
+  run.read_ahead();
+  for (const RowKind kind : kRowKinds) {
+    for (uint32_t index = 0; index < run.row_count(kind); ++index) {
+      const Row* row = run.superseded().contains({kind, index}) ? nullptr : run.row({kind, index});
+      if (row != nullptr) {
+        merge(posting_of(*row, kind),
+              kind == RowKind::tombstone ? static_cast<const TombstoneRow*>(row)->stored_at : 0);
+      }
+    }
+  }
+}
 
 void PostingList::add_segment(std::shared_ptr<Segment> segment) {
   if (segment->tree()->file_number() > tree_->file_number()) {
@@ -203,6 +236,12 @@ MergePlan PostingList::plan(std::vector<MergePlan::Input> inputs) const {
   for (const std::shared_ptr<Segment>& segment : segments_) {
     if (!has_input(plan.inputs, *segment)) {
       plan.others.push_back(segment);
+    }
+  }
+  // A crash would bring these back, so what hides one of their rows must say so and stay.
+  for (const Salvaged& salvaged : salvaged_) {
+    if (!has_input(plan.inputs, *salvaged.tail)) {
+      plan.others.push_back(salvaged.segment);
     }
   }
   return plan;
@@ -261,6 +300,7 @@ uint64_t PostingList::outdated_tail_postings() const {
 
 void PostingList::remove_runs(const std::function<bool(const Run&)>& unwanted) {
   std::erase_if(segments_, [&](const std::shared_ptr<Segment>& segment) { return unwanted(*segment); });
+  std::erase_if(salvaged_, [&](const Salvaged& salvaged) { return unwanted(*salvaged.tail); });
   std::erase_if(tails_, [&](const OrderedTail& entry) {
     const bool removed = unwanted(*entry.tail);
     growing_ = removed && entry.tail.get() == growing_ ? nullptr : growing_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -34,7 +35,10 @@ class PostingList {
   std::vector<vision::Code> sample_codes(size_t count, Random& random) const;
 
   bool has_damage() const;
-  void discard_damaged_runs();
+  // Replaces the damaged runs by a tail of their rows that are intact.
+  void salvage_damaged_runs();
+  // Damaged segments that are still the only durable copy of such rows, until their tail is flushed.
+  auto salvaged_segments() const { return salvaged_ | std::views::transform(&Salvaged::segment); }
 
   // For opening the store: add every segment, then call `settle_overrides` once.
   void add_segment(std::shared_ptr<Segment> segment);
@@ -76,6 +80,12 @@ class PostingList {
     std::shared_ptr<const RowOrder> order;
   };
 
+  struct Salvaged {
+    std::shared_ptr<const Segment> segment;
+    const Tail* tail = nullptr;
+  };
+
+  void take_intact_rows(const Run& run);
   MergePlan plan(std::vector<MergePlan::Input> inputs) const;
   void remove_runs(const std::function<bool(const Run&)>& unwanted);
   void list_runs();
@@ -84,6 +94,7 @@ class PostingList {
   std::shared_ptr<const CellTree> tree_;
   std::vector<std::shared_ptr<Segment>> segments_;
   std::vector<OrderedTail> tails_;
+  std::vector<Salvaged> salvaged_;
   // The last of `tails_`, unless that is being flushed.
   Tail* growing_ = nullptr;
   // The segments, then the tails.

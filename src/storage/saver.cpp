@@ -48,7 +48,7 @@ void Saver::record(Frame frame) {
 Future<bool> Saver::sync() {
   const bool urgent = std::exchange(note_waiting_, false);
   const bool checkpointing = checkpointing_.size() > 0;
-  const bool behind = recorded_bytes_ - flushed_bytes_ >= kUnflushedBeforeWaiting * options_.log_file_bytes;
+  const bool behind = unflushed_bytes() >= kUnflushedBeforeWaiting * options_.log_file_bytes;
   if (safe_ && (urgent || !behind || !checkpointing)) {
     return log_.sync();
   }
@@ -62,7 +62,7 @@ Future<bool> Saver::sync() {
 }
 
 bool Saver::accepts_entries() const {
-  const bool overfull = recorded_bytes_ - flushed_bytes_ >= kUnflushedBeforeRefusing * options_.log_file_bytes;
+  const bool overfull = unflushed_bytes() >= kUnflushedBeforeRefusing * options_.log_file_bytes;
   return safe_ && !(checkpoint_failed_ && overfull);
 }
 

@@ -31,6 +31,8 @@ class Saver {
   Task<bool> commit_files();
 
   // Since the store was opened.
+  // What is in the logs and in no other file yet.
+  uint64_t unflushed_bytes() const { return recorded_bytes_ - flushed_bytes_; }
   uint64_t recorded_bytes() const { return recorded_bytes_; }
   uint64_t bytes_since_checkpoint() const { return recorded_bytes_ - frozen_bytes_; }
   uint64_t syncs() const { return log_.syncs(); }

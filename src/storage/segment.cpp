@@ -41,7 +41,10 @@ std::shared_ptr<Segment> Segment::open(std::shared_ptr<const StoredFile> file, u
   }
   std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
   if (!tree || tree->cell_count(static_cast<Grain>(trailer->grain)) != trailer->cell_count) {
-    return nullptr;
+    // Its rows need no tree, and can be salvaged.
+    auto segment = std::make_shared<Segment>(std::move(file), end, *trailer, CellTree::untrained());
+    segment->mark_damaged();
+    return segment;
   }
   return std::make_shared<Segment>(std::move(file), end, *trailer, std::move(tree));
 }

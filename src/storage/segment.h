@@ -14,6 +14,7 @@ class Segment final : public Run {
   using TreeFinder = std::function<std::shared_ptr<const CellTree>(FileNumber)>;
 
   // The segment that ends at `end` in the file's body. Reads only its trailer, and gives null if that is damaged.
+  // Without its tree it is marked as damaged, and its cells must not be read.
   static std::shared_ptr<Segment> open(std::shared_ptr<const StoredFile> file, uint64_t end,
                                        const TreeFinder& find_tree);
   // At most what a segment takes beyond `Run::current_bytes`, apart from its overriding rows.

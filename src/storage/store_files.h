@@ -16,6 +16,12 @@ namespace mosaic::storage {
 inline constexpr uint32_t kStoreFormatVersion = 1;
 inline constexpr size_t kFileHeaderBytes = 16;
 
+// In 64ths of the limit: where the peer asks for no more, where it takes no more, and where it cannot even catch
+// up with the other holders. Giving space back needs the rest.
+inline constexpr uint64_t kRoomEndsAt = 48;
+inline constexpr uint64_t kGrowthEndsAt = 56;
+inline constexpr uint64_t kReserveEndsAt = 58;
+
 enum class FileKind : uint8_t { log, postings, values, cells };
 // Files of all kinds share one count, which starts at 1.
 using FileNumber = uint32_t;
@@ -57,6 +63,11 @@ class StoreFiles {
   uint64_t bytes_written() const { return bytes_written_; }
   // What the files may take in all, by the options and by the disk's free space when `measure_disk` last ran.
   uint64_t limit_bytes() const { return limit_bytes_; }
+  // What is left below one of the marks above.
+  uint64_t bytes_below(uint64_t mark) const {
+    const uint64_t bytes = limit_bytes_ / 64 * mark;
+    return bytes - std::min(bytes, used_bytes_);
+  }
   void measure_disk();
   uint64_t free_bytes() const { return disk_.free_bytes(); }
 

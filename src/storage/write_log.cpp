@@ -18,7 +18,9 @@ void WriteLog::append(Frame frame) {
   if (broken()) {
     return;
   }
-  append_frame(unwritten_, frame, number_, written_bytes_ + unwritten_.size());
+  const size_t before = unwritten_.size();
+  append_frame(unwritten_, frame, number_, written_bytes_ + before);
+  files_.count_append(number_, unwritten_.size() - before);
   ++appended_frames_;
   if (unwritten_.size() >= kMaxUnwrittenBytes) {
     write_out();
@@ -42,7 +44,6 @@ void WriteLog::write_out() {
   if (unwritten_.empty()) {
     return;
   }
-  files_.count_append(number_, unwritten_.size());
   written_bytes_ += unwritten_.size();
   file_->append_soon(std::exchange(unwritten_, {}));
   if (unsynced_.empty() || unsynced_.back() != file_) {

@@ -243,6 +243,52 @@ TEST(StoreDamage, TheScrubFindsWhatNobodyReadsAndARefillRepairsIt) {
   }
 }
 
+size_t rows_missing(StoreRig& rig) {
+  const Model found = rig.contents();
+  EXPECT_TRUE(std::ranges::includes(rig.model, found));
+  return rig.model.size() - found.size();
+}
+
+TEST(StoreDamage, ADamagedRowCostsOnlyThatRowWheneverThePowerFails) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreRig rig(seed);
+    const std::vector<Posting> postings = fill(rig);
+    rig.crash();
+    rig.host.disk().damage(rig.files(".postings").at(0), kFileHeaderBytes + 50'000);
+    rig.open();
+    rig.settle();
+    // Work that ends in new manifests goes on meanwhile.
+    rig.save_images(dht::Key{7}, 30, 8);
+    ASSERT_EQ(rows_missing(rig), 1);
+    EXPECT_EQ(rig.losses.size(), 1);
+    rig.save_tombstones(kWord, std::span(postings).first(1));
+    rig.world.run_for(Duration(rig.draw(seed % 10 == 0 ? 30'000'000 : 15'000)));
+    rig.cut_power();
+    rig.open();
+    ASSERT_LE(rows_missing(rig), 1);
+    ASSERT_GE(rig.store->list_length(kWord), postings.size() - 2);
+    ASSERT_LE(rig.store->list_length(kWord), postings.size() - 1);
+  }
+}
+
+TEST(StoreDamage, ADamagedTreeCostsNoPosting) {
+  StoreRig rig;
+  const std::vector<Posting> postings = fill(rig);
+  rig.crash();
+  rig.host.disk().damage(rig.files(".cells").at(0), kFileHeaderBytes + 50);
+  for (int start = 0; start < 2; ++start) {
+    rig.open();
+    EXPECT_EQ(rig.store->totals().damage_found, 1 - start);
+    EXPECT_EQ(rows_missing(rig), 0);
+    const Nearest nearest = rig.store->look_up({.word = kWord, .code = postings[0].value->code, .wanted_hits = 1});
+    ASSERT_EQ(nearest.hits().size(), 1);
+    EXPECT_EQ(nearest.hits()[0].image, postings[0].id.image);
+    rig.settle();
+    rig.crash();
+  }
+}
+
 TEST(StoreDamage, AMergeDoesNotCarryDamageIntoANewFile) {
   StoreRig rig;
   fill(rig);

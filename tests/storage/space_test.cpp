@@ -1,4 +1,5 @@
 // Syncs, giving space back, and the limits of the disk.
+#include "runtime/hash.h"
 #include "tests/storage/store_rig.h"
 
 namespace mosaic::storage::testing {
@@ -224,6 +225,90 @@ TEST_P(StoreLimit, StopsGrowthButNotRemovals) {
   EXPECT_GT(rig.store->room_bytes(), 0);
   EXPECT_TRUE(rig.store->apply(new_posting));
 }
+
+// With the logs and batches of a real peer, and images spread over many lists and records.
+class SmallStore : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr uint16_t kPostings = 300;
+  static constexpr uint64_t kWords = 40;
+
+  // Version 2 removes it.
+  dht::Batch image(uint64_t number, uint64_t version) {
+    const dht::Key key{hash64(bytes_of(number))};
+    dht::Batch batch = batch_of(key, "b", version, std::string(version == 1 ? 20'000 : 0, 'b'));
+    for (uint16_t ordinal = 0; ordinal < kPostings; ++ordinal) {
+      const std::optional value = version == 1 ? std::optional(PostingValue{rig.random_code(), {}}) : std::nullopt;
+      Posting{{key, ordinal}, dht::Version{version}, value}.add_to(batch, dht::Key{ordinal % kWords});
+    }
+    return batch;
+  }
+
+  void run_for(Duration time) {
+    std::ignore = rig.world.run_until(
+        [this] {
+          peak = std::max(peak, rig.host.disk().used_bytes());
+          return false;
+        },
+        time);
+  }
+
+  void sync() {
+    const Future<bool> synced = rig.store->sync();
+    while (!synced.await_ready()) {
+      run_for(1ms);
+    }
+  }
+
+  // Returns how many images it took.
+  uint64_t fill(uint64_t first = 0) {
+    uint64_t number = first;
+    for (int refusals = 0; refusals < 10; ++number) {
+      refusals = rig.store->apply(image(number, 1)) ? 0 : refusals + 1;
+      sync();
+      run_for(refusals * 1s);
+    }
+    return number;
+  }
+
+  StoreRig rig{1, {.max_disk_bytes = GetParam()}};
+  uint64_t peak = 0;
+};
+
+TEST_P(SmallStore, KeepsWithinItsLimitWhileItIsFilledAndEmptied) {
+  const uint64_t images = fill();
+  EXPECT_GT(rig.store->bytes_in({}), GetParam() * 2 / 5);
+  for (uint64_t round = 0; round < 10; ++round) {
+    for (uint64_t number = round; number < images; number += 10) {
+      ASSERT_TRUE(rig.store->apply(image(number, 2)));
+      sync();
+    }
+    run_for(round < 2 ? 30s : 0s);
+  }
+  run_for(30s);
+  EXPECT_LE(peak, GetParam());
+  EXPECT_LT(rig.host.disk().used_bytes(), GetParam() / 3);
+}
+
+TEST_P(SmallStore, HasAReserveThatIsWithinItsLimitToo) {
+  uint64_t number = fill();
+  ASSERT_EQ(rig.store->bytes_until_full(), 0);
+  EXPECT_TRUE(rig.store->needs_room(image(number, 1)));
+  EXPECT_FALSE(rig.store->needs_room(image(0, 1)) || rig.store->needs_room(image(0, 2)));
+  const uint64_t full = rig.store->bytes_in({});
+  for (int refusals = 0; refusals < 10; ++number) {
+    refusals = rig.store->apply_from_reserve(image(number, 1)) ? 0 : refusals + 1;
+    run_for(refusals * 1s);
+  }
+  EXPECT_GT(rig.store->bytes_in({}) - full, GetParam() / 64);
+  for (uint64_t removed = 0; removed < number; ++removed) {
+    ASSERT_TRUE(rig.store->apply(image(removed, 2)));
+    sync();
+  }
+  run_for(30s);
+  EXPECT_LE(peak, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Limits, SmallStore, ::testing::Values(1 << 20, 10'000'000, 50'000'000));
 
 INSTANTIATE_TEST_SUITE_P(ByFreeSpace, StoreLimit, ::testing::Bool());
 

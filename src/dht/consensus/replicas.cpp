@@ -149,7 +149,10 @@ void Replicas::save(const Replica& replica) {
 }
 
 bool Replicas::store(Replica& replica, const Batch& entries) {
-  const bool is_stored = entries.empty() || context_.store.apply(entries);
+  // The reserve is for keeping up with what others have stored, and not for new writes.
+  const bool is_needed = replica.holds() && !replica.leads() && replica.config().cannot_spare(*replica.me());
+  const bool is_stored =
+      entries.empty() || (is_needed ? context_.store.apply_from_reserve(entries) : context_.store.apply(entries));
   if (!is_stored) {
     context_.store_failed_at = context_.now();
     replica.set_unfit(true);

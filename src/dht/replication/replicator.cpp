@@ -162,7 +162,8 @@ Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& ba
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
   if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save_writes(replica.config()) ||
-      bytes_in_flight_ > kMaxBytesInFlight || batch.bytes().size() > kMaxUncutBatchBytes || !apply(replica, batch)) {
+      bytes_in_flight_ > kMaxBytesInFlight || batch.bytes().size() > kMaxUncutBatchBytes ||
+      !holder_room_.try_to_take(replica.config(), batch) || !apply(replica, batch)) {
     saved.set(false);
     return saved.future();
   }
@@ -220,6 +221,9 @@ Task<wire::ForwardReply> Replicator::take_forward(wire::Forward forward) {
     if (!co_await synced.future()) {
       std::ranges::fill(*reply.mutable_verdicts(), wire::REFUSED);
     }
+  }
+  if (!forward.trial()) {
+    reply.set_bytes_until_full(context_.store.bytes_until_full());
   }
   // The field's tag and length make up the rest.
   reply.mutable_padding()->resize(context_.store_is_failing() ? 0 : std::max<size_t>(trial_bytes, 3) - 3);
@@ -305,6 +309,9 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Lateness::Race> race
       reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
   race->finish(holder.incarnation, std::ranges::count(answered.verdicts(), wire::GRANTED) > 0);
   replicas_.adopt(answered.newer());
+  if (understood) {
+    holder_room_.note(holder.incarnation, answered.bytes_until_full());
+  }
   for (size_t i = 0; i < rounds.size(); ++i) {
     const wire::Verdict verdict = understood ? answered.verdicts(static_cast<int>(i)) : wire::REFUSED;
     const bool synced = verdict == wire::GRANTED && reply->from == holder.incarnation;

@@ -9,6 +9,7 @@
 #include "dht/consensus/replicas.h"
 #include "dht/replication/detours.h"
 #include "dht/replication/flush_pace.h"
+#include "dht/replication/holder_room.h"
 
 namespace mosaic::dht {
 
@@ -63,6 +64,7 @@ class Replicator {
   Replicas& replicas_;
   Lateness& lateness_;
   Detours& detours_;
+  HolderRoom holder_room_{context_};
   std::vector<WriteGuard> guards_;
   uint64_t tickets_ = 0;
 

@@ -17,11 +17,20 @@ class MemoryStore final : public Store {
 
   MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
 
-  bool apply(const Batch& batch) override {
+  bool apply_from_reserve(const Batch& batch) override { return apply(batch); }
+  uint64_t bytes_until_full() const override { return room_bytes(); }
+  bool needs_room(const Batch& batch) override {
     for (const Entry& entry : batch) {
-      if (full && !(takes_deletions && entry.value.empty())) {
-        return false;
+      if (!takes_deletions || !entry.value.empty()) {
+        return true;
       }
+    }
+    return false;
+  }
+
+  bool apply(const Batch& batch) override {
+    if (full && needs_room(batch)) {
+      return false;
     }
     for (const Entry& entry : batch) {
       auto& stored = contents_.entries[{entry.key, std::string(entry.name)}];

@@ -1,0 +1,43 @@
+// A full peer that its ranges cannot spare must keep up with the other holders, or a restart would end its copies.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "tests/simulator/simulation.h"
+
+namespace mosaic::simulator {
+namespace {
+
+TEST(FullPeer, ServesAgainAfterARestartHoweverManyPublishesWereRefused) {
+  constexpr uint64_t kLimit = uint64_t{2} << 20;
+  constexpr size_t kDescriptors = 100;
+  Simulation simulation(1, {.peers = 3, .store = {.log_file_bytes = 16'384}, .index = {.frozen = true}});
+  Cluster& cluster = simulation.cluster;
+  Users& users = simulation.users;
+  simulation.require_settling();
+  Peer& full = cluster.peer(2);
+  full.host.disk().set_capacity(storage::StoreOptions().min_free_bytes + kLimit);
+
+  for (int refused = 0; refused < 100;) {
+    std::vector<Future<Answer>> answers;
+    while (answers.size() < 8) {
+      answers.push_back(users.publish(cluster.peer(0), users.new_image(kDescriptors), "a", 2s));
+    }
+    for (Future<Answer>& answer : answers) {
+      refused += simulation.world.run(std::move(answer)) == Answer::busy ? 1 : 0;
+    }
+  }
+  EXPECT_LT(cluster.peer(0).node->store().bytes_in({}), full.node->store().bytes_in({}) + (kLimit / 32));
+
+  cluster.crash(full);
+  cluster.start(full);
+  simulation.run_for(30s);
+  for (Image& image : std::ranges::take_view(simulation.images, 20)) {
+    EXPECT_EQ(cluster.holders_of(image.picture.id.key).size(), 3);
+    EXPECT_EQ(simulation.world.run(users.remove(cluster.peer(0), image)), Answer::complete);
+  }
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
