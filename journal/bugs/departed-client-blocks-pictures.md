@@ -7,8 +7,8 @@
 **Cause.** A picture had no deadline in the queue, and each of these files took its full 60 s, since every blank frame was tried.
 
 **Fix.** A picture that has found no free extractor in 10 s is answered `busy` and dropped. A thread of its own does that, since a check
-by the next free extractor would come up to 90 s late.
+by the next free extractor would come up to 90 s late. An animation is refused after 32 blank frames in a row.
 
 **Cost.** A burst of slow pictures gets `busy` where it used to wait. Two slow pictures can still hold both extractors for a minute.
 
-**Test.** `ExtractionQueue.IsBusyForAPictureThatHasWaitedTooLong`, which failed without that thread.
+**Tests.** `ExtractionQueue.IsBusyForAPictureThatHasWaitedTooLong`, which failed without that thread. `Viewer.OnlySoManyBlankFramesAreTried` failed without the bound.

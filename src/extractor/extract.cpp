@@ -1,5 +1,7 @@
 #include "extractor/extract.h"
 
+#include <fmt/format.h>
+
 #include <future>
 #include <opencv2/core.hpp>
 #include <optional>
@@ -13,6 +15,9 @@
 
 namespace mosaic::extractor {
 namespace {
+
+// Each frame is drawn over all the earlier ones, so trying thousands would take minutes.
+constexpr uint32_t kMostBlankFrames = 32;
 
 std::optional<vision::Features> features_of(const Picture& picture, const vision::Reading& reading) {
   if (reading.purpose != vision::Reading::Purpose::identity) {
@@ -61,14 +66,21 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
   }
   const bool may_choose = reading.page == 0;
   uint32_t page = may_choose ? 0 : reading.page - 1;
-  Picture picture = decode(file, {page});
+  const auto read = [&](uint32_t wanted) { return decode(file, {.page = wanted, .version = reading.version}); };
+  Picture picture = read(page);
   if (may_choose && picture.animated) {
     page = telling_frame(file, picture);
-    picture = page == 0 ? picture : decode(file, {page});
+    picture = page == 0 ? picture : read(page);
   }
   std::optional<vision::Features> features = features_of(picture, reading);
-  while (!features && may_choose && ++page < picture.pages) {
-    picture = decode(file, {page});
+  for (uint32_t blank = 1; !features && may_choose && ++page < picture.pages; ++blank) {
+    if (picture.animated && blank == kMostBlankFrames && reading.version > 2) {
+      throw Refused(Refused::Kind::no_features,
+                    fmt::format("the {} frames of this animation that were tried are blank, or have too little "
+                                "detail; choose a frame by its page number",
+                                kMostBlankFrames));
+    }
+    picture = read(page);
     features = features_of(picture, reading);
   }
   if (!features) {

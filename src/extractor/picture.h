@@ -6,6 +6,8 @@
 #include <string>
 #include <vips/vips8>
 
+#include "vision/extraction.h"
+
 namespace mosaic::extractor {
 
 // Every picture is brought to the same area, so that a panorama keeps as much detail as a square.
@@ -17,6 +19,8 @@ struct Wish {
   uint32_t page = 0;
   // In Picture::rgba.
   double pixels = kWorkingPixels;
+  // From 2 on. An earlier features version is read with its mistakes, since the ids of listings follow from them.
+  uint32_t version = vision::kFeaturesVersion;
 };
 
 struct Picture {

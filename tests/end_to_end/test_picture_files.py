@@ -22,7 +22,16 @@ def tiff(pages, extra=ALPHA, second_channel=255):
     for page in pages:
         pixels = np.dstack([page, np.broadcast_to(second_channel, page.shape)]).astype(np.uint8).tobytes()
         start = len(file) + 4
-        tags = {256: SIDE, 257: SIDE, 258: 8, 262: 1, 273: start, 277: 2, 279: len(pixels), 338: extra}
+        tags = {
+            256: page.shape[1],
+            257: page.shape[0],
+            258: 8,
+            262: 1,
+            273: start,
+            277: 2,
+            279: len(pixels),
+            338: extra,
+        }
         file += struct.pack("<I", start + len(pixels)) + pixels + struct.pack("<H", len(tags))
         file += b"".join(struct.pack("<HHII", tag, 4, 1, value) for tag, value in tags.items())
     return file + bytes(4)
@@ -70,6 +79,16 @@ def test_removing_a_file_removes_its_former_id(peer, scan, former_id):
     assert len(listed(peer)) == 2
     assert peer.ask("remove", scan)["files"][0]["removed"] == 2
     assert listed(peer) == {}
+
+
+@pytest.mark.parametrize("command", ["remove", "publish"])
+def test_the_levels_that_version_2_took_for_pages_go_with_the_file(peer, scan, picture, command):
+    levels = [picture[::step, ::step] for step in (1, 2, 4, 8)]
+    scan.write_bytes(tiff(levels))
+    path = f"/v1/images?name={scan.name}"
+    ids = [peer.request("POST", path, tiff([level]), "image/tiff").json()["id"] for level in levels[:3]]
+    peer.run(command, scan.parent, *["--replace"] * (command == "publish"))
+    assert list(listed(peer)) == ([] if command == "remove" else ids[:1])
 
 
 def test_removing_two_files_that_now_have_one_id_is_no_failure(peer, scan, picture, former_id):

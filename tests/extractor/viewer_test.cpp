@@ -48,6 +48,14 @@ struct TiffPage {
   std::function<void(TIFF*)> tag = [](TIFF*) {};
 };
 
+constexpr int kTileSide = 1216;
+
+// A page of one tile.
+void tile(TIFF* tiff) {
+  TIFFSetField(tiff, TIFFTAG_TILEWIDTH, kTileSide);
+  TIFFSetField(tiff, TIFFTAG_TILELENGTH, kTileSide);
+}
+
 std::string tiff_of(const std::vector<TiffPage>& pages) {
   return written_by([&](const char* path) {
     TIFF* tiff = TIFFOpen(path, "w");
@@ -59,8 +67,18 @@ std::string tiff_of(const std::vector<TiffPage>& pages) {
       TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_RGB);
       TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_CONTIG);
       tag(tiff);
-      std::string bytes = pixels_of(pixels);
-      TIFFWriteEncodedStrip(tiff, 0, bytes.data(), std::ssize(bytes));
+      uint16_t planar = 0;
+      TIFFGetField(tiff, TIFFTAG_PLANARCONFIG, &planar);
+      const std::vector<VImage> planes = planar == PLANARCONFIG_SEPARATE ? pixels.bandsplit() : std::vector{pixels};
+      for (uint32_t number = 0; const VImage& plane : planes) {
+        if (TIFFIsTiled(tiff) != 0) {
+          std::string bytes = pixels_of(plane.embed(0, 0, kTileSide, kTileSide));
+          TIFFWriteEncodedTile(tiff, number++, bytes.data(), std::ssize(bytes));
+        } else {
+          std::string bytes = pixels_of(plane);
+          TIFFWriteEncodedStrip(tiff, number++, bytes.data(), std::ssize(bytes));
+        }
+      }
       TIFFWriteDirectory(tiff);
     }
     TIFFClose(tiff);
@@ -216,12 +234,13 @@ class Viewer : public testing::Test {
   const VImage white_ = painting_.new_from_image({255, 255, 255});
 };
 
-TEST_F(Viewer, OrdinaryFilesKeepTheIdsOfVersion1) {
+TEST_F(Viewer, OrdinaryFilesKeepTheIdsOfEarlierVersions) {
   const VImage photograph = (discs(1, 667, 501) / 3 + 80).cast(VIPS_FORMAT_UCHAR).zoom(3, 3);
   for (const char* format : {".jpg", ".jpg[interlace]", ".jpg[profile=srgb]", ".jpg[profile=p3]", ".png", ".tif",
                              ".tif[tile,pyramid]", ".tif[tile,pyramid,subifd]", ".webp[effort=0]", ".jp2"}) {
     const std::string file = saved_as(photograph, format);
     EXPECT_TRUE(features(file).descriptors == features(file, {.version = 1}).descriptors) << format;
+    EXPECT_TRUE(features(file).descriptors == features(file, {.version = 2}).descriptors) << format;
   }
 }
 
@@ -246,6 +265,144 @@ TEST_F(Viewer, ATiffsSmallerPageOrPreviewIsNotThePicture) {
     expect_shows(file, large);
     EXPECT_EQ(features(file).paging.pages, 1);
   }
+}
+
+TEST_F(Viewer, APyramidHasTheOrientationAndProfileOfItsPage) {
+  const auto pyramid_of = [](const VImage& level, const std::function<void(TIFF*)>& tag_page) {
+    return tiff_of({{level.zoom(2, 2), tag_page}, {level, [](TIFF* tiff) {
+                                                     tile(tiff);
+                                                     TIFFSetField(tiff, TIFFTAG_SUBFILETYPE, FILETYPE_REDUCEDIMAGE);
+                                                   }}});
+  };
+  const VImage stored = painting_.rot270();
+  const std::string turned = pyramid_of(stored, tagged(TIFFTAG_ORIENTATION, ORIENTATION_RIGHTTOP));
+  expect_shows(turned, painting_.zoom(2, 2));
+  EXPECT_EQ(features(turned, {.version = 2}).descriptors, features(pyramid_of(stored, tile)).descriptors);
+
+  const std::string profile = make_profile(1.5, kSrgbChromaticities);
+  expect_shows(pyramid_of(raised_to(2.2 / 1.5, painting_),
+                          [&](TIFF* tiff) {
+                            TIFFSetField(tiff, TIFFTAG_ICCPROFILE, static_cast<uint32_t>(profile.size()),
+                                         profile.data());
+                          }),
+               painting_.zoom(2, 2));
+}
+
+TEST_F(Viewer, APyramidWhoseLevelsAreMarkedAsPagesIsOnePage) {
+  std::vector<TiffPage> pages;
+  for (const VImage& picture : {painting_, other_}) {
+    for (const int step : {1, 2, 4, 8}) {
+      pages.push_back({picture.subsample(step, step), tagged(TIFFTAG_SUBFILETYPE, FILETYPE_PAGE)});
+    }
+  }
+  const std::string file = tiff_of(pages);
+  EXPECT_EQ(features(file).paging.pages, 2);
+  expect_shows(file, other_, {.page = 2});
+  EXPECT_EQ(features(file, {.version = 2}).paging.pages, 8);
+  EXPECT_EQ(features(file, {.version = 2}).descriptors, features(file).descriptors);
+}
+
+TEST_F(Viewer, ASelectionHidesNothingInTilesAndPlanes) {
+  const auto with_extra = [&](uint16_t kind) {
+    return tiff_of({{painting_.bandjoin(left_half_), [&](TIFF* tiff) {
+                       tile(tiff);
+                       TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+                       with_extras({kind})(tiff);
+                     }}});
+  };
+  expect_shows(with_extra(EXTRASAMPLE_UNSPECIFIED), painting_);
+  expect_shows(with_extra(EXTRASAMPLE_UNASSALPHA), painting_.bandjoin(left_half_));
+  expect_shows(with_extra(EXTRASAMPLE_UNSPECIFIED), painting_.bandjoin(left_half_), {.version = 2});
+}
+
+TEST_F(Viewer, GreyAndAlphaMayBeInPlanes) {
+  const VImage shown = grey_.bandjoin(left_half_);
+  for (const VImage& stored : {shown, (shown * 257).cast(VIPS_FORMAT_USHORT)}) {
+    expect_shows(tiff_of({{stored,
+                           [](TIFF* tiff) {
+                             TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISBLACK);
+                             TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+                             with_extras({EXTRASAMPLE_UNASSALPHA})(tiff);
+                           }}}),
+                 shown);
+  }
+}
+
+TEST_F(Viewer, WhiteMayBeZeroInAnyKindOfNumber) {
+  const VImage full = grey_.scale();
+  const VImage ink = full.invert();
+  for (const auto& [values, format] : {std::pair{ink / 255, SAMPLEFORMAT_IEEEFP},
+                                       {ink * 30 + 1000, SAMPLEFORMAT_IEEEFP},
+                                       {(ink * 200 - 20000).cast(VIPS_FORMAT_SHORT), SAMPLEFORMAT_INT},
+                                       {(ink * 16e6).cast(VIPS_FORMAT_UINT), SAMPLEFORMAT_UINT},
+                                       {ink, SAMPLEFORMAT_UINT}}) {
+    SCOPED_TRACE(values.format());
+    const std::string file = tiff_of({{values, [format](TIFF* tiff) {
+                                         TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISWHITE);
+                                         TIFFSetField(tiff, TIFFTAG_SAMPLEFORMAT, format);
+                                       }}});
+    expect_shows(file, full);
+    expect_shows(file, format == SAMPLEFORMAT_UINT ? full : ink, {.version = 2});
+  }
+}
+
+TEST_F(Viewer, LabMayHaveAlphaAndPlanes) {
+  const VImage lab = painting_.colourspace(VIPS_INTERPRETATION_LABS);
+  const VImage bytes = (lab >> std::vector<double>{7, 8, 8}) & 0xFF;
+  for (const VImage& stored : {bytes.bandjoin(left_half_).cast(VIPS_FORMAT_UCHAR),
+                               ((lab.cast(VIPS_FORMAT_INT) << std::vector<double>{1, 0, 0}) & 0xFFFF)
+                                   .bandjoin(left_half_ * 257)
+                                   .cast(VIPS_FORMAT_USHORT)}) {
+    for (const int planar : {PLANARCONFIG_CONTIG, PLANARCONFIG_SEPARATE}) {
+      for (const bool is_tiled : {false, true}) {
+        SCOPED_TRACE(testing::Message() << stored.format() << " " << planar << " " << is_tiled);
+        expect_shows(tiff_of({{stored,
+                               [&](TIFF* tiff) {
+                                 TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_CIELAB);
+                                 TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, planar);
+                                 with_extras({EXTRASAMPLE_UNASSALPHA})(tiff);
+                                 if (is_tiled) {
+                                   tile(tiff);
+                                 }
+                               }}}),
+                     painting_.bandjoin(left_half_));
+      }
+    }
+  }
+}
+
+TEST_F(Viewer, APyramidInJpeg2000HasItsColours) {
+  const VImage large = painting_.zoom(2, 2);
+  expect_shows(saved_as(large, ".tif[tile,pyramid,compression=jp2k,Q=80]"), large);
+}
+
+TEST_F(Viewer, ABmpOf16BitsMayHaveAlpha) {
+  const VImage coarse = painting_.crop(0, 0, 599, 450) >> 4;
+  const auto bmp_with = [&](const VImage& alpha) {
+    const VImage packed = ((alpha >> 4) * 4096) + (coarse[0] * 256) + (coarse[1] * 16) + coarse[2];
+    const std::string pixels = pixels_of(packed.cast(VIPS_FORMAT_USHORT).flipver().embed(0, 0, 600, 450));
+    std::string file = "BM";
+    const int size = static_cast<int>(pixels.size());
+    for (const int field :
+         {122 + size, 0, 122, 108, 599, 450, 1 + (16 << 16), 3, size, 0, 0, 0, 0, 0xF00, 0xF0, 0xF, 0xF000}) {
+      append(file, field);
+    }
+    file.resize(122);
+    return file + pixels;
+  };
+  const VImage shown = (coarse * 17).cast(VIPS_FORMAT_UCHAR);
+  const VImage top_left = (left_half_ | (VImage::xyz(600, 450)[1] < 100)).crop(0, 0, 599, 450);
+  expect_shows(bmp_with(top_left), shown.bandjoin(top_left));
+  expect_shows(bmp_with(top_left & 0), shown);
+}
+
+TEST_F(Viewer, OnlySoManyBlankFramesAreTried) {
+  const VImage small = painting_.crop(0, 0, 100, 100);
+  std::vector frames(50, white_.crop(0, 0, 100, 100));
+  frames[40] = small;
+  const std::string file = apng_of(small, frames);
+  expect_refusal(extractor_.extract(file), Kind::no_features, "choose a frame");
+  EXPECT_EQ(features(file, {.page = 41}).descriptors, features(file, {.version = 2}).descriptors);
 }
 
 TEST_F(Viewer, ATiffsPixelsNeedNotBeSquare) {
@@ -341,6 +498,37 @@ TEST_F(Viewer, AJpegWithDamageInsideIsRefused) {
                      "damaged");
       // A download that stopped, in a file of the full length.
       expect_refusal(extractor_.extract(whole.substr(0, start) + std::string(whole.size() - start, '\0')),
+                     Kind::unreadable, "damaged");
+    }
+  }
+}
+
+// Bytes of 0xFF are left out, since a marker shows damage to libjpeg itself. Some such damage leaves a valid file.
+TEST_F(Viewer, MostJpegsWithRandomBytesInsideAreRefused) {
+  std::mt19937 draw(1);
+  int refused = 0;
+  for (const char* format : {".jpg", ".jpg[optimize_coding]", ".jpg[restart_interval=200]"}) {
+    const std::string whole = saved_as(painting_, format);
+    expect_shows(whole, painting_);
+    for (size_t place = 2; place < 22; ++place) {
+      std::string file = whole;
+      std::generate_n(&file[file.size() * place / 24], 512, [&] { return static_cast<char>(draw() % 255); });
+      refused += std::holds_alternative<vision::Refusal>(extractor_.extract(file)) ? 1 : 0;
+    }
+  }
+  EXPECT_GE(refused, 45) << "of 60";
+}
+
+TEST_F(Viewer, ADeflatedTiffWithAZeroedBlockIsRefused) {
+  const VImage grainy =
+      (painting_ + VImage::gaussnoise(600, 450, VImage::option()->set("mean", 0.0)->set("sigma", 3.0)->set("seed", 1)))
+          .cast(VIPS_FORMAT_UCHAR);
+  for (const char* format : {".tif[compression=deflate]", ".tif[compression=deflate,tile]"}) {
+    const std::string whole = saved_as(grainy, format);
+    expect_shows(whole, grainy);
+    for (size_t tenths = 1; tenths < 10; ++tenths) {
+      SCOPED_TRACE(testing::Message() << format << " at " << tenths);
+      expect_refusal(extractor_.extract(std::string(whole).replace(whole.size() * tenths / 10, 4096, 4096, '\0')),
                      Kind::unreadable, "damaged");
     }
   }
@@ -483,6 +671,8 @@ TEST_F(Viewer, ARefusalNamesTheKindOfFile) {
                  Kind::unreadable, "a camera's raw file");
   expect_refusal(extractor_.extract(tiff_of({{painting_, tagged(TIFFTAG_BITSPERSAMPLE, 12)}})), Kind::unreadable,
                  "a TIFF with 12 bits");
+  // Only the first of its two tiles is written.
+  expect_refusal(extractor_.extract(tiff_of({{painting_.zoom(3, 1), tile}})), Kind::unreadable, "sparse");
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 // BMP with gdk-pixbuf, since libvips reads it only through ImageMagick, which would guess at other formats too.
 #include <gdk-pixbuf/gdk-pixbuf.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <memory>
+#include <opencv2/core.hpp>
 
 #include "extractor/formats/formats.h"
 #include "runtime/bytes.h"
@@ -22,6 +24,9 @@ struct Parts {
   std::string_view headers;
   std::string_view pixels;
   std::string_view profile;
+  // Of pixels with 16 bits, whose alpha it would skip too. Otherwise zero.
+  uint16_t alpha_mask = 0;
+  bool is_top_down = false;
 };
 
 std::string_view profile_in(std::string_view from_header) {
@@ -59,9 +64,29 @@ Parts parts_of(std::string_view file) {
   }
   const uint64_t headers_end =
       kFileHeaderBytes + std::max(header_bytes, compression == kBitFields ? kHeaderWithMasksBytes : 0);
+  const auto field_at = [&](size_t offset) {
+    return ByteReader(file.substr(kFileHeaderBytes + offset)).read<int32_t>();
+  };
+  const bool may_have_alpha = bits == 16 && compression == kBitFields && header_bytes > kHeaderWithMasksBytes;
   return {.headers = file.substr(0, bits > 8 ? headers_end : pixels_start),
           .pixels = file.substr(pixels_start),
-          .profile = profile_in(file.substr(kFileHeaderBytes))};
+          .profile = profile_in(file.substr(kFileHeaderBytes)),
+          .alpha_mask = static_cast<uint16_t>(may_have_alpha ? field_at(kHeaderWithMasksBytes) : 0),
+          .is_top_down = may_have_alpha && field_at(8) < 0};
+}
+
+// Empty unless it hides some of the picture and shows some, since programs leave an unused alpha at zero.
+cv::Mat_<uint8_t> alpha_of_short_pixels(const Parts& parts, cv::Size size) {
+  cv::Mat_<uint8_t> alpha(size);
+  ByteReader pixels(parts.pixels);
+  for (int row = 0; row < size.height; ++row) {
+    for (uint8_t& value : alpha.row(parts.is_top_down ? row : size.height - 1 - row)) {
+      value = (pixels.read<uint16_t>() & parts.alpha_mask) * 255 / parts.alpha_mask;
+    }
+    pixels.take(size.width % 2 == 0 ? 0 : 2);
+  }
+  const auto [least, most] = std::minmax_element(alpha.begin(), alpha.end());
+  return *most > 0 && *least < 255 ? alpha : cv::Mat_<uint8_t>();
 }
 
 }  // namespace
@@ -95,6 +120,13 @@ Picture read_bmp(std::string_view file, Wish wish) {
                        gdk_pixbuf_get_rowstride(pixbuf));
   const cv::Mat pixels = padded.isContinuous() ? padded : padded.clone();
   vips::VImage stored = view_of(pixels.data, pixels.cols, pixels.rows, pixels.channels());
+  const cv::Mat alpha =
+      parts.alpha_mask != 0 && wish.version > 2 ? alpha_of_short_pixels(parts, pixels.size()) : cv::Mat_<uint8_t>();
+  if (!alpha.empty()) {
+    stored = stored.extract_band(0, vips::VImage::option()->set("n", 3))
+                 .bandjoin(view_of(alpha.data, alpha.cols, alpha.rows, 1))
+                 .copy();
+  }
   set_profile(stored, parts.profile);
   return to_picture(stored, Shape::of(stored), wish.pixels);
 }

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "extractor/formats/formats.h"
+#include "extractor/formats/jpeg_blocks.h"
 #include "extractor/formats/libvips.h"
 
 namespace mosaic::extractor {
@@ -40,6 +41,11 @@ class Decompressor : public jpeg_decompress_struct {
   Decompressor(const Decompressor&) = delete;
   Decompressor& operator=(const Decompressor&) = delete;
 
+  void read_header() {
+    jpeg_read_header(this, TRUE);
+    first_data_ = has_end_marker_ ? position() : file_.size();
+  }
+
   // Call after the last row.
   void require_whole() {
     if (has_end_marker_ && input_scan_number == 1 && unread_marker == 0) {
@@ -48,6 +54,10 @@ class Decompressor : public jpeg_decompress_struct {
     }
     if (zeros_cannot_be_flat() &&
         has_zeroed_block(file_.substr(scan_start_, (has_end_marker_ ? position() : file_.size()) - scan_start_))) {
+      throw Refused::damaged();
+    }
+    if (input_scan_number == 1 && progressive_mode == FALSE && arith_code == FALSE &&
+        has_overlong_block(*this, file_.substr(first_data_))) {
       throw Refused::damaged();
     }
     // An arithmetic decoder goes on with zeros, so only the end marker shows that its data is whole.
@@ -91,8 +101,13 @@ class Decompressor : public jpeg_decompress_struct {
       return;
     }
     const std::string_view scan(file_.data() + scan_start_, leftover.data());
-    if (has_zeroed_block(scan) ||
-        std::ranges::count_if(leftover, [](char byte) { return byte != '\0' && byte != '\xFF'; }) > kMostJunkBytes) {
+    // No camera writes progressive files, and what is appended to one follows its last scan.
+    const size_t marker = file_.find_first_not_of('\xFF', leftover.end() - file_.begin());
+    const bool is_between_scans = progressive_mode != FALSE && marker != std::string_view::npos &&
+                                  static_cast<uint8_t>(file_[marker]) != JPEG_EOI;
+    if (has_zeroed_block(scan) || std::ranges::count_if(leftover, [](char byte) {
+                                    return byte != '\0' && byte != '\xFF';
+                                  }) > (is_between_scans ? 0 : kMostJunkBytes)) {
       throw Refused::damaged();
     }
   }
@@ -138,6 +153,8 @@ class Decompressor : public jpeg_decompress_struct {
   std::string_view file_;
   jpeg_error_mgr errors_{};
   size_t scan_start_ = 0;
+  // Where the first scan's coded data starts.
+  size_t first_data_ = 0;
   // Until libjpeg runs out of bytes.
   bool has_end_marker_ = true;
 };
@@ -156,7 +173,7 @@ int reduction_for(const Shape& shape, double pixels) {
 Picture read_jpeg(std::string_view file, Wish wish) {
   require_page(wish.page, 1);
   Decompressor jpeg(file);
-  jpeg_read_header(&jpeg, TRUE);
+  jpeg.read_header();
   const Shape shape{.width = jpeg.image_width, .height = jpeg.image_height};
   shape.require_within_limits();
   const int reduction =

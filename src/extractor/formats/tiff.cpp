@@ -1,6 +1,7 @@
 // TIFF. libtiff says what each directory and channel is for, and libvips streams the pixels.
 #include <fmt/format.h>
 #include <tiffio.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <atomic>
@@ -13,6 +14,7 @@
 
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
+#include "extractor/formats/tiff_lab_planes.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 using vips::VImage;
 
 constexpr uint16_t kPhotometricLinearRaw = 34892;
+// JPEG 2000 as libvips writes it, with false colours in the levels of a pyramid.
+constexpr uint16_t kCompressionOfLibvips = 33004;
 
 // Where libvips finds a directory.
 struct Place {
@@ -31,6 +35,7 @@ struct Directory {
   Place place;
   uint64_t offset = 0;
   Shape shape;
+  uint16_t compression = COMPRESSION_NONE;
   // A preview, a level of a pyramid or a mask.
   bool is_auxiliary = false;
   bool is_tiled = false;
@@ -50,6 +55,27 @@ void note_damage(thandle_t /*file*/, const char* module, const char* format, va_
   if (says("Corrupt JPEG data") || (is_fax && says("Premature"))) {
     codec_met_damage = true;
   }
+}
+
+bool is_alpha(uint16_t extra_channel) { return extra_channel != EXTRASAMPLE_UNSPECIFIED; }
+
+// libtiff stops inflating once it has `wanted` bytes, and so misses the checksum of data that damage has made longer.
+bool inflates_without_damage(std::string_view data, uint64_t wanted) {
+  z_stream stream{.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(data.data())),
+                  .avail_in = static_cast<uInt>(data.size())};
+  std::vector<Bytef> out(size_t{1} << 16);
+  int status = inflateInit(&stream);
+  while (status == Z_OK) {
+    stream.next_out = out.data();
+    stream.avail_out = out.size();
+    status = inflate(&stream, Z_NO_FLUSH);
+  }
+  inflateEnd(&stream);
+  if (status == Z_MEM_ERROR) {
+    throw Refused::out_of_memory();
+  }
+  // Some programs leave out the stream's end.
+  return status == Z_STREAM_END || (status == Z_BUF_ERROR && stream.total_out <= wanted);
 }
 
 // libtiff passes over a directory or a tag that lies beyond the end of the file, so this notes any read there.
@@ -128,7 +154,39 @@ class Tiff {
     return value;
   }
 
-  bool libvips_can_read() const {
+  // Looks at each strip or tile, for what the decoders would pass over or misname.
+  void require_sound_pieces() const {
+    TIFF* const tiff = tiff_.get();
+    const bool is_tiled = TIFFIsTiled(tiff) != 0;
+    const uint16_t compression = field(TIFFTAG_COMPRESSION);
+    const bool is_deflated = (compression == COMPRESSION_ADOBE_DEFLATE || compression == COMPRESSION_DEFLATE) &&
+                             field(TIFFTAG_FILLORDER) == FILLORDER_MSB2LSB;
+    const uint32_t pieces = is_tiled ? TIFFNumberOfTiles(tiff) : TIFFNumberOfStrips(tiff);
+    for (uint32_t piece = 0; piece < pieces && compression != COMPRESSION_OJPEG; ++piece) {
+      const uint64_t offset = TIFFGetStrileOffset(tiff, piece);
+      const uint64_t size = TIFFGetStrileByteCount(tiff, piece);
+      if (offset == 0 && size == 0) {
+        throw Refused::rare("a sparse or unfinished TIFF, with parts left out");
+      }
+      if (offset >= cursor_.file.size()) {
+        throw Refused::cut_off();
+      }
+      require(!is_deflated || inflates_without_damage(cursor_.file.substr(offset, size),
+                                                      is_tiled ? TIFFTileSize64(tiff) : TIFFStripSize64(tiff)));
+    }
+  }
+
+  // libvips unpacks each plane of these as if it had all the channels.
+  bool has_planes_of(uint16_t photometric) const {
+    return field(TIFFTAG_PHOTOMETRIC) == photometric && field(TIFFTAG_SAMPLESPERPIXEL) > 1 &&
+           field(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE;
+  }
+
+  bool libvips_can_read(uint32_t version) const {
+    if (version > 2 && (has_planes_of(PHOTOMETRIC_MINISBLACK) || has_planes_of(PHOTOMETRIC_MINISWHITE)) &&
+        field(TIFFTAG_SAMPLEFORMAT) == SAMPLEFORMAT_UINT) {
+      return false;
+    }
     const uint16_t compression = field(TIFFTAG_COMPRESSION);
     const bool in_planes = field(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE;
     const bool is_ycc = field(TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_YCBCR;
@@ -138,37 +196,77 @@ class Tiff {
 
   // libvips takes the first extra channel for alpha, but it may as well be a saved selection, an ink or infrared.
   VImage without_other_channels(const VImage& stored) const {
-    uint16_t count = 0;
-    uint16_t* kinds = nullptr;
     // Where the tag is missing, viewers do as libvips does.
-    TIFFGetField(tiff_.get(), TIFFTAG_EXTRASAMPLES, &count, &kinds);
-    const int colours = stored.bands() - count;
-    if (count == 0 || colours < 1 || stored.coding() != VIPS_CODING_NONE) {
+    const std::span<const uint16_t> extras = extra_channels();
+    const int colours = stored.bands() - static_cast<int>(extras.size());
+    if (extras.empty() || colours < 1 || stored.coding() != VIPS_CODING_NONE) {
       return stored;
     }
-    const std::span extras(kinds, count);
-    const auto alpha = std::ranges::find_if(extras, [](uint16_t kind) { return kind != EXTRASAMPLE_UNSPECIFIED; });
+    const auto alpha = std::ranges::find_if(extras, is_alpha);
     const VImage shown = stored.extract_band(0, VImage::option()->set("n", colours));
     return alpha == extras.end() ? shown : shown.bandjoin(stored[colours + static_cast<int>(alpha - extras.begin())]);
   }
 
-  // The whole page in memory, by libtiff's own conversions.
-  VImage read_whole(const Shape& shape, cv::Mat& rgba) const {
+  // Without channels other than the colours and alpha. The result may lie in `whole`.
+  VImage read(const Directory& directory, uint32_t version, cv::Mat& whole) const {
+    const uint16_t bits = field(TIFFTAG_BITSPERSAMPLE);
+    if (version > 2 && has_planes_of(PHOTOMETRIC_CIELAB) && field(TIFFTAG_SAMPLESPERPIXEL) >= 3 &&
+        (bits == 8 || bits == 16)) {
+      return with_orientation_and_profile(without_other_channels(read_lab_planes(tiff_.get())));
+    }
+    if (!libvips_can_read(version)) {
+      return read_whole(directory.shape, version, whole);
+    }
+    return without_other_channels(VImage::tiffload_source(
+        source_of(cursor_.file), strictly()->set("page", directory.place.page)->set("subifd", directory.place.subifd)));
+  }
+
+  // libvips turns only unsigned greys round where white is zero, and leaves the unsigned alpha of Lab in a signed band.
+  // REQUIRES: `stored` has no other channels.
+  VImage with_values_mended(const VImage& stored) const {
+    const uint16_t format = field(TIFFTAG_SAMPLEFORMAT);
+    if (field(TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_MINISWHITE && vips_band_format_isuint(stored.format()) == FALSE) {
+      const VImage grey = format == SAMPLEFORMAT_IEEEFP ? 1 - stored[0] : stored[0] ^ -1;
+      return stored.bands() == 1 ? grey : grey.bandjoin(stored[1]);
+    }
+    if (stored.interpretation() == VIPS_INTERPRETATION_LABS && stored.bands() == 4 &&
+        (format != SAMPLEFORMAT_INT || field(TIFFTAG_BITSPERSAMPLE) == 8)) {
+      const VImage alpha = ((stored[3] >> 8) & 0xFF).cast(stored.format());
+      return stored.extract_band(0, VImage::option()->set("n", 3)).bandjoin(alpha);
+    }
+    return stored;
+  }
+
+  // `stored` may be of another directory.
+  VImage with_orientation_and_profile(const VImage& stored) const {
+    VImage marked = stored.copy();
+    marked.set(VIPS_META_ORIENTATION, field(TIFFTAG_ORIENTATION));
+    uint32_t size = 0;
+    const char* profile = nullptr;
+    TIFFGetField(tiff_.get(), TIFFTAG_ICCPROFILE, &size, &profile);
+    set_profile(marked, {profile, size});
+    return marked;
+  }
+
+  // The whole page in memory, by libtiff's own conversions. They take any first extra channel for alpha, and no other.
+  VImage read_whole(const Shape& shape, uint32_t version, cv::Mat& rgba) const {
+    const std::span<const uint16_t> extras = extra_channels();
+    const bool has_false_alpha = version > 2 && !extras.empty() && !is_alpha(extras.front());
+
     const uint16_t orientation = field(TIFFTAG_ORIENTATION);
-    if (std::array<char, 1024> reason{}; TIFFRGBAImageOK(tiff_.get(), reason.data()) == 0) {
+    if (std::array<char, 1024> reason{}; TIFFRGBAImageOK(tiff_.get(), reason.data()) == 0 ||
+                                         (has_false_alpha && std::ranges::any_of(extras, is_alpha))) {
       throw Refused::rare("a rare kind of TIFF");
     }
     rgba.create(static_cast<int>(shape.height), static_cast<int>(shape.width), CV_8UC4);
     if (TIFFReadRGBAImageOriented(tiff_.get(), rgba.cols, rgba.rows, rgba.ptr<uint32_t>(), orientation, 1) == 0) {
       throw Refused::damaged();
     }
-    VImage stored = view_of(rgba.data, rgba.cols, rgba.rows, 4).unpremultiply().cast(VIPS_FORMAT_UCHAR).copy();
-    stored.set(VIPS_META_ORIENTATION, orientation);
-    uint32_t size = 0;
-    const char* profile = nullptr;
-    TIFFGetField(tiff_.get(), TIFFTAG_ICCPROFILE, &size, &profile);
-    set_profile(stored, {profile, size});
-    return stored;
+    VImage stored = view_of(rgba.data, rgba.cols, rgba.rows, 4);
+    if (has_false_alpha) {
+      stored = stored.extract_band(0, VImage::option()->set("n", 3)).bandjoin(255);
+    }
+    return with_orientation_and_profile(stored.unpremultiply().cast(VIPS_FORMAT_UCHAR));
   }
 
  private:
@@ -179,6 +277,13 @@ class Tiff {
     if (!is_read) {
       throw Refused::damaged();
     }
+  }
+
+  std::span<const uint16_t> extra_channels() const {
+    uint16_t count = 0;
+    uint16_t* kinds = nullptr;
+    TIFFGetField(tiff_.get(), TIFFTAG_EXTRASAMPLES, &count, &kinds);
+    return {kinds, count};
   }
 
   // A fax has pixels twice as high as wide. Resolutions that differ by very little or very much are mistakes.
@@ -195,6 +300,7 @@ class Tiff {
             .shape = {.width = field<uint32_t>(TIFFTAG_IMAGEWIDTH),
                       .height = field<uint32_t>(TIFFTAG_IMAGELENGTH),
                       .pixel_aspect = pixel_aspect()},
+            .compression = field(TIFFTAG_COMPRESSION),
             .is_auxiliary = (field<uint32_t>(TIFFTAG_SUBFILETYPE) & (FILETYPE_REDUCEDIMAGE | FILETYPE_MASK)) != 0,
             .is_tiled = TIFFIsTiled(tiff_.get()) != 0,
             .is_raw = photometric == PHOTOMETRIC_CFA || photometric == kPhotometricLinearRaw};
@@ -203,6 +309,23 @@ class Tiff {
   Cursor cursor_;
   std::unique_ptr<TIFF, decltype(&TIFFClose)> tiff_{nullptr, TIFFClose};
 };
+
+// ImageMagick marks a pyramid's levels as pages. It halves the picture until a side is this short, as no document does.
+void drop_levels_marked_as_pages(std::vector<Directory>& directories) {
+  constexpr int64_t kLongestLastSide = 64;
+  for (auto page = directories.begin(); page != directories.end(); ++page) {
+    auto last = page;
+    while (!page->is_auxiliary && std::next(last) != directories.end() && !std::next(last)->is_auxiliary &&
+           std::next(last)->shape.width == last->shape.width / 2 &&
+           std::next(last)->shape.height == last->shape.height / 2) {
+      ++last;
+      if (std::min(last->shape.width, last->shape.height) <= kLongestLastSide) {
+        page = std::prev(directories.erase(std::next(page), std::next(last)));
+        break;
+      }
+    }
+  }
+}
 
 // The smallest level of the page's pyramid that is large enough. Levels follow their page, and unlike previews they
 // are tiled.
@@ -233,9 +356,12 @@ void require_readable(const Tiff& tiff) {
 
 Picture read_tiff(std::string_view file, Wish wish) {
   Tiff tiff(file);
-  const std::vector<Directory> directories = tiff.directories();
+  std::vector<Directory> directories = tiff.directories();
   if (std::ranges::any_of(directories, &Directory::is_raw)) {
     throw Refused::rare("a camera's raw file");
+  }
+  if (wish.version > 2) {
+    drop_levels_marked_as_pages(directories);
   }
   std::vector<size_t> pages;
   for (size_t position = 0; position < directories.size(); ++position) {
@@ -249,21 +375,30 @@ Picture read_tiff(std::string_view file, Wish wish) {
     pages.push_back(0);
   }
   require_page(wish.page, pages.size());
-  const Shape& shape = directories[pages[wish.page]].shape;
-  shape.require_within_limits();
-  const Directory& level = level_to_read(std::span(directories).subspan(pages[wish.page]), wish.pixels);
+  const Directory& page = directories[pages[wish.page]];
+  page.shape.require_within_limits();
+  const Directory& level = wish.version > 2 && page.compression == kCompressionOfLibvips
+                               ? page
+                               : level_to_read(std::span(directories).subspan(pages[wish.page]), wish.pixels);
   tiff.select(level);
   require_readable(tiff);
+  if (wish.version > 2) {
+    tiff.require_sound_pieces();
+  }
 
   codec_met_damage = false;
   TIFFSetWarningHandlerExt(note_damage);
   cv::Mat whole;
-  const VImage stored =
-      tiff.libvips_can_read()
-          ? tiff.without_other_channels(VImage::tiffload_source(
-                source_of(file), strictly()->set("page", level.place.page)->set("subifd", level.place.subifd)))
-          : tiff.read_whole(level.shape, whole);
-  Picture picture = to_picture(stored, shape, wish.pixels);
+  VImage stored = tiff.read(level, wish.version, whole);
+  if (wish.version > 2) {
+    stored = tiff.with_values_mended(stored);
+    // A level need not repeat its page's tags.
+    if (&page != &level) {
+      tiff.select(page);
+      stored = tiff.with_orientation_and_profile(stored);
+    }
+  }
+  Picture picture = to_picture(stored, page.shape, wish.pixels);
   if (codec_met_damage) {
     throw Refused::damaged();
   }

@@ -1,0 +1,70 @@
+#include "extractor/formats/tiff_lab_planes.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "extractor/refused.h"
+
+namespace mosaic::extractor {
+namespace {
+
+using vips::VImage;
+
+template <typename T>
+T field(TIFF* tiff, uint32_t tag) {
+  T value{};
+  TIFFGetFieldDefaulted(tiff, tag, &value);
+  return value;
+}
+
+// A strip is taken for a tile of the full width.
+VImage read_plane(TIFF* tiff, uint16_t channel, size_t sample_bytes) {
+  const size_t width = field<uint32_t>(tiff, TIFFTAG_IMAGEWIDTH);
+  const size_t height = field<uint32_t>(tiff, TIFFTAG_IMAGELENGTH);
+  const bool is_tiled = TIFFIsTiled(tiff) != 0;
+  const size_t across = is_tiled ? field<uint32_t>(tiff, TIFFTAG_TILEWIDTH) : width;
+  const size_t down =
+      std::min<size_t>(field<uint32_t>(tiff, is_tiled ? TIFFTAG_TILELENGTH : TIFFTAG_ROWSPERSTRIP), height);
+  std::vector<char> plane(width * height * sample_bytes);
+  std::vector<char> piece(across * down * sample_bytes);
+  for (size_t top = 0; top < height; top += down) {
+    for (size_t left = 0; left < width; left += across) {
+      const tmsize_t size =
+          is_tiled
+              ? TIFFReadEncodedTile(tiff, TIFFComputeTile(tiff, left, top, 0, channel), piece.data(), std::ssize(piece))
+              : TIFFReadEncodedStrip(tiff, TIFFComputeStrip(tiff, top, channel), piece.data(), std::ssize(piece));
+      if (size <= 0) {
+        throw Refused::damaged();
+      }
+      for (size_t row = 0; row < std::min(down, height - top); ++row) {
+        std::memcpy(&plane[(((top + row) * width) + left) * sample_bytes], &piece[row * across * sample_bytes],
+                    std::min(across, width - left) * sample_bytes);
+      }
+    }
+  }
+  VipsImage* const copy =
+      vips_image_new_from_memory_copy(plane.data(), plane.size(), static_cast<int>(width), static_cast<int>(height), 1,
+                                      sample_bytes == 1 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT);
+  if (copy == nullptr) {
+    throw Refused::out_of_memory();
+  }
+  return VImage(copy);
+}
+
+}  // namespace
+
+VImage read_lab_planes(TIFF* tiff) {
+  const size_t sample_bytes = field<uint16_t>(tiff, TIFFTAG_BITSPERSAMPLE) / 8;
+  std::vector<VImage> bands;
+  for (uint16_t channel = 0; channel < field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL); ++channel) {
+    const VImage stored = read_plane(tiff, channel, sample_bytes);
+    const VImage wide = sample_bytes == 1 ? stored.cast(VIPS_FORMAT_USHORT) << 8 : stored;
+    // Lightness is unsigned and has 15 bits. The others keep their bits.
+    bands.push_back(channel == 0 ? (wide >> 1).cast(VIPS_FORMAT_SHORT)
+                                 : wide.copy(VImage::option()->set("format", VIPS_FORMAT_SHORT)));
+  }
+  return VImage::bandjoin(bands).copy(VImage::option()->set("interpretation", VIPS_INTERPRETATION_LABS));
+}
+
+}  // namespace mosaic::extractor
