@@ -8,7 +8,6 @@ from .marks import open_bug
 from .pictures import picture, save
 
 
-@open_bug("manifest-row-given-to-another-file")
 def test_a_row_does_not_go_to_a_namesake_in_a_subfolder(site):
     peer, *_ = site.found(4)
     for number, name in enumerate(("0001.jpg", "0002.jpg", "loans/0001.jpg", "loans/0007.jpg", "prints/0002.jpg")):
@@ -23,7 +22,6 @@ def test_a_row_does_not_go_to_a_namesake_in_a_subfolder(site):
     assert [listing["title"] for listing in peer.listings_of("scans/prints/0002.jpg")] == ["A print"]
 
 
-@open_bug("manifest-misread-silently")
 @pytest.mark.parametrize(
     ("rows", "options", "meant"),
     [
@@ -55,7 +53,6 @@ def test_a_faulty_manifest_is_refused_or_read_as_meant(site, rows, options, mean
     assert texts == [meant] or (not texts and sync.returncode != 0)
 
 
-@open_bug("recycle-bins-are-published")
 def test_recycle_bins_are_left_out_unless_they_are_named(site):
     peer, *_ = site.found(4)
     kept = ["kept.jpg", "#1 box/kept.jpg", "@home/kept.jpg", "recycle/kept.jpg"]
@@ -92,7 +89,6 @@ def test_two_exports_in_one_manifest_do_not_swap_columns(site):
     assert [(one["title"], one["rights"]) for one in peer.listings_of("scans/2.jpg")] == [("Red Fuji", "Reserved")]
 
 
-@open_bug("row-of-a-deleted-file-wins")
 def test_the_row_of_a_deleted_file_does_not_go_to_a_namesake(site):
     peer, *_ = site.found(4)
     deleted, loan = save("scans/0001.jpg", picture(1)), save("scans/loans/0001.jpg", picture(2))

@@ -66,7 +66,6 @@ def raised_by(call):
         return error
 
 
-@open_bug("python-client-ignores-the-http-status")
 @pytest.mark.parametrize("page", [b"<html><h1>502 Bad Gateway</h1></html>", b'{"message": "Bad Gateway"}'])
 def test_python_raises_a_documented_error_for_a_proxys_502(site, page):
     *_, peer = site.found(4)
@@ -78,7 +77,6 @@ def test_python_raises_a_documented_error_for_a_proxys_502(site, page):
     assert isinstance(raised, OSError | MosaicError)
 
 
-@open_bug("removal-says-that-nothing-was-removed")
 def test_a_removal_whose_answer_is_lost_does_not_say_that_it_found_nothing(site):
     peer, *_ = site.found(3)
     ids = peer.save_numbered(range(2))
@@ -94,7 +92,6 @@ def test_a_removal_whose_answer_is_lost_does_not_say_that_it_found_nothing(site)
     assert "nothing was removed" not in removal.stderr
 
 
-@open_bug("http-proxy-gets-no-host-name")
 def test_a_proxy_that_chooses_by_name_gets_the_name(site):
     named, default = site.found(3)[0], site.found(3)[0]
     file = save("a.jpg", picture(1))
@@ -104,7 +101,6 @@ def test_a_proxy_that_chooses_by_name_gets_the_name(site):
     assert search.returncode != 0 or "identical" in search.stdout
 
 
-@open_bug("token-sent-to-other-machine")
 @pytest.mark.parametrize("client", ["command", "python"])
 def test_the_own_token_stays_on_a_machine_that_may_bind_any_address(monkeypatch, client):
     # The user is in the namespace, and this test is the other machine.

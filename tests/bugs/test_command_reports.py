@@ -14,7 +14,7 @@ from local_network import PROGRAM, wait_for
 from mosaic_client import Client, MosaicError
 
 from .images import descriptors
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, finish, kill, ranges, running, settle, stop, wait_until_ready
 from .pictures import picture, rescan, save
 from .timing import each, together, until
@@ -34,7 +34,6 @@ def lose_peer_during(sync, peer, seconds_after_100_files):
     finish(sync)
 
 
-@open_bug("unchanged-after-a-lost-peer", sometimes=True)
 @takes_minutes(1)
 def test_a_sync_overrides_the_texts_of_an_earlier_one_that_failed(site):
     other, *_, peer = site.found(5)
@@ -53,7 +52,6 @@ def test_a_sync_overrides_the_texts_of_an_earlier_one_that_failed(site):
         assert until(lambda: not any(map(has_wrong_title, ids)), 45, pause=5)
 
 
-@open_bug("two-networks-unchanged-but-not-saved", sometimes=True)
 @takes_minutes(1)
 def test_a_resumed_publish_to_a_second_network_saves_every_image(site):
     boxes = [f"box{attempt}" for attempt in range(6)]
@@ -73,7 +71,6 @@ def test_a_resumed_publish_to_a_second_network_saves_every_image(site):
         calm_down(second)
 
 
-@open_bug("sync-after-recover-says-unchanged")
 @takes_minutes(1)
 def test_a_sync_after_recover_puts_lost_images_back(site):
     peers = site.found(7)
@@ -90,7 +87,6 @@ def test_a_sync_after_recover_puts_lost_images_back(site):
     assert survivor.run("publish", "pictures").returncode != 0 or not survivor.tally(saved)["missing"]
 
 
-@open_bug("pages-reported-published-but-left-out")
 def test_a_page_that_is_put_back_is_published_or_named_as_skipped(site):
     peer, other, *_ = site.found(4)
     pages = [picture(number) for number in range(3)]
@@ -100,7 +96,6 @@ def test_a_page_that_is_put_back_is_published_or_named_as_skipped(site):
     assert other.listings_of(album, "--page", 3) or "skipped" in sync.stdout + sync.stderr
 
 
-@open_bug("remove-succeeds-after-busy")
 def test_remove_does_not_take_busy_for_a_removal(site):
     peer, *others = site.found(4)
     for number in (1, 2):
@@ -119,7 +114,6 @@ def test_remove_does_not_take_busy_for_a_removal(site):
     assert not said_to_be_removed & {listing["name"] for listing in peer.catalogue()}
 
 
-@open_bug("remove-of-damaged-document-leaves-pages")
 def test_removing_a_damaged_document_takes_every_page_or_fails(site):
     peer, other, *_ = site.found(4)
     album = save("albums/album.tif", picture(1), picture(2), picture(3))
@@ -128,7 +122,6 @@ def test_removing_a_damaged_document_takes_every_page_or_fails(site):
     assert peer.run("remove", album).returncode != 0 or not any(map(other.has, pages))
 
 
-@open_bug("removal-says-that-nothing-was-removed")
 def test_python_does_not_say_that_a_slow_removal_found_nothing(site):
     peer, _, slow = site.found(3)
     client = Client(peer.url, peer.token)
@@ -148,7 +141,6 @@ def test_python_does_not_say_that_a_slow_removal_found_nothing(site):
     assert not any(claims)
 
 
-@open_bug("name-typed-in-another-unicode-form")
 def test_a_name_from_a_mac_can_be_removed_as_it_is_typed(site):
     peer, *_ = site.found(4)
     typed = unicodedata.normalize("NFC", "Müller café.jpg")
@@ -162,7 +154,6 @@ def test_a_name_from_a_mac_can_be_removed_as_it_is_typed(site):
     assert [listing["name"] for listing in peer.catalogue()] == ["Muller cafe.jpg"]
 
 
-@open_bug("json-prints-nothing-for-errors")
 def test_json_is_printed_for_every_error(site, monkeypatch):
     peer, *others = site.found(4)
     file = save("a.jpg", picture(1))
@@ -180,7 +171,6 @@ def test_json_is_printed_for_every_error(site, monkeypatch):
     assert [case for case, done in outputs.items() if not (done.stdout and json.loads(done.stdout))] == []
 
 
-@open_bug("output-lost-on-a-full-disk")
 def test_a_command_fails_if_its_output_cannot_be_written(site):
     peer, *_ = site.found(3)
     peer.save(descriptors(1))
@@ -189,7 +179,6 @@ def test_a_command_fails_if_its_output_cannot_be_written(site):
         assert subprocess.run([PROGRAM, "list", "--json", "--peer", peer.url], stdout=output).returncode != 0
 
 
-@open_bug("unchanged-after-a-broken-off-removal", sometimes=True)
 @takes_minutes(1)
 def test_publishing_a_file_puts_it_back_after_a_removal_that_lost_its_peer(site):
     other, *_, peer = site.found(5)

@@ -77,7 +77,6 @@ def test_a_replacement_counts_the_image_that_it_removes(site):
         assert answer.body["replaced"] == 1
 
 
-@open_bug("refused-publish-leaves-an-intent")
 def test_a_refused_publish_leaves_the_catalogue_alone(site):
     peers = site.found(4)
     rows, texts = descriptors(1), {"title": "t" * 2048, "url": "u" * 2048}
@@ -150,7 +149,6 @@ def test_removed_images_leave_a_holder_with_a_slow_disk(site):
         assert b"\nmosaic_postings_stored 0\n" in sure(lambda: slow.call("GET", "/metrics"))
 
 
-@open_bug("parameters-in-the-body-are-dropped")
 def test_parameters_in_the_body_are_used_or_refused(site):
     peer, *_ = site.found(4)
     image_id, _ = (peer.save(descriptors(1), name=name, rights="CC0") for name in ("keep", "drop"))

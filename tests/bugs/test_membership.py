@@ -18,7 +18,6 @@ from .pictures import encoded, picture
 from .timing import each, meanwhile, until
 
 
-@open_bug("leave-after-deaths-strands")
 @takes_minutes(2)
 @pytest.mark.parametrize(("count", "deaths"), [(7, 3), (5, 2)])
 def test_a_leave_just_after_deaths_costs_no_quorum(site, count, deaths):
@@ -110,7 +109,6 @@ def test_deleting_the_line_undoes_advertise(site, options):
     assert until(lambda: peer.status().get("ready"), 10)
 
 
-@open_bug("cluster-up-reports-anothers-peers")
 def test_cluster_up_does_not_take_another_clusters_peers_for_its_own(site):
     first, second = site.folder / "first", site.folder / "second"
     for folder in (first, second):
@@ -170,7 +168,6 @@ def test_a_restarted_client_finds_a_network_that_has_just_moved(site):
     assert until(lambda: client.tally(ids) == {"found": 5}, 30)
 
 
-@open_bug("leave-drops-requests-in-flight", sometimes=True)
 def test_a_peer_that_leaves_answers_the_requests_that_it_has(site):
     *_, peer = site.found(5)
     file = encoded(picture(1).resize((3000, 2250)), "PNG", compress_level=1)

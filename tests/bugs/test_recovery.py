@@ -4,6 +4,8 @@ import itertools
 import time
 from functools import partial
 
+import numpy as np
+
 from .faults import cut, heal, on_own_disks, on_own_lines, shell, slow_disks
 from .images import clustered, descriptors
 from .marks import open_bug, require, takes_minutes
@@ -15,7 +17,6 @@ def can_read(peer, ids):
     return all(answer.status == 200 for answer in each(peer.get, ids.values(), 50))
 
 
-@open_bug("broken-path-costs-a-vote")
 @takes_minutes(2)
 def test_two_crashes_of_five_are_survived_after_one_path_was_broken(site):
     peers = site.found(5)
@@ -50,7 +51,6 @@ def test_a_dead_holder_is_replaced_although_another_member_has_its_address(site)
     assert until(lambda: can_read(peers[0], ids), 60, pause=2)
 
 
-@open_bug("crash-loop-stops-all-writes", sometimes=True)
 @takes_minutes(1)
 def test_a_peer_that_keeps_crashing_stops_few_publishes(site):
     asked, *_, faulty = site.found(7)
@@ -68,14 +68,18 @@ def test_a_peer_that_keeps_crashing_stops_few_publishes(site):
     assert statuses.count(200) >= max(1, len(statuses) / 2)
 
 
-@open_bug("slow-peer-is-recruited-again-and-again", sometimes=True)
 @takes_minutes(4)
 def test_a_slow_peer_is_left_out_although_two_others_share_a_machine(site):
     *others, slow = site.found(["a", "a", "b", "c", "d"])
-    others[0].save_numbered(range(100))
+
+    def publish(seed):
+        rows = np.random.default_rng(seed).integers(0, 128, (100, 128), np.uint8)
+        return others[0].publish(rows, name=f"n{seed}", deadline_ms=10000, timeout=15).status
+
+    require(set(each(publish, range(100), 4)) == {200}, "a publish was refused")
     for other in others:
         cut(other, slow, "udp length gt 1100")
-    statuses = steadily(lambda second: others[0].publish(descriptors(1000 + second)).status, 200, per_second=1)
+    statuses = steadily(lambda second: publish(1000 + second), 200, per_second=1)
     assert statuses[140:].count(200) >= 57
 
 

@@ -115,7 +115,6 @@ def test_a_client_that_pipelines_does_not_make_an_idle_peer_busy(site):
     assert publishes.count(503) <= len(publishes) / 2
 
 
-@open_bug("departed-client-blocks-pictures", sometimes=True)
 @takes_minutes(2)
 def test_slow_pictures_of_a_client_that_has_gone_are_not_read(site):
     peer, *_ = site.found(3)

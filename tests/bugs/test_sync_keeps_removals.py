@@ -4,12 +4,10 @@ import shutil
 import time
 from pathlib import Path
 
-from .marks import open_bug
 from .peers import finish, sure
 from .pictures import picture, rescan, save
 
 
-@open_bug("replace-brings-back-removed")
 def test_a_removed_page_stays_removed_when_another_is_rescanned(site):
     peer, other, *_ = site.found(4)
     album = save("albums/album.tif", picture(1), picture(2), picture(3))
@@ -19,7 +17,6 @@ def test_a_removed_page_stays_removed_when_another_is_rescanned(site):
     assert not other.listings_of(album, "--page", 2)
 
 
-@open_bug("replace-brings-back-removed")
 def test_a_removed_rescan_stays_removed_without_the_cache(site):
     peer, other, *_ = site.found(4)
     file = save("scans/0042.jpg", picture(4))
@@ -34,7 +31,6 @@ def test_a_removed_rescan_stays_removed_without_the_cache(site):
     assert other.has(first)
 
 
-@open_bug("moved-file-comes-back")
 def test_a_renamed_folder_brings_nothing_back(site):
     peer, other, *_ = site.found(4)
     for number in range(3):
@@ -48,7 +44,6 @@ def test_a_renamed_folder_brings_nothing_back(site):
     assert other.get(ids[1], "/thumbnail").status != 200
 
 
-@open_bug("removal-undone-by-a-running-sync", sometimes=True)
 def test_a_running_sync_does_not_undo_a_removal(site):
     peer, other, *_ = site.found(4)
     for number in range(60):
@@ -61,7 +56,6 @@ def test_a_running_sync_does_not_undo_a_removal(site):
     assert not other.listings_of(last["file"])
 
 
-@open_bug("withdrawn-thumbnail-returns-with-a-rescan")
 def test_a_withdrawn_thumbnail_stays_away_from_a_rescan(site):
     peer, other, *_ = site.found(4)
     file = save("scans/0042.jpg", picture(1))

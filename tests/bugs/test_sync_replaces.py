@@ -9,7 +9,7 @@ from PIL import Image, ImageDraw, ImageFont
 
 from mosaic_client import Client, MosaicError
 
-from .marks import open_bug, require
+from .marks import require
 from .peers import finish
 from .pictures import colour, picture, rescan, save
 
@@ -18,7 +18,6 @@ def texts_of(listings):
     return [(listing["title"], listing["url"], listing["rights"]) for listing in listings]
 
 
-@open_bug("replace-after-plain-sync-loses-texts")
 def test_replace_after_a_plain_sync_takes_over_the_texts(site):
     peer, other, *_ = site.found(4)
     file = save("scans/0042.jpg", picture(1))
@@ -30,7 +29,6 @@ def test_replace_after_a_plain_sync_takes_over_the_texts(site):
     assert texts_of(other.listings_of(file)) == [("The Great Wave", "https://example.org/42", "CC BY-NC")]
 
 
-@open_bug("concurrent-replace-removes-unrelated-namesakes", sometimes=True)
 @pytest.mark.parametrize(("ending", "in_one_command"), [("jpg", False), ("jpe", True)])
 def test_syncs_at_once_keep_unrelated_namesakes(site, ending, in_one_command):
     peer, other, *_ = site.found(4)
@@ -47,7 +45,6 @@ def test_syncs_at_once_keep_unrelated_namesakes(site, ending, in_one_command):
         assert [file["file"] for file in saved if not other.has(file["id"])] == []
 
 
-@open_bug("rescanned-page-gets-another-pages-texts")
 def test_a_rescanned_page_keeps_its_own_texts(site):
     peer, *_ = site.found(4)
     client = Client(peer.url, peer.token)
@@ -62,7 +59,6 @@ def test_a_rescanned_page_keeps_its_own_texts(site):
     assert peer.get(third, "/thumbnail").status != 200
 
 
-@open_bug("python-replace-removes-other-works")
 def test_pythons_replace_keeps_other_works_and_later_pages(site):
     peer, other, *_ = site.found(4)
     client = Client(peer.url, peer.token)
@@ -85,7 +81,6 @@ def test_pythons_replace_keeps_other_works_and_later_pages(site):
     assert all(map(other.has, pages))
 
 
-@open_bug("cut-off-tiff-removes-its-later-pages")
 def test_a_half_written_document_is_refused_and_keeps_its_pages(site):
     peer, other, *_ = site.found(4)
     album = save("albums/album.tif", *map(picture, range(6)), compression="tiff_lzw")
@@ -126,7 +121,6 @@ def coin_on_a_stand(seed):
     return image
 
 
-@open_bug("replace-removes-a-look-alike")
 def test_replace_keeps_other_objects_on_the_same_stand(site):
     peer, other, *_ = site.found(4)
     for number in range(15):
@@ -137,7 +131,6 @@ def test_replace_keeps_other_objects_on_the_same_stand(site):
     assert [file["file"] for file in first if not other.has(file["id"])] == []
 
 
-@open_bug("replace-removes-the-other-side")
 def test_replace_keeps_a_file_that_the_manifest_lists_under_the_same_name(site):
     peer, other, *_ = site.found(4)
     front, back = save("scans/front.jpg", picture(1)), save("scans/back.jpg", picture(2))
@@ -151,7 +144,6 @@ def test_replace_keeps_a_file_that_the_manifest_lists_under_the_same_name(site):
     assert other.listings_of(back)
 
 
-@open_bug("concurrent-replace-removes-unrelated-namesakes")
 def test_namesakes_with_a_rare_ending_do_not_replace_each_other(site):
     peer, *_ = site.found(4)
     files = [save(f"box{seed}/0001.jpe", picture(seed), format="JPEG") for seed in (1, 2)]
