@@ -11,3 +11,4 @@
 **Cost.** A new request, method 17. A dead witness costs each first holder up to six more calls every 2 s until it is replaced. A peer that had lost its seat already is still not recruited across a broken path.
 
 **Tests.** `Voters.ABrokenPathCostsNoVote`.
+It failed without the fix, once it asked every peer: the one that lost its seat no longer lists that range.

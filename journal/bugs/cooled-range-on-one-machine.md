@@ -11,3 +11,4 @@ newcomer by age alone, now keeps the spread too.
 **Cost.** None is known.
 
 **Tests.** `Spread.ARangeThatCoolsKeepsItsMachines` and `Spread.AHotRangeLooksForTheMachinesThatItLacks`.
+Both failed without the fix.

@@ -19,3 +19,4 @@ dead run as usual. A restarted peer also offers no room in that time, or it woul
 
 **Tests.** `Voters.APeerThatKeepsCrashingSoonAfterItsStartHoldsUpWritesOnlyOnce`. `VoteRules.ProposerReportsAResignationOnlyOnceItHasHeardOfIt` needs a proposer that has just
 started, so its real peer is now a witness.
+The new test failed without the fix.

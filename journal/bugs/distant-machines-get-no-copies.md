@@ -13,3 +13,4 @@ failing. A new epoch looks at once, so a hasty choice is soon corrected. The sea
 **Cost.** With up to four machines, a lone peer holds every range, and takes every write.
 
 **Tests.** `Spread.MachinesThatAnswerALittleLaterGetACopyOfEveryRange`, `Spread.MachinesThatAreFarEnoughToBeSlowStillKeepTheSecondCopy` and `mosaic-simulate --uneven`.
+Both tests failed with every look hasty.

@@ -8,7 +8,7 @@ resigned, and it was not chosen again without room for the whole range. With two
 **Fix.** Such a holder resigns only if three others hold the range. A filling holder syncs each write, and a full store takes removals, so they pass. A range with fewer than three
 holders also takes back a witness that still has its copy, whatever its room, which mends ranges that are stuck already.
 
-**Tests.** `Placement.AFullPeerOfThreeTakesDeletionsAfterARestartThoughItCannotFill`.
+**Tests.** `Placement.AFullPeerOfThreeTakesDeletionsAfterARestartThoughItCannotFill`, which failed without the fix.
 
 ## Serving again
 

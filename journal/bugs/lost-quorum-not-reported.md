@@ -11,3 +11,4 @@ That also covers one dead holder with three dead witnesses, where the count of c
 **Cost.** Each such peer makes those calls once in 30 s. By calculation, one in seven of them speaks up in each half of an even partition.
 
 **Tests.** `Teams.AllHearWithinFifteenSecondsThatARangeHasLostItsQuorum`.
+It failed without the fix.

@@ -10,3 +10,4 @@
 peer with a mistyped region is not given the whole of a large network. Ranges that cannot find a region ask 18 peers once a minute.
 
 **Tests.** `Spread.EveryRangeGetsACopyInANewRegion` and `mosaic-simulate --uneven`.
+The test failed without the fix.

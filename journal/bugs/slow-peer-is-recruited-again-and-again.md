@@ -20,3 +20,4 @@ seconds, and the wait doubles.
 
 **Tests.** `Spread.ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine`, `Spread.TheLastHolderOutsideOneMachineGivesWayToADistantPeerWhenItIsSlow` and
 `Spread.MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials`.
+The first failed without the fix.

@@ -24,7 +24,7 @@ a death does not come to that, a range goes down to three voters after 45 s of s
 
 **One old disk was enough in a larger network.** A peer that was wiped has caught up once it knows its present ranges, but it has forgotten for good the
 ranges that it left. So with `c` away since the network had three peers, `b` wiped long ago and `a` on a backup, the three decided their old epoch again. This was
-shown in simulation, among 40 peers. Now a restarted member whose routes show a later epoch asks that epoch's holders first, and its reply to a survey does not count meanwhile. If none of them
+shown in simulation, among 40 peers, once `b` had been off long enough to lose its seats. Now a restarted member whose routes show a later epoch asks that epoch's holders first, and its reply to a survey does not count meanwhile. If none of them
 answers within 3 s it goes on, since a route can outlive its epoch, as when a client runs through a restore. So this rule needs one present holder to be in reach.
 
 **No fix is possible** for a peer that last ran while the network really had three. If the other two admit a fourth without it and then both come back
@@ -33,3 +33,4 @@ on old disks, the three are in just the state that a power cut leaves. Only forb
 **Tests.** `Voters.TwoOldDisksOfFourAndAPeerThatWasOffDecideNoEpochAgain`, `Voters.AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain`, `Quorum.OfThreeThatAreLeftAfterASilenceIsAllOfThem`, and the model
 `voting -DUNANIMOUS=1 -DFORGETFUL=2`, which breaks without the rule. The tester's script required the writes without `c` to succeed. It now checks only those that
 are acknowledged, keeps `d` off for 60 s so that three voters are left, and requires service once all four are back.
+The three tests failed without their rules.

@@ -153,10 +153,10 @@ TEST(Spread, ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine) {
   size_t late = 0;
   for (const Time end = network.world.now() + 15min; network.world.now() < end; network.world.run_for(1s)) {
     late += network.put(network.peers[0], Key{network.world.random()()}, std::string(2000, '.'), 1s) ? 0 : 1;
+    ASSERT_LT(highest_epoch(network.peers[0]), 20);
   }
   // It holds up writes until it is first suspended, and again when it is tried after ten minutes.
   EXPECT_LE(late, 15);
-  EXPECT_LT(highest_epoch(network.peers[0]), 20);
 }
 
 TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {

@@ -70,6 +70,7 @@ TEST(Voters, AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain) {
   TestNetwork network(3);
   std::deque<TestPeer>& peers = network.peers;
   const MemoryStore::Contents backup = peers[0].disk;
+  const RangeStatus first = peers[2].dht().status().ranges.front();
   peers[2].kill();
   while (peers.size() < 40) {
     network.add();
@@ -77,7 +78,10 @@ TEST(Voters, AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain) {
   network.world.run_for(3min);
   network.put_many(100);
   peers[1].options.contacts = {peers[5].host.address()};
-  restart_on(peers[1], {});
+  peers[1].kill();
+  network.world.run_for(1min);
+  peers[1].disk = {};
+  peers[1].start();
   network.world.run_for(1min);
 
   // These two hear the rest of the network only later.
@@ -86,10 +90,13 @@ TEST(Voters, AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain) {
   for (size_t other = 3; other < peers.size(); ++other) {
     network.world.fabric().partition({peers[0].host.address(), peers[2].host.address()}, {peers[other].host.address()});
   }
-  network.world.run_for(20s);
-  for (const RangeStatus& range : peers[2].dht().status().ranges) {
-    EXPECT_NE(range.role, "serving");
-  }
+  // The network's ranges have all split since.
+  const auto has_forked = [&] {
+    return std::ranges::any_of(peers[2].dht().status().ranges, [&](const RangeStatus& range) {
+      return range.range.depth == first.range.depth && range.epoch > first.epoch;
+    });
+  };
+  EXPECT_FALSE(network.world.run_until(has_forked, 20s));
   network.world.fabric().heal();
   network.world.run_for(30s);
   network.expect_nothing_lost();
@@ -101,8 +108,10 @@ TEST(Voters, ABrokenPathCostsNoVote) {
     network.put_many(50);
     network.world.fabric().partition({network.peers[0].host.address()}, {network.peers[other].host.address()});
     network.world.run_for(90s);
-    for (const RangeStatus& range : network.peers[0].dht().status().ranges) {
-      EXPECT_EQ(range.serving.size() + range.witnesses.size(), 5);
+    for (const TestPeer& peer : network.peers) {
+      for (const RangeStatus& range : peer.dht().status().ranges) {
+        EXPECT_EQ(range.serving.size() + range.witnesses.size(), 5);
+      }
     }
     network.peers[0].kill();
     network.peers[(other % 4) + 1].kill();
