@@ -11,6 +11,7 @@ else fails with `EPERM`. The child has closed the socket to `mosaic`, dies with 
 - **An error, not a kill.** Libraries try harmless things and cope with a refusal. Under strace, 37 files of every format were refused only
   `/etc/localtime`, the naming of threads and an `fstat` of standard output.
 - **No temporary files.** libvips would put a large decoded picture in `/tmp`. It now keeps it in memory.
+- **A pipe for the sanitizers.** Without one, the check of virtual calls took every object for invalid. Only sanitized builds allow it.
 - **No fallback.** If the kernel refuses the filter, the picture is refused.
 - **Namespaces were not taken,** since many systems deny them to an ordinary user. Landlock does not cover UDP or signals on Debian 12's kernel.
 

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "extractor/refused.h"
+#include "runtime/sanitizers.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -53,6 +54,10 @@ void confine_this_process() {
   allow(kForOpenFiles);
   allow(kForThreads);
   allow(kForTimeAndSignals);
+  if (kHasShadowMemory) {
+    // A sanitizer tells whether memory can be read by writing it to a pipe.
+    allow(std::array{SCMP_SYS(pipe), SCMP_SYS(pipe2)});
+  }
   // New threads, and no new processes. A filter cannot see the flags of clone3, and glibc takes ENOSYS for a cue.
   allow_if(SCMP_SYS(clone), {.arg = 0, .op = SCMP_CMP_MASKED_EQ, .datum_a = CLONE_THREAD, .datum_b = CLONE_THREAD});
   require(seccomp_rule_add(filter.get(), SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0));
