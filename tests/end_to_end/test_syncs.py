@@ -312,3 +312,12 @@ def test_renumbered_files_are_not_taken_for_removed_ones(peer, client, scan, tmp
 def test_a_picture_that_replaces_bare_descriptors_has_a_thumbnail(peer, client, scan, new_descriptors):
     client.publish(new_descriptors(), name="work")
     assert has_thumbnail(peer, sync(peer, scan("a.tif", 1), "--name", "work", "--replace")["id"])
+
+
+def test_an_earlier_versions_cache_still_tells_a_rescan_from_a_namesake(peer, scan, tmp_path):
+    sync(peer, scan("a.tif", 1))
+    (cache,) = (tmp_path / "cache/mosaic").iterdir()
+    cache.rename(cache.with_name("published-files-2"))
+    assert sync(peer, "a.tif")["status"] == "published"
+    cache.unlink()
+    assert sync(peer, scan("a.tif", 2), "--replace")["replaced"] == 1
