@@ -77,7 +77,7 @@ The curve is concave, so more lookups at low effort beat fewer at high effort un
 - **Centres** lie sixteen abreast, so no sum crosses lanes: 188 ns for 176 cached centres, against 502. I had counted on
   four times. The first portable version took 29 µs, and rewritten on 16-bit lanes takes 1.8.
 - **A code shared by thousands of images** cannot be divided, and made lookups scan 12,000 signatures. A cell whose
-  signatures are all alike at twelve places is now sampled. The few other postings in it can be missed.
+  signatures are all alike at twelve places is now sampled. The few other postings in it could be missed, [until it was scanned whole](bugs/common-code-hides-other-postings.md) whenever the sample does not settle the answer.
 
 ## Result
 

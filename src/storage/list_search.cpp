@@ -15,14 +15,12 @@ constexpr size_t kLeavesPerTwig = 3;
 // Cells other than the code's home are skipped once this many signatures for each wanted leaf are to be compared.
 constexpr size_t kMaxSignaturesPerLeaf = 5 * kPostingsPerLeaf;
 // No tree can divide a code that thousands of images share. A cell of this size in which that many signatures, evenly
-// spread, are all the same is sampled instead of scanned.
+// spread, are all the same is sampled first. The code's home is scanned whole unless the sample cannot be bettered.
 constexpr uint32_t kLeastSampledCell = 768;
 constexpr uint32_t kSignaturesTested = 12;
 constexpr uint32_t kSampledSignatures = 256;
 // Codes read beyond the hits wanted, since signatures rank only roughly.
 constexpr size_t kSpareCandidates = 2;
-// When the candidates are superseded or of few images, more are examined up to this many.
-constexpr size_t kMaxExamined = 1024;
 // Without a trained tree, the background is the mean distance to this many postings of the longest run.
 constexpr uint32_t kBystanders = 8;
 // Asking for more at once gains nothing: the processor drops the requests that it has no room for.
@@ -222,6 +220,33 @@ void ListSearch::locate_candidates() {
 ListSearch::Scanned ListSearch::finish(Nearest& answer) {
   answer.list_length = list_->length();
   answer.background = static_cast<uint16_t>(answer.list_length == 0 ? 0 : std::min(background(), vision::kMaxDistance));
+  examine_candidates(answer);
+  if (!is_full_of_the_code(answer) && take_whole_homes()) {
+    compare_signatures();
+    locate_candidates();
+    examine_candidates(answer);
+  }
+  return {compared_, compared_ - std::min<uint32_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf)};
+}
+
+bool ListSearch::take_whole_homes() {
+  const auto is_sampled_home = [](const Stretch& stretch) { return stretch.sampled && stretch.home; };
+  if (std::ranges::none_of(stretches_, is_sampled_home)) {
+    return false;
+  }
+  compared_ = 0;
+  for (Stretch& stretch : stretches_) {
+    if (is_sampled_home(stretch)) {
+      stretch.contents = stretch.run->cell(stretch.cell);
+      stretch.sampled = false;
+    }
+    stretch.position = compared_;
+    compared_ += stretch.contents.count;
+  }
+  return true;
+}
+
+void ListSearch::examine_candidates(Nearest& answer) {
   answer.hit_count = 0;
   rank_candidates(answer);
   for (size_t examined = candidates_.size(); needs_more(answer, examined); examined += candidates_.size()) {
@@ -229,7 +254,6 @@ ListSearch::Scanned ListSearch::finish(Nearest& answer) {
     locate_candidates();
     rank_candidates(answer);
   }
-  return {compared_, compared_ - std::min<uint32_t>(compared_, wanted_leaves_ * kMaxSignaturesPerLeaf)};
 }
 
 void ListSearch::rank_candidates(Nearest& answer) const {
@@ -258,9 +282,12 @@ bool ListSearch::needs_more(const Nearest& answer, size_t examined) const {
   if (lookup_->twins.is_on()) {
     return worst_difference_ == 0;
   }
-  const bool full = answer.hit_count == lookup_->wanted_hits;
-  const bool same_code_may_remain = worst_difference_ == 0 && !(full && answer.hits().back().distance == 0);
-  return same_code_may_remain || (!full && examined < kMaxExamined);
+  // Candidates may be superseded, or all of a few images.
+  return answer.hit_count < lookup_->wanted_hits || (worst_difference_ == 0 && !is_full_of_the_code(answer));
+}
+
+bool ListSearch::is_full_of_the_code(const Nearest& answer) const {
+  return answer.hit_count == lookup_->wanted_hits && (answer.hit_count == 0 || answer.hits().back().distance == 0);
 }
 
 uint32_t ListSearch::background() const {

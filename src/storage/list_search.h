@@ -56,8 +56,13 @@ class ListSearch {
   void choose_cells_of(const Descent& descent);
   void prefetch_stretch(size_t place) const;
   void pick_candidates(size_t count);
+  // Replaces each sample of the code's home by the whole cell. False if there was none.
+  bool take_whole_homes();
+  // Makes the hits anew from the candidates, and picks further ones for as long as the answer needs them.
+  void examine_candidates(Nearest& answer);
   void rank_candidates(Nearest& answer) const;
   bool needs_more(const Nearest& answer, size_t examined) const;
+  bool is_full_of_the_code(const Nearest& answer) const;
   uint32_t background() const;
 
   const PostingList* list_ = nullptr;

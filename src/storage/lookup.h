@@ -36,7 +36,7 @@ struct Lookup {
   uint8_t wanted_hits = 4;
   // Scans one and a half cells of about 100 postings for each unit, however long the list is, and more if many hits are
   // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
-  // it too, or its cell is swamped by hundreds of copies of one code.
+  // it too.
   uint8_t effort = kDefaultEffort;
   TwinFilter twins{};
 

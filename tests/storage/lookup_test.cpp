@@ -158,8 +158,53 @@ TEST(StoreLookup, ACodeSharedByThousandsOfImagesIsSampled) {
   const auto is_found = [&](const Posting& posting) {
     return rig.store->look_up({.word = kWord, .code = posting.value->code}).hits()[0].distance == 0;
   };
-  EXPECT_GT(std::ranges::count_if(others, is_found), 4950);
+  EXPECT_EQ(std::ranges::count_if(others, is_found), others.size());
 }
+
+TEST(StoreLookup, ASwampedCellHidesNoOtherCode) {
+  StoreRig rig(1, medium_files());
+  const vision::Code code = rig.random_code();
+  // The tree is trained on the one code, and so has one cell for all that follows.
+  rig.save(copies_of(code, 1, 20'000));
+  rig.settle();
+  std::vector<vision::Code> others(20);
+  for (uint64_t image = 500; vision::Code & other : others) {
+    other = rig.random_code();
+    dht::Batch batch = copies_of(code, 30'000 + (2 * image), 300);
+    batch.add(copies_of(other, 30'400 + (2 * image), 1));
+    rig.save(batch);
+    image += 500;
+  }
+  rig.settle();
+  for (const vision::Code& other : others) {
+    EXPECT_EQ(rig.store->look_up({.word = kWord, .code = other}).hits()[0].distance, 0);
+  }
+}
+
+class StoreLookupAmongRemovedCopies : public ::testing::TestWithParam<uint8_t> {};
+
+TEST_P(StoreLookupAmongRemovedCopies, FindsThoseThatWereKept) {
+  StoreRig rig(1, medium_files());
+  vision::Code code = rig.random_code();
+  rig.save(copies_of(code, 1, 3000));
+  // So many that the removals are not worth rewriting a segment.
+  rig.save_images(kWord, 8000, 10);
+  rig.settle();
+  std::vector<Posting> removed;
+  for (uint64_t image = 1; image <= 3000; ++image) {
+    if (image % 750 != 0) {
+      removed.push_back({.id = {dht::Key{image}, 0}});
+    }
+  }
+  rig.save_tombstones(kWord, removed);
+  for (uint8_t& levels : std::span(code).first(8)) {
+    levels ^= GetParam();
+  }
+  const Nearest nearest = rig.store->look_up({.word = kWord, .code = code});
+  EXPECT_EQ(std::ranges::count_if(nearest.hits(), [](const Hit& hit) { return hit.distance <= 16; }), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfTheSameCodeOrANearOne, StoreLookupAmongRemovedCopies, ::testing::Values(0, 0x11));
 
 TEST(StoreLookup, ALookupForTwinsMissesNoneAmongThousandsWithTheSameCode) {
   StoreRig rig(1, medium_files());
