@@ -284,6 +284,16 @@ std::vector<vision::Code> DiskStore::sample_codes(dht::Key word, size_t count) {
   return codes;
 }
 
+std::vector<PostingId> DiskStore::newest_tombstones(dht::Key word, size_t count) {
+  PostingList* list = parts_->contents.list(word);
+  if (list == nullptr) {
+    return {};
+  }
+  std::vector<PostingId> ids = list->newest_tombstones(count);
+  parts_->contents.settle_damage(*list);
+  return ids;
+}
+
 std::optional<Posting> DiskStore::find_posting(dht::Key word, PostingId id) {
   PostingList* list = parts_->contents.list(word);
   if (list == nullptr) {

@@ -93,6 +93,8 @@ class DiskStore final : public dht::Store {
   std::vector<ListSummary> lists_in(dht::Range range) const;
   // About `count` codes of live postings, drawn evenly at random, or all of them if the list has no more.
   std::vector<vision::Code> sample_codes(dht::Key word, size_t count);
+  // Up to `count` of the list's tombstones, those that this peer stored last, in order of id.
+  std::vector<PostingId> newest_tombstones(dht::Key word, size_t count);
   // The posting or its tombstone.
   std::optional<Posting> find_posting(dht::Key word, PostingId id);
 

@@ -150,6 +150,25 @@ std::vector<vision::Code> PostingList::sample_codes(size_t count, Random& random
   return codes;
 }
 
+std::vector<PostingId> PostingList::newest_tombstones(size_t count) const {
+  std::vector<const TombstoneRow*> rows;
+  for (const Run* run : runs_) {
+    for (uint32_t index = 0; index < run->row_count(RowKind::tombstone); ++index) {
+      const Place place(RowKind::tombstone, index);
+      if (const Row* row = run->superseded().contains(place) ? nullptr : run->row(place)) {
+        rows.push_back(static_cast<const TombstoneRow*>(row));
+      }
+    }
+  }
+  std::vector<PostingId> ids(std::min(count, rows.size()));
+  const auto end = rows.begin() + std::ssize(ids);
+  std::ranges::nth_element(rows, end, std::greater(),
+                           [](const TombstoneRow* row) { return std::pair(uint32_t{row->stored_at}, row->id()); });
+  std::ranges::transform(rows.begin(), end, ids.begin(), &Row::id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
 bool PostingList::has_damage() const { return std::ranges::any_of(runs_, &Run::damaged); }
 
 void PostingList::salvage_damaged_runs() {

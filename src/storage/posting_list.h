@@ -33,6 +33,7 @@ class PostingList {
   // Visits rows in order from `from`, until the visitor returns false or damage turns up. True if it reached the end.
   bool scan(PostingId from, const std::function<bool(const Row&, RowKind)>& visit);
   std::vector<vision::Code> sample_codes(size_t count, Random& random) const;
+  std::vector<PostingId> newest_tombstones(size_t count) const;
 
   bool has_damage() const;
   // Replaces the damaged runs by a tail of their rows that are intact.

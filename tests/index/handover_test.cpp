@@ -175,6 +175,32 @@ TEST_F(HandoverTest, TombstonesOutrunTheCopierThroughTheSuccessorsOwnHandovers) 
   network.expect_stored_exactly();
 }
 
+TEST(Tombstones, SplitsHandOverTheNewestAndDoNotMultiplyAllTheOthers) {
+  IndexNetwork network(1, 4, kManual);
+  Random& random = network.world.random();
+  network.publish(random_codes(10'000, random), 500);
+  const dht::Key last = std::next(network.images.begin(), 7)->first;
+  for (const auto& [image, codes] : std::map(network.images)) {
+    if (image != last) {
+      network.remove(image);
+    }
+  }
+  network.world.run_for(5s);
+  network.remove(last);
+  const Plan plan = plan_by(Rule::split, kFirstWord, random);
+  network.begin_proposal(0, {plan});
+  network.settle();
+  for (size_t i = 0; i < plan.fanout(); ++i) {
+    std::map<bool, size_t> by_is_last;
+    network.peer(0).store.scan_prefix(plan.successor(i), "p", [&](const dht::Entry& entry) {
+      ++by_is_last[storage::PostingName::parse(entry.name).value_or(storage::PostingId{}).image == last];
+      return true;
+    });
+    EXPECT_EQ(by_is_last[true], 500);
+    EXPECT_LT(by_is_last[false], 2000);
+  }
+}
+
 TEST_F(HandoverTest, ALaterFirstHolderGoesOnFromTheCheckpoint) {
   network.publish(random_codes(8000, random), 200);
   network.begin_proposal((*network.first_holder(kFirstWord) + 1) % kPeers, {plan_by(Rule::split, kFirstWord, random)});

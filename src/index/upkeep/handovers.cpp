@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kChunkPostings = 1024;
 // By their sizes in a message.
 constexpr size_t kTombstonesForAPosting = 3;
+// A tombstone has no code, and so goes to every successor. Each gets so many, or as many as weigh what its postings do.
+constexpr size_t kLeastTombstonesHandedOver = 2048;
 // Over all of a peer's handovers. Each takes about 400 KB until it is saved.
 constexpr size_t kMaxChunksInFlight = 24;
 // Timers fire late and reading takes time. Without making that up, copying falls a third short of its rate.
@@ -120,13 +122,16 @@ Task<bool> Handovers::copy_list(Ending& ending) {
   };
 
   const Word word = ending.plan.word();
+  const std::vector<storage::PostingId> tombstones = store_.newest_tombstones(
+      word,
+      std::max(kLeastTombstonesHandedOver, kTombstonesForAPosting * store_.list_length(word) / ending.plan.fanout()));
   std::deque<Sent> sent;
   std::optional<dht::Key> next = ending.copied_below;
   Time checkpoint = runtime_.clock.now() + kCheckpointPeriod;
   while (next || !sent.empty()) {
     if (next && (sent.empty() || !sent.front().saved.await_ready()) && sent.size() < 2 * kMaxChunksInFlight) {
       co_await wait_for_turn();
-      Chunk chunk = read_chunk(ending.plan, *next);
+      Chunk chunk = read_chunk(ending.plan, *next, tombstones);
       // Only a first holder's store is sure to have every acknowledged posting. Reading may reveal damage.
       if (!dht_.leads(word)) {
         co_return false;
@@ -160,7 +165,8 @@ Task<> Handovers::wait_for_turn() {
   } while (chunks_in_flight_ >= kMaxChunksInFlight || next_turn_ > runtime_.clock.now());
 }
 
-Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
+Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from,
+                                       std::span<const storage::PostingId> tombstones) {
   Chunk chunk;
   size_t seen = 0;
   dht::Key image = from;
@@ -176,7 +182,7 @@ Handovers::Chunk Handovers::read_chunk(const Plan& plan, dht::Key from) {
     image = posting->id.image;
     if (posting->value) {
       chunk.postings.push_back({*posting, posting->value->code, plan.successor_for(posting->value->code, image)});
-    } else {
+    } else if (std::ranges::binary_search(tombstones, posting->id)) {
       chunk.tombstones.push_back(*posting);
       seen += plan.fanout() / kTombstonesForAPosting;
     }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,7 +36,7 @@ class Handovers {
  private:
   struct Chunk {
     std::vector<RoutedPosting> postings;
-    // They go on too, because a delayed write or another handover may yet bring their postings to a successor.
+    // The newest go on too, because a delayed write or another handover may yet bring their postings to a successor.
     std::vector<storage::Posting> tombstones;
     // The first image of the next chunk.
     std::optional<dht::Key> next;
@@ -49,7 +50,8 @@ class Handovers {
   Task<bool> hand_over(Ending& ending);
   Future<bool> record(const Ending& ending);
   Task<bool> copy_list(Ending& ending);
-  Chunk read_chunk(const Plan& plan, dht::Key from);
+  // Takes only these tombstones, which are sorted.
+  Chunk read_chunk(const Plan& plan, dht::Key from, std::span<const storage::PostingId> tombstones);
   Task<> wait_for_turn();
   Task<> save_chunk(Plan plan, Chunk chunk, Promise<bool> saved);
 
