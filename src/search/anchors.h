@@ -9,7 +9,7 @@
 
 namespace mosaic::search {
 
-// So many of the likeliest descriptors are always asked. Stop words are asked only to make up this many.
+// So many of the likeliest descriptors are always asked.
 inline constexpr size_t kCertainDescriptors = 16;
 
 // Those that a search for twins asks, of a query with so many descriptors: from the last ordinal, which any further

@@ -3,6 +3,7 @@
 #include "dht/config.h"
 #include "tests/index/clusters.h"
 #include "tests/index/index_network.h"
+#include "tests/vision/made_up_descriptors.h"
 
 namespace mosaic::index {
 namespace {
@@ -71,6 +72,24 @@ TEST(WordPlanner, ACodeThatManyImagesShareIsStripedAwayFromTheOthers) {
             15);
   EXPECT_EQ(network.world.run(network.peer(0).look_up({shared}))[0]->hits().size(), storage::Lookup{}.wanted_hits);
   network.expect_stored_exactly();
+}
+
+TEST(WordPlanner, FirstImagesThatRepeatOneCodeMakeStopWordsOnlyOfCodesNearIt) {
+  std::mt19937 random(1);
+  const std::vector<vision::Code> others = vision::codes_of(vision::made_up_descriptors(1000, random));
+  vision::Descriptor flat;
+  flat.fill(1);
+  for (const vision::Code& repeated : {vision::Code{}, vision::encode(flat), others[0]}) {
+    IndexNetwork network(2, kPeers, {.split_at = 300});
+    network.publish(std::vector(600, repeated), 20);
+    network.settle();
+    const Vocabulary& vocabulary = network.peer(0).index.vocabulary();
+    EXPECT_TRUE(vocabulary.quantize(repeated).striped);
+    EXPECT_EQ(vocabulary.count(Rule::split), 1);
+    EXPECT_LT(std::ranges::count_if(others, [&](const auto& code) { return vocabulary.quantize(code).striped; }), 50);
+    expect_no_more_changes(network);
+    network.expect_stored_exactly();
+  }
 }
 
 TEST(WordPlanner, OneImageOfIdenticalCodesIsNotStripedInALoop) {

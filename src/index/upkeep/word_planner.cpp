@@ -161,6 +161,7 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   // A neighbour that is due to split itself might choose another partner at the same moment.
   const bool joining = beyond && beyond->postings < limits().most.postings;
   storage::ListSummary whole = list;
+  const size_t own_codes = sample.size();
   if (joining) {
     whole = {union_of(list.word, *neighbour), list.length + static_cast<uint64_t>(beyond->postings)};
     const auto count = static_cast<uint16_t>(sample.size() * (whole.length - list.length) / list.length);
@@ -168,7 +169,12 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   }
   // On the peer's thread: it takes a few milliseconds at most, and workers starve just when a split is most needed.
   const Plan plan = plan_for_length(whole.word, whole.length, fanout, sample, runtime_.random());
-  if (!joining) {
+  if (plan.rule() == Rule::stripe) {
+    // Searches pass over stripes, so these must take in neither a neighbour nor other codes that may come.
+    tools_.handovers.begin(
+        plan_to_set_apart(tools_.vocabulary, list.word, list.length, std::span(sample).first(own_codes))
+            .value_or(Plan::stripe(list.word, fanout, Cause::length, list.length)));
+  } else if (!joining) {
     tools_.handovers.begin(plan);
   } else if (co_await tools_.writer.propose({plan}, deadline)) {
     // The union has split before anything merges into it, so each posting moves once.

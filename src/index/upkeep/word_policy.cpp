@@ -69,6 +69,20 @@ double largest_share(const vision::Centres& centres, std::span<const vision::Cod
   return static_cast<double>(std::ranges::max(counts)) / static_cast<double>(codes.size());
 }
 
+// Codes are all about as long, so the border between a code and a shorter one in its direction cuts off only those
+// that are near it: within about 460 at four fifths of the length.
+vision::Code just_inside(const vision::Code& code) {
+  const auto shortened = [](int level) { return level - ((level + 2) / 5); };
+  vision::Code inside;
+  std::ranges::transform(code, inside.begin(),
+                         [&](uint8_t levels) { return shortened(levels & 0x0F) | (shortened(levels >> 4) << 4); });
+  // A blank descriptor has no length, and all others lie beyond the shortest flat code.
+  if (inside == code) {
+    inside.fill(0x11);
+  }
+  return inside;
+}
+
 WordLoad operator+(WordLoad one, WordLoad other) {
   return {one.postings + other.postings, one.lookups_per_second + other.lookups_per_second};
 }
@@ -139,6 +153,19 @@ Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const 
     return Plan::stripe(word, fanout, Cause::length, length);
   }
   return Plan::split(word, std::move(centres), Cause::length, length);
+}
+
+std::optional<Plan> plan_to_set_apart(const Vocabulary& vocabulary, Word word, uint64_t length,
+                                      std::span<const vision::Code> postings) {
+  const vision::Code mean = vision::Centres::train(postings, 1, 0)[0];
+  const vision::Code common = postings[vision::nearest(mean, postings).index];
+  const vision::Code beside = just_inside(common);
+  std::vector<Word> words;
+  vocabulary.words_for(beside, kFirstWord, words);
+  if (beside == common || std::ranges::find(words, word) == words.end()) {
+    return std::nullopt;
+  }
+  return Plan::split(word, vision::Centres({common, beside}), Cause::length, length);
 }
 
 std::optional<Plan> plan_for_traffic(Word word, uint64_t length, double share, std::span<const vision::Code> lookups,

@@ -45,6 +45,10 @@ size_t fanout_for(uint64_t length, const Limits& limits);
 size_t sample_size_for(size_t fanout);
 // Splits the word along a sample of its postings or, if centres cannot separate those, stripes it.
 Plan plan_for_length(Word word, uint64_t length, size_t fanout, std::span<const vision::Code> postings, uint64_t seed);
+// For a word that would be striped: splits the code that crowds its postings, and the nearest around it, from all else
+// that the word takes in. Nothing if the word is that narrow already.
+std::optional<Plan> plan_to_set_apart(const Vocabulary& vocabulary, Word word, uint64_t length,
+                                      std::span<const vision::Code> postings);
 // Splits the word along a sample of the codes that it is asked for. Nothing if one successor would get most of them:
 // then only more holders help. The greater its `share` of the mean peer's lookups, the more successors it gets.
 std::optional<Plan> plan_for_traffic(Word word, uint64_t length, double share, std::span<const vision::Code> lookups,

@@ -86,6 +86,19 @@ Quantized Vocabulary::descend(const vision::Code& code, Word from, OnSplit on_sp
 
 Quantized Vocabulary::follow(const vision::Code& code, Word from) const { return descend(code, from, nearest_centre); }
 
+bool Vocabulary::is_stop_word(const vision::Code& code, Word striped) const {
+  for (size_t nesting = 0; nesting < kMaxNesting; ++nesting) {
+    // Stripes grow alike, so one stands for all.
+    const Word stripe = retirement_of(striped)->successor(0);
+    const Quantized reached = follow(code, stripe);
+    if (!reached.striped) {
+      return next_fork(stripe).split == nullptr;
+    }
+    striped = reached.word;
+  }
+  return true;
+}
+
 void Vocabulary::words_for(const vision::Code& code, Word from, std::vector<Word>& words) const {
   const Quantized first = follow(code, from);
   if (!first.striped) {

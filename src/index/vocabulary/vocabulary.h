@@ -46,6 +46,10 @@ class Vocabulary {
   // Like `quantize` for a code that belongs under `from`, but without its border.
   Quantized follow(const vision::Code& code, Word from) const;
 
+  // For a code that leads into the stripes of `striped`: whether it is one of those that no split could divide. It is
+  // not if the stripes have since split on its way, and have not had to be striped again.
+  bool is_stop_word(const vision::Code& code, Word striped) const;
+
   // Where merges lead from a word: to a split, to a word whose stripes are still apart, or else to a live word.
   struct Fork {
     Word word{};

@@ -4,6 +4,7 @@
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
+#include <utility>
 
 #include "index/vocabulary/word_guesses.h"
 #include "search/prospects.h"
@@ -65,11 +66,16 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
       budget.exhaustive ? codes.size() : std::min(kCertainDescriptors, budget.descriptors.value_or(SIZE_MAX));
   size_t wanted =
       std::max(most_certain, static_cast<size_t>(kWeighedForEachLookup * static_cast<double>(budget.lookups)));
+  const size_t fewest = std::max(most_certain, budget.descriptors.value_or(budget.least_descriptors));
+  size_t weighed = 0;
+  // Each of these costs a read of every stripe.
+  size_t weighed_in_stripes = 0;
 
   LookupPlan certain;
   LookupPlan choices;
   choices.reserve(kUsualWords * std::min(wanted, codes.size()));
-  LookupPlan stop_words;
+  // With whether each is a repeat.
+  std::vector<std::pair<PlannedLookup, bool>> stop_words;
   for (std::span<const Prospect> rest = prospects; !rest.empty() && wanted > 0;) {
     const std::span<const Prospect> batch = rest.first(std::min(wanted, rest.size()));
     rest = rest.subspan(batch.size());
@@ -80,14 +86,17 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
       };
       const index::WordGuess& own = *std::ranges::find(guesses.of(i), true, &index::WordGuess::own);
       const bool is_certain = certain.size() < most_certain;
-      if (own.striped && !budget.exhaustive) {
-        stop_words.push_back(lookup_of(own, Role::certain));
+      if (own.striped && !budget.exhaustive &&
+          (weighed_in_stripes == fewest || vocabulary.is_stop_word(codes[batch[i].position], own.word))) {
+        stop_words.emplace_back(lookup_of(own, Role::certain), batch[i].repeat);
       } else if (is_certain || !batch[i].repeat) {
         --wanted;
+        ++weighed;
+        weighed_in_stripes += own.striped ? 1 : 0;
         for (const index::WordGuess& guess : guesses.of(i)) {
           if (is_certain && guess.own) {
             certain.push_back(lookup_of(guess, Role::certain));
-          } else if (!guess.striped) {
+          } else if (guess.own || !guess.striped) {
             choices.push_back(lookup_of(guess, Role::spare));
           }
         }
@@ -96,8 +105,12 @@ LookupPlan list_choices(std::span<const vision::Code> codes, LookupBudget budget
   }
   boost::sort::pdqsort_branchless(choices.begin(), choices.end(),
                                   [](const PlannedLookup& a, const PlannedLookup& b) { return a.worth > b.worth; });
-  stop_words.resize(std::min(stop_words.size(), most_certain - certain.size()));
-  certain.insert(certain.end(), stop_words.begin(), stop_words.end());
+  for (const auto& [lookup, is_repeat] : stop_words) {
+    if (certain.size() < most_certain || (weighed < fewest && !is_repeat)) {
+      certain.push_back(lookup);
+      ++weighed;
+    }
+  }
   choices.insert(choices.begin(), certain.begin(), certain.end());
   return choices;
 }

@@ -38,8 +38,8 @@ struct LookupBudget {
 size_t breadth_of(const Body& query, const SearchOptions& options);
 LookupBudget budget_for(const Body& query, const SearchOptions& options, size_t vocabulary_words);
 
-// The descriptors and words likeliest to find an original from its edited copy. Only certain lookups are of repeats or
-// stop words. REQUIRES: at least one code.
+// The descriptors and words likeliest to find an original from its edited copy. Only certain lookups are of repeats,
+// and stop words only make up the least number of descriptors. REQUIRES: at least one code.
 LookupPlan plan_lookups(std::span<const vision::Code> codes, LookupBudget budget, const index::Vocabulary& vocabulary);
 
 struct PlacedDescriptor {

@@ -249,6 +249,33 @@ TEST_F(PruningTest, AsksStopWordsOnlyWhenLittleElseIsLeft) {
   EXPECT_EQ(choose({.lookups = 60, .exhaustive = true}).size(), 60);
 }
 
+TEST_F(PruningTest, StopWordsMakeUpTheBreadth) {
+  vocabulary.add(Plan::stripe(index::kFirstWord, 8, Cause::length, 0));
+  EXPECT_EQ(choose(budget_for(query, {}, 8)).size(), 60);
+  EXPECT_EQ(choose(budget_for(query, {.max_words = 100}, 8)).size(), 100);
+  EXPECT_EQ(choose(budget_for(query, {.max_words = 5}, 8)).size(), 5);
+}
+
+TEST_F(PruningTest, AWordWhoseStripesHaveSplitIsNoStopWord) {
+  const Plan plan = split_by_query(60);
+  for (size_t i = 0; i < 40; ++i) {
+    const Plan stripes = Plan::stripe(plan.successor(i), 2, Cause::length, 0);
+    vocabulary.add(stripes);
+    if (i < 30) {
+      const Plan below = split(stripes.successor(0), {query.codes[i], query.codes[59]});
+      // Its own code is still the common one.
+      if (i < 10) {
+        vocabulary.add(Plan::stripe(below.successor(0), 2, Cause::length, 0));
+      }
+    }
+  }
+  const std::vector<PlacedDescriptor> chosen = choose({.lookups = 60, .least_descriptors = 30});
+  EXPECT_EQ(chosen.size(), 40);
+  for (const PlacedDescriptor& one : chosen) {
+    EXPECT_TRUE((one.position >= 10 && one.position < 30) || one.position >= 40) << one.position;
+  }
+}
+
 TEST_F(PruningTest, ARepeatedTextureDoesNotUseUpTheBudget) {
   std::fill_n(query.codes.begin(), 200, query.codes[choose({.lookups = 1})[0].position]);
   EXPECT_LE(chosen_below(200, 80), 16);
