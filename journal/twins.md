@@ -41,3 +41,5 @@ logo, more than that have the very same ordinals, and only their records can tel
 lost the original among 1,000 ties. Now the only limit is the second, and an answer that it cuts short is `partial`. Such
 a search reads up to 27 MB of records. Reading summaries first, to pick the images of the query's size, would cut that to
 a hundredth. It needs a further kind of round, for a case that we have seen only in tests, so we did not build it.
+
+Reading only the ties proved wrong too. [Now all that are listed are read](bugs/near-twins-hide-the-original.md).

@@ -58,6 +58,24 @@ std::vector<CodeMatch> match_codes(std::span<const Code> query, std::span<const 
   return matches;
 }
 
+bool are_twins(std::span<const Code> query, std::span<const Code> stored) {
+  if (query.size() != stored.size() || query.size() < 2) {
+    return false;
+  }
+  std::vector<const Code*> unpaired(stored.size());
+  std::ranges::transform(stored, unpaired.begin(), [](const Code& code) { return &code; });
+  for (size_t changed = 0; const Code& code : query) {
+    const auto equal = std::ranges::find_if(unpaired, [&](const Code* other) { return *other == code; });
+    if (equal != unpaired.end()) {
+      *equal = unpaired.back();
+      unpaired.pop_back();
+    } else if (++changed > 1) {
+      return false;
+    }
+  }
+  return true;
+}
+
 float uniqueness(std::span<const Code> query, std::span<const CodeMatch> matches) {
   std::array<CodeMatch, kSampledMatches> best;
   const auto rank = [](const CodeMatch& match) { return std::pair(-match.weight, match.query); };

@@ -20,6 +20,9 @@ struct CodeMatch {
 // REQUIRES: at most kMaxDescriptors codes on each side.
 std::vector<CodeMatch> match_codes(std::span<const Code> query, std::span<const Code> stored);
 
+// Whether the images have as many codes, at least two, and all but one at most are equal, in any order.
+bool are_twins(std::span<const Code> query, std::span<const Code> stored);
+
 // How far the best matched codes of the query typically are from its other codes: a mean of squared distances by
 // weight. It is about 650 in a photograph, and 370 in lettering, whose shapes repeat.
 // REQUIRES: the query has two codes, and some match has a weight.

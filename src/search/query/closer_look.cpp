@@ -110,6 +110,8 @@ Task<Outcome<SearchAnswer>> search_with(Clock* clock, Searcher* searcher, Query 
       add_view(views[first + i], std::move(found[i]), *answer);
     }
   }
+  // Placing may have lowered a score.
+  std::erase_if(answer->results, [&](const SearchResult& result) { return result.score < options.min_score; });
   std::ranges::sort(answer->results, {},
                     [](const SearchResult& each) { return std::pair(-each.score, each.record.id); });
   answer->results.resize(std::min(answer->results.size(), options.k));

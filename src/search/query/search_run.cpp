@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <numeric>
 #include <utility>
 
@@ -63,7 +64,9 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     round = next_round(candidates);
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
-  for (const size_t lookup : round.lookups) {
+  // One crowded lookup counts as answered if others show it, since an answer with none would be refused.
+  const std::vector<size_t> crowded = shortlist_.crowded_lookups(findings_);
+  for (const size_t lookup : std::span(crowded).subspan(crowded.size() > 1 ? 1 : 0)) {
     asked_[lookup].failed = true;
   }
   if (twins_ && !twins_->complete()) {
@@ -100,7 +103,10 @@ SearchRun::Round SearchRun::round_for_twins() const {
   if (!twins_ || !twins_->page().empty()) {
     return {.twins = twins_.has_value()};
   }
-  return {.records = shortlist_.unread_among_first(twins_->likeliest_first(), twins_->equally_likely())};
+  Round round;
+  std::ranges::copy_if(twins_->candidates(), std::back_inserter(round.records),
+                       [this](dht::Key image) { return shortlist_.standing(image) == Standing::unread; });
+  return round;
 }
 
 Task<> SearchRun::run(Round round, Time deadline) {
@@ -123,7 +129,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
   });
   lookups.emplace(index_, session, [&](uint32_t lookup, const storage::Nearest* answer) {
     if (lookup < twin_lookups.size()) {
-      twins_->add(lookup, answer);
+      twins_->add(answer);
       return;
     }
     const size_t owner = owners[lookup - twin_lookups.size()];

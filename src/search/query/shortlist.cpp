@@ -33,7 +33,8 @@ constexpr float kCrowdingOfCopies = 0.04F;
 constexpr float kCrowdingBesideLikely = 0.12F;
 constexpr size_t kManyImages = 4;
 
-constexpr size_t kMaxWidened = 24;
+// Bounds the answers that are under way at once, at 26 bytes a hit. Other lookups wait for the next round.
+constexpr size_t kMostWidenedHitsInRound = 6000;
 constexpr size_t kHitsGrowth = 6;
 
 bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
@@ -141,20 +142,7 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   return images;
 }
 
-std::vector<dht::Key> Shortlist::unread_among_first(std::span<const dht::Key> images, size_t at_least) const {
-  size_t places = std::max(wanted_results_ + kSpareCandidates, at_least);
-  std::vector<dht::Key> unread;
-  for (auto image = images.begin(); image != images.end() && places > 0; ++image) {
-    const Standing known = standing(*image);
-    places -= is_withheld(known) ? 0 : 1;
-    if (known == Standing::unread) {
-      unread.push_back(*image);
-    }
-  }
-  return unread;
-}
-
-std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
+std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> findings) const {
   if (count(Standing::convincing) >= wanted_results_) {
     return {};
   }
@@ -162,12 +150,20 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
     const Standing known = standing(hit.image);
     return known == Standing::convincing || is_withheld(known);
   };
-  // Once the widest lookups have reached past the crowd, there is nothing more to find.
-  const uint8_t widest = std::ranges::max_element(findings, {}, &Findings::wanted_hits)->wanted_hits;
   std::vector<size_t> positions;
-  for (size_t i = 0; i < findings.size() && positions.size() < kMaxWidened && widest < storage::kMaxHits; ++i) {
-    const Findings& found = findings[i];
-    if (found.wanted_hits == widest && found.full() && std::ranges::all_of(found.hits, is_explained)) {
+  for (size_t i = 0; i < findings.size(); ++i) {
+    if (findings[i].may_hide_matches() && std::ranges::all_of(findings[i].hits, is_explained)) {
+      positions.push_back(i);
+    }
+  }
+  return positions;
+}
+
+std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
+  std::vector<size_t> positions;
+  for (size_t hits = 0; const size_t i : crowded_lookups(findings)) {
+    if (findings[i].wanted_hits < storage::kMaxHits && hits < kMostWidenedHitsInRound) {
+      hits += widened_hits(findings[i]);
       positions.push_back(i);
     }
   }

@@ -30,11 +30,10 @@ class Shortlist {
   bool mark_overlays(std::span<Findings> findings) const;
   // `candidates` come best first.
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
-  // The unread ones among as many of `images` as a search reads, or among `at_least` if that is more. Those that cannot
-  // be returned do not count.
-  std::vector<dht::Key> unread_among_first(std::span<const dht::Key> images, size_t at_least) const;
   // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
   // are still lacking: others may hide behind those hits.
+  std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
+  // Those of them that the next round should ask for more hits. None once all have the most that a holder gives.
   std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
   // How many hits such a lookup should ask for.
   uint8_t widened_hits(const Findings& found) const;

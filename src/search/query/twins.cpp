@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "search/anchors.h"
 
@@ -43,15 +44,13 @@ TwinSearch::TwinSearch(const QueryImage& query, const index::Vocabulary& vocabul
   }
 }
 
-void TwinSearch::add(size_t position, const storage::Nearest* answer) {
+void TwinSearch::add(const storage::Nearest* answer) {
   if (answer == nullptr) {
     failed_ = true;
     return;
   }
   for (const storage::Hit& hit : answer->hits()) {
-    Tally& tally = on_page_[hit.image];
-    ++tally.lookups;
-    tally.merit += page_[position].twins.ordinal + 2 - hit.ordinal;
+    ++on_page_[hit.image];
   }
   if (answer->hit_count == storage::kMaxHits) {
     const dht::Key last = answer->hits().back().image;
@@ -61,12 +60,12 @@ void TwinSearch::add(size_t position, const storage::Nearest* answer) {
 
 void TwinSearch::turn_page() {
   const std::optional<dht::Key> end = std::exchange(page_end_, std::nullopt);
-  for (const auto& [image, tally] : std::exchange(on_page_, {})) {
-    if ((!end || image < *end) && tally.lookups + 1 >= page_.size()) {
-      twins_.emplace(-tally.merit, image);
+  for (const auto& [image, lookups] : std::exchange(on_page_, {})) {
+    if ((!end || image < *end) && lookups + 1 >= page_.size()) {
+      candidates_.push_back(image);
     }
   }
-  failed_ = failed_ || (end && twins_.size() >= kMaxTwins);
+  failed_ = failed_ || (end && candidates_.size() >= kMaxTwins);
   if (!end || failed_) {
     page_.clear();
     return;
@@ -74,16 +73,6 @@ void TwinSearch::turn_page() {
   for (storage::Lookup& lookup : page_) {
     lookup.twins.first_image = *end;
   }
-}
-
-size_t TwinSearch::equally_likely() const {
-  return std::ranges::count_if(twins_, [this](const auto& twin) { return twin.first == twins_.begin()->first; });
-}
-
-std::vector<dht::Key> TwinSearch::likeliest_first() const {
-  std::vector<dht::Key> images(twins_.size());
-  std::ranges::transform(twins_, images.begin(), &std::pair<int, dht::Key>::second);
-  return images;
 }
 
 }  // namespace mosaic::search

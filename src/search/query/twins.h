@@ -8,9 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "index/vocabulary/vocabulary.h"
@@ -28,31 +26,23 @@ class TwinSearch {
 
   // The lookups for the next page. None once the search has ended.
   std::span<const storage::Lookup> page() const { return page_; }
-  // Takes the answer to the one at this position, or null if it failed.
-  void add(size_t position, const storage::Nearest* answer);
+  // Takes the answer to one of them, or null if it failed.
+  void add(const storage::Nearest* answer);
   // Call it when each of them has ended.
   void turn_page();
 
   bool complete() const { return page_.empty() && !failed_; }
-  // How many of them only their records can tell apart from the likeliest.
-  size_t equally_likely() const;
-  // Those with the fewest descriptors besides the query's come first.
-  std::vector<dht::Key> likeliest_first() const;
+  // Only their records can tell which are twins: a rival may have further descriptors, or lack some.
+  std::span<const dht::Key> candidates() const { return candidates_; }
 
  private:
-  struct Tally {
-    size_t lookups = 0;
-    // Higher for lower ordinals. No image that has all of a twin's descriptors has more than the twin.
-    int merit = 0;
-  };
-
   std::vector<storage::Lookup> page_;
   bool failed_ = false;
-  std::map<dht::Key, Tally> on_page_;
+  // How many of the page's lookups have returned each image.
+  std::map<dht::Key, size_t> on_page_;
   // Where the first of this page's answers was cut off.
   std::optional<dht::Key> page_end_;
-  // The negated merit of each, and its key.
-  std::set<std::pair<int, dht::Key>> twins_;
+  std::vector<dht::Key> candidates_;
 };
 
 }  // namespace mosaic::search

@@ -13,6 +13,8 @@ constexpr double kLeastCopyScore = 0.5;
 constexpr double kFaintScore = 0.2;
 constexpr double kGreatestSimilarScore = 0.499;
 constexpr double kGreatestCopyScore = 0.999;
+// Only twins score above those two, by up to this.
+constexpr double kLeadOfTwins = 0.0004;
 
 constexpr uint32_t kSimilarInliers = 6;
 
@@ -37,6 +39,10 @@ constexpr float kCountedWeight = 0.1F;
 
 // A descriptor that this many candidates match may belong to an overlay.
 constexpr uint16_t kOverlaySharers = 4;
+// A candidate shows the rest of the query if it matches so much of it.
+constexpr double kLeastRestWeight = 2 * kCopyWeight;
+// One that matches this share of its own descriptors is a part of the query, and no other picture with its overlay.
+constexpr double kLeastShareOfPart = 0.9;
 
 template <typename Predicate>
 double weight_where(std::span<const vision::CodeMatch> matches, Predicate counts) {
@@ -47,6 +53,10 @@ double weight_where(std::span<const vision::CodeMatch> matches, Predicate counts
 
 double total_weight(std::span<const vision::CodeMatch> matches) {
   return weight_where(matches, [](const vision::CodeMatch&) { return true; });
+}
+
+uint32_t count_matched(std::span<const vision::CodeMatch> matches) {
+  return std::ranges::count_if(matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; });
 }
 
 }  // namespace
@@ -67,6 +77,7 @@ Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
   if (compared.record.id == query.id) {
     return compared;
   }
+  compared.is_twin = !query.cropped && vision::are_twins(query.body.codes, body.codes);
   if (query.body.keypoints.empty() || body.keypoints.empty()) {
     compared.matches = vision::match_codes(query.body.codes, body.codes);
   } else {
@@ -78,7 +89,7 @@ Verdicts::Compared Verdicts::compare(const QueryImage& query, Record record) {
 
 Standing Verdicts::add(Compared compared) {
   const Compared& added = compared_.emplace_back(std::move(compared));
-  if (added.record.id == query_.id) {
+  if (added.record.id == query_.id || added.is_twin) {
     return Standing::convincing;
   }
   if (!added.geometry) {
@@ -111,18 +122,25 @@ void Verdicts::discount_overlays() {
     }
   }
   const auto is_shared = [&](const vision::CodeMatch& match) { return sharers[match.query] >= kOverlaySharers; };
-  const auto matches_only_the_rest = [&](const Compared& compared) {
+  bool has_overlay = false;
+  double best_rest = 0;
+  for (const Compared& compared : compared_) {
     const double shared = weight_where(compared.matches, is_shared);
-    return shared < kSimilarWeight && total_weight(compared.matches) - shared >= 2 * kCopyWeight;
-  };
-  if (std::ranges::any_of(compared_, matches_only_the_rest)) {
-    for (Compared& compared : compared_) {
-      // The whole overlay counts for a likeness, but for no more.
-      const double shared = weight_where(compared.matches, is_shared);
-      const auto discount = static_cast<float>(kSimilarWeight / std::max(shared, kSimilarWeight));
-      for (vision::CodeMatch& match : compared.matches) {
-        match.weight *= is_shared(match) ? discount : 1;
-      }
+    const double rest = total_weight(compared.matches) - shared;
+    has_overlay = has_overlay || (shared < kSimilarWeight && rest >= kLeastRestWeight);
+    best_rest = std::max(best_rest, rest);
+  }
+  for (Compared& compared : compared_) {
+    if (!has_overlay || count_matched(compared.matches) >= kLeastShareOfPart * compared.record.descriptor_count) {
+      continue;
+    }
+    // The whole overlay counts for a likeness, and for more only as far as the rest matches too.
+    const double shared = weight_where(compared.matches, is_shared);
+    const double rest = total_weight(compared.matches) - shared;
+    const auto discount = static_cast<float>(
+        std::max(kSimilarWeight / std::max(shared, kSimilarWeight), rest >= kLeastRestWeight ? rest / best_rest : 0));
+    for (vision::CodeMatch& match : compared.matches) {
+      match.weight *= is_shared(match) ? discount : 1;
     }
   }
 }
@@ -150,9 +168,7 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
   if (weight < kSimilarWeight && share < kTinyImageShare && !vouched_for) {
     return std::nullopt;
   }
-  SearchResult result{
-      .matched_descriptors = static_cast<uint32_t>(std::ranges::count_if(
-          compared.matches, [](const vision::CodeMatch& match) { return match.weight >= kCountedWeight; }))};
+  SearchResult result{.matched_descriptors = count_matched(compared.matches)};
   if (weight >= kCopyWeight && (compared.distinct_votes >= kCopyDistinctVotes || share >= kCopyShare) &&
       (share >= kMostLetteringShare ||
        vision::uniqueness(query_.body.codes, compared.matches) >= kLeastCopyUniqueness)) {
@@ -161,6 +177,19 @@ std::optional<SearchResult> Verdicts::judge_by_codes(const Compared& compared) c
         std::lerp(kLeastCopyScore, kGreatestCopyScore, std::sqrt(weight / std::sqrt(query_size * stored_size)));
   } else {
     result.score = kGreatestSimilarScore * weight / (weight + (kCopyWeight / 2));
+  }
+  return result;
+}
+
+SearchResult Verdicts::judge_twin(const Compared& compared, const std::optional<SearchResult>& otherwise) const {
+  SearchResult result = otherwise.value_or(SearchResult{});
+  const auto equal_codes = static_cast<uint32_t>(query_.body.codes.size() - 1);
+  const bool is_copy = equal_codes >= kCopyWeight || result.match == Match::copy;
+  result.match = is_copy ? Match::copy : Match::similar;
+  result.score = (is_copy ? kGreatestCopyScore : kGreatestSimilarScore) + (kLeadOfTwins * result.score);
+  result.matched_descriptors = std::max(result.matched_descriptors, equal_codes);
+  if (compared.geometry && !result.placement) {
+    result.placement = {.in_query = Region::whole(), .in_result = Region::whole()};
   }
   return result;
 }
@@ -174,6 +203,9 @@ std::vector<SearchResult> Verdicts::results() && {
       result = {.score = 1, .match = Match::identical, .matched_descriptors = compared.record.descriptor_count};
     } else {
       result = compared.geometry ? judge_by_geometry(compared) : judge_by_codes(compared);
+    }
+    if (compared.is_twin) {
+      result = judge_twin(compared, result);
     }
     if (result) {
       result->record = std::move(compared.record);

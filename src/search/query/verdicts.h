@@ -40,6 +40,8 @@ class Verdicts {
     // Where both images have keypoints. Otherwise `matches` are the evidence.
     std::optional<vision::Evidence> geometry;
     std::vector<vision::CodeMatch> matches;
+    // It differs from the query in one descriptor at most, as far as codes can tell.
+    bool is_twin = false;
     float distinct_votes = 0;
   };
 
@@ -60,6 +62,8 @@ class Verdicts {
   void discount_overlays();
   std::optional<SearchResult> judge_by_geometry(const Compared& compared) const;
   std::optional<SearchResult> judge_by_codes(const Compared& compared) const;
+  // Puts a twin before every other image, whatever else was found of it.
+  SearchResult judge_twin(const Compared& compared, const std::optional<SearchResult>& otherwise) const;
 
   const QueryImage& query_;
   std::vector<Compared> compared_;

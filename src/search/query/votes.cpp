@@ -112,6 +112,8 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
   }
 }
 
+bool Findings::may_hide_matches() const { return full() && static_cast<float>(hits.back().distance) < kFarthestMatch; }
+
 float Findings::distinction(const storage::Hit& hit) const {
   const float last = full() ? static_cast<float>(hits.back().distance)
                             : std::max(kLastShareOfBackground * static_cast<float>(background), kNeverClose);

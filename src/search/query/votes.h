@@ -25,6 +25,8 @@ struct Findings {
   void add(std::span<const storage::Hit> more, uint16_t their_background);
   // Whether the index may hold further hits.
   bool full() const { return hits.size() == wanted_hits; }
+  // Whether those may be near enough to say anything.
+  bool may_hide_matches() const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.

@@ -109,6 +109,18 @@ TEST_F(VerdictsTest, TheOriginalBeatsPicturesThatShareOnlyItsCaption) {
   EXPECT_EQ(std::ranges::count(results, Match::copy, &SearchResult::match), 1);
 }
 
+TEST_F(VerdictsTest, PartsOfAnImageAreNoCaptionOfIt) {
+  std::vector<Descriptors> stored = {original, {original.begin() + 250, original.end()}};
+  for (int i = 0; i < 3; ++i) {
+    stored.emplace_back(original.begin() + i, original.begin() + 250);
+  }
+  const Descriptors query = vision::edited(original, 3, 2, random);
+  const std::vector<SearchResult> results = judge(query, stored);
+  EXPECT_EQ(results.at(0).record.id, ImageId::of(original));
+  EXPECT_EQ(results.at(0).score, judge(query, {original}).at(0).score);
+  EXPECT_EQ(std::ranges::count(results, Match::copy, &SearchResult::match), stored.size());
+}
+
 TEST(Regions, AreFractionsOfEachSide) {
   const Region region = region_of({.x = 16384, .y = 16384, .width = 16384, .height = 32768}, 800, 400);
   EXPECT_DOUBLE_EQ(region.x, 0.25);

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "search/query/closer_look.h"
 #include "search/query/pruning.h"
 #include "tests/simulator/simulation.h"
 #include "tests/vision/made_up_descriptors.h"
@@ -214,6 +215,74 @@ TEST_F(ImagesThatTie, HideNoOriginalFromACompleteAnswer) {
   EXPECT_TRUE(ask_for_copy_of(logo).partial());
 }
 
+TEST_F(Searching, NearTwinsDoNotHideTheOriginal) {
+  for (int trial = 0; trial < 4; ++trial) {
+    const Descriptors image = fresh(300);
+    const ImageId id = publish(image);
+    const auto with_one_changed = [&](size_t place) {
+      Descriptors copy = image;
+      copy[place] = fresh(1)[0];
+      return copy;
+    };
+    for (size_t place = 0; place < 70; ++place) {
+      publish(with_one_changed(place));
+    }
+    for (size_t place = 70; place < 80; ++place) {
+      EXPECT_EQ(ids_for(with_one_changed(place), {.k = 1}), std::vector{id}) << place;
+    }
+  }
+}
+
+class APictureOfAnySize : public Searching, public testing::WithParamInterface<size_t> {};
+
+TEST_P(APictureOfAnySize, ComesFirstForACopyWithOneDescriptorChanged) {
+  vision::Features picture{.descriptors = fresh(GetParam()), .width = 400, .height = 400};
+  while (picture.keypoints.size() < GetParam()) {
+    picture.keypoints.push_back({static_cast<uint16_t>(random()), static_cast<uint16_t>(random()), 170, 0});
+  }
+  const ImageId id = publish(picture);
+  publish(Descriptors(picture.descriptors.begin() + 1, picture.descriptors.end()));
+  for (int retouched = 0; retouched < 6; ++retouched) {
+    vision::Features rival = picture;
+    rival.descriptors.back() = vision::edited({picture.descriptors.back()}, 3, 0, random)[0];
+    publish(rival);
+  }
+  picture.descriptors[0] = fresh(1)[0];
+  const SearchAnswer answer = *ask({.image = picture});
+  EXPECT_FALSE(answer.partial());
+  ASSERT_FALSE(answer.results.empty());
+  EXPECT_EQ(answer.results[0].record.id, id);
+  EXPECT_LT(answer.results[0].score, 1);
+  EXPECT_EQ(answer.results[0].match, GetParam() > 5 ? Match::copy : Match::similar);
+  EXPECT_TRUE(answer.results[0].placement);
+}
+
+INSTANTIATE_TEST_SUITE_P(InDescriptors, APictureOfAnySize, testing::Values(2, 5, 6, 12, 31, 300));
+
+TEST_F(Searching, AFewCopiesHideNoPartWhicheverLookupsItHas) {
+  for (int i = 0; i < 8; ++i) {
+    publish(vision::joined(original, fresh(1)));
+  }
+  for (auto first = original.begin(); first != original.end(); first += 5) {
+    publish(vision::edited({first, first + 5}, 2, 0, random));
+  }
+  EXPECT_EQ(ids_for(original, {.k = 50, .exhaustive = true}).size(), 8 + (original.size() / 5));
+}
+
+TEST_F(Searching, MoreExcludedCopiesThanALookupReturnsMakeTheAnswerPartial) {
+  const ImageId theirs = publish(vision::edited(original, 8, 0, random), 1);
+  const auto ask_among = [&](int more) {
+    for (int i = 0; i < more; ++i) {
+      publish(vision::edited(original, 1, 0, random), 0);
+    }
+    return *ask(original, {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()});
+  };
+  const SearchAnswer answer = ask_among(200);
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(answer.results.at(0).record.id, theirs);
+  EXPECT_TRUE(ask_among(100).partial());
+}
+
 TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
   for (int i = 0; i < 30; ++i) {
     publish(copy_of(original, 1), 0);
@@ -306,6 +375,19 @@ TEST_F(Searching, PicturesThatShareACaptionDoNotCrowdOutTheOriginal) {
 
   const SearchAnswer answer = *ask({.image = blurred, .options = {.k = 1}});
   EXPECT_EQ(answer.results.at(0).record.id, id);
+}
+
+TEST_F(Searching, AnImageThatIsOnlyPartOfThePictureObeysTheLeastScore) {
+  publish(original);
+  const auto results_from = [&](double min_score) {
+    const vision::Features part{.descriptors = original, .area = {.width = 0.5, .height = 0.5}};
+    return simulation.world
+        .run(search::search_with_views(&simulation.cluster.peer(0).host.runtime().clock, &node().searcher(),
+                                       {.image = part, .options = {.min_score = min_score}}))
+        ->results.size();
+  };
+  EXPECT_EQ(results_from(0.9), 1);
+  EXPECT_EQ(results_from(1), 0);
 }
 
 TEST_F(Searching, RefusesOptionsOutOfRange) {
