@@ -17,9 +17,9 @@ looks the same to the side that has the quorum.
 
 **Rejected.** Leaving full machines out of the count. Publishes would go on, and be lost with one machine of three.
 
-**Cost.** If all machines but one are full, writes are `busy`, and so are removals in ranges that never had a copy elsewhere. If all but one are slow, writes are as slow.
+**Cost.** If all machines but one are full, publishes are `busy`, though [removals pass](two-full-newcomers-stop-all-writes.md). If all but one are slow, writes are as slow.
 If they die while they hold nothing, writes wait until gossip has found that out, which took 8, 10 and 25 s among 5, 30 and 120 simulated peers.
 Each write costs a pass over its range's members.
 
 **Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn`,
-`Spread.TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull`, and the simulator's checks of machines. The three tests failed without the rules on writes and resignations.
+`Spread.TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull`, and the simulator's checks of machines. The three tests failed without the rules on writes and resignations, and 8 of the first 20 uneven seeds failed on the earlier code.

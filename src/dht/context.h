@@ -21,6 +21,8 @@ struct Context {
   // When the store last failed to take or sync a write.
   std::optional<Time> store_failed_at = std::nullopt;
 
+  // Until then, a range that is on this machine alone has long been turned down by the others for want of room.
+  Time others_lack_room_until{};
   bool had_teams = false;
   Time started_at = now();
   // Until then, a sample has shown that most peers answer this one.
@@ -40,6 +42,11 @@ struct Context {
     };
     return config.takes_writes() && (directory.peers().machine_count() < kMachinesToSpareOne ||
                                      std::ranges::any_of(config.members, holds_elsewhere));
+  }
+  // The same, but removals pass while the other machines have no room for the range, since they are what makes room.
+  bool can_save(const Batch& batch, const Config& config) const {
+    return can_save_writes(config) ||
+           (config.takes_writes() && now() < others_lack_room_until && !store.needs_room(batch));
   }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }

@@ -312,6 +312,12 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
     }
   }
   attendance_.staff(draft, *replica, survey, slow, candidates);
+  // The grace has grown if the search has been failing for longer than a restarted peer withholds its room.
+  if (draft.is_confined() && grace > 2 * kSurveyGrace && std::ranges::any_of(candidates, [this](const Candidate& one) {
+        return one.peer.machine != context_.self.machine && !one.can_hold;
+      })) {
+    context_.others_lack_room_until = context_.now() + (3 * kLongestRest);
+  }
 
   if (may_resign(draft, *replica)) {
     replica->resign();

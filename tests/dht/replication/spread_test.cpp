@@ -113,6 +113,14 @@ TEST(Spread, NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo) {
   network.world.run_for(30s);
   EXPECT_FALSE(network.put(network.peers[0], kKey, "on one machine"));
   EXPECT_EQ(confined_ranges(network.peers[0]), 16);
+  for (TestPeer* peer : network.live()) {
+    peer->running->store.takes_deletions = true;
+  }
+  for (uint64_t range = 0; range < 16; ++range) {
+    EXPECT_TRUE(network.put(network.peers[0], Key{range << 60}, "", 1s)) << "a deletion makes room";
+    network.world.run_for(5s);
+  }
+  EXPECT_FALSE(network.put(network.peers[0], kKey, "still on one machine"));
 
   network.peers[6].running->store.full = false;
   EXPECT_TRUE(network.put(network.peers[0], kKey, "on two"));
