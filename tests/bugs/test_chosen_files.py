@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from .marks import open_bug
 from .pictures import picture, save
 
 
@@ -66,7 +65,6 @@ def test_recycle_bins_are_left_out_unless_they_are_named(site):
     assert peer.catalogue(name="deleted.jpg")
 
 
-@open_bug("brackets-name-another-listing")
 def test_an_argument_in_square_brackets_is_taken_as_it_is(site):
     peer, *_ = site.found(4)
     peer.must("publish", save("a.jpg", picture(1)), "--name", "[Untitled]")
@@ -78,7 +76,6 @@ def test_an_argument_in_square_brackets_is_taken_as_it_is(site):
     assert peer.listings_of("[2019]/public.jpg")
 
 
-@open_bug("second-heading-row-swaps-columns")
 def test_two_exports_in_one_manifest_do_not_swap_columns(site):
     peer, *_ = site.found(4)
     for number in (1, 2):
@@ -99,7 +96,6 @@ def test_the_row_of_a_deleted_file_does_not_go_to_a_namesake(site):
     assert [listing["title"] for listing in peer.listings_of(loan)] == ["A loan"]
 
 
-@open_bug("manifest-rows-passed-over-silently")
 def test_rows_for_a_linked_subfolder_are_published_or_reported(site):
     peer, *_ = site.found(4)
     save("scans/1.jpg", picture(1))

@@ -16,7 +16,7 @@ from local_network import PROGRAM, REPOSITORY
 from mosaic_client import Client, MosaicError
 
 from .faults import shell
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import TOKEN, command
 from .pictures import picture, save
 
@@ -124,7 +124,6 @@ def test_the_own_token_stays_on_a_machine_that_may_bind_any_address(monkeypatch,
     assert TOKEN not in request
 
 
-@open_bug("python-refusal-on-a-slow-line")
 @takes_minutes(1)
 def test_python_hears_a_refusal_of_an_upload_on_a_slow_line(site):
     peer, *_ = site.found(4)

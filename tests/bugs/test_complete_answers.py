@@ -207,7 +207,6 @@ def test_removed_duplicates_do_not_hide_those_that_were_kept(site):
             assert not answer.is_complete or {ids[n] for n in range(10)} <= set(answer.ids)
 
 
-@open_bug("restriped-word-freezes-peer")
 @takes_minutes(4)
 def test_a_word_that_is_striped_again_and_again_does_not_freeze_a_search(site):
     def of_one_code(number, count):
@@ -288,7 +287,6 @@ def test_no_result_of_a_view_is_below_min_score(site):
     assert all(result["score"] >= 1 for result in sure(lambda: peer.search(left_half, min_score=1))["results"])
 
 
-@open_bug("region-at-the-edge-is-malformed")
 def test_a_region_may_end_a_rounding_error_beyond_the_edge(site):
     peer, *_ = site.found(3)
     answer = peer.search(encoded(detailed(1)), region="0.5,0,0.501,1")

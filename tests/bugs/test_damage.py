@@ -50,7 +50,6 @@ def test_a_flipped_bit_in_the_first_holders_thumbnail_does_not_spread(site, chan
     assert all(peer.get(image_id, "/thumbnail").body == thumbnail(0) for peer in peers)
 
 
-@open_bug("four-bits-lose-a-segment", sometimes=True)
 @takes_minutes(1)
 def test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing(site):
     # One long list, as a large network has.

@@ -38,7 +38,6 @@ def fill(peers, threads, quiet_seconds):
     return ids
 
 
-@open_bug("unreadable-files-are-deleted")
 def test_one_start_by_root_costs_a_users_peers_nothing(site):
     peers = site.found(4)
     ids = peers[0].save_numbered(range(300))
@@ -69,7 +68,6 @@ def test_one_start_by_root_costs_a_users_peers_nothing(site):
     assert peers[1].tally(dict(list(ids.items())[::5])) == {"found": 60}
 
 
-@open_bug("deleted-data-folder-counts-as-a-copy")
 def test_a_peer_whose_folder_was_deleted_is_no_copy(site):
     peers = site.found(3)
     for peer in peers[1:]:
@@ -84,7 +82,6 @@ def test_a_peer_whose_folder_was_deleted_is_no_copy(site):
         assert peers[0].health() != "healthy"
 
 
-@open_bug("full-peer-restart-blocks-removals", sometimes=True)
 @takes_minutes(1)
 @pytest.mark.parametrize(("roomy", "small"), [(2, 1), (0, 4)])
 def test_removals_go_on_after_full_peers_restart(site, roomy, small):
@@ -114,7 +111,6 @@ def test_a_full_peer_empties_once_everything_is_removed(site):
     assert until(is_empty_and_in_use, 200, pause=2)
 
 
-@open_bug("store-passes-max-disk", sometimes=True)
 def test_a_store_keeps_within_max_disk(site):
     peers = site.found(3, "--max-disk", "10MB")
     # The lesser of two looks, since files come and go during one.
@@ -140,7 +136,6 @@ def test_a_small_collection_fits_where_a_larger_one_was_removed(site):
         assert max(peer.store_bytes() for peer in peers) <= 100_000_000
 
 
-@open_bug("read-only-parent-folder")
 def test_a_peer_starts_on_a_disk_that_is_mounted_on_squashfs(site):
     for name in ("source/data", "root", "disk"):
         Path(name).mkdir(parents=True)

@@ -2,14 +2,13 @@
 
 import time
 
-from .marks import needs_many_cores, open_bug, takes_minutes
+from .marks import needs_many_cores, takes_minutes
 from .peers import begin_founding, ranges, running, settle
 from .timing import until
 
 pytestmark = needs_many_cores
 
 
-@open_bug("waking-peer-aborts-others", sometimes=True)
 @takes_minutes(4)
 def test_a_peer_that_wakes_among_366_aborts_nobody(site):
     peers = site.found([f"m{number % 4}" for number in range(364)])
@@ -28,7 +27,6 @@ def test_a_peer_that_wakes_among_366_aborts_nobody(site):
     assert set(site.peers) - set(running(site.peers)) == set()
 
 
-@open_bug("founder-aborts-with-a-lone-peer")
 @takes_minutes(1)
 def test_a_founder_that_is_alone_on_its_machine_founds_a_network_of_367(site):
     peers = site.new_peers(["laptop"] + [f"m{number % 6}" for number in range(366)])

@@ -15,7 +15,7 @@ import pytest
 from PIL import Image, ImageCms
 
 from .faults import shell
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import sure
 from .pictures import detailed, encoded, save
 from .timing import until
@@ -61,7 +61,6 @@ def unlikeness(peer, image_id, picture):
     return np.abs(one - other).mean()
 
 
-@open_bug("tiff-pyramid-loses-orientation")
 def test_a_pyramid_has_the_orientation_of_its_first_directory(site):
     peer, *_ = site.found(3)
     upright = detailed(1, (2400, 1600))
@@ -91,7 +90,6 @@ def opaque_lab(picture):
     return tiff((np.dstack(channels), False, {PHOTOMETRIC: [8], EXTRA_SAMPLES: [2]}))
 
 
-@open_bug("tiff-channels-misread")
 @pytest.mark.parametrize("kind", [planes_with_a_selection, floats_where_zero_is_white, opaque_lab])
 def test_a_rare_kind_of_tiff_is_read_as_it_looks_or_refused(site, kind):
     peer, *_ = site.found(3)
@@ -201,7 +199,6 @@ def test_a_damaged_heic_shows_nothing_of_the_previous_users_picture(site):
     assert len(ids) <= 1
 
 
-@open_bug("lab-tiff-misread")
 def test_lab_in_planes_is_read_as_it_looks(site):
     peer, *_ = site.found(3)
     picture = detailed(1)
@@ -213,7 +210,6 @@ def test_lab_in_planes_is_read_as_it_looks(site):
     assert (answer.body["id"], "copy") in [(result["id"], result["match"]) for result in results]
 
 
-@open_bug("pyramid-levels-published-as-pages")
 def test_the_levels_of_imagemagicks_pyramid_are_no_pages(site):
     peer, *_ = site.found(3)
     save("scan.png", detailed(1).resize((2400, 1800)))
@@ -229,7 +225,6 @@ def grainy(seed):
     )
 
 
-@open_bug("damaged-file-replaces-the-sound-one")
 def test_a_deflate_tiff_with_a_zeroed_block_is_refused(site):
     peer, *_ = site.found(3)
     shell(f"convert {save('a.png', grainy(1))} -compress zip a.tif")

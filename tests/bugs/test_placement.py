@@ -110,7 +110,6 @@ def test_copies_spread_to_a_new_region(site):
     assert_copies_reach(site.join(first[0], 4, "--region", "us"), site, 150)
 
 
-@open_bug("ranges-never-spread-to-a-new-region")
 @needs_many_cores
 @takes_minutes(3)
 def test_teams_spread_to_a_new_region(site):

@@ -16,7 +16,7 @@ import pytest
 from . import vocabularies
 from .faults import on_own_disks
 from .images import descriptors
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, found, running, start, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
 from .timing import meanwhile, timed, until
@@ -128,7 +128,6 @@ def test_slow_pictures_of_a_client_that_has_gone_are_not_read(site):
     assert until(lambda: peer.search(encoded(detailed(1)), timeout=75).status == 200, 65)
 
 
-@open_bug("stalled-disk-hangs-requests")
 @takes_minutes(1)
 def test_a_peer_whose_disk_stalls_still_answers(site):
     peer, *_, stalled = found(on_own_disks(site.new_peers(4)))
