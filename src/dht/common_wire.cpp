@@ -18,6 +18,7 @@ wire::Peer to_wire(const PeerInfo& peer) {
   out.set_address(peer.address.packed());
   out.set_machine(peer.machine);
   out.set_region(peer.region);
+  out.set_is_established(peer.is_established);
   return out;
 }
 
@@ -26,8 +27,12 @@ Range from_wire(const wire::Range& range) {
 }
 
 PeerInfo from_wire(const wire::Peer& peer) {
-  return {PeerId{peer.id()}, Incarnation{peer.incarnation()}, Address::unpack(peer.address()), peer.machine(),
-          peer.region()};
+  return {PeerId{peer.id()},
+          Incarnation{peer.incarnation()},
+          Address::unpack(peer.address()),
+          peer.machine(),
+          peer.region(),
+          peer.is_established()};
 }
 
 }  // namespace mosaic::dht

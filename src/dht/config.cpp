@@ -17,7 +17,7 @@ constexpr size_t kPageBytes = size_t{64} * 1024;
 template <typename Peers, typename Info>
 std::optional<size_t> answers_for(const PeerInfo& peer, const Peers& peers, Info info) {
   auto found = std::ranges::find_if(peers, [&](const auto& other) { return std::invoke(info, other).id == peer.id; });
-  if (found == peers.end()) {
+  if (found == peers.end() && !peer.is_established) {
     found = std::ranges::find_if(peers,
                                  [&](const auto& other) { return std::invoke(info, other).address == peer.address; });
   }

@@ -64,7 +64,8 @@ struct Config {
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;
-  // The member that the peer answers for: itself in any run, or else the one formerly at its address.
+  // The member that the peer answers for: itself in any run, or else, if its folder is new, the one formerly at
+  // its address.
   std::optional<size_t> seat_of(const PeerInfo& peer) const;
   std::vector<PeerInfo> peers(Role role) const;
   size_t count(Role role) const;

@@ -21,13 +21,25 @@ namespace mosaic::dht {
 namespace {
 
 constexpr std::string_view kIdNote = "peer-id";
+constexpr std::string_view kNewcomerNote = "new-at";
+// By then the seats of whoever had the address before have been taken over or given away.
+constexpr Duration kNewFor = 10min;
 
 PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
+  const std::string address = rpc.self().address.text();
   if (!store.notes().contains(kIdNote)) {
+    store.put_note(kNewcomerNote, address);
     store.put_note(kIdNote, bytes_of(runtime.random()));
   }
-  return {ByteReader(store.notes().find(kIdNote)->second).read<PeerId>(), rpc.self().incarnation, rpc.self().address,
-          static_cast<uint32_t>(hash64(options.machine)), static_cast<uint32_t>(hash64(options.region))};
+  if (const auto note = store.notes().find(kNewcomerNote); note != store.notes().end() && note->second != address) {
+    store.put_note(kNewcomerNote, {});
+  }
+  return {ByteReader(store.notes().find(kIdNote)->second).read<PeerId>(),
+          rpc.self().incarnation,
+          rpc.self().address,
+          static_cast<uint32_t>(hash64(options.machine)),
+          static_cast<uint32_t>(hash64(options.region)),
+          !store.notes().contains(kNewcomerNote)};
 }
 
 std::string role_name(const Member& member) {
@@ -83,6 +95,21 @@ struct Dht::Parts {
         hubs(context, writer, admission) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
+    tasks.spawn(become_established());
+  }
+
+  // It counts from the next start.
+  Task<> become_established() {
+    const auto stands_in = [this](const Replica& replica) {
+      const std::optional<size_t> seat = replica.config().seat_of(context.self);
+      return seat && replica.config().members[*seat].peer.id != context.self.id;
+    };
+    while (context.store.notes().contains(kNewcomerNote)) {
+      co_await Sleep(context.clock(), kNewFor, kSlackOfChores);
+      if (replicas.lineage().is_confirmed() && std::ranges::none_of(replicas.all() | std::views::values, stands_in)) {
+        context.store.put_note(kNewcomerNote, {});
+      }
+    }
   }
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {

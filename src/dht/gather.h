@@ -45,4 +45,20 @@ Task<std::vector<Answer>> gather(Context& context, std::vector<transport::Contac
   co_return answers;
 }
 
+// Awaits `job` for each index below `count`, with at most `at_once` under way.
+inline Task<> in_turns(Clock& clock, size_t count, size_t at_once, std::function<Task<>(size_t)> job) {
+  const auto take_turns = [](size_t* next, size_t end, const std::function<Task<>(size_t)>* run) -> Task<bool> {
+    while (*next < end) {
+      co_await (*run)((*next)++);
+    }
+    co_return true;
+  };
+  size_t next = 0;
+  std::vector<Task<bool>> workers;
+  while (workers.size() < std::min(at_once, count)) {
+    workers.push_back(take_turns(&next, count, &job));
+  }
+  co_await when_all(clock, std::move(workers));
+}
+
 }  // namespace mosaic::dht

@@ -21,9 +21,15 @@ struct PeerInfo {
   // Hashes of the labels. Peers of one machine fail together, and peers of one region are near each other.
   uint32_t machine = 0;
   uint32_t region = 0;
+  // Its folder is not new at this address, so it cannot be the member that was there before, on a wiped disk. Only a
+  // peer's own word tells this. The directory does not.
+  bool is_established = false;
 
   transport::Contact contact() const { return {address, incarnation}; }
-  bool operator==(const PeerInfo&) const = default;
+  bool operator==(const PeerInfo& other) const {
+    return id == other.id && incarnation == other.incarnation && address == other.address && machine == other.machine &&
+           region == other.region;
+  }
 };
 
 // From this many machines on, a network must lose nothing with any one of them.

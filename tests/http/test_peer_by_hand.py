@@ -120,6 +120,7 @@ def test_the_right_to_found_is_used_up_expires_and_can_be_renewed(operator, tmp_
 
     membership = json.loads((tmp_path / "old/membership.json").read_text())
     membership["right_to_found"]["granted"] -= 11 * 60
+    del membership["checksum"]
     (tmp_path / "old/membership.json").write_text(json.dumps(membership, separators=(",", ":")))
     assert operator.start("old").status()["state"].startswith("looking")
     operator.stop("old")
@@ -169,13 +170,44 @@ def test_a_token_is_one_word_and_is_never_cut(operator, tmp_path):
     assert operator.start("a").request("POST", "/v1/invite").status == 200
 
 
-def test_a_damaged_membership_is_written_again_from_an_invite(operator, tmp_path):
+@pytest.mark.parametrize(("sound", "damaged"), [(",", " "), ('"format":1', '"format":3'), ('"peers":3', '"peers":7')])
+def test_a_damaged_membership_is_written_again_from_an_invite(operator, tmp_path, sound, damaged):
     invite = operator.init("a")
     file = tmp_path / "a/membership.json"
-    file.write_text(file.read_text().replace(",", " ", 1))
+    file.write_text(file.read_text().replace(sound, damaged, 1))
     assert "is damaged" in refusal("peer", *operator.place("a"))
     operator.start("a", "--join", invite)
     assert json.loads(file.read_text())["format"] == 1
+
+
+def test_a_membership_that_cannot_be_read_is_not_taken_for_damaged(operator, tmp_path):
+    invite = operator.init("a")
+    (tmp_path / "b/membership.json").mkdir(parents=True)
+    assert "cannot read" in refusal("peer", *operator.place("b"), "--join", invite)
+
+
+def test_a_quote_that_a_comment_cuts_short_is_refused(operator, tmp_path):
+    operator.init("a")
+    for quote in "'\"":
+        (tmp_path / "peer.conf").write_text(f"machine = {quote}a#b{quote}\n")
+        assert "is not closed" in refusal("peer", *operator.place("a"), "--config", tmp_path / "peer.conf")
+
+
+def test_advertise_is_undone_like_any_other_option(operator, tmp_path):
+    operator.init("a")
+    own, other, config = f"127.0.0.1:{operator.ports['a']}", f"127.0.0.9:{operator.ports['a']}", tmp_path / "peer.conf"
+
+    def address(*options):
+        found = operator.start("a", *options).status()["address"]
+        operator.stop("a")
+        return found
+
+    config.write_text(f"advertise = {other}\n")
+    assert address("--config", config) == address() == other
+    config.write_text("region = north\n")
+    assert address("--config", config) == own
+    assert address("--advertise", other) == address("--config", config) == other
+    assert address("--reset-options") == address() == own
 
 
 def test_status_explains_an_address_that_others_cannot_reach(operator):

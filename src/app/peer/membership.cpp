@@ -1,10 +1,13 @@
 #include "app/peer/membership.h"
 
+#include <fmt/core.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
 #include "app/peer/secret_files.h"
+#include "runtime/hash.h"
 #include "runtime/real/folders.h"
 
 namespace mosaic::app {
@@ -15,10 +18,20 @@ constexpr int kFormat = 1;
 constexpr std::string_view kFileName = "membership.json";
 constexpr std::string_view kLeftFileName = "left";
 
+std::string line_of(const nlohmann::json& saved) {
+  return saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string checksum_of(nlohmann::json saved) {
+  saved.erase("checksum");
+  return fmt::format("{:016x}", hash64(line_of(saved)));
+}
+
 Membership from_json(const nlohmann::json& saved) {
   Membership membership{.invite = Invite::parse(saved.at("invite").get<std::string>()).value(),
                         .listen = Address::parse(saved.value("listen", "")),
                         .advertise = Address::parse(saved.value("advertise", "")),
+                        .advertise_is_from_config_file = saved.value("advertise_is_from_config_file", false),
                         .founder = saved.at("founder"),
                         .joined = saved.at("joined")};
   if (const auto right = saved.find("right_to_found"); right != saved.end()) {
@@ -45,6 +58,9 @@ std::optional<Membership> Membership::load(const std::filesystem::path& data) {
   }
   try {
     const nlohmann::json saved = nlohmann::json::parse(*line);
+    if (saved.contains("checksum") && saved["checksum"] != checksum_of(saved)) {
+      throw std::runtime_error("wrong checksum");
+    }
     if (saved.at("format") == kFormat) {
       return from_json(saved);
     }
@@ -61,6 +77,7 @@ void Membership::save(const std::filesystem::path& data) const {
   }
   if (advertise) {
     saved["advertise"] = advertise->text();
+    saved["advertise_is_from_config_file"] = advertise_is_from_config_file;
   }
   if (right_to_found) {
     saved["right_to_found"] = {{"peers", right_to_found->peers},
@@ -72,7 +89,8 @@ void Membership::save(const std::filesystem::path& data) const {
   if (publisher) {
     saved["publisher"] = {{"id", publisher->id}, {"key_file", publisher->key_file.string()}};
   }
-  const std::string line = saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  saved["checksum"] = checksum_of(saved);
+  const std::string line = line_of(saved);
   if (read_trimmed(data / kFileName) != line) {
     write_secret(data / kFileName, line);
   }

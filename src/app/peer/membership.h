@@ -47,6 +47,7 @@ struct Membership {
   // As last given, for a start without them.
   std::optional<Address> listen;
   std::optional<Address> advertise;
+  bool advertise_is_from_config_file = false;
   // Whether `mosaic init` made this folder.
   bool founder = false;
   std::optional<RightToFound> right_to_found;

@@ -56,6 +56,13 @@ Membership find_membership(const PeerSettings& settings) {
   return *membership;
 }
 
+bool must_forget_advertise(const PeerSettings& settings, const Membership& membership) {
+  // A peer that listens on all addresses cannot start without one, and may have found it by itself.
+  const bool is_optional = !membership.listen || membership.listen->host != kAnyHost;
+  return (settings.has_config_file && membership.advertise_is_from_config_file) ||
+         (settings.reset_options && is_optional);
+}
+
 // Settles `listen` and `advertise`. A client's port is not remembered, since any will do.
 Address choose_listen_address(const PeerSettings& settings, Membership& membership) {
   if (!settings.listen.empty()) {
@@ -63,6 +70,9 @@ Address choose_listen_address(const PeerSettings& settings, Membership& membersh
   }
   if (!settings.advertise.empty()) {
     membership.advertise = resolve_peer_address("--advertise", settings.advertise);
+    membership.advertise_is_from_config_file = settings.advertise_is_from_config_file;
+  } else if (must_forget_advertise(settings, membership)) {
+    membership.advertise.reset();
   }
   const bool one_machine = std::ranges::all_of(membership.invite.contacts, is_loopback);
   if (settings.node.dht.client_only) {
@@ -188,7 +198,11 @@ std::string describe(const KeptOptions& options) {
 // Returns the peer's new place if it stopped because it has one.
 std::optional<Place> run_at_one_place(PeerSettings settings) {
   Membership membership = find_membership(settings);
-  const Address listen = choose_listen_address(settings, membership);
+  const Address wanted = choose_listen_address(settings, membership);
+  // The machine's address has changed since the last run, and the address watch finds the new one. The folder is left
+  // as it is until then, since the old one may only be late to come up.
+  const bool has_moved = settings.listen.empty() && wanted.host != kAnyHost && !is_this_machine(wanted);
+  const Address listen = has_moved ? Address{kAnyHost, wanted.port} : wanted;
   const Address http_address = choose_http_address(settings, listen);
   if (settings.impair_other_hosts_only) {
     settings.impairment.spared_host = listen.host;
@@ -214,7 +228,8 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
   options.secret = membership.invite.secret;
-  options.address = options.dht.client_only ? process.address() : membership.advertise.value_or(process.address());
+  options.address = options.dht.client_only ? process.address()
+                                            : membership.advertise.value_or(has_moved ? wanted : process.address());
   if (options.dht.client_only && !is_loopback(options.address)) {
     // A router may change it, so have replies sent to wherever the requests come from.
     options.address.host = kAnyHost;
@@ -267,6 +282,10 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
                                exact_version()));
+  if (has_moved) {
+    runtime.log.warn(
+        fmt::format("this machine no longer has the address {}, so the peer listens on all", wanted.text()));
+  }
   runtime.log.info("options, which later starts keep:" + describe(settings.kept));
   if (!is_loopback(http_address)) {
     runtime.log.warn("HTTP is open to other machines, unencrypted; anyone who reaches it can search");
@@ -286,6 +305,7 @@ void run_peer(PeerSettings settings) {
   while (const std::optional<Place> moved_to = run_at_one_place(settings)) {
     settings.listen = moved_to->listen.text();
     settings.advertise = moved_to->advertise.text();
+    settings.advertise_is_from_config_file = false;
   }
 }
 

@@ -17,6 +17,7 @@ struct PeerSettings {
   std::filesystem::path data;
   std::string listen;
   std::string advertise;
+  bool advertise_is_from_config_file = false;
   std::string http;
   std::vector<std::string> http_names;
   std::string invite;
@@ -24,6 +25,8 @@ struct PeerSettings {
   std::filesystem::path publisher_key_file;
   // What the data folder is to remember for later starts.
   KeptOptions kept;
+  bool has_config_file = false;
+  bool reset_options = false;
   bool new_publisher = false;
   bool rejoin = false;
   // Bytes a second, or 0 for no limit.

@@ -43,7 +43,8 @@ std::set<std::string> apply_config_file(CLI::App& command, const std::string& fi
     if (!seen.insert(item.name).second) {
       throw std::runtime_error(fmt::format("{}: '{}' is given twice", file, item.name));
     }
-    if (std::ranges::any_of(item.inputs, [](const std::string& value) { return value.starts_with('"'); })) {
+    if (std::ranges::any_of(
+            item.inputs, [](const std::string& value) { return value.starts_with('"') || value.starts_with('\''); })) {
       throw std::runtime_error(fmt::format(
           "{}: the quote in '{}' is not closed. A # begins a comment, even inside quotes", file, item.name));
     }
@@ -70,7 +71,7 @@ KeptOptions options_given(const CLI::App& command, const std::set<std::string>& 
 
 // Sets the options that are not set yet as they were last time. A config file replaces all that its forerunner said,
 // so that deleting a line has an effect.
-void apply_kept_options(CLI::App& command, PeerSettings& settings, bool has_config_file) {
+void apply_kept_options(CLI::App& command, PeerSettings& settings) {
   std::optional<Membership> membership;
   try {
     membership = Membership::load(settings.data);
@@ -82,7 +83,7 @@ void apply_kept_options(CLI::App& command, PeerSettings& settings, bool has_conf
     CLI::Option* option = command.get_option_no_throw("--" + name);
     // Only a peer that holds copies has an address to advertise.
     const bool is_outdated =
-        (kept.from_config_file && has_config_file) || (name == "client-only" && !settings.advertise.empty());
+        (kept.from_config_file && settings.has_config_file) || (name == "client-only" && !settings.advertise.empty());
     if (option != nullptr && option->empty() && !is_outdated) {
       option->add_result(kept.values)->run_callback();
       settings.kept[name] = kept;
@@ -222,15 +223,15 @@ void add_peer_command(CLI::App& program) {
   const CLI::Option* config = command->add_option("--config", "A file of `option = value` lines; the command line wins")
                                   ->type_name("FILE")
                                   ->check(CLI::ExistingFile.description(""));
-  const CLI::Option* reset =
-      command->add_flag("--reset-options")->description("Forget the options of earlier starts, which otherwise stay");
+  command->add_flag("--reset-options", settings->reset_options,
+                    "Forget the options of earlier starts, which otherwise stay");
   command->add_flag("--rejoin", settings->rejoin, "Start although this peer has left its network");
   command->add_flag("--new-publisher", settings->new_publisher,
                     "Give up a lost publisher key, and with it its listings");
   add_place_options(*command, *settings);
   add_limit_options(*command, *settings);
   add_tuning_options(*command, *settings);
-  command->callback([settings, command, config, reset] {
+  command->callback([settings, command, config] {
     const std::set<std::string> from_config_file =
         config->empty() ? std::set<std::string>() : apply_config_file(*command, config->as<std::string>());
     if (settings->data.empty()) {
@@ -244,8 +245,10 @@ void add_peer_command(CLI::App& program) {
       throw CLI::RuntimeError(kHasLeftExitCode);
     }
     settings->kept = options_given(*command, from_config_file);
-    if (reset->empty()) {
-      apply_kept_options(*command, *settings, !config->empty());
+    settings->has_config_file = !config->empty();
+    settings->advertise_is_from_config_file = from_config_file.contains("advertise");
+    if (!settings->reset_options) {
+      apply_kept_options(*command, *settings);
     }
     run_peer(*settings);
   });

@@ -6,7 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <fstream>
-#include <sstream>
+#include <iterator>
 #include <system_error>
 
 #include "runtime/real/folders.h"
@@ -58,9 +58,13 @@ std::optional<std::string> read_trimmed(const fs::path& file) {
   if (!stream) {
     fail(errno, "read", file);
   }
-  std::ostringstream contents;
-  contents << (stream >> std::ws).rdbuf();
-  std::string text = std::move(contents).str();
+  std::string text;
+  try {
+    text.assign(std::istreambuf_iterator<char>(stream), {});
+  } catch (const std::ios_base::failure& error) {
+    fail(error.code().value(), "read", file);
+  }
+  text.erase(0, text.find_first_not_of(kWhiteSpace));
   text.erase(text.find_last_not_of(kWhiteSpace) + 1);
   return text;
 }

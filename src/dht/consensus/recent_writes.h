@@ -30,6 +30,14 @@ class RecentWrites {
     uint64_t hash() const { return hash64(batch.bytes()); }
   };
 
+  struct Place {
+    // A write's number, and that of an entry in its batch.
+    uint64_t write = 0;
+    size_t entry = 0;
+
+    auto operator<=>(const Place&) const = default;
+  };
+
   // The holder was admitted in this epoch, so it took no part in the writes just before.
   void start_at(Epoch admitted) { complete_from_ = admitted; }
 

@@ -28,6 +28,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     if (before && holds() == earlier->holds() && member.holds() == earlier->config_.members[*before].holds()) {
       tie.known_since = earlier->ties_[*before].known_since;
       tie.tried_through = earlier->ties_[*before].tried_through;
+      tie.deletions_sent_to = earlier->ties_[*before].deletions_sent_to;
     }
     ties_.push_back(tie);
   }

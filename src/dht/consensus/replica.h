@@ -105,6 +105,7 @@ class Replica {
   // A suspended member has been sent the batches up to this time.
   Time tried_through(size_t member) const { return ties_[member].tried_through; }
   void note_tried(size_t member, Time through) { ties_[member].tried_through = through; }
+  RecentWrites::Place& deletions_sent_to(size_t member) { return ties_[member].deletions_sent_to; }
   // The last epoch whose acknowledged writes the copy is known to have, even if this peer has stopped holding since.
   std::optional<Epoch> whole_through() const { return is_whole() ? config_.epoch : whole_through_; }
   // REQUIRES: the fill is synced.
@@ -139,6 +140,8 @@ class Replica {
   struct Tie {
     Time known_since{};
     Time tried_through = known_since;
+    // How far a suspended member has been sent the deletions of later batches.
+    RecentWrites::Place deletions_sent_to;
     // This peer accepts no proposal that drops the member before then.
     Time promised_until{};
     // A proposal to drop the member is waiting, so it gets no new promise before then.

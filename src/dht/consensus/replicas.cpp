@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kNotePrefix = "seat/";
 // Whoever misses the news gets it with its next heartbeat.
 constexpr Duration kLearnTimeout = 2s;
+// A witness gets no removals, and its old copy may be what keeps it too full to be made a holder again.
+constexpr Duration kWitnessKeepsCopyFor = 60s;
 
 std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, static_cast<uint64_t>(first)); }
 
@@ -95,8 +97,13 @@ Task<> Replicas::learn(transport::Request request) {
     co_return;
   }
   adopt(configs);
+  wire::LearnReply reply;
+  *reply.mutable_peer() = to_wire(context_.self);
+  for (const wire::Config& config : configs.configs()) {
+    answer_mismatch(from_wire(config.range()), config.epoch(), *reply.mutable_newer());
+  }
   if (co_await context_.store.sync()) {
-    request.reply({});
+    request.reply(reply.SerializeAsString());
   }
 }
 
@@ -167,6 +174,9 @@ void Replicas::tick() {
       save(replica);
     }
     replica.set_unfit(replica.unfit() && context_.store_is_failing());
+    if (replica.place() && !replica.holds() && !replica.outdated()) {
+      drop_unneeded_data(replica);
+    }
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
     if (replica.leads()) {
       publish_route(replica);
@@ -188,9 +198,11 @@ void Replicas::publish_route(const Replica& replica) {
 void Replicas::drop_unneeded_data(Replica& replica) {
   const Config& config = replica.config();
   const std::optional<size_t> mine = config.seat_of(context_.self);
-  // A witness of a range that is short of holders is likely to be made one again.
-  const bool may_hold = mine && (config.members[*mine].holds() || config.members[*mine].suspended ||
-                                 config.count(Role::serving) < kHolders);
+  const size_t serving = config.count(Role::serving);
+  // A witness of a range that is short of holders is likely to be made one again soon.
+  const bool may_hold =
+      mine && (config.members[*mine].holds() || config.members[*mine].suspended || serving < kMinCopies ||
+               (serving < kHolders && context_.now() - replica.known_since(*mine) < kWitnessKeepsCopyFor));
   if (!may_hold) {
     drop_copy(replica);
   }

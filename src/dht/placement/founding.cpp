@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/gather.h"
 #include "dht/placement/deal.h"
 #include "runtime/hash.h"
 
@@ -18,6 +19,7 @@ constexpr std::string_view kRosterFile = "founding-roster";
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kTellTimeout = 3s;
 constexpr int kTellTries = 10;
+constexpr int kCallsToTheSilent = 3;
 constexpr size_t kToldAtOnce = 512;
 
 struct UntoldMember {
@@ -77,6 +79,35 @@ Task<> tell_members(Context& context, Replicas& replicas, std::vector<PeerInfo> 
   co_await when_all(context.clock(), std::move(tellers));
 }
 
+Task<> call_by_name(Context& context, PeerInfo peer, std::map<PeerId, PeerInfo>& present) {
+  wire::RollCall call;
+  *call.mutable_peer() = to_wire(context.self);
+  const auto reply =
+      co_await context.rpc.ask<wire::RollCallReply>(peer.contact(), method::kRollCall, call, kTellTimeout);
+  if (reply && from_wire(reply->peer()).id == peer.id) {
+    present[peer.id] = from_wire(reply->peer());
+  }
+}
+
+// The directory's peers that answer now, or none if they are too few. A founder that hears nobody reports nobody gone,
+// so its directory may list a peer that stopped long ago.
+Task<std::vector<PeerInfo>> call_roster(Context& context, size_t wanted) {
+  std::vector<PeerInfo> silent = context.directory.peers_near(Key{}, context.directory.peer_count());
+  std::map<PeerId, PeerInfo> present;
+  for (int call = 0; call < kCallsToTheSilent && present.size() < wanted; ++call) {
+    co_await in_turns(context.clock(), silent.size(), kToldAtOnce,
+                      [&](size_t i) { return call_by_name(context, silent[i], present); });
+    std::erase_if(silent, [&](const PeerInfo& peer) { return present.contains(peer.id); });
+  }
+  std::vector<PeerInfo> roster;
+  if (present.size() >= wanted) {
+    std::ranges::copy(present | std::views::values, std::back_inserter(roster));
+  } else {
+    std::ranges::for_each(silent, [&](const PeerInfo& peer) { context.directory.report_gone(peer); });
+  }
+  co_return roster;
+}
+
 // The file is a checksum and then the peers.
 Task<bool> save_roster(Disk& disk, const std::vector<PeerInfo>& roster) {
   wire::DiskSet peers;
@@ -102,16 +133,21 @@ std::vector<PeerInfo> load_roster(Disk& disk) {
 
 Task<> found_with(Context& context, Replicas& replicas, std::vector<PeerInfo> roster) {
   Disk& disk = context.runtime.disk;
-  const size_t wanted = context.options.founding_peers;
+  const size_t wanted = std::max(context.options.founding_peers, kMinCopies);
+  const auto may_found = [&] {
+    return context.options.founding_peers > 0 && !context.directory.has_routes() && replicas.all().empty();
+  };
   while (roster.empty()) {
-    if (wanted == 0 || context.directory.has_routes() || !replicas.all().empty()) {
+    if (may_found() && context.directory.peer_count() >= wanted) {
+      roster = co_await call_roster(context, wanted);
+    }
+    if (!may_found()) {
       co_return;
     }
-    if (context.directory.peer_count() < std::max(wanted, kMinCopies)) {
+    if (roster.empty()) {
       co_await Sleep(context.clock(), kPollInterval);
       continue;
     }
-    roster = context.directory.peers_near(Key{}, context.directory.peer_count());
     while (!co_await save_roster(disk, roster)) {
       context.runtime.log.warn("cannot found the network until the data folder can be written to");
       co_await Sleep(context.clock(), kTellTimeout);

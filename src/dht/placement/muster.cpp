@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/gather.h"
 
 namespace mosaic::dht {
 namespace {
@@ -45,7 +46,6 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
 
 struct Muster::Round {
   wire::Muster question;
-  std::vector<transport::Contact> unasked;
   std::map<PeerId, PeerInfo> present;
   std::set<Range> served;
   std::map<Range, Known> known;
@@ -99,41 +99,32 @@ std::vector<transport::Contact> Muster::everybody() const {
   return found;
 }
 
-Task<bool> Muster::ask_in_turn(Round* round) {
-  while (!round->unasked.empty()) {
-    const transport::Contact contact = round->unasked.back();
-    round->unasked.pop_back();
-    wire::Muster question = round->question;
-    while (const auto reply =
-               co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, kTimeout)) {
-      const PeerInfo peer = from_wire(reply->peer());
-      round->present[peer.id] = peer;
-      for (const wire::Range& range : reply->served()) {
-        round->served.insert(from_wire(range));
-      }
-      keep_newest(reply->decided(), false, round->known);
-      keep_newest(reply->outdated(), true, round->known);
-      if (reply->resume() == 0) {
-        break;
-      }
-      question.set_from(reply->resume());
+Task<> Muster::ask(transport::Contact contact, Round* round) {
+  wire::Muster question = round->question;
+  while (const auto reply =
+             co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, kTimeout)) {
+    const PeerInfo peer = from_wire(reply->peer());
+    round->present[peer.id] = peer;
+    for (const wire::Range& range : reply->served()) {
+      round->served.insert(from_wire(range));
     }
+    keep_newest(reply->decided(), false, round->known);
+    keep_newest(reply->outdated(), true, round->known);
+    if (reply->resume() == 0) {
+      break;
+    }
+    question.set_from(reply->resume());
   }
-  co_return true;
 }
 
-Task<> Muster::ask_all(Round* round) {
-  std::vector<Task<bool>> askers;
-  while (askers.size() < std::min(kAskedAtOnce, round->unasked.size())) {
-    askers.push_back(ask_in_turn(round));
-  }
-  co_await when_all(context_.clock(), std::move(askers));
+Task<> Muster::ask_all(std::vector<transport::Contact> contacts, Round* round) {
+  co_await in_turns(context_.clock(), contacts.size(), kAskedAtOnce, [&](size_t i) { return ask(contacts[i], round); });
 }
 
 Task<Muster::Findings> Muster::call(uint64_t invitation) {
-  Round round{.unasked = everybody()};
+  Round round;
   round.question.set_invitation(invitation);
-  co_await ask_all(&round);
+  co_await ask_all(everybody(), &round);
 
   Findings findings;
   add_unserved(Range{}, round.served, findings.unserved);
@@ -146,10 +137,9 @@ Task<Muster::Findings> Muster::call(uint64_t invitation) {
   for (const Range range : findings.unserved.size() <= kMaxRangesInMessage ? findings.unserved : std::vector{Range{}}) {
     *round.question.add_ranges() = to_wire(range);
   }
-  for (const PeerInfo& peer : round.present | std::views::values) {
-    round.unasked.push_back(peer.contact());
-  }
-  co_await ask_all(&round);
+  std::vector<transport::Contact> answering;
+  std::ranges::transform(round.present | std::views::values, std::back_inserter(answering), &PeerInfo::contact);
+  co_await ask_all(std::move(answering), &round);
   std::ranges::copy(round.present | std::views::values, std::back_inserter(findings.present));
   findings.known = std::move(round.known);
   co_return findings;

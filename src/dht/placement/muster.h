@@ -38,8 +38,8 @@ class Muster {
 
   wire::MusterReply answer(const wire::Muster& question);
   std::vector<transport::Contact> everybody() const;
-  Task<> ask_all(Round* round);
-  Task<bool> ask_in_turn(Round* round);
+  Task<> ask_all(std::vector<transport::Contact> contacts, Round* round);
+  Task<> ask(transport::Contact contact, Round* round);
 
   Context& context_;
   Replicas& replicas_;

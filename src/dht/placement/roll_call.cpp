@@ -5,6 +5,7 @@
 #include <set>
 
 #include "dht/common_wire.h"
+#include "dht/routing.pb.h"
 
 namespace mosaic::dht {
 namespace {
@@ -41,6 +42,7 @@ bool may_name(const wire::Successors& value, const PeerInfo& peer) {
 RollCall::RollCall(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kRollCall, [this](const transport::Request& request) {
     if (wire::RollCall call; call.ParseFromString(request.body)) {
+      context_.directory.absorb(call.farewell());
       request.reply(answer(call).SerializeAsString());
     }
   });
@@ -67,6 +69,11 @@ wire::RollCallReply RollCall::answer(const wire::RollCall& call) const {
 Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact) {
   wire::RollCall call;
   *call.mutable_peer() = to_wire(context_.self);
+  if (const PeerRow* own = context_.directory.peers().find(context_.self.id); own != nullptr && context_.leaving) {
+    wire::RouteDescription farewell;
+    farewell.add_peers(own->fact());
+    call.set_farewell(farewell.SerializeAsString());
+  }
   std::optional<PeerInfo> source;
   while (const auto reply =
              co_await context_.rpc.ask<wire::RollCallReply>(contact, method::kRollCall, call, kTimeout)) {

@@ -28,6 +28,45 @@ void add_missed(Replica& replica, size_t member, size_t allowed, wire::Forward& 
   }
 }
 
+// The entries without a value that the member has missed, as many as fit.
+Batch take_deletions(Replica& replica, size_t member, size_t room) {
+  RecentWrites::Place& next = replica.deletions_sent_to(member);
+  Batch deletions;
+  for (const RecentWrites::Write& write : replica.recent_writes().all()) {
+    if (write.number < next.write || write.stored_at <= replica.tried_through(member)) {
+      continue;
+    }
+    RecentWrites::Place place{.write = write.number};
+    for (const Entry& entry : write.batch) {
+      if (place >= next && entry.value.empty() && replica.config().range.contains(entry.key)) {
+        Batch one;
+        one.add(entry);
+        if (deletions.bytes().size() + one.bytes().size() > room) {
+          next = place;
+          return deletions;
+        }
+        deletions.add(one);
+      }
+      ++place.entry;
+    }
+    next = {.write = write.number + 1};
+  }
+  return deletions;
+}
+
+// A member that is too slow for whole batches must still lose what users remove. That takes only the padding's room.
+void add_deletions(Replica& replica, size_t member, wire::Forward& trial) {
+  // For the part around the entries, and for the trial's other fields.
+  constexpr size_t kFraming = 40;
+  const size_t used = std::min(trial.ByteSizeLong() + kFraming, transport::kFragmentBytes);
+  const Batch deletions = take_deletions(replica, member, transport::kFragmentBytes - used);
+  if (!deletions.empty()) {
+    wire::Forward::Part& part = *trial.add_parts();
+    *part.mutable_at() = range_epoch(replica.config());
+    part.set_entries(deletions.bytes());
+  }
+}
+
 }  // namespace
 
 void send_trials(Replicas& replicas, Lateness& lateness) {
@@ -35,8 +74,9 @@ void send_trials(Replicas& replicas, Lateness& lateness) {
   for (auto& [first, replica] : replicas.all()) {
     for (size_t place = 0; place < replica.config().members.size() && replica.leads(); ++place) {
       if (const Member& out = replica.config().members[place]; out.suspended) {
-        add_missed(replica, place, allowance(lateness.on_time_for(out.peer.incarnation).value_or(0s)),
-                   trials[{out.peer.address, out.peer.incarnation}]);
+        wire::Forward& trial = trials[{out.peer.address, out.peer.incarnation}];
+        const size_t allowed = allowance(lateness.on_time_for(out.peer.incarnation).value_or(0s));
+        allowed > 0 ? add_missed(replica, place, allowed, trial) : add_deletions(replica, place, trial);
       }
     }
   }

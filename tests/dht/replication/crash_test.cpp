@@ -187,6 +187,35 @@ TEST(Crashes, DamageIsRepairedAndNeverServed) {
   EXPECT_TRUE(damaged.stores(kKey));
 }
 
+TEST(Crashes, PeersThatHaveSwappedAddressesAreNoWipedDisksOfEachOther) {
+  TestNetwork network(12);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  const MemoryStore::Contents old_disk = holders[0]->disk;
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "value"));
+  std::vector<TestPeer*> outsiders = network.live();
+  std::erase_if(outsiders, [](const TestPeer* peer) {
+    return std::ranges::any_of(peer->dht().status().ranges,
+                               [](const RangeStatus& one) { return one.range.contains(kKey); });
+  });
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  holders[0]->disk = old_disk;
+  for (const size_t i : {1, 2}) {
+    std::swap(holders[i]->disk, outsiders[i]->disk);
+  }
+  const std::set late{outsiders[1], outsiders[2], holders[3]};
+  for (const bool is_late : {false, true}) {
+    for (TestPeer* peer : all) {
+      if (late.contains(peer) == is_late) {
+        peer->start();
+      }
+    }
+    network.world.run_for(25s);
+  }
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Crashes, AGuardThatMeetsDamageRefusesNothing) {
   TestNetwork network(5);
   TestPeer& damaged = *network.holders(kKey).front();

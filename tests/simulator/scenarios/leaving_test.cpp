@@ -18,7 +18,11 @@ class Consent : public PuppetStage {
         *reply.mutable_peer() = to_wire(puppet.info);
         return reply;
       });
-      script<wire::Configs>(puppet, method::kLearn, [](const wire::Configs&) { return wire::Empty(); });
+      script<wire::Configs>(puppet, method::kLearn, [&puppet](const wire::Configs&) {
+        wire::LearnReply reply;
+        *reply.mutable_peer() = to_wire(puppet.info);
+        return reply;
+      });
     }
     announce(current);
   }

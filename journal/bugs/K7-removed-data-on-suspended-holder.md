@@ -1,0 +1,14 @@
+# A suspended holder kept removed images
+
+**Found by** a failing test, after which it was stated as a limit. The tester who checked records, a model, showed it on real peers: a minute after 20 removals, a peer with a slow disk had all 960 postings.
+
+**Cause.** Trials carry missed batches only once the holder has been on time for 2 s, which one that stays slow never is.
+
+**Fix.** Until then they carry the missed entries that have no value, which is what deletes a posting or a record's parts. These take the place of the padding, so a thin line gets no more bytes than before.
+
+**Rejected.** Forwarding deletions as they come. A bulk removal would fill the very line for which the holder was suspended.
+
+**What is left.** That is about 35 postings a second from each first holder, and a trial that is lost is not sent again. The rest goes when the holder catches up, or when it is replaced, after 2 minutes if it
+stays slow. It then [drops its copy](full-peer-never-empties.md), which in a network of four it used to keep. A listing's signed tombstone has a value, so its name and title also stay until then.
+
+**Test.** `OldCopies.GetDeletionsWhileTheirHolderIsTooSlowToReturn`.

@@ -1,0 +1,7 @@
+# A `#` in single quotes silently cut a value of the config file
+
+**Found by** the tester of upkeep, a model. `data = '/disk#2/mosaic'` made a new folder called `'/disk`.
+
+**Cause and fix.** The test for a quote that a comment has cut short knew only double quotes. It now knows both.
+
+**Test.** `test_a_quote_that_a_comment_cuts_short_is_refused`.

@@ -1,0 +1,113 @@
+#include "dht/routing_methods.h"
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kKey{0x1234'5678'9abc'def0};
+
+// Each stops as soon as it has left. Returns how many did.
+size_t leave_together(TestNetwork& network, const std::vector<TestPeer*>& leavers, Duration within) {
+  std::vector<std::optional<std::optional<std::string>>> outcomes(leavers.size());
+  const auto leave = [](TestPeer* peer, std::optional<std::optional<std::string>>* outcome) -> Task<> {
+    outcome->emplace(co_await peer->dht().leave(peer->host.clock().now() + 10min));
+  };
+  TaskScope tasks;
+  for (size_t i = 0; i < leavers.size(); ++i) {
+    tasks.spawn(leave(leavers[i], &outcomes[i]));
+  }
+  size_t left = 0;
+  for (const Time until = network.world.now() + within; network.world.now() < until && tasks.size() > 0;) {
+    network.world.run_for(1ms);
+    for (size_t i = 0; i < leavers.size(); ++i) {
+      if (outcomes[i] && !*outcomes[i] && leavers[i]->running) {
+        leavers[i]->kill();
+        ++left;
+      }
+    }
+  }
+  EXPECT_EQ(tasks.size(), 0) << "leaves are still under way";
+  return left;
+}
+
+TEST(LeavingTogether, StopsAtThreePeers) {
+  for (const size_t size : {4, 5}) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      TestNetwork network(size, 1000, seed);
+      network.put_many(20);
+      const std::vector<TestPeer*> all = network.live();
+      EXPECT_EQ(leave_together(network, {all.begin() + 2, all.end()}, 20s), size - 3) << size << " " << seed;
+      network.settle();
+      network.expect_nothing_lost();
+    }
+  }
+}
+
+TEST(LeavingTogether, EndsThoughTheVotersThatALeaverKnowsHaveLeftToo) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestNetwork network(40, 1000, seed);
+    network.put_many(20);
+    const std::vector<TestPeer*> all = network.live();
+    EXPECT_EQ(leave_together(network, {all.begin() + 8, all.end()}, 60s), 32) << seed;
+    network.settle();
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(LeavingAlone, IsHeardOfWithoutGossip) {
+  TestNetwork network(5);
+  TestPeer& leaver = network.peers[4];
+  const PeerId id = leaver.dht().self().id;
+  for (TestPeer* peer : network.live()) {
+    peer->running->rpc.serve(kNewsMethod, [](const transport::Request& /*ignored*/) {});
+  }
+  network.world.run_for(100ms);
+  ASSERT_EQ(leave_together(network, {&leaver}, 20s), 1);
+  EXPECT_TRUE(network.peers[0].dht().directory().peers().find(id)->condition.leaving);
+}
+
+TEST(Founding, WaitsForPeersThatAnswer) {
+  TestNetwork network(0);
+  TestPeer& founder = network.add(3);
+  TestPeer& trial = network.add();
+  network.world.run_for(2s);
+  trial.kill();
+  network.world.run_for(60s);
+  network.add();
+  network.world.run_for(30s);
+  EXPECT_FALSE(founder.dht().directory().has_routes());
+  EXPECT_EQ(founder.dht().directory().peer_count(), 2);
+  network.add();
+  network.settle();
+  network.put_many(20);
+}
+
+TEST(OldCopies, LeaveAWitnessThatIsTooFullToHoldAgain) {
+  TestNetwork network(4);
+  network.put_many(50);
+  TestPeer& full = network.peers[3];
+  full.running->store.full = true;
+  network.put_many(200);
+  network.world.run_for(90s);
+  EXPECT_TRUE(full.disk.entries.empty());
+  network.expect_nothing_lost();
+}
+
+TEST(OldCopies, GetDeletionsWhileTheirHolderIsTooSlowToReturn) {
+  TestNetwork network(4);
+  ASSERT_TRUE(network.put(network.peers[0], kKey, "private"));
+  TestPeer& slow = *network.holders(kKey).back();
+  TestPeer& writer = *network.holders(kKey).front();
+  slow.running->store.sync_time = [] { return 2s; };
+  for (int i = 0; i < 15; ++i) {
+    ASSERT_TRUE(network.put(writer, Key{static_cast<uint64_t>(kKey) + 1}, std::string(5000, '.')));
+    network.world.run_for(500ms);
+  }
+  ASSERT_EQ(network.holders(kKey).size(), 3);
+  ASSERT_TRUE(network.put(writer, kKey, ""));
+  network.world.run_for(5s);
+  EXPECT_EQ(slow.disk.entries.at({kKey, "v"}).second, "");
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
