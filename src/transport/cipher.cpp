@@ -23,7 +23,8 @@ gcry_cipher_hd_t open_handle() {
 
 Cipher::Engine::Engine() : handle_(open_handle(), gcry_cipher_close) {}
 
-gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, const std::array<uint8_t, 32>& network_key) {
+gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, uint32_t salt,
+                                           const std::array<uint8_t, 32>& network_key) {
   if (const std::array pair = {envelope.sender, envelope.receiver}; pair != pair_) {
     static_assert(sizeof pair == crypto_core_hchacha20_INPUTBYTES);
     std::array<uint8_t, crypto_core_hchacha20_OUTPUTBYTES> key{};
@@ -31,7 +32,9 @@ gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, const std::
     require(gcry_cipher_setkey(handle_.get(), key.data(), key.size()));
     pair_ = pair;
   }
-  require(gcry_cipher_setiv(handle_.get(), &envelope.sequence, sizeof envelope.sequence));
+  const std::array nonce = {static_cast<uint32_t>(envelope.sequence), static_cast<uint32_t>(envelope.sequence >> 32),
+                            salt};
+  require(gcry_cipher_setiv(handle_.get(), nonce.data(), sizeof nonce));
   require(gcry_cipher_final(handle_.get()));
   return handle_.get();
 }
@@ -39,14 +42,28 @@ gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, const std::
 Cipher::Cipher(const NetworkSecret& secret) {
   // The version is part of the key, which authenticates the version byte.
   crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), kFormatVersion, "datagram", secret.data());
+  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), kFormatVersion, "saltsalt", secret.data());
+}
+
+uint32_t Cipher::salt_of(std::string_view text) const {
+  static_assert(sizeof salt_key_ == crypto_shorthash_KEYBYTES);
+  std::array<uint32_t, crypto_shorthash_BYTES / sizeof(uint32_t)> hash{};
+  crypto_shorthash(reinterpret_cast<uint8_t*>(hash.data()), reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+                   salt_key_.data());
+  return hash[0];
 }
 
 void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) {
   append(out, kFormatVersion);
+  const size_t envelope_at = out.size();
   append(out, envelope);
+  append(out, uint32_t{0});
   const size_t start = out.size();
   out.append(head).append(tail);
-  gcry_cipher_hd_t handle = sealing_.ready_for(envelope, network_key_);
+  // With the envelope, or equal salts would show which datagrams say the same.
+  const uint32_t salt = salt_of(std::string_view(out).substr(envelope_at));
+  out.replace(start - sizeof salt, sizeof salt, bytes_of(salt));
+  gcry_cipher_hd_t handle = sealing_.ready_for(envelope, salt, network_key_);
   require(gcry_cipher_encrypt(handle, &out[start], out.size() - start, nullptr, 0));
   std::array<char, kTagBytes> tag{};
   require(gcry_cipher_gettag(handle, tag.data(), tag.size()));
@@ -60,8 +77,9 @@ std::optional<Cipher::Opened> Cipher::open(std::string_view datagram) {
     return std::nullopt;
   }
   const auto envelope = reader.read<Envelope>();
+  const auto salt = reader.read<uint32_t>();
   const std::string_view sealed = reader.take(datagram.size() - kOverheadBytes);
-  gcry_cipher_hd_t handle = opening_.ready_for(envelope, network_key_);
+  gcry_cipher_hd_t handle = opening_.ready_for(envelope, salt, network_key_);
   require(gcry_cipher_decrypt(handle, text_.data(), sealed.size(), sealed.data(), sealed.size()));
   if (gcry_cipher_checktag(handle, reader.rest().data(), kTagBytes) != 0) {
     return std::nullopt;

@@ -11,7 +11,7 @@ struct gcry_cipher_handle;
 
 namespace mosaic::transport {
 
-// The part of a datagram that is in the clear. It decides the key and the nonce, so no two datagrams may share one.
+// In the clear. It decides the key, and with a salt the nonce. No run gives two datagrams the same one.
 struct Envelope {
   Incarnation sender;
   Incarnation receiver;
@@ -24,7 +24,7 @@ class Cipher {
  public:
   static constexpr uint8_t kFormatVersion = 4;
   static constexpr size_t kTagBytes = 16;
-  static constexpr size_t kOverheadBytes = 1 + sizeof(Envelope) + kTagBytes;
+  static constexpr size_t kOverheadBytes = 1 + sizeof(Envelope) + sizeof(uint32_t) + kTagBytes;
 
   struct Opened {
     Envelope envelope;
@@ -44,14 +44,18 @@ class Cipher {
   class Engine {
    public:
     Engine();
-    gcry_cipher_handle* ready_for(const Envelope& envelope, const std::array<uint8_t, 32>& network_key);
+    gcry_cipher_handle* ready_for(const Envelope& envelope, uint32_t salt, const std::array<uint8_t, 32>& network_key);
 
    private:
     std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> handle_;
     std::optional<std::array<Incarnation, 2>> pair_;
   };
 
+  // Two copies of one run, as from a snapshot of a machine's memory, count alike. The salt keeps their nonces apart.
+  uint32_t salt_of(std::string_view text) const;
+
   std::array<uint8_t, 32> network_key_{};
+  std::array<uint8_t, 16> salt_key_{};
   Engine sealing_;
   Engine opening_;
   std::array<char, kMaxDatagramBytes> text_{};

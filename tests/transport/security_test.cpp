@@ -1,4 +1,5 @@
 #include "tests/transport/pair.h"
+#include "transport/cipher.h"
 #include "transport/sessions.h"
 
 namespace mosaic::transport {
@@ -80,6 +81,19 @@ TEST_F(Security, WrongCalendarsCostNoCall) {
     server_host.clock().set_calendar_error(-error);
     EXPECT_TRUE(call(kEcho, "x", {.resend = false}));
   }
+}
+
+// Under one nonce, the blocks that two texts share are sealed alike.
+TEST(Ciphers, TwoCopiesOfOneRunUseDifferentNonces) {
+  const Envelope envelope{.sender = Incarnation{1}, .receiver = Incarnation{2}, .sequence = 3};
+  const std::string shared(64, '.');
+  std::string one;
+  std::string other;
+  Cipher(kSecret).seal(envelope, shared, "a", one);
+  Cipher(kSecret).seal(envelope, shared, "b", other);
+  const size_t text_at = Cipher::kOverheadBytes - Cipher::kTagBytes;
+  EXPECT_NE(one.substr(text_at, shared.size()), other.substr(text_at, shared.size()));
+  EXPECT_EQ(Cipher(kSecret).open(other).value().text.size(), shared.size() + 1);
 }
 
 TEST(Sessions, FullTableForgetsWithoutAcceptingAReplayOrRepeatingANumber) {

@@ -1,0 +1,12 @@
+# A peer keeps a note of every range in which it ever had a seat (open)
+
+**Found by** [a review](../review.md), by reading. It has not been seen to matter, and no code was tried.
+
+The notes never overlap, so they stop at one for each range of the ring, about 500 bytes each. A network has about two ranges for each peer.
+
+**Why they are not simply dropped.** A former voter answers an old epoch with the newer one. If it forgot, it would be a forgetful voter of that old epoch, and a range allows only two.
+A long-absent peer could then gather six of its seven former voters, and decide that epoch again. Joining neighbouring notes into one lowest epoch fails in the same way, and into
+the highest would refuse ranges that are current.
+
+**Left to try.** Drop a note once the directory has a later route for the range, and have a voter with no note refuse any epoch below its route's. It would have to refuse everything
+until gossip has brought the routes, which a restart of all cannot wait for. That is a change to voting, and needs a model first.
