@@ -97,10 +97,17 @@ void ConfigDraft::take_back_for_newcomer(size_t member) {
     return slot.stays_as_holder() && slot.suspensions == 0 ? slot.admitted : 0;
   };
   Slot& newest = *std::ranges::max_element(slots_, {}, recruited_in);
-  std::vector<PeerInfo> swapped = staying(&newest);
-  swapped.push_back(slots_[member].peer);
+  const auto spread_instead_of = [&](const Slot& slot) {
+    std::vector<PeerInfo> swapped = staying(&slot);
+    swapped.push_back(slots_[member].peer);
+    return Spread(swapped);
+  };
+  const bool is_best_to_go =
+      spread_instead_of(newest) >= Spread(staying()) && std::ranges::all_of(slots_, [&](const Slot& slot) {
+        return !slot.stays_as_holder() || spread_instead_of(newest) >= spread_instead_of(slot);
+      });
   if (slots_[member].suspended && staying_holders() == wanted_holders() &&
-      recruited_in(newest) > slots_.front().admitted && Spread(swapped) >= Spread(staying())) {
+      recruited_in(newest) > slots_.front().admitted && is_best_to_go) {
     newest.retiring = true;
   }
   take_back(member);
