@@ -27,4 +27,4 @@ store was deleted: their `vocabulary` file is believed. Two older networks with 
 **A bug on the way.** `Crashes.AFillEndsAlthoughOneOfItsSourcesCannotBeReached` failed once the random draws had shifted. Its broken path got one peer reported gone five
 times, which passed for a mass outage and put the repair off for over a minute. Each peer now counts once.
 
-**Tests.** `tests/dht/replication/lineage_test.cpp`, and the mutations of `tests/mutations/lineage.toml`.
+**Tests.** `tests/dht/replication/lineage_test.cpp`, and the mutations of `tests/mutations/lineage.toml`. I saw the tests fail with the check in `Channel::receive` taken out.

@@ -15,7 +15,7 @@ Two more rules close the time before that decision:
 
 - No write is acknowledged until the lineage is confirmed. Otherwise other ranges of a large network could take writes while the restored peers still had
   the backup's lineage, which the latecomer's continues.
-- A longer lineage is taken only from a peer that was called or is known. So a latecomer may start first, or never stop.
+- A longer lineage is taken only from a peer that is known, or [confirmed and called](latecomer-at-dead-peers-address-spoils-restore.md). So a latecomer may start first, or never stop.
 
 **Not covered.** A peer that was a member at the backup, is left on its newer folder, and starts along with the restored ones. To each of them that looks exactly like
 its own return on an old disk, which must work. The manual has always asked for every folder to be put back. Nor is a backup covered that was taken without

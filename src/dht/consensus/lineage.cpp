@@ -99,6 +99,7 @@ void Lineage::take_root(uint64_t root) {
   if (is_invited(own_, root)) {
     wire::Lineage next = own_;
     next.set_root(root);
+    next.set_is_recovered(true);
     follow(next);
   }
 }
@@ -111,6 +112,7 @@ void Lineage::follow(const wire::Lineage& other) {
                       invitations.end());
   }
   own_.set_root(other.root());
+  own_.set_is_recovered(other.is_recovered());
   own_.set_length(other.length());
   *own_.mutable_marks() = other.marks();
   save();
@@ -135,17 +137,21 @@ bool Lineage::knows(PeerId peer) const {
          });
 }
 
-// A stranger's call is no ground: it may have joined after the backup that this folder has just been restored from.
-bool Lineage::should_follow(const wire::LineageStatement& other, bool was_asked) const {
-  if (is_invited(own_, other.lineage().root())) {
+bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& heard) const {
+  const wire::Lineage& theirs = other.lineage();
+  if (is_invited(own_, theirs.root())) {
     return true;
   }
-  if (!is_blank(own_)) {
-    return continues(other.lineage(), own_) && (was_asked || knows(PeerId{other.peer()}));
-  }
-  // Data without a lineage may be of any network, and only its peers' ids tell which.
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
-  return (was_asked && is_empty) || knows(PeerId{other.peer()});
+  if (is_blank(own_)) {
+    // Data without a lineage may be of any network, and only its peers' ids tell which. It missed any recovery.
+    return is_empty ? heard.was_asked || knows(PeerId{other.peer()})
+                    : !theirs.is_recovered() && knows(PeerId{other.peer()});
+  }
+  // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
+  // this peer calls. But then no working network has confirmed it.
+  return continues(theirs, own_) &&
+         (knows(PeerId{other.peer()}) || (heard.was_asked && (heard.is_confirmed || is_empty)));
 }
 
 void Lineage::hear(const Heard& heard) {
@@ -154,9 +160,10 @@ void Lineage::hear(const Heard& heard) {
     return;
   }
   const wire::Lineage& theirs = other.lineage();
-  if (should_follow(other, heard.was_asked)) {
+  if (should_follow(other, heard)) {
     follow(theirs);
-  } else if (!is_blank(theirs) && !continues(own_, theirs) && !is_invited(theirs, own_.root())) {
+  } else if (!is_blank(theirs) && !continues(own_, theirs) && (is_blank(own_) || !continues(theirs, own_)) &&
+             !is_invited(theirs, own_.root())) {
     note_stranger(heard, theirs);
   }
 }
@@ -168,7 +175,7 @@ void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
     if (heard.is_confirmed && refused_by_.size() < kMinCopies) {
       refused_by_.insert(heard.from);
     }
-  } else if (is_blank(own_) || continues(other, own_)) {
+  } else if (is_blank(own_)) {
     return;  // This peer's own calls will tell.
   }
   if (now >= next_warning_) {

@@ -59,7 +59,7 @@ class Lineage final : public transport::LineageCheck {
   };
 
   bool knows(PeerId peer) const;
-  bool should_follow(const wire::LineageStatement& other, bool was_asked) const;
+  bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
   void follow(const wire::Lineage& other);
   void note_stranger(const Heard& heard, const wire::Lineage& other);
   void save();

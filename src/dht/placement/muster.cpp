@@ -73,7 +73,8 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
       reply.set_resume(static_cast<uint64_t>(first));
       break;
     }
-    if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first)) {
+    // A lease proves a majority, which is no quorum where all must agree.
+    if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first) && !config.unanimous) {
       *reply.add_served() = to_wire(config.range);
     }
   }

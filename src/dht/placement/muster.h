@@ -20,7 +20,7 @@ class Muster {
   struct Findings {
     // In ring order. Each has accepted the invitation.
     std::vector<PeerInfo> present;
-    // The parts of the ring of which none of them is the first holder, with a lease.
+    // The parts of the ring of which none of them is the first holder, with a lease that proves a quorum.
     std::vector<Range> unserved;
     // Of those parts, each under the first key that it was found for. They are from before `known` was asked for.
     std::map<Key, Route> routes;

@@ -86,6 +86,22 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
   network.put_many(20);
 }
 
+TEST(ForcedRecovery, RebuildsRangesThatStillHaveLeasesButCanDecideNothing) {
+  TestNetwork network(4);
+  network.put_many(50);
+  for (const size_t dead : {3, 2}) {
+    network.peers[dead].kill();
+    network.world.run_for(60s);
+  }
+  network.add();
+  network.add();
+  network.world.run_for(10s);
+  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).size(), 16);
+  network.settle();
+  network.expect_nothing_lost();
+  network.put_many(20);
+}
+
 TEST(ForcedRecovery, LeavesRangesAloneThatRepairThemselves) {
   TestNetwork network(12);
   network.put_many(50);

@@ -102,6 +102,23 @@ TEST(Lineages, FoldersWithoutOneAgreeOnOneAndThenRefuseOthers) {
   expect_refused(network, {&stranger});
 }
 
+TEST(Lineages, FoldersWithoutOneDoNotFollowAPeerThatRecoveredAlone) {
+  TestNetwork network(8);
+  network.put_many(30);
+  const Peers peers = network.live();
+  stop(peers);
+  forget_lineages(peers);
+  peers.front()->start();
+  network.world.run_for(10s);
+  ASSERT_FALSE(network.world.run(peers.front()->dht().force_recovery()).empty());
+  start({peers.begin() + 1, peers.end()});
+  network.world.run_for(40s);
+  EXPECT_TRUE(peers.front()->dht().lineage().why_refused());
+  peers.front()->kill();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Lineages, PeerThatHasLostItsNoteOrMissedRestartsOfAllIsLetIn) {
   TestNetwork network(9);
   network.put_many(30);
@@ -169,6 +186,17 @@ TEST_P(Restore, LatecomersThatStartFirstChangeNothing) {
   stop(restored);
   start(latecomers);
   network.world.run_for(2s);
+  restore();
+  expect_refused(network, latecomers);
+}
+
+TEST_P(Restore, LatecomersAtAddressesThatAreCalledChangeNothing) {
+  stop(latecomers);
+  stop(restored);
+  start(latecomers);
+  for (TestPeer* peer : restored) {
+    knock_at(*peer, latecomers);
+  }
   restore();
   expect_refused(network, latecomers);
 }

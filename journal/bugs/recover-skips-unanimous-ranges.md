@@ -1,0 +1,9 @@
+# `recover` skipped ranges whose three voters had to agree
+
+**Found by** a tester of the fixes, a model. After two deaths of four, a minute apart, publishes stayed busy and `recover` rebuilt nothing.
+
+**Cause.** Two fixes met. The [muster](range-without-members-cannot-be-recovered.md) took a lease for proof of a quorum, and [three leftover voters](two-old-disks-fork-the-network.md) now decide only all together, while two still give a lease.
+
+**Fix.** Such ranges are always surveyed.
+
+**Test.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`.
