@@ -19,7 +19,10 @@ constexpr size_t kStrangersReferred = 8;
 constexpr size_t kMatesReferred = 64;
 constexpr uint64_t kKnocksAtHome = 2;
 constexpr size_t kChildren = 4;
-// Saves are quick to follow a start, when there is the most to learn, and then ever rarer.
+// Saves are quick to follow a start, when there is the most to learn, and then ever rarer, unless the file names too
+// few live peers to find the network by.
+constexpr size_t kFewestLiveSaved = 16;
+constexpr Duration kShortestSaveGap = 500ms;
 constexpr Duration kLongestSaveGap = 10min;
 
 std::vector<Address> addresses_in(const std::shared_ptr<const MappedFile>& file) {
@@ -46,6 +49,7 @@ AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address
       contacts_(std::move(contacts)),
       remembered_(addresses_in(runtime.disk.map(kFileName))),
       last_saved_(runtime.clock.now()),
+      save_gap_(kShortestSaveGap),
       save_timer_(runtime.clock) {
   std::erase(contacts_, peers.self().address);
   std::ranges::sort(contacts_);
@@ -53,9 +57,20 @@ AddressBook::AddressBook(Runtime& runtime, PeerTable& peers, std::vector<Address
 }
 
 void AddressBook::save_soon() {
-  if (!save_timer_.pending()) {
-    save_timer_.set(last_saved_ + save_gap_, [this] { save(); });
+  const Time due = last_saved_ + (has_saved_enough() ? save_gap_ : kShortestSaveGap);
+  if (!save_timer_.pending() || due < save_due_) {
+    save_due_ = due;
+    save_timer_.set(due, [this] { save(); });
   }
+}
+
+bool AddressBook::has_saved_enough() const {
+  size_t lacking = std::min(kFewestLiveSaved, peers_.count());
+  for (auto peer = saved_.begin(); peer != saved_.end() && lacking > 0; ++peer) {
+    const PeerRow* row = peers_.find(peer->id);
+    lacking -= row != nullptr && row->alive() && row->info.address == peer->address ? 1 : 0;
+  }
+  return lacking == 0;
 }
 
 void AddressBook::save() {
@@ -71,7 +86,8 @@ void AddressBook::save() {
     }
   };
   // Half of the room is left for older addresses, in case this peer is on the small side of a partition.
-  for (const PeerInfo& peer : peers_.sample(kMaxRemembered / 2)) {
+  saved_ = peers_.sample(kMaxRemembered / 2);
+  for (const PeerInfo& peer : saved_) {
     remember(peer.address);
   }
   std::ranges::for_each(remembered_, remember);

@@ -38,15 +38,19 @@ class AddressBook : public Partners {
   std::optional<transport::Contact> random_gateway() override;
 
  private:
+  bool has_saved_enough() const;
   void save();
 
   Runtime& runtime_;
   PeerTable& peers_;
   std::vector<Address> contacts_;
   std::vector<Address> remembered_;
+  // The peers that were alive at the last save, as far as it names them.
+  std::vector<PeerInfo> saved_;
   uint64_t seeds_given_ = 0;
   Time last_saved_;
-  Duration save_gap_ = 500ms;
+  Duration save_gap_;
+  Time save_due_;
   Timer save_timer_;
 };
 

@@ -80,6 +80,10 @@ void PeerTable::merge(std::string_view fact) {
 
 void PeerTable::consider(PeerRow claim) {
   const PeerRow* known = find(claim.info.id);
+  if (client_only_ && known != nullptr && claim.alive() && claim.info.incarnation != known->info.incarnation &&
+      rank(claim) < rank(*known)) {
+    dispute(claim.info.id);
+  }
   // Refusing tombstones of strangers is what lets each peer forget them in its own time.
   if (known != nullptr ? rank(claim) <= rank(*known) : claim.gone()) {
     return;
@@ -95,6 +99,18 @@ void PeerTable::consider(PeerRow claim) {
     claim.gone_at = age_seconds() + 1;
   }
   store(claim);
+}
+
+// Not during the merge, whose news is never passed back to its source.
+void PeerTable::dispute(PeerId id) {
+  disputed_.insert(id);
+  dispute_timer_.set(runtime_.clock.now(), [this] {
+    for (const PeerId disputed : std::exchange(disputed_, {})) {
+      if (const PeerRow* row = find(disputed)) {
+        gossip_.announce(TopicId::peers, place_of(*row), row->fact());
+      }
+    }
+  });
 }
 
 void PeerTable::store(const PeerRow& row) {

@@ -105,6 +105,9 @@ class PeerTable : public Topic {
   void count_out(const PeerInfo& peer);
   uint32_t age_seconds() const;
   void consider(PeerRow claim);
+  // Every run starts with stamp 1, so a client's row of an ended run may outrank that of the present one. Nobody
+  // fetches a client's rows, so it hands that one in, for the peer to outbid.
+  void dispute(PeerId id);
   // The other peers that are not alive.
   std::vector<PeerRow> missing() const;
   void store(const PeerRow& row);
@@ -122,6 +125,8 @@ class PeerTable : public Topic {
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
+  std::set<PeerId> disputed_;
+  Timer dispute_timer_{runtime_.clock};
 };
 
 }  // namespace mosaic::dht

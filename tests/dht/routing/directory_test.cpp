@@ -199,5 +199,46 @@ TEST(Directory, ARestartedNetworkNeedsNoContacts) {
   EXPECT_TRUE(network.await_all(counts(11), 20s));
 }
 
+TEST(Directory, AClientThatOutlivesARestartOfAllLearnsTheNewRuns) {
+  RoutingNetwork network(9);
+  ASSERT_TRUE(network.grow(8));
+  for (size_t index = 0; index < 8; ++index) {
+    network[index].directory.declare({.slow = true});
+  }
+  network.add({.client_only = true});
+  network.world().run_for(10s);
+  for (size_t index = 0; index < 8; ++index) {
+    network.crash(index);
+  }
+  for (size_t index = 0; index < 8; ++index) {
+    network.start(index);
+  }
+  for (size_t index = 0; index < 8; ++index) {
+    EXPECT_TRUE(network.await_all(lists(network.info(index)), 20s));
+  }
+}
+
+TEST(Directory, AClientFindsANetworkThatMovedJustBeforeItStopped) {
+  RoutingNetwork network(10);
+  ASSERT_TRUE(network.grow(3));
+  const size_t client = network.add({.client_only = true});
+  for (int restart = 0; restart < 12; ++restart) {
+    network.crash(1);
+    network.start(1);
+    network.world().run_for(Duration(1s) * (1 << std::min(restart, 8)));
+  }
+  network.crash(1);
+  network.start(1);
+  network.world().run_for(10s);
+  const size_t newcomer = network.add();
+  ASSERT_TRUE(network.await_all(lists(network.info(newcomer)), 10s));
+  network.world().run_for(1s);
+  for (const size_t index : {size_t{0}, size_t{1}, size_t{2}, client}) {
+    network.crash(index);
+  }
+  network.start(client);
+  EXPECT_TRUE(network.await_all(lists(network.info(newcomer)), 60s));
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
