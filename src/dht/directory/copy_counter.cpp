@@ -1,6 +1,7 @@
 #include "dht/directory/copy_counter.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "dht/config.h"
 
@@ -35,8 +36,10 @@ const CopyCounter::Count& CopyCounter::count_now(std::vector<PeerInfo> silent) {
     return true;
   });
   // Hearsay may be months old, and a peer that starts again on an empty folder has a new id.
-  std::erase_if(count_.lost,
-                [this](const Lost& lost) { return (lost.row.stamp == 0 && !lost.is_missed) || has_successor(lost); });
+  std::erase_if(count_.lost, [this](const Lost& lost) {
+    const bool is_hearsay = lost.row.stamp == 0 && std::ranges::find(silent_, lost.row.info) == silent_.end();
+    return (is_hearsay && !lost.is_missed) || has_successor(lost);
+  });
   count_.are_short_of_slow_peers =
       count_.short_ranges * peers_.count() <= count_.slow.size() * count_.ranges * kHolders * 5 / 4;
   return count_;
@@ -49,8 +52,25 @@ std::vector<PeerInfo> CopyCounter::live_among(std::vector<PeerInfo> holders) con
 }
 
 bool CopyCounter::has_successor(const Lost& lost) const {
-  const auto successor = peers_.count() < kLeastPeersForTeams ? peers_.at_address(lost.row.info.address) : std::nullopt;
-  return successor && successor->id != lost.row.info.id;
+  return last_at_address_.at(lost.row.info.address).info.id != lost.row.info.id;
+}
+
+void CopyCounter::find_successors() {
+  last_at_address_.clear();
+  for (const Lost& lost : count_.lost) {
+    last_at_address_.emplace(lost.row.info.address, lost.row);
+  }
+  // A peer that leaves is listed as gone while it still runs, and so after any that it has found at its address.
+  const auto recency = [](const PeerRow& row) {
+    return std::tuple(row.alive(), row.stamp != 0, row.gone_at, bool{row.condition.leaving});
+  };
+  peers_.rows().ascend({}, [&](const PeerRow& row) {
+    if (const auto last = last_at_address_.find(row.info.address);
+        last != last_at_address_.end() && recency(row) > recency(last->second)) {
+      last->second = row;
+    }
+    return !last_at_address_.empty();
+  });
 }
 
 void CopyCounter::count_peers() {
@@ -80,6 +100,7 @@ void CopyCounter::count_peers() {
     }
     return true;
   });
+  find_successors();
   const bool any_gone =
       std::ranges::any_of(count_.lost, [this](const Lost& lost) { return lost.row.gone() && !has_successor(lost); });
   count_.wanted_copies = peers_.count() < kHolders && !any_gone ? kMinCopies : kHolders;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -55,6 +56,7 @@ class CopyCounter {
   // Leaves out the moves and splits of ranges that keep four holders, of which a large network always has some.
   uint64_t alarms() const { return peers_.rows().changes() + routes_.short_routes_learned(); }
   bool has_successor(const Lost& lost) const;
+  void find_successors();
   void count_peers();
   void count(const RouteRow& route);
   bool is_confined(const RouteRow& route) const;
@@ -69,6 +71,8 @@ class CopyCounter {
   std::vector<PeerInfo> silent_;
   // The full peers, and the lost ones with their places in the count.
   boost::unordered_flat_map<PeerId, std::optional<size_t>> unwell_;
+  // For each lost peer's address, the peer that was there last, be it alive, lost or left.
+  std::map<Address, PeerRow> last_at_address_;
   // Of the peers that are not lost.
   boost::unordered_flat_map<PeerId, uint32_t> machines_;
 };

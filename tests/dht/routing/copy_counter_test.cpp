@@ -129,5 +129,28 @@ TEST(CopyCounter, AWatcherCountsALargeDirectoryOnlyNowAndThen) {
   EXPECT_EQ(counter.look({}).broken_ranges, kRanges / 2);
 }
 
+TEST(CopyCounter, OnlyTheLastPeerAtAnAddressCanBeLost) {
+  for (const bool leaves : {false, true}) {
+    RoutingNetwork network(4);
+    ASSERT_TRUE(network.grow(4));
+    network.assign(Range{}, 1, {0, 1, 2});
+    network.crash(3);
+    network.setup(3).id = PeerId{42};
+    network.start(3);
+    network.world().run_for(20s);
+    const PeerInfo last = network.info(3);
+    network[leaves ? 3 : 0].directory.report_gone(last);
+    if (leaves) {
+      network.world().run_for(1s);
+    }
+    network.crash(3);
+    network.world().run_for(20s);
+    const CopyCounter::Count count = count_at(network[0]);
+    ASSERT_EQ(count.lost.size(), leaves ? 0 : 1);
+    EXPECT_TRUE(leaves || count.lost[0].row.info == last);
+    EXPECT_EQ(count.short_ranges, leaves ? 0 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
