@@ -7,6 +7,7 @@ add_model_test(voting_3 holds voting)
 add_model_test(voting_4 holds voting -DVOTERS=4 -DFORGETFUL=2)
 add_model_test(voting_3_of_more holds voting -DUNANIMOUS=1 -DFORGETFUL=2)
 add_model_test(leases holds leases)
+add_model_test(confirming holds confirming)
 add_model_test(filling holds filling -DEPOCHS=3)
 add_model_test(returning holds filling -DEPOCHS=3 -DRETURNS=1)
 
@@ -16,6 +17,9 @@ foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_
              COUNT_FROM_ASKING PROMISE_FROM_THAT_ASKING RESIGNING_ENDS_THE_LEASE RESIGNED_COUNT_NOTHING
              RESIGNING_IS_FOR_ONE_EPOCH)
   add_model_test(without_${rule} breaks leases -DBROKEN=${rule})
+endforeach()
+foreach(rule ASK_AFTER_THE_QUESTION ACCEPTED_VOUCH_NOT RESTARTED_VOUCH_NOT VOUCH_FOR_OWN_EPOCH MAJORITY_VOUCHES)
+  add_model_test(without_${rule} breaks confirming -DBROKEN=${rule})
 endforeach()
 foreach(rule READ_SEVERAL_DISKS LIST_EVERY_SET LISTED_KEEP_DATA DISTRUST_RESTARTS ONE_EPOCH SOURCE_KNOWS_EPOCH)
   add_model_test(without_${rule} breaks filling -DBROKEN=${rule})

@@ -83,6 +83,29 @@ Route Config::route() const {
   return route;
 }
 
+std::array<Config, 2> Config::halves(bool take_turns) const {
+  Config lower = *this;
+  lower.range = range.lower_half();
+  lower.split_in = ++lower.epoch;
+  lower.halves_take_turns = take_turns;
+  return {lower, lower.sibling().value_or(lower)};
+}
+
+std::optional<Config> Config::sibling() const {
+  if (split_in == 0 || split_in != epoch || range.depth == 0) {
+    return std::nullopt;
+  }
+  const Range whole = Range::around(range.first, range.depth - 1);
+  const bool is_lower = range == whole.lower_half();
+  Config other = *this;
+  other.range = is_lower ? whole.upper_half() : whole.lower_half();
+  if (const auto serving = std::span(other.members).first(count(Role::serving));
+      halves_take_turns && !serving.empty()) {
+    std::ranges::rotate(serving, is_lower ? serving.begin() + 1 : serving.end() - 1);
+  }
+  return other;
+}
+
 bool Config::is_quorum(std::span<const PeerInfo> answered) const {
   std::set<size_t> unrestarted;
   std::set<size_t> on_own_disk;
@@ -162,6 +185,8 @@ wire::Config to_wire(const Config& config) {
   out.set_history_since(config.history_since);
   out.set_extra_holders(config.extra_holders);
   out.set_unanimous(config.unanimous);
+  out.set_split_in(config.split_in);
+  out.set_halves_take_turns(config.halves_take_turns);
   return out;
 }
 
@@ -170,7 +195,9 @@ Config from_wire(const wire::Config& config) {
              .epoch = config.epoch(),
              .history_since = config.history_since(),
              .extra_holders = config.extra_holders(),
-             .unanimous = config.unanimous()};
+             .unanimous = config.unanimous(),
+             .split_in = config.split_in(),
+             .halves_take_turns = config.halves_take_turns()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});

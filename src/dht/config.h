@@ -1,6 +1,7 @@
 // Who holds a range and who decides its future, in one epoch.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,6 +62,10 @@ struct Config {
   // Only three voters are left, because others have fallen silent. Those may return, and two old disks are then within
   // the network's limit. So the next epoch takes all three votes, of which one will be remembered.
   bool unanimous = false;
+  // The epoch in which the range became one half of a wider one, or zero.
+  Epoch split_in = 0;
+  // In that epoch the upper half's serving holders are the lower half's, with the first moved to the end.
+  bool halves_take_turns = false;
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;
@@ -83,6 +88,11 @@ struct Config {
   bool lists(const PeerInfo& peer) const;
   // Leaves out retiring holders once they have been replaced, so that their going is no news.
   Route route() const;
+
+  // The next epoch, as the lower and the upper half. If they `take_turns`, their writes go through different peers.
+  std::array<Config, 2> halves(bool take_turns) const;
+  // In the epoch of a split, the other half. They were decided together, so whoever learns one must adopt both.
+  std::optional<Config> sibling() const;
 
   // Whether these peers' votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
   bool is_quorum(std::span<const PeerInfo> answered) const;

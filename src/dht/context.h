@@ -62,6 +62,7 @@ inline constexpr Method kPropose{2, Priority::control};
 inline constexpr Method kHeartbeat{3, Priority::control};
 inline constexpr Method kSurvey{4, Priority::control};
 inline constexpr Method kOffer{5, Priority::control};
+inline constexpr Method kConfirm{6, Priority::control};
 inline constexpr Method kWrite{7, Priority::write};
 inline constexpr Method kBackgroundWrite{8, Priority::background};
 inline constexpr Method kForward{9, Priority::write};

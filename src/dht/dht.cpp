@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "dht/consensus/acceptor.h"
-#include "dht/consensus/self_check.h"
 #include "dht/gossip/gossip.h"
 #include "dht/placement/balancer.h"
 #include "dht/placement/forced_recovery.h"
 #include "dht/placement/founding.h"
 #include "dht/placement/leaving.h"
+#include "dht/placement/self_check.h"
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
@@ -77,9 +77,9 @@ struct Dht::Parts {
         leases(context, replicas, lateness,
                {[this] { return loads.own(); },
                 [this](Address from, const wire::Load& load) { loads.heard(from, load); }}),
-        self_check(context, replicas, leases, lateness),
         acceptor(context, replicas),
         surveyor(context, replicas, leases, lateness),
+        self_check(context, replicas, leases, lateness, surveyor),
         roll_call(context, replicas),
         recovery(context, replicas, surveyor),
         reconfigurer(context, replicas, leases, lateness, loads, surveyor),
@@ -180,9 +180,9 @@ struct Dht::Parts {
   Loads loads;
   Lateness lateness;
   Leases leases;
-  SelfCheck self_check;
   Acceptor acceptor;
   Surveyor surveyor;
+  SelfCheck self_check;
   RollCall roll_call;
   ForcedRecovery recovery;
   Reconfigurer reconfigurer;
@@ -260,7 +260,9 @@ Task<> Dht::refresh_mean_load() { return parts_->loads.resample(); }
 Status Dht::status() const {
   Status status{.epochs_decided = parts_->reconfigurer.epochs_decided(),
                 .repair_bytes_received = parts_->filler.bytes_received(),
-                .stalled = parts_->self_check.is_stalled()};
+                .stalled = parts_->self_check.is_stalled(),
+                .awaited = parts_->self_check.awaited(),
+                .behind_broken_paths = parts_->self_check.behind_broken_paths()};
   bool caught_up = true;
   const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
   for (const auto& [first, replica] : parts_->replicas.all()) {

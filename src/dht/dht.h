@@ -146,6 +146,10 @@ struct Status {
   std::vector<RangeStatus> ranges;
   // One of its ranges has for some seconds been unable to take writes.
   bool stalled = false;
+  // The members that such a range is waiting for.
+  std::vector<PeerInfo> awaited;
+  // Holders that are silent here, but that other holders hear.
+  std::vector<PeerInfo> behind_broken_paths;
   // At most one of each kind for a peer.
   std::vector<Trouble> troubles;
 };

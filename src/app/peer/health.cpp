@@ -58,9 +58,10 @@ std::vector<dht::PeerInfo> by_address(std::vector<dht::PeerInfo> peers) {
 }
 
 std::vector<dht::PeerInfo> silent_peers(const dht::Status& status) {
-  std::vector<dht::PeerInfo> silent;
+  std::vector<dht::PeerInfo> silent = status.awaited;
   for (const dht::Trouble& trouble : status.troubles) {
-    if (trouble.kind == dht::Trouble::Kind::silent) {
+    if (trouble.kind == dht::Trouble::Kind::silent &&
+        std::ranges::count(status.behind_broken_paths, trouble.peer) == 0) {
       silent.push_back(trouble.peer);
     }
   }
@@ -189,6 +190,8 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
   } else if (count.full_ranges > 0) {
     health.add(State::unavailable, fmt::format("{} fewer than {} holders with room, so publishes fail. Make room.",
                                                ranges_have(count.full_ranges, count), dht::kMinCopies));
+  } else if (!stalled.empty() && count.confined_ranges > 0) {
+    health.add(State::unavailable, "Some ranges cannot get a copy on a second machine, so publishes fail.");
   } else if (!stalled.empty()) {
     health.add(
         State::unavailable,
@@ -203,6 +206,10 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
                            ranges_have(count.confined_ranges, count)));
   }
   name_peers(health, count.broken_ranges > 0 || !stalled.empty());
+  if (const std::vector<dht::PeerInfo> unreached = by_address(status.behind_broken_paths); !unreached.empty()) {
+    health.add(State::degraded, fmt::format("{} answering others, but not this peer. Check the connection to {}.",
+                                            the_peers(unreached, "is", "are"), it_or_them(unreached)));
+  }
   if (count.short_ranges > 0 && health.state != State::unavailable) {
     const size_t peers = node_.dht().directory().peer_count();
     health.add(

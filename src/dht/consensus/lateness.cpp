@@ -108,7 +108,7 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   overdue.set(asked_at + stretch(kLate), [&] { strike(to.incarnation, &Neighbour::line); });
   std::optional<transport::Reply> reply =
       co_await context_.rpc.call(to, method, std::move(body), {.timeout = kReplyTimeout, .resend = false});
-  if (!reply) {
+  if (!reply || reply->from != to.incarnation) {
     co_return reply;
   }
   const Duration took = context_.now() - asked_at;
@@ -154,8 +154,8 @@ Task<> Lateness::send_probe(transport::Contact to) {
   const Time asked_at = context_.now();
   // Until one passes, another goes with each heartbeat, since writes may be waiting.
   neighbour(to.incarnation).next_probe = asked_at + kLate;
-  if (co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, '\0')) &&
-      context_.now() - asked_at < stretch(kLate)) {
+  const auto reply = co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, '\0'));
+  if (reply && reply->from == to.incarnation && context_.now() - asked_at < stretch(kLate)) {
     neighbour(to.incarnation).next_probe = asked_at + kProbeInterval;
   }
 }
@@ -163,9 +163,12 @@ Task<> Lateness::send_probe(transport::Contact to) {
 Task<> Lateness::send_trial(transport::Contact suspended, std::string trial) {
   const size_t bytes = trial.size();
   const std::optional<transport::Reply> reply = co_await timed_call(suspended, method::kForward, std::move(trial));
-  if (reply && reply->body.size() < bytes) {
+  if (!reply || reply->from != suspended.incarnation) {
+    co_return;
+  }
+  if (reply->body.size() < bytes) {
     strike(suspended.incarnation, &Neighbour::line);
-  } else if (reply) {
+  } else {
     const Duration on_time = on_time_for(suspended.incarnation).value_or(0s);
     Neighbour& tried = neighbour(suspended.incarnation);
     tried.trial_answered_at = context_.now();

@@ -45,6 +45,7 @@ class Lateness {
   // Call it once for each round of heartbeats.
   void tick();
   // Calls the neighbour once, and counts a strike if the reply is late, and another if it then comes after all.
+  // The reply of another run at its address is returned too, but says nothing of the neighbour.
   Task<std::optional<transport::Reply>> timed_call(transport::Contact to, transport::Method method, std::string body);
   // Tries, now and then, whether a full datagram gets to a first holder and back as a write would. Heartbeats are too
   // small and too urgent to show that.

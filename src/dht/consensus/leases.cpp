@@ -14,6 +14,8 @@ constexpr Duration kListenFor = (2 * kHeartbeatInterval) + 200ms;
 constexpr Duration kFirstRetry = 20ms;
 // A member that nobody has contacted for this long may have missed its own dismissal.
 constexpr Duration kOrphanedAfter = 30s;
+// Once the first holder's check, which waits for a beat, is a beat overdue.
+constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
 constexpr Duration kForgetNeighbourAfter = 60s;
 // A claim takes up to 22 bytes.
 constexpr int kMaxClaimsInMessage = 4096;
@@ -50,6 +52,19 @@ Time Leases::last_heard(const Replica& replica, size_t member) const {
   }
   return std::max(
       {awake_since_, replica.known_since(member), known(replica.config().members[member].peer.incarnation).heard});
+}
+
+Time Leases::last_heard_a_holder(const Replica& replica) const {
+  Time heard = Time::min();
+  for (size_t holder = 0; holder < replica.config().holder_count(); ++holder) {
+    heard = std::max(heard, last_heard(replica, holder));
+  }
+  return heard;
+}
+
+bool Leases::misses_holders(const Replica& replica) const {
+  return replica.place() && !replica.holds() &&
+         context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
 }
 
 Duration Leases::unanswered_for(const Member& member) const {
@@ -137,7 +152,7 @@ void Leases::claim(Round& round, Replica& replica, transport::Contact to) {
     }
     return;
   }
-  const auto [place, is_new] = round.try_emplace(to.address, to);
+  const auto [place, is_new] = round.try_emplace({to.address, to.incarnation}, to);
   auto& [listener, heartbeat] = place->second;
   if (!is_new && from_wire(heartbeat.claims().rbegin()->range()) == config.range) {
     return;
@@ -240,7 +255,7 @@ void Leases::follow_up() {
 }
 
 void Leases::send(Round round) {
-  for (auto& [address, message] : round) {
+  for (auto& [contact, message] : round) {
     tasks_.spawn(exchange(std::move(message)));
   }
 }

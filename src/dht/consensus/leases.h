@@ -41,6 +41,9 @@ class Leases {
 
   // When the member was last known to be there. Time that this peer spent stalled does not count as silence.
   Time last_heard(const Replica& replica, size_t member) const;
+  Time last_heard_a_holder(const Replica& replica) const;
+  // Whether this peer is a witness, and the first holder's check on it is overdue.
+  bool misses_holders(const Replica& replica) const;
   // How long heartbeats to the member have gone unanswered. Only the first holder sends them to every witness.
   Duration unanswered_for(const Member& member) const;
   // Nothing unless its last heartbeat said that it has no room.
@@ -51,7 +54,8 @@ class Leases {
     transport::Contact to;
     wire::Heartbeat heartbeat;
   };
-  using Round = std::map<Address, Message>;
+  // Two members may be named at one address, and only one of them can be there.
+  using Round = std::map<std::pair<Address, Incarnation>, Message>;
   struct Neighbour {
     Time heard{};
     Time last_used{};

@@ -56,6 +56,7 @@ Replica Replica::split_off(Range half) {
   holding_.reads_per_second /= 2;
   noted_.set_outdated(true);
   noted_.clear_accepted();
+  config_.split_in = 0;
   Replica part = *this;
   part.config_.range = half;
   config_.range = half == config_.range.lower_half() ? config_.range.upper_half() : config_.range.lower_half();

@@ -108,6 +108,15 @@ Task<> Replicas::learn(transport::Request request) {
 }
 
 void Replicas::adopt(const Config& config) {
+  // Adopting one half ends the vote on the whole, after which nothing else could bring the other half to life.
+  const std::optional<Config> sibling = config.sibling();
+  adopt_if_newer(config);
+  if (sibling) {
+    adopt_if_newer(*sibling);
+  }
+}
+
+void Replicas::adopt_if_newer(const Config& config) {
   if (std::ranges::any_of(overlapping(config.range),
                           [&](const Replica* replica) { return replica->config().epoch >= config.epoch; })) {
     return;

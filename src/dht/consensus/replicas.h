@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "dht/consensus/confirmer.h"
 #include "dht/consensus/lineage.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
@@ -51,10 +52,12 @@ class Replicas : public ReplicaView {
   std::vector<transport::Contact> contacts(const Config& config) const;
 
   bool can_answer(Key key) const override;
+  Future<std::vector<Key>> confirm(std::vector<Key> keys) override { return confirmer_.confirm(std::move(keys)); }
   void count_read(Key key) override;
 
  private:
   std::vector<const Replica*> overlapping(Range range) const;
+  void adopt_if_newer(const Config& config);
   // Makes room for `range`, leaving the rest of a wider replica behind as outdated parts.
   std::optional<Replica> carve(Range range);
   Replica& install(Replica replica);
@@ -71,6 +74,7 @@ class Replicas : public ReplicaView {
   std::function<void(Replica&, const std::optional<Config>&)> on_change_;
   std::map<Key, Replica> replicas_;
   Lineage lineage_{context_, replicas_};
+  Confirmer confirmer_{context_, *this};
   TaskScope tasks_;
 };
 

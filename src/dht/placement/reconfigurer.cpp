@@ -20,23 +20,17 @@ constexpr Duration kSurveyGrace = 500ms;
 constexpr Duration kVoteTimeout = 3s;
 // Holders notice each other's deaths. A witness acts only when it has heard none of them for this long.
 constexpr Duration kHoldersLostAfter = 30s;
-// It looks for them sooner: once the first holder's check, which waits for a beat, is a beat overdue.
-constexpr Duration kHoldersMissedAfter = kWitnessCheckInterval + (2 * kHeartbeatInterval);
+constexpr Duration kReadmittedWithin = 2 * kLease;
 constexpr double kLoadOfUnreliable = 100;
 constexpr Duration kDeadVoterPause = 4s;
 // A small network survives only as many deaths as its ranges have voters to spare, so each known peer is asked again.
 constexpr Duration kMissingVoterPause = 4s;
 constexpr Duration kLongestRoutinePause = 60s;
 
-wire::Successors halves_of(Config config, bool keep_first_holder) {
+wire::Successors halves_of(const Config& config, bool keep_first_holder) {
   wire::Successors halves;
-  ++config.epoch;
-  for (const Range half : {config.range.lower_half(), config.range.upper_half()}) {
-    config.range = half;
-    *halves.add_configs() = to_wire(config);
-    // So that the two halves' writes go through different peers.
-    std::ranges::rotate(config.members.begin(), config.members.begin() + (keep_first_holder ? 0 : 1),
-                        config.members.begin() + static_cast<ptrdiff_t>(config.count(Role::serving)));
+  for (const Config& half : config.halves(!keep_first_holder)) {
+    *halves.add_configs() = to_wire(half);
   }
   return halves;
 }
@@ -94,7 +88,7 @@ void Reconfigurer::review() {
     if (replica.leads()) {
       attendance_.check_on_witnesses(replica);
     }
-    if (now >= efforts.next_look_for_holders && misses_holders(replica)) {
+    if (now >= efforts.next_look_for_holders && may_be_stranded(replica)) {
       efforts.next_look_for_holders = now + kHoldersLostAfter;
       to_look_for.push_back(replica.config());
     }
@@ -123,20 +117,13 @@ void Reconfigurer::review() {
   }
 }
 
-Time Reconfigurer::last_heard_a_holder(const Replica& replica) const {
-  Time heard = Time::min();
-  for (size_t holder = 0; holder < replica.config().holder_count(); ++holder) {
-    heard = std::max(heard, leases_.last_heard(replica, holder));
+bool Reconfigurer::may_be_stranded(const Replica& replica) const {
+  if (replica.place() && !replica.holds()) {
+    return leases_.misses_holders(replica);
   }
-  return heard;
-}
-
-bool Reconfigurer::misses_holders(const Replica& replica) const {
-  if (replica.holds()) {
-    // In a smaller network gossip soon finds the dead.
-    return context_.has_teams() && !reaches_quorum(replica, kLease);
-  }
-  return replica.place() && context_.now() >= last_heard_a_holder(replica) + lateness_.stretch(kHoldersMissedAfter);
+  // In a smaller network gossip soon finds the dead.
+  return context_.has_teams() && (replica.place() ? !reaches_quorum(replica, kLease)
+                                                  : context_.now() > context_.started_at + kReadmittedWithin);
 }
 
 Task<> Reconfigurer::look_for_holders(Config config) {
@@ -154,7 +141,8 @@ Task<> Reconfigurer::look_for_holders(Config config) {
     context_.reaches_most_until = context_.now() + (kHoldersLostAfter * 3 / 2);
   }
   for (size_t holder = 0; holder < config.holder_count() && (only_holders_lack || is_stranded); ++holder) {
-    if (!survey.replies[holder]) {
+    // A run that has just begun cannot tell the dead from those that are about to start.
+    if (!survey.replies[holder] && config.place_of(context_.self.incarnation)) {
       context_.directory.report_gone(config.members[holder].peer);
     }
   }
@@ -172,7 +160,7 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
     return Time::min();
   }
   if (!replica.holds()) {
-    return last_heard_a_holder(replica) + kHoldersLostAfter;
+    return leases_.last_heard_a_holder(replica) + kHoldersLostAfter;
   }
   const std::optional<Time> as_first = replica.leads() ? due_as_first_holder(replica, efforts) : std::nullopt;
   return replica.me()->votes

@@ -50,8 +50,7 @@ class Reconfigurer {
   using EpochOfRange = std::pair<Range, Epoch>;
 
   void review();
-  Time last_heard_a_holder(const Replica& replica) const;
-  bool misses_holders(const Replica& replica) const;
+  bool may_be_stranded(const Replica& replica) const;
   // Reports the silent holders gone if no epoch can be decided, so that nothing else would, unless this peer seems to
   // be on the small side of a partition.
   Task<> look_for_holders(Config config);

@@ -71,6 +71,7 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
       reply.add_unheard(static_cast<uint64_t>(config.members[member].peer.incarnation));
     }
   }
+  reply.set_serves(replicas_.can_answer(config.range.first));
   reply.set_filled(replica->filled());
   reply.set_damaged(replica->damaged());
   return reply;
@@ -130,9 +131,12 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
     // may be all that can replace it.
     const bool may_be_needed = prompt_machines.size() == 1 && !prompt_machines.contains(member.peer.machine);
     const bool is_spare = !slow.empty() && !member.holds() && !member.suspended && !may_be_needed;
+    // Only its former run is late, and the reply of the new one may spare the range a copy.
+    const bool has_restarted =
+        member.holds() && context_.directory.peer(member.peer.id).value_or(member.peer) != member.peer;
     // A leaver is listed as gone, and acts on its own reply.
     awaited.push_back(!grace || member.peer.id == context_.self.id ||
-                      !(late || is_spare || context_.directory.is_gone(member.peer.id)));
+                      !((late && !has_restarted) || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 
   Survey survey;

@@ -291,11 +291,11 @@ void ReadRun::answer_locally(uint32_t index) {
     context_.questions.push_back(question_of(reads_[read]));
   }
   context_.counters.local_reads += context_.questions.size();
-  if (!context_.server.should_answer_aside(context_.questions)) {
+  if (!context_.server.must_wait(context_.questions)) {
     take_reply(index, context_.server.answer(context_.questions));
     return;
   }
-  context_.server.answer_aside(request_of(attempts_[index]),
+  context_.server.answer_later(request_of(attempts_[index]),
                                [weak = weak_from_this(), index](const std::string& reply) {
                                  if (const std::shared_ptr<ReadRun> run = weak.lock()) {
                                    run->on_reply(index, reply);

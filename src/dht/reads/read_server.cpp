@@ -82,11 +82,21 @@ void ReadServer::on_request(transport::Request request) {
   if (!parse_request(request.body, parsed_)) {
     return;
   }
-  if (should_answer_aside(parsed_)) {
-    answer_aside(std::move(request.body), std::move(request.reply));
+  if (must_wait(parsed_)) {
+    answer_later(std::move(request.body), std::move(request.reply));
   } else {
     request.reply(answer(parsed_));
   }
+}
+
+bool ReadServer::must_wait(std::span<const ServiceQuestion> questions) {
+  return std::ranges::any_of(questions, [this](const ServiceQuestion& asked) { return awaits_confirmation(asked); }) ||
+         should_answer_aside(questions);
+}
+
+bool ReadServer::awaits_confirmation(const ServiceQuestion& asked) const {
+  const ReadService* service = find(asked.service);
+  return service != nullptr && service->must_be_confirmed && replicas_.can_answer(asked.question.key);
 }
 
 bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions) {
@@ -100,23 +110,36 @@ bool ReadServer::should_answer_aside(std::span<const ServiceQuestion> questions)
                              [this](const ServiceQuestion& asked) { return replicas_.can_answer(asked.question.key); });
 }
 
-void ReadServer::answer_aside(std::string request, std::function<void(std::string)> reply) {
-  ++counters_.messages_answered_aside;
-  answering_aside_.spawn(prepare_aside_and_answer(std::move(request), std::move(reply)));
+void ReadServer::answer_later(std::string request, std::function<void(std::string)> reply) {
+  waiting_.spawn(wait_and_answer(std::move(request), std::move(reply)));
 }
 
-Task<> ReadServer::prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply) {
+Task<> ReadServer::wait_and_answer(std::string request, std::function<void(std::string)> reply) {
   std::vector<ServiceQuestion> questions;
-  std::vector<Question> run;
   questions.reserve(request.size() / kUsualQuestionBytes);
-  run.reserve(questions.capacity());
   parse_request(request, questions);
-  list_first_run(questions, run);
-  co_await find(questions.front().service)->prepare_aside(run);
-  reply(answer(questions, true));
+  std::vector<Key> keys;
+  for (const ServiceQuestion& asked : questions) {
+    if (awaits_confirmation(asked)) {
+      keys.push_back(asked.question.key);
+    }
+  }
+  if (!keys.empty()) {
+    keys = co_await replicas_.confirm(std::move(keys));
+  }
+  const bool is_prepared_aside = should_answer_aside(questions);
+  if (is_prepared_aside) {
+    ++counters_.messages_answered_aside;
+    std::vector<Question> run;
+    run.reserve(questions.size());
+    list_first_run(questions, run);
+    co_await find(questions.front().service)->prepare_aside(run);
+  }
+  reply(answer(questions, is_prepared_aside, keys));
 }
 
-std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared) {
+std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared,
+                               std::span<const Key> confirmed) {
   std::string out;
   out.reserve(questions.size() * kUsualAnswerBytes);
   described_.clear();
@@ -126,7 +149,7 @@ std::string ReadServer::answer(std::span<const ServiceQuestion> questions, bool 
     }
     const size_t start = out.size();
     append(out, uint32_t{0});
-    const Verdict verdict = append_answer(questions[index], out);
+    const Verdict verdict = append_answer(questions[index], confirmed, out);
     if (out.size() > kMaxReplyBytes) {
       out.resize(start);
       append(out, static_cast<uint32_t>(Verdict::deferred));
@@ -149,9 +172,10 @@ void ReadServer::prepare(std::span<const ServiceQuestion> questions) {
   service->prepare(batch_);
 }
 
-Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::string& out) {
+Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::span<const Key> confirmed, std::string& out) {
   const Key key = asked.question.key;
-  if (const ReadService* service = find(asked.service)) {
+  const ReadService* service = find(asked.service);
+  if (service != nullptr && (!service->must_be_confirmed || std::ranges::binary_search(confirmed, key))) {
     const size_t start = out.size();
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.

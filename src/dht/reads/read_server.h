@@ -54,20 +54,23 @@ class ReadServer {
              ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
-  // The reply to these questions.
-  std::string answer(std::span<const ServiceQuestion> questions) { return answer(questions, false); }
-  // Whether `answer_aside` may and should be used for them now.
-  bool should_answer_aside(std::span<const ServiceQuestion> questions);
-  // Lets a spare core work on the packed questions, and gives the reply later.
-  void answer_aside(std::string request, std::function<void(std::string)> reply);
+  // Whether the questions need `answer_later`, for the voters' word or for a spare core.
+  bool must_wait(std::span<const ServiceQuestion> questions);
+  // The reply to questions that need not wait.
+  std::string answer(std::span<const ServiceQuestion> questions) { return answer(questions, false, {}); }
+  // Takes the packed questions.
+  void answer_later(std::string request, std::function<void(std::string)> reply);
 
  private:
   void on_request(transport::Request request);
-  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared);
-  Task<> prepare_aside_and_answer(std::string request, std::function<void(std::string)> reply);
+  bool should_answer_aside(std::span<const ServiceQuestion> questions);
+  bool awaits_confirmation(const ServiceQuestion& asked) const;
+  std::string answer(std::span<const ServiceQuestion> questions, bool first_run_is_prepared,
+                     std::span<const Key> confirmed);
+  Task<> wait_and_answer(std::string request, std::function<void(std::string)> reply);
   const ReadService* find(ServiceId id) const;
   void prepare(std::span<const ServiceQuestion> questions);
-  Verdict append_answer(const ServiceQuestion& asked, std::string& out);
+  Verdict append_answer(const ServiceQuestion& asked, std::span<const Key> confirmed, std::string& out);
   void append_route(Key key, std::string& out);
 
   SpareCores& spare_cores_;
@@ -79,7 +82,7 @@ class ReadServer {
   std::vector<ServiceQuestion> parsed_;
   std::vector<Question> batch_;
   std::vector<Range> described_;
-  TaskScope answering_aside_;
+  TaskScope waiting_;
 };
 
 }  // namespace mosaic::dht

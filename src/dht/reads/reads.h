@@ -47,6 +47,8 @@ struct ReadService {
   // Optional. Counts an answered question as demand, and says whether it is a reason to move the range. A hedge repeats
   // a question that was counted elsewhere, and never comes here.
   std::function<bool(const Question&)> count{};
+  // Its answers must not rest on a clock, so the holder first asks the voters. That takes one more round trip.
+  bool must_be_confirmed = false;
 };
 
 struct HolderAnswer {

@@ -103,13 +103,15 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
 }  // namespace
 
 CatalogueReader::CatalogueReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
-  reads.serve(kCatalogueService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
-                wire::CatalogueQuestion question;
-                if (question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                  out += kAnswerMark;
-                  read_shard(store, key, question).AppendToString(&out);
-                }
-              }});
+  reads.serve(kCatalogueService, {.answer =
+                                      [&store](dht::Key key, std::string_view bytes, std::string& out) {
+                                        wire::CatalogueQuestion question;
+                                        if (question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+                                          out += kAnswerMark;
+                                          read_shard(store, key, question).AppendToString(&out);
+                                        }
+                                      },
+                                  .must_be_confirmed = true});
 }
 
 Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time deadline) {

@@ -157,13 +157,15 @@ wire::RecordAnswer look_up(storage::DiskStore& store, dht::Key key, const wire::
 }  // namespace
 
 RecordReader::RecordReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
-  reads.serve(kRecordService, {.answer = [&store](dht::Key key, std::string_view bytes, std::string& out) {
-                if (wire::RecordQuestion question;
-                    question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                  out += kAnswerMark;
-                  look_up(store, key, question).AppendToString(&out);
-                }
-              }});
+  reads.serve(kRecordService, {.answer =
+                                   [&store](dht::Key key, std::string_view bytes, std::string& out) {
+                                     if (wire::RecordQuestion question;
+                                         question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+                                       out += kAnswerMark;
+                                       look_up(store, key, question).AppendToString(&out);
+                                     }
+                                   },
+                               .must_be_confirmed = true});
 }
 
 Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline) {

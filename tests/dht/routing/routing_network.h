@@ -53,6 +53,9 @@ struct RoutingPeer : ReplicaView {
   bool can_answer(Key key) const override {
     return std::ranges::any_of(held, [key](Range range) { return range.contains(key); });
   }
+  Future<std::vector<Key>> confirm(std::vector<Key> /*keys*/) override {
+    throw std::logic_error("these peers have no voters");
+  }
   void count_read(Key /*key*/) override { ++reads_counted; }
   uint64_t bytes_sent() const {
     uint64_t bytes = 0;

@@ -1,5 +1,7 @@
 #include "dht/consensus/metronome.h"
 #include "dht/placement/config_draft.h"
+#include "dht/reads/read_server.h"
+#include "dht/routing_methods.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
 namespace mosaic::dht {
@@ -215,6 +217,69 @@ TEST_F(LeaseRules, FormerVoterAnswersAnOldEpochWithTheNewerEvenAfterARestart) {
   ASSERT_EQ(reply.newer().configs_size(), 1);
   EXPECT_EQ(reply.newer().configs(0).epoch(), 2);
   EXPECT_FALSE(propose(proposal(old, 1)).granted());
+}
+
+class ConfirmationRules : public LeaseRules {
+ protected:
+  bool vouches_for(const Config& in) {
+    wire::Confirmation question;
+    *question.add_claims() = range_epoch(in);
+    return ask<wire::ConfirmationReply>(puppets[0], method::kConfirm, question).verdicts(0) == wire::GRANTED;
+  }
+
+  void script_vouching(Puppet& puppet) {
+    script<wire::Confirmation>(puppet, method::kConfirm, [this](const wire::Confirmation&) {
+      wire::ConfirmationReply reply;
+      reply.add_verdicts(vouching ? wire::GRANTED : wire::REFUSED);
+      return reply;
+    });
+  }
+
+  // Whether the real peer answers a question to the service, whatever it says.
+  bool answers(ServiceId service) {
+    std::string request;
+    pack_question(request, {service, {kKey, {}}});
+    const auto reply = world.run(puppets[0].rpc.call(node->dht().self().contact(), kReadMethod, request, {5s}));
+    return ReplyReader(reply.value().body).next().verdict == Verdict::answered;
+  }
+
+  bool vouching = true;
+};
+
+TEST_F(ConfirmationRules, EachReadOfARecordOrCatalogueNeedsAMajorityBesidesTheLease) {
+  constexpr ServiceId kRecords{16};
+  constexpr ServiceId kCatalogues{17};
+  announce(config(1, 1));
+  script_promises(3);
+  world.run_for(5s);
+  ASSERT_TRUE(answers_reads());
+  script_vouching(puppets[0]);
+  script_vouching(puppets[1]);
+  EXPECT_FALSE(answers(kRecords));
+  EXPECT_FALSE(answers(kCatalogues));
+  // A witness stands in for a silent holder.
+  script_vouching(puppets.back());
+  EXPECT_TRUE(answers(kRecords));
+  EXPECT_TRUE(answers(kCatalogues));
+  vouching = false;
+  EXPECT_FALSE(answers(kRecords));
+}
+
+TEST_F(ConfirmationRules, VoterVouchesOnlyForItsOwnEpochAndUntilItAccepts) {
+  const Config current = config(2, kAsWitness);
+  announce(current);
+  EXPECT_TRUE(vouches_for(current));
+  EXPECT_FALSE(vouches_for(config(1, kAsWitness)));
+  EXPECT_FALSE(vouches_for(config(3, kAsWitness)));
+  ASSERT_TRUE(propose(proposal(current, 1, successor_without(current, puppets[0].info))).granted());
+  EXPECT_FALSE(vouches_for(current));
+}
+
+TEST_F(ConfirmationRules, RestartedVoterVouchesForNothing) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  restart_after_power_cut();
+  EXPECT_FALSE(vouches_for(current));
 }
 
 }  // namespace

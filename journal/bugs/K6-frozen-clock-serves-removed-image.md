@@ -1,0 +1,32 @@
+# A holder that was frozen with its clock returned a removed image
+
+**Found by** the tester of the core, a model, with a preloaded clock that left a pause out, as a paused virtual machine does. Until then the guarantees had assumed this fault away.
+
+**Cause.** A holder answered for as long as its own clock said that its lease ran. No rule on clocks can help, since a thawed holder sees no difference.
+
+**Fix.** Before it reads a record or a catalogue, a holder has a majority of the voters confirm that they have accepted no later epoch. It asks after the question has come. Any quorum that decided an epoch
+shares a voter with that majority, and a restarted voter confirms nothing. `tests/models/confirming.pml` has no time in it, and fails without any of its five rules.
+
+**Rejected.**
+
+- Ending leases when the calendar or a sender's stamp jumps. A question can be answered before either is seen.
+- Asking one other holder, which may have been frozen and dropped too.
+- Heartbeats as the question. Each late one counts as a strike, so the verdict on a slow holder would have depended on the rate of reads.
+- Letting a voter confirm after it has accepted an epoch that keeps the holder. The epoch after that may drop it without that voter's knowledge.
+
+**Cost.** One more round trip for each such read, with three datagrams each way among seven voters. Such reads also wait while an epoch is being decided, and fail at once on the small side of a partition.
+We ran 12 peers with 600 images on three cores of a busy machine, with the confirmation off and on. The searches are two spells of 8 s at 60 a second, and the reads are 600 of an absent image through Python.
+
+| | without | with |
+| --- | --- | --- |
+| search, median | 2.3 and 2.4 ms | 3.6 and 3.0 ms |
+| search, p99 | 7.5 and 10.6 ms | 10.3 and 9.8 ms |
+| datagrams for a search | 25 and 24 | 37 and 37 |
+| processor time for a search | 3.7 and 3.1 ms | 5.6 and 3.8 ms |
+| read of one image, median | 1.3 ms | 1.6 ms |
+
+It was not measured between regions, where the round trip is one to another region.
+
+**Left.** Lookups of words are not confirmed, since a search makes many more of them. For up to 3 s after a thaw, and only until the holder hears from another member, a search may miss a new image that is merely similar to the query.
+
+**Tests.** `ConfirmationRules`, whose test of records and catalogues fails without the fix, `FrozenClock.AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch`, and five mutations.

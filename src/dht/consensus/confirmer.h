@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "dht/consensus/replica.h"
+#include "dht/context.h"
+
+namespace mosaic::dht {
+
+class Replicas;
+
+// Proves without a clock that a holder's epoch was still the newest when a question came: a majority of the voters,
+// asked afterwards, has accepted no successor. A lease cannot show that to a machine that was frozen with its clock.
+// See tests/models/confirming.pml.
+class Confirmer {
+ public:
+  Confirmer(Context& context, Replicas& replicas);
+
+  // See ReplicaView::confirm. It gives up after about a second, or when the lease ends.
+  Future<std::vector<Key>> confirm(std::vector<Key> keys);
+
+ private:
+  using EpochOfRange = std::pair<Range, Epoch>;
+  struct Waiter {
+    std::vector<Key> open;
+    std::vector<Key> confirmed;
+    Promise<std::vector<Key>> result;
+  };
+  // Serves the questions that came before its first message, and no others.
+  struct Round {
+    std::vector<Waiter> waiters;
+    Promise<> over;
+    Timer again;
+    Time give_up_at{};
+    // The other voters that have vouched.
+    std::map<EpochOfRange, std::set<Incarnation>> vouched{};
+    std::vector<transport::Rpc::Call> calls{};
+  };
+
+  static bool can_vouch(const Replica& replica);
+  Task<> run_round();
+  // Asks only as many voters as a majority needs, or else all that have not vouched. Returns how long they may take.
+  Duration ask(Round& round, bool everyone);
+  void ask_again_after(Round& round, Duration wait);
+  std::vector<const Member*> quickest_first(const Config& config, const std::set<Incarnation>& vouched) const;
+  void hear(Round& round, transport::Contact voter, const std::vector<EpochOfRange>& claims,
+            const transport::Reply& reply);
+  void release_waiters(Round& round, bool give_up);
+  wire::ConfirmationReply answer(const wire::Confirmation& question);
+
+  Context& context_;
+  Replicas& replicas_;
+  // For the round that is about to begin.
+  std::vector<Waiter> next_;
+  std::map<Incarnation, Time> unanswered_since_;
+  TaskScope rounds_;
+};
+
+}  // namespace mosaic::dht
