@@ -101,6 +101,8 @@ that only for receipts. Shots reach it by pairs, and screenshots by neither coun
 - A sum extrapolates. One doubted an all but identical image because its keypoints all pointed one way, as print's do.
   The three sums about gaps now count only if there is a gap.
 
+Two more sums were added later, for [forms and stands](bugs/rescanned-form-is-a-copy-of-others.md).
+
 ## Placement
 
 Each of the 16 best pairs proposes a shift, turn and scale, mirrored and not, so nothing is random. The best proposal is

@@ -1,4 +1,4 @@
-"""Fits the weights of src/vision/doubt.cpp anew to sets from make_set.py and make_lookalikes.py, and prints them.
+"""Fits the weights of src/vision/doubt.cpp anew to sets from the make_*.py beside it, and prints them.
 
 It starts from the weights in that file. To try a further sign, add it there with a weight of 0.
 """
@@ -41,6 +41,8 @@ class Samples:
         def cost(kind: str, query: str, spare_spread: float) -> float:
             if kind.startswith("same_"):
                 return 12
+            if kind.startswith(("form", "stand")):
+                return 1 if kind.endswith(("rivals", "sticker", "watermark")) else 3
             if kind.endswith("rivals"):
                 return float(
                     (12 if kind.startswith("document") else 4) * (0.3 if "_" in kind else 1) / rivals[query] ** 0.5

@@ -12,7 +12,7 @@ constexpr float kLeastGapSign = 2.35;
 }  // namespace
 
 // Each line is one way to be another picture, as the logarithm of its odds. bench/pictures/fit_doubt.py prints them,
-// and journal/copy-verdict.md says from which pictures.
+// and journal/copy-verdict.md and the pages that it links to say from which pictures.
 float doubt_from(const Signs& signs) {
   struct Term {
     Sign sign;
@@ -76,6 +76,33 @@ float doubt_from(const Signs& signs) {
                                                {kLostInGaps, 1.34},
                                                {kSwappedClarity, 7.07},
                                                {kPasted, -1.76}});
+  const float gap_in_each_field = odds(-76.90, {{kUnrepeated, -35.98},
+                                                {kLostInGaps, 5.44},
+                                                {kMoved, 4.15},
+                                                {kMostGapSquareness, 5.89},
+                                                {kPasted, -1.00},
+                                                {kPatchyDistance, 1.15},
+                                                {kGapBlankness, 53.27},
+                                                {kMostGapBlankness, -33.89},
+                                                {kLargestSureGap, 0.77},
+                                                {kDrift, 23.35},
+                                                {kLowDistance, -1.45},
+                                                {kInliers, 6.75},
+                                                {kSpareSpread, -28.77},
+                                                {kHighDistance, 4.53},
+                                                {kBlankness, 27.63}});
+  const float gap_on_stand = odds(-26.83, {{kUnrepeated, -25.77},
+                                           {kBlankness, 46.02},
+                                           {kMostGapBlankness, 18.02},
+                                           {kKin, -5.18},
+                                           {kMostGapSquareness, -19.47},
+                                           {kSquareness, 9.68},
+                                           {kLargestGap, 4.03},
+                                           {kGapBlankness, 32.77},
+                                           {kLowDistance, 2.40},
+                                           {kLostInGaps, 1.76},
+                                           {kPasted, -2.97},
+                                           {kInliers, 0.57}});
   const float shared_overlay = odds(-24.15, {{kSpareSpread, -57.40},
                                              {kUnrepeated, -7.87},
                                              {kInliers, 2.89},
@@ -92,7 +119,8 @@ float doubt_from(const Signs& signs) {
   const float swapped_inset = odds(-31.29, {{kSwappedLack, 3.07}, {kSwappedClarity, 8.92}, {kInliers, 3.07}});
   const float anywhere = std::max({another_shot, moved_thing, another_print, shared_overlay, swapped_inset});
   const bool has_gap = signs[kLargestGap] >= kLeastGapSign;
-  return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries}) : anywhere;
+  return has_gap ? std::max({anywhere, gap_with_inset, gap_in_page, gap_with_entries, gap_in_each_field, gap_on_stand})
+                 : anywhere;
 }
 
 }  // namespace mosaic::vision

@@ -44,6 +44,23 @@ cv::Mat invoice(uint32_t seed) {
   return page;
 }
 
+// Its entries lie between the printed labels, so what differs is many small parts and no large one.
+cv::Mat slip(uint32_t seed) {
+  cv::Mat page(900, 1200, CV_8U, 255);
+  std::mt19937 form(0);
+  std::mt19937 entries(seed);
+  write(page, {250, 80}, "RECORD OF A LOAN", 2.2);
+  for (int field = 0; field < 10; ++field) {
+    const cv::Point corner(30 + (field % 2 * 575), 140 + (field / 2 * 148));
+    cv::rectangle(page, {corner, cv::Size(560, 135)}, 0, 3);
+    const std::string label = made_up_word(form);
+    write(page, corner + cv::Point(10, 50), label + " " + made_up_word(form), 1.7);
+    const std::string entry = made_up_word(entries);
+    write(page, corner + cv::Point(20 + static_cast<int>(entries() % 140), 112), entry + made_up_word(entries), 1.4);
+  }
+  return page;
+}
+
 cv::Mat web_page_showing(const cv::Mat& photograph) {
   cv::Mat screen(1080, 1920, CV_8U, 255);
   std::mt19937 draw(0);
@@ -101,6 +118,12 @@ class Lookalikes : public testing::Test {
 };
 
 TEST_F(Lookalikes, TwoInvoicesOnOneFormAreTwo) { expect_only_a_rescan_to_be_a_copy(invoice(1), invoice(2)); }
+
+TEST_F(Lookalikes, SlipsWithAnotherEntryInEachFieldAreTwo) {
+  for (uint32_t seed = 1; seed < 4; ++seed) {
+    expect_only_a_rescan_to_be_a_copy(slip(seed), slip(seed + 1));
+  }
+}
 
 TEST_F(Lookalikes, TwoPhotographsInOneWebPageAreTwo) {
   expect_only_a_rescan_to_be_a_copy(web_page_showing(photograph_), web_page_showing(grey_of(discs(2))));
