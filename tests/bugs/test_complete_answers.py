@@ -14,7 +14,7 @@ from PIL import Image, ImageDraw, ImageFilter, ImageFont
 from local_network import PROGRAM, wait_for
 
 from .images import clustered, descriptors, features, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, sure
 from .pictures import colour, detailed, encoded, save
 from .timing import each, timed, until
@@ -52,7 +52,6 @@ def with_a_spot(image, seed, side):
     return copy
 
 
-@open_bug("withheld-copies-hide-live-ones")
 @takes_minutes(1)
 def test_400_excluded_or_removed_copies_do_not_hide_the_live_ones(site):
     peers = site.found(5)
@@ -74,7 +73,6 @@ def test_400_excluded_or_removed_copies_do_not_hide_the_live_ones(site):
     assert is_honest()
 
 
-@open_bug("near-twins-hide-the-original")
 def test_60_near_twins_do_not_hide_the_original(site):
     peers = site.found(4)
     for seed in range(10):
@@ -87,7 +85,6 @@ def test_60_near_twins_do_not_hide_the_original(site):
             assert not lacks_on_top(peers[1].search(query, deadline_ms=20000), image_id)
 
 
-@open_bug("score-cannot-tell-near-twins")
 def test_retouched_copies_come_after_the_original(site):
     peers = site.found(4)
     for seed in range(5):
@@ -116,7 +113,6 @@ def loan_slip(number):
     return image
 
 
-@open_bug("rescanned-form-is-a-copy-of-others")
 def test_a_slip_is_no_copy_of_others_on_the_same_form(site):
     peer, *_ = site.found(4)
     for number in range(6):
@@ -134,7 +130,6 @@ def one_descriptor_repeated():
     return np.tile(clustered(5555, 1), (300, 1))
 
 
-@open_bug("first-word-striped")
 @takes_minutes(1)
 def test_odd_first_images_do_not_narrow_later_searches(site):
     peers = site.found(4)
@@ -148,7 +143,6 @@ def test_odd_first_images_do_not_narrow_later_searches(site):
         assert not answer.is_complete or answer.body["words"]["answered"] >= 60
 
 
-@open_bug("first-word-striped")
 @takes_minutes(2)
 def test_blank_first_images_that_were_removed_do_not_narrow_searches_for_pictures(site):
     peers = site.found(4)
@@ -171,7 +165,6 @@ def test_blank_first_images_that_were_removed_do_not_narrow_searches_for_picture
     assert narrow <= 50
 
 
-@open_bug("common-code-hides-other-postings", sometimes=True)
 @takes_minutes(2)
 def test_a_descriptor_that_many_images_repeat_hides_no_other_postings(site):
     def pattern(number):
@@ -189,7 +182,6 @@ def test_a_descriptor_that_many_images_repeat_hides_no_other_postings(site):
             assert not any(lacks_on_top(peer.search(one_changed(ordinary[number])), ids[number]) for peer in peers)
 
 
-@open_bug("removed-duplicates-hide-the-survivor", sometimes=True)
 @takes_minutes(3)
 def test_removed_duplicates_do_not_hide_those_that_were_kept(site):
     peers = site.found(4)
@@ -233,7 +225,6 @@ def test_a_word_that_is_striped_again_and_again_does_not_freeze_a_search(site):
         assert timed(lambda: peers[1].search(of_one_code(255, 24), timeout=20))[0] <= 4
 
 
-@open_bug("parts-of-an-image-outrank-it")
 def test_parts_of_an_image_come_after_it(site):
     peer, other, *_ = site.found(4)
     for seed in range(10):
@@ -242,7 +233,6 @@ def test_parts_of_an_image_come_after_it(site):
         assert not lacks_on_top(other.search(one_changed(rows, 100, seed)), whole)
 
 
-@open_bug("few-keypoints-original-not-found")
 def test_an_image_with_few_keypoints_is_found_first(site):
     peer, other, *_ = site.found(4)
     # The original's descriptors, and how many of them a second image without keypoints has.
@@ -254,7 +244,6 @@ def test_an_image_with_few_keypoints_is_found_first(site):
         assert not lacks_on_top(other.search(features(one_changed(rows, -1, count))), original)
 
 
-@open_bug("own-versions-hide-a-crop")
 def test_versions_of_a_photograph_do_not_hide_its_crops(site):
     peer, *_ = site.found(4)
     other = site.client(peer, own_key=True)
@@ -278,7 +267,6 @@ def test_versions_of_a_photograph_do_not_hide_its_crops(site):
         assert crops <= copies(photograph)
 
 
-@open_bug("min-score-passed-by-a-view")
 def test_no_result_of_a_view_is_below_min_score(site):
     peer, *_ = site.found(3)
     part = features(descriptors(1, 300))

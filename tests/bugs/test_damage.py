@@ -8,7 +8,7 @@ import pytest
 from local_network import wait_for
 
 from .images import descriptors, features, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import ranges, settle, sure
 
 
@@ -66,7 +66,6 @@ def test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing(site):
     assert not peers[1].tally(ids, lambda number: one_changed(descriptors(number, 300)))["missing"]
 
 
-@open_bug("damaged-membership-blocks-start")
 @pytest.mark.parametrize("before", [b'"publisher":{"id":"', b'"format":'])
 def test_join_mends_a_membership_with_a_flipped_bit(site, before):
     sponsor, *_, peer = site.found(4)

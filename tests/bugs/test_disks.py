@@ -98,7 +98,6 @@ def test_removals_go_on_after_full_peers_restart(site, roomy, small):
     assert remove(ids[2:22]) == {200}
 
 
-@open_bug("full-peer-never-empties", sometimes=True)
 @takes_minutes(4)
 def test_a_full_peer_empties_once_everything_is_removed(site):
     peer, *_, small = found(site.new_peers(3) + site.new_peers(1, "--max-disk", "30MB"))
@@ -122,7 +121,6 @@ def test_a_store_keeps_within_max_disk(site):
     assert max(sizes) <= 10_000_000
 
 
-@open_bug("splits-multiply-tombstones", sometimes=True)
 @takes_minutes(4)
 def test_a_small_collection_fits_where_a_larger_one_was_removed(site):
     peers = site.found(4, "--max-disk", "100MB")

@@ -7,12 +7,10 @@ from pathlib import Path
 
 from .faults import drop, heal, shell
 from .images import descriptors
-from .marks import open_bug
 from .peers import settle
 from .timing import together
 
 
-@open_bug("frozen-clock-serves-removed-image", sometimes=True)
 def test_a_thawed_holder_does_not_answer_on_an_expired_lease(site):
     lost, library = site.folder / "lost", site.folder / "clock.so"
     lost.write_bytes(bytes(8))

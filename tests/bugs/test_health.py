@@ -7,12 +7,11 @@ import pytest
 
 from .faults import cut
 from .images import descriptors, id_of
-from .marks import needs_many_cores, open_bug, takes_minutes
+from .marks import needs_many_cores, takes_minutes
 from .peers import kill, ranges, running, settle, start, statuses
 from .timing import meanwhile, steadily, until
 
 
-@open_bug("degraded-while-all-is-busy")
 @takes_minutes(1)
 @pytest.mark.parametrize("lost", ["holder", "witness"])
 def test_no_quorum_after_a_power_cut_is_unavailable(site, lost):
@@ -31,7 +30,6 @@ def test_no_quorum_after_a_power_cut_is_unavailable(site, lost):
     assert works or back[0].run("status").returncode == 3
 
 
-@open_bug("lost-quorum-not-reported", sometimes=True)
 @needs_many_cores
 @takes_minutes(1)
 def test_a_lost_quorum_among_160_peers_is_reported_everywhere(site):
@@ -54,7 +52,6 @@ def test_a_lost_quorum_among_160_peers_is_reported_everywhere(site):
     assert until(lambda: states() == {"unavailable"}, 25, pause=3)
 
 
-@open_bug("broken-path-makes-all-unavailable", sometimes=True)
 @takes_minutes(1)
 def test_one_broken_path_is_not_unavailable(site):
     peers = site.found(5)
@@ -76,7 +73,6 @@ def come_back_empty(peer, others):
     settle([*others, peer])
 
 
-@open_bug("left-peer-named-as-gone")
 @takes_minutes(2)
 def test_a_peer_that_once_lost_its_disk_and_has_left_is_not_named(site):
     *others, peer = site.found(4)
@@ -88,7 +84,6 @@ def test_a_peer_that_once_lost_its_disk_and_has_left_is_not_named(site):
     assert (health["state"], health["gone"]) == ("healthy", [])
 
 
-@open_bug("left-peer-named-as-gone", sometimes=True)
 def test_a_peer_that_once_lost_its_disk_and_dies_is_named_once(site):
     *others, peer = site.found(5)
     others[0].save_numbered(range(8))

@@ -10,7 +10,7 @@ import pytest
 from local_network import wait_for
 
 from .images import descriptors, near_copy
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import command, is_settled, kill, patiently, ranges, running, settle, start, stop, succeeded, sure
 from .timing import each, until
 
@@ -305,7 +305,6 @@ def test_newcomers_find_images_after_recover_of_a_retired_word(site):
         assert wanted in answer.ids or answer.body["partial"]
 
 
-@open_bug("swapped-addresses-and-one-old-disk-lose-data", sometimes=True)
 @takes_minutes(1)
 def test_peers_at_a_holders_former_address_do_not_stand_in_for_its_disk(site):
     # These options only keep the first word, and its range, where they are.

@@ -11,7 +11,7 @@ from local_network import wait_for
 
 from .faults import on_own_disks, slow_disks
 from .images import descriptors, features, id_of, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, found, patiently, running, sure
 from .timing import each, until
 
@@ -134,7 +134,6 @@ def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
     assert running(peers) == peers
 
 
-@open_bug("removed-data-on-suspended-holder", sometimes=True)
 @takes_minutes(1)
 def test_removed_images_leave_a_holder_with_a_slow_disk(site):
     peer, *_, slow = found(on_own_disks(site.new_peers(4)))

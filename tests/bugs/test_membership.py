@@ -12,7 +12,7 @@ from local_network import wait_for
 
 from .faults import shell
 from .images import descriptors
-from .marks import needs_many_cores, open_bug, takes_minutes
+from .marks import needs_many_cores, takes_minutes
 from .peers import command, found, kill, running, settle, stop, succeeded
 from .pictures import encoded, picture
 from .timing import each, meanwhile, until
@@ -32,7 +32,6 @@ def test_a_leave_just_after_deaths_costs_no_quorum(site, count, deaths):
     assert until(lambda: peers[-1].health() != "unavailable" and peers[-1].tally(saved) == {"found": 32}, 70)
 
 
-@open_bug("two-leaves-at-once", sometimes=True)
 def test_of_two_leaves_at_once_among_four_each_succeeds_or_is_refused(site):
     for _ in range(3):
         peers = site.found(4)
@@ -42,7 +41,6 @@ def test_of_two_leaves_at_once_among_four_each_succeeds_or_is_refused(site):
         stop(peers)
 
 
-@open_bug("leave-hangs-among-other-leavers", sometimes=True)
 @needs_many_cores
 @takes_minutes(1)
 def test_half_of_96_peers_can_leave_at_once(site):
@@ -52,7 +50,6 @@ def test_half_of_96_peers_can_leave_at_once(site):
     assert each(lambda peer: peer.leave(45).status, leavers, 48) == [200] * 48
 
 
-@open_bug("founded-with-a-dead-peer")
 @takes_minutes(3)
 def test_a_peer_that_stopped_long_ago_does_not_count_at_the_founding(site):
     founder, trial, second, third = peers = site.new_peers(4)
@@ -72,7 +69,6 @@ def test_a_peer_that_stopped_long_ago_does_not_count_at_the_founding(site):
     assert until(lambda: founder.publish(descriptors(1), deadline_ms=2000).status == 200, 60)
 
 
-@open_bug("cannot-start-after-address-change")
 def test_a_stopped_peer_starts_after_its_machine_got_another_address(site):
     peers = site.new_peers(4)
     for number, peer in enumerate(peers, 1):
@@ -95,7 +91,6 @@ def test_a_stopped_peer_starts_after_its_machine_got_another_address(site):
     assert is_back(), moved.log()
 
 
-@open_bug("advertise-cannot-be-undone")
 @pytest.mark.parametrize("options", [[], ["--reset-options"]])
 def test_deleting_the_line_undoes_advertise(site, options):
     invite = site.found(3)[0].new_invite()
@@ -137,7 +132,6 @@ def move_to_three_new_peers(site, old):
     return new
 
 
-@open_bug("leaver-exits-before-its-news-is-out", sometimes=True)
 @takes_minutes(2)
 def test_peers_that_leave_one_by_one_are_not_named_as_gone(site):
     peers = site.found(3)
@@ -150,7 +144,6 @@ def test_peers_that_leave_one_by_one_are_not_named_as_gone(site):
         assert until(are_marked_as_left, 35) or peers[0].health() == "healthy"
 
 
-@open_bug("client-forgets-the-peers-it-knew", sometimes=True)
 @takes_minutes(1)
 def test_a_restarted_client_finds_a_network_that_has_just_moved(site):
     old = site.found(3)
@@ -190,7 +183,6 @@ def test_a_peer_that_leaves_answers_the_requests_that_it_has(site):
     assert max(map(max, clients)) <= 0.1
 
 
-@open_bug("single-quoted-hash-cuts-the-value")
 def test_a_hash_in_single_quotes_is_kept_or_refused(site):
     invite = site.found(3)[0].new_invite()
     peer, wanted, config = site.new_peer(), site.folder / "disk#2/mosaic", Path("peer.conf")

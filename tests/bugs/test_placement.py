@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from .images import descriptors
-from .marks import needs_many_cores, open_bug, require, takes_minutes
+from .marks import needs_many_cores, require, takes_minutes
 from .peers import found, kill, ranges, running, settle, start, wait_until_ready
 from .timing import each, meanwhile, until
 
@@ -52,7 +52,6 @@ def test_a_healthy_network_survives_its_largest_machine_after_the_others_were_of
     assert [image_id for image_id in saved if small[0].get(image_id, deadline_ms=1000).status != 200] == []
 
 
-@open_bug("cooled-range-on-one-machine", sometimes=True)
 @needs_many_cores
 @takes_minutes(4)
 def test_a_hot_range_that_cools_keeps_all_three_machines(site):

@@ -34,7 +34,6 @@ def test_two_crashes_of_five_are_survived_after_one_path_was_broken(site):
     assert until(lambda: can_read(witness, ids) and can_publish(), 75, pause=5)
 
 
-@open_bug("dead-peer-passes-trials-at-reused-address")
 @takes_minutes(2)
 def test_a_dead_holder_is_replaced_although_another_member_has_its_address(site):
     *peers, dead = site.found(5)
@@ -83,7 +82,6 @@ def test_a_slow_peer_is_left_out_although_two_others_share_a_machine(site):
     assert statuses[140:].count(200) >= 57
 
 
-@open_bug("client-stuck-after-general-restart", sometimes=True)
 @takes_minutes(3)
 def test_a_client_publishes_again_after_all_holders_restart_and_some_move(site):
     holders = site.found([f"m{number % 4}" for number in range(32)])
