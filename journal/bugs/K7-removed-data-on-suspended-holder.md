@@ -12,3 +12,4 @@
 stays slow. It then [drops its copy](full-peer-never-empties.md), which in a network of four it used to keep. A listing's signed tombstone has a value, so its name and title also stay until then.
 
 **Test.** `OldCopies.GetDeletionsWhileTheirHolderIsTooSlowToReturn`.
+I saw that fail with the fix taken out.

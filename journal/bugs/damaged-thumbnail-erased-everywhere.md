@@ -8,3 +8,4 @@ had tested the lead before the guards, and sent the objection. The coordinator b
 **Fix.** A reason is sent only if the peer still leads after the guards. Otherwise the key is unsaved, and goes to the next first holder.
 
 **Test.** `Crashes.AGuardThatMeetsDamageRefusesNothing`.
+I saw that fail with the fix taken out.

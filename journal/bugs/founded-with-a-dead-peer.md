@@ -9,3 +9,4 @@
 **Cost.** One more call to each founding peer, and 3 s if one of them is silent.
 
 **Test.** `Founding.WaitsForPeersThatAnswer`.
+I saw that fail with the fix taken out.

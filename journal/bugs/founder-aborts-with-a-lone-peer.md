@@ -9,3 +9,4 @@ configurations in one message, and over 541 do not fit. It had saved its roster,
 A founder that is stuck in this way finishes its founding once it is upgraded.
 
 **Test.** `Sizes.MemberOfAThousandRanges…`.
+I saw that fail with the fix taken out.

@@ -12,3 +12,4 @@ A copy that the history lists is never dropped, nor that of a range with fewer t
 **Cost.** A witness that is made a holder again after over a minute copies the whole range.
 
 **Test.** `OldCopies.LeaveAWitnessThatIsTooFullToHoldAgain`.
+I saw that fail with the fix taken out.

@@ -9,3 +9,4 @@ Once four of those voters had left too, no majority could answer.
 The reply names its sender too, so a stranger at a voter's address no longer counts towards the majority.
 
 **Test.** `LeavingTogether.EndsThoughTheVotersThatALeaverKnowsHaveLeftToo`.
+I saw that fail with the fix taken out.

@@ -7,3 +7,4 @@
 **Fix.** The roll call, which a leaver must finish before it goes, carries its own row.
 
 **Test.** `LeavingAlone.IsHeardOfWithoutGossip`.
+I saw that fail with the fix taken out.

@@ -18,3 +18,4 @@ the new root whenever it meets it, so no second message can be missed. Of two re
 **Cost.** After a recovery of half of the ring, every client and every peer that did not answer needs an empty folder. In a network of up to seven that is every recovery.
 
 **Tests.** `Peers/Sleepers.*` and `ForcedRecovery.AtTwoPeersAtOnceEndsInOneNetwork`.
+I saw the first fail with the fix taken out.

@@ -11,3 +11,4 @@ if one is merely named.
 **Cost.** One call to every peer, and a second to those that answered, 512 at a time.
 
 **Test.** `ForcedRecovery.ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack`.
+I saw that fail with the fix taken out.

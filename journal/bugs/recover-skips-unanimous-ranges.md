@@ -6,4 +6,4 @@
 
 **Fix.** Such ranges are always surveyed.
 
-**Test.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`.
+**Tests.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`, which I saw fail without the fix, and `tests/bugs/test_lineages.py`.

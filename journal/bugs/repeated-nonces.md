@@ -12,3 +12,4 @@ blocks are equal, and helps a forger.
 **Not covered.** The copies are still one folder in two places, which the manual forbids. The secret still cannot be revoked.
 
 **Test.** `Ciphers.TwoCopiesOfOneRunUseDifferentNonces`.
+I saw that fail with the fix taken out.

@@ -24,3 +24,4 @@ stopping all peers, or a past that was given up on a version without lineages.
 **Cost.** After a restart of all, writes wait for the range of key 0, even if their own ranges are ready. If that range stays stuck, so do all writes, until `recover`.
 
 **Tests.** `Latecomers/Restore.*` and `Lineages.NothingIsAcknowledged…`.
+I saw that fail with the fix taken out.

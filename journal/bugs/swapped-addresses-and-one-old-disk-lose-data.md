@@ -18,3 +18,4 @@ replies which it is. A folder from before this change counts as established.
 **Cost.** One more note and one more field, and 8 more bytes for each peer in the directory.
 
 **Test.** `Crashes.PeersThatHaveSwappedAddressesAreNoWipedDisksOfEachOther`, and the mutation `established-peers-stand-in`.
+I saw that fail with the fix taken out.

@@ -8,3 +8,4 @@
 give up. Only leavers that still have a seat count for that, since the directory also lists those that left long ago.
 
 **Test.** `LeavingTogether.StopsAtThreePeers`.
+I saw that fail with the fix taken out.
