@@ -20,6 +20,8 @@ struct Context {
   bool leaving = false;
   // When the store last failed to take or sync a write.
   std::optional<Time> store_failed_at = std::nullopt;
+  // Since when the store has not even saved a note, as a vote is.
+  std::optional<Time> syncs_fail_since = std::nullopt;
 
   // Until then, a range that is on this machine alone has long been turned down by the others for want of room.
   Time others_lack_room_until{};
@@ -30,6 +32,7 @@ struct Context {
 
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
+  Duration unsynced_for() const { return syncs_fail_since ? now() - *syncs_fail_since : 0s; }
   // Teams outlast the loss of a third of the peers, so that an outage does not also rearrange the network.
   bool has_teams() {
     had_teams = directory.peer_count() >= kLeastPeersForTeams * (had_teams ? 2 : 3) / 3;

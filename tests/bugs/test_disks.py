@@ -146,7 +146,6 @@ def test_a_peer_starts_on_a_disk_that_is_mounted_on_squashfs(site):
     assert peer.status(), peer.log()
 
 
-@open_bug("full-disk-keeps-its-vote", sometimes=True)
 @takes_minutes(1)
 def test_a_clean_restart_works_beside_a_disk_without_a_free_byte(site):
     peers = site.new_peers(5)

@@ -96,6 +96,8 @@ Duration Attendance::silence_to_replace(Range range) const {
   return lateness_.stretch(times(0.75 + (scatter(static_cast<uint64_t>(range.first)) / 2), usual));
 }
 
+bool Attendance::must_unseat(Duration unsynced) { return unsynced >= kUnseatAfter; }
+
 ConfigDraft::Absence Attendance::absence_after(Duration silence, Range range) const {
   if (silence <= silence_to_replace(range)) {
     return ConfigDraft::Absence::brief;
@@ -186,6 +188,12 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
     } else if (replica.leads() && may_return(replica, place)) {
       draft.take_back(place);
       one_returns = true;
+    }
+    if (const Duration unsynced = reply->unsynced_seconds() * 1s; unsynced > 0s && !member.holds()) {
+      draft.note_silent(place);
+      if (must_unseat(unsynced)) {
+        draft.dismiss(place, std::max(absence_after(unsynced, config.range), ConfigDraft::Absence::lasting));
+      }
     }
     if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {
       draft.dismiss(place, ConfigDraft::Absence::leaving);

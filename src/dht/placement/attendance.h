@@ -33,6 +33,9 @@ class Attendance {
   bool has_member_to_dismiss(const Replica& replica) const;
   bool may_return(const Replica& replica, size_t member) const;
 
+  // A peer whose disk saves nothing gives no votes, so it loses its seats.
+  static bool must_unseat(Duration unsynced);
+
   // The current configuration, with no place kept for those that have been suspended for too long.
   ConfigDraft draft_of(const Replica& replica) const;
   Findings apply(const Survey& survey, const Replica& replica, ConfigDraft& draft) const;

@@ -34,6 +34,8 @@ constexpr Duration kOfferTimeout = 2s;
 constexpr Duration kUnreliableAfterSilence = 2min;
 constexpr Duration kUnreliableAfterSlowness = 10min;
 constexpr Duration kLongestUnreliable = 1h;
+constexpr Duration kSyncCheckInterval = 3s;
+constexpr std::string_view kSyncCheckNote = "sync-check";
 constexpr Duration kReservation = 1s;
 constexpr size_t kAskedForRepair = 18;
 constexpr Duration kRoundLife = 500ms;
@@ -128,6 +130,9 @@ void Loads::average_reads() {
 void Loads::tick() {
   const Time now = context_.now();
   measure_own();
+  if ((own().full() || context_.store_is_failing() || context_.syncs_fail_since) && now >= next_sync_check_) {
+    tasks_.spawn(check_syncs());
+  }
   std::erase_if(samples_, [&](const auto& entry) { return now - entry.second.taken > kSampleLife; });
   average_samples();
   const auto peers = static_cast<double>(context_.directory.peer_count());
@@ -139,11 +144,20 @@ void Loads::tick() {
   peers_when_sampled_ = has_grown || own().ranges() == 0 ? peers : std::min(peers, peers_when_sampled_);
 }
 
+Task<> Loads::check_syncs() {
+  next_sync_check_ = Time::max();
+  context_.store.put_note(kSyncCheckNote, bytes_of(context_.now().time_since_epoch().count()));
+  const bool is_synced = co_await context_.store.sync();
+  context_.syncs_fail_since =
+      is_synced ? std::nullopt : std::optional(context_.syncs_fail_since.value_or(context_.now()));
+  next_sync_check_ = context_.now() + kSyncCheckInterval;
+}
+
 void Loads::measure_own() {
   average_reads();
   own_.Clear();
   *own_.mutable_peer() = to_wire(context_.self);
-  own_.set_can_vote(!context_.options.client_only && !context_.leaving);
+  own_.set_can_vote(!context_.options.client_only && !context_.leaving && !context_.syncs_fail_since);
   const uint64_t room = context_.store.room_bytes();
   // It may be crashing again and again.
   const bool is_unproven = has_restarted_ && context_.now() < context_.started_at + kLease;

@@ -90,6 +90,7 @@ class Loads {
   std::vector<PeerInfo> mates() const;
   void average_samples();
   Task<> sample(size_t count);
+  Task<> check_syncs();
   std::vector<PeerInfo> peers_near(const Config& config) const;
   // Asks the peers that `choose` returns, unless the round is under way or fresh.
   Task<std::vector<wire::Offer>> join(Round& round, std::function<std::vector<PeerInfo>()> choose, Asking how);
@@ -108,6 +109,7 @@ class Loads {
   Time averaged_at_;
   double peers_when_sampled_ = 0;
   Time next_sample_{};
+  Time next_sync_check_{};
   Time resampled_at_{};
   Time settling_until_{};
   Time unreliable_until_{};

@@ -193,6 +193,9 @@ bool Reconfigurer::has_own_business(const Replica& replica) const {
   if (me == nullptr || context_.leaving || replica.damaged() || (replica.holds() && replica.unfit())) {
     return true;
   }
+  if (!me->holds() && Attendance::must_unseat(context_.unsynced_for())) {
+    return true;
+  }
   const bool nobody_fills = replica.config().count(Role::filling) == 0;
   return (me->role == Role::filling && replica.filled()) || (me->retiring && nobody_fills);
 }

@@ -56,6 +56,7 @@ Surveyor::Surveyor(Context& context, Replicas& replicas, Leases& leases, Latenes
 wire::SurveyReply Surveyor::answer(const Config& config) {
   wire::SurveyReply reply;
   *reply.mutable_peer() = to_wire(context_.self);
+  reply.set_unsynced_seconds(context_.unsynced_for() / 1s);
   reply.set_leaving(context_.leaving || context_.options.client_only);
   replicas_.adopt(config);
   const Replica* replica = replicas_.at(config);

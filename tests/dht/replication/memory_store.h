@@ -41,7 +41,7 @@ class MemoryStore final : public Store {
 
   Future<bool> sync() override {
     const Promise<bool> synced(clock_);
-    clock_.schedule(clock_.now() + sync_time(), [synced] { synced.set(true); });
+    clock_.schedule(clock_.now() + sync_time(), [synced, works = !fails_syncs] { synced.set(works); });
     return synced.future();
   }
 
@@ -83,6 +83,7 @@ class MemoryStore final : public Store {
   }
 
   bool full = false;
+  bool fails_syncs = false;
   // Even when it is full.
   bool takes_deletions = false;
   std::function<Duration()> sync_time = [] { return 1ms; };

@@ -142,6 +142,30 @@ TEST(Voters, APeerThatKeepsCrashingSoonAfterItsStartHoldsUpWritesOnlyOnce) {
   }
 }
 
+TEST(Voters, APeerThatCannotSyncLosesItsVotesUntilItCanAgain) {
+  for (const size_t size : {4, 5, 10}) {
+    TestNetwork network(size);
+    network.put_many(50);
+    TestPeer& broken = network.peers.back();
+    broken.running->store.full = broken.running->store.fails_syncs = true;
+    network.put_many(100);
+    network.world.run_for(90s);
+    EXPECT_TRUE(broken.dht().status().ranges.empty()) << size;
+    for (TestPeer* peer : network.live()) {
+      peer->kill();
+      peer->start();
+    }
+    broken.running->store.full = broken.running->store.fails_syncs = true;
+    network.world.run_for(10s);
+    EXPECT_TRUE(network.put(network.peers[0], kKey, "value")) << size;
+
+    broken.running->store.full = broken.running->store.fails_syncs = false;
+    network.world.run_for(60s);
+    EXPECT_FALSE(broken.dht().status().ranges.empty()) << size;
+    network.expect_nothing_lost();
+  }
+}
+
 class LeaveAfterDeaths : public ::testing::TestWithParam<std::tuple<size_t, int>> {};
 INSTANTIATE_TEST_SUITE_P(PeersAndSeconds, LeaveAfterDeaths,
                          ::testing::Combine(::testing::Values(4, 5, 6, 7, 9), ::testing::Values(0, 2, 4)));

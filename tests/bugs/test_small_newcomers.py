@@ -1,0 +1,18 @@
+"""Two small peers that join a network of one machine do not stop its removals."""
+
+import time
+from collections import Counter
+
+from .peers import found
+from .timing import each
+
+
+def test_removals_work_although_the_only_other_machines_are_full(site):
+    peers, small = site.new_peers(["server"] * 4), site.new_peers(2, "--max-disk", "1MiB")
+    first, *_ = found(peers)
+    saved = first.save_numbered(range(300))
+    invite = first.new_invite()
+    for peer in small:
+        peer.start("--join", invite)
+    time.sleep(45)
+    assert Counter(each(lambda n: first.remove(saved[n]).status, range(20), 20)) == {200: 20}
