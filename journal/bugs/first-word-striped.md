@@ -24,3 +24,4 @@ pair on either side of the code keeps about three quarters of all codes. Sixty w
 **Cost.** A common code's list is handed over once more, and leaves one more word.
 
 **Tests.** `StopWordsMakeUpTheBreadth`, `AWordWhoseStripesHaveSplitIsNoStopWord` and `FirstImagesThatRepeatOneCodeMakeStopWordsOnlyOfCodesNearIt` failed without the fix.
+`SearchingAStripedFirstWord` covers a network that is striped already, through whole peers.

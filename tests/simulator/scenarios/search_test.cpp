@@ -402,6 +402,30 @@ TEST_F(Searching, RefusesOptionsOutOfRange) {
   }
 }
 
+class SearchingAStripedFirstWord : public Searching {
+ protected:
+  SearchingAStripedFirstWord() : Searching(4, 6000) {}
+};
+
+TEST_F(SearchingAStripedFirstWord, KeepsItsBreadthBeforeAndAfterTheStripesSplit) {
+  ASSERT_TRUE(simulation.world.run(
+      node().index().propose({index::Plan::stripe(index::kFirstWord, 2, index::Cause::length, 0)}, soon())));
+  for (const bool have_split : {false, true}) {
+    std::vector<Descriptors> images(have_split ? 60 : 10);
+    for (Descriptors& image : images) {
+      publish(image = fresh(300));
+    }
+    simulation.require_settling();
+    ASSERT_EQ(node().index().status().stripes, 1);
+    ASSERT_EQ(node().index().status().splits > 0, have_split);
+    for (const Descriptors& image : images) {
+      const SearchAnswer answer = *ask(vision::edited(image, 2, 85, random));
+      EXPECT_GE(answer.words.answered, 60);
+      EXPECT_EQ(answer.results.at(0).record.id, ImageId::of(image));
+    }
+  }
+}
+
 class SearchingWithHoldersDown : public Searching {
  protected:
   explicit SearchingWithHoldersDown(uint64_t split_at = 3000) : Searching(16, split_at) {}
