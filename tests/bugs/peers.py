@@ -211,6 +211,13 @@ class Peer:
 
         return Counter(each(outcome, ids))
 
+    def sure_tally(self, ids, query=descriptors):
+        """The same, but asks again while some are `unsure` and none is `missing`."""
+        end = time.monotonic() + 90
+        while (tally := self.tally(ids, query))["unsure"] and not tally["missing"] and time.monotonic() < end:
+            time.sleep(1)
+        return tally
+
     def status(self, detail=False):
         """Empty if the peer does not answer."""
         answer = self.call("GET", "/v1/status", timeout=10, detail=detail)

@@ -28,8 +28,9 @@ def save_all(peers, images, threads=8):
     return ids
 
 
-def lacks_on_top(answer, image_id):
-    return answer.is_complete and answer.ids[:1] != [image_id]
+def lacks_on_top(search, image_id):
+    answer = sure(search)
+    return not answer["partial"] and [result["id"] for result in answer["results"][:1]] != [image_id]
 
 
 def features_of(file, *options):
@@ -82,7 +83,7 @@ def test_60_near_twins_do_not_hide_the_original(site):
         each(peers[seed % 4].save, [one_changed(original, place, 1000 * seed + place) for place in range(60)], 16)
         for place in range(100, 120):
             query = one_changed(original, place, 1000 * seed + place)
-            assert not lacks_on_top(peers[1].search(query, deadline_ms=20000), image_id)
+            assert not lacks_on_top(partial(peers[1].search, query, deadline_ms=20000), image_id)
 
 
 def test_retouched_copies_come_after_the_original(site):
@@ -93,7 +94,7 @@ def test_retouched_copies_come_after_the_original(site):
         for place, (copy, image_id) in enumerate(zip(copies, list(map(peers[0].save, copies)), strict=True)):
             start = struct.calcsize("<4sIIIHHI") + 128 * place
             query = copy[:start] + descriptors(place, 1).tobytes() + copy[start + 128 :]
-            assert not lacks_on_top(peers[1].search(query, deadline_ms=20000), image_id)
+            assert not lacks_on_top(partial(peers[1].search, query, deadline_ms=20000), image_id)
 
 
 def loan_slip(number):
@@ -135,12 +136,14 @@ def test_odd_first_images_do_not_narrow_later_searches(site):
     peers = site.found(4)
     save_all(peers, [one_changed(one_descriptor_repeated(), seed=number) for number in range(15)])
     save_all(peers, list(map(clustered, range(2000))))
+    breadths = []
     for number in range(300):
         # A copy that keeps a tenth of the descriptors, slightly changed.
         kept = clustered(number)[:30] + np.random.default_rng([9, number]).normal(0, 4, (30, 128))
         crop = np.concatenate([kept.clip(0, 255).astype(np.uint8), clustered(10**6 + number, 270)])
-        answer = peers[number % 4].search(crop)
-        assert not answer.is_complete or answer.body["words"]["answered"] >= 60
+        if (answer := peers[number % 4].search(crop)).is_complete:
+            breadths.append(answer.body["words"]["answered"])
+    assert min(breadths) >= 60
 
 
 @takes_minutes(2)
@@ -179,7 +182,8 @@ def test_a_descriptor_that_many_images_repeat_hides_no_other_postings(site):
         ids.update(zip(numbers, save_all(peers[:1], [ordinary.get(n, pattern(n)) for n in numbers]), strict=True))
         calm_down(peers)
         for number in ordinary.keys() & ids.keys():
-            assert not any(lacks_on_top(peer.search(one_changed(ordinary[number])), ids[number]) for peer in peers)
+            searches = (partial(peer.search, one_changed(ordinary[number])) for peer in peers)
+            assert not any(lacks_on_top(search, ids[number]) for search in searches)
 
 
 @takes_minutes(3)
@@ -230,7 +234,7 @@ def test_parts_of_an_image_come_after_it(site):
     for seed in range(10):
         rows = descriptors(seed, 300)
         whole, *_ = (peer.save(part) for part in (rows, rows[250:], rows[:250], rows[1:250], rows[2:250]))
-        assert not lacks_on_top(other.search(one_changed(rows, 100, seed)), whole)
+        assert not lacks_on_top(partial(other.search, one_changed(rows, 100, seed)), whole)
 
 
 def test_an_image_with_few_keypoints_is_found_first(site):
@@ -241,7 +245,7 @@ def test_an_image_with_few_keypoints_is_found_first(site):
         original = peer.save(features(rows))
         if shared:
             peer.save(rows[:shared])
-        assert not lacks_on_top(other.search(features(one_changed(rows, -1, count))), original)
+        assert not lacks_on_top(partial(other.search, features(one_changed(rows, -1, count))), original)
 
 
 def test_versions_of_a_photograph_do_not_hide_its_crops(site):

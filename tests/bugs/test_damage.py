@@ -63,7 +63,7 @@ def test_a_flipped_bit_in_another_posting_at_each_holder_loses_nothing(site):
     peers[0].start()
     time.sleep(25)
     settle(peers)
-    assert not peers[1].tally(ids, lambda number: one_changed(descriptors(number, 300)))["missing"]
+    assert peers[1].sure_tally(ids, lambda number: one_changed(descriptors(number, 300))) == {"found": 200}
 
 
 @pytest.mark.parametrize("before", [b'"publisher":{"id":"', b'"format":'])

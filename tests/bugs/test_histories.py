@@ -12,7 +12,7 @@ from local_network import wait_for
 from .images import descriptors, near_copy
 from .marks import require, takes_minutes
 from .peers import command, is_settled, kill, patiently, ranges, running, settle, start, stop, succeeded, sure
-from .timing import each, until
+from .timing import each, together, until
 
 
 def restart(peers):
@@ -147,7 +147,9 @@ def test_a_newer_vocabulary_does_not_hide_the_restored_images(site, kind):
         assert not peer.tally(saved, near_copy)["missing"], peer
     answers = {number: latecomer.publish(descriptors(number)) for number in range(2000, 2005)}
     fresh = {number: answer.body["id"] for number, answer in answers.items() if answer.status == 200}
-    assert not peers[1].tally(fresh, near_copy)["missing"]
+    assert peers[1].sure_tally(saved | fresh, near_copy) == {"found": len(saved | fresh)}
+    for image_id in (saved | fresh).values():
+        assert sure(partial(peers[0].get, image_id, "/audit"))["min_copies"] >= 3
 
 
 @takes_minutes(2)
@@ -179,15 +181,18 @@ def test_peers_that_joined_after_the_backup_undo_nothing_after_the_restore(site,
 
 
 @takes_minutes(2)
-def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
+@pytest.mark.parametrize("seconds_off", [35, 60])
+def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site, seconds_off):
     peers = first, second, third, fourth = site.found(4)
-    old = first.save_numbered(range(20))
+    old, erased = first.save_numbered(range(20)), first.save_numbered(range(40, 50))
     for peer in (first, second):
         peer.pause()
         shutil.copytree(peer.data, f"{peer.data}.backup")
         peer.resume()
     fourth.kill()
-    for _ in range(60):
+    kept = first.save_numbered(range(50, 60))
+    each(first.erase, erased.values())
+    for _ in range(seconds_off):
         first.save(descriptors(0), name="n0")
         time.sleep(1)
     third.kill()
@@ -202,8 +207,8 @@ def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
     start([first, second, third])
 
     def assert_no_wrong_answer(peer):
-        assert not peer.tally(new)["missing"]
-        assert not peer.tally(removed)["found"]
+        assert not peer.tally(new | kept)["missing"]
+        assert not peer.tally(removed | erased)["found"]
 
     time.sleep(15)
     assert_no_wrong_answer(first)
@@ -212,6 +217,7 @@ def test_two_old_disks_of_four_do_not_decide_an_old_epoch_again(site):
     time.sleep(5)
     each(assert_no_wrong_answer, peers)
     assert is_healthy
+    assert first.sure_tally(new | kept) == {"found": len(new | kept)}
     first.save(descriptors(99))
 
 
@@ -284,8 +290,10 @@ def test_publishes_after_recover_of_a_word_in_mid_split_are_found(site):
     wait_for(lambda: sure(lambda: publisher.call("GET", "/v1/words"))["handovers"], "a handover")
     time.sleep(0.5)
     publisher.save(descriptors(45))
-    lose_holders_of_the_first_word(site, holders)
-    assert not other.tally(publisher.save_numbered(range(100, 110)), near_copy)["missing"]
+    survivors = lose_holders_of_the_first_word(site, holders)
+    ids = publisher.save_numbered(range(100, 110)) | other.save_numbered(range(110, 120))
+    for peer in survivors:
+        assert peer.sure_tally(ids, near_copy) == {"found": 20}
 
 
 @takes_minutes(1)
@@ -297,12 +305,23 @@ def test_newcomers_find_images_after_recover_of_a_retired_word(site):
     settle(peers)
     survivor, *_ = lose_holders_of_the_first_word(site, holders)
     invite, wanted = survivor.new_invite(), survivor.save(descriptors(999))
-    for _ in range(10):
-        # The delay stands for a line across a country. The search comes before gossip has brought the vocabulary.
-        newcomer = site.new_peer("--client-only", "--impair-delay-ms", 20).start("--join", invite)
-        while (answer := newcomer.search(near_copy(999))).status != 200:
+    ids = {}
+
+    def first_success(newcomer, method, rows):
+        while (answer := method(rows)).status != 200:
             require(newcomer.is_running(), newcomer.log())
-        assert wanted in answer.ids or answer.body["partial"]
+        return answer
+
+    for first in range(1000, 1090, 3):
+        # The delay stands for a line across a country. The requests come before gossip has brought the vocabulary.
+        newcomer = site.new_peer("--client-only", "--impair-delay-ms", 20).start("--join", invite)
+        search, *publishes = together(
+            partial(first_success, newcomer, newcomer.search, near_copy(999)),
+            *(partial(first_success, newcomer, newcomer.publish, descriptors(n)) for n in range(first, first + 3)),
+        )
+        assert wanted in search.ids or search.body["partial"]
+        ids |= {number: answer.body["id"] for number, answer in enumerate(publishes, first)}
+    assert survivor.sure_tally(ids, near_copy) == {"found": 90}
 
 
 @takes_minutes(1)

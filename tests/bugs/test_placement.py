@@ -39,6 +39,7 @@ def test_a_healthy_network_survives_its_largest_machine_after_the_others_were_of
         return len(saved) == 20
 
     until(publish_next, 60, pause=0)
+    require(saved, "no publish was acknowledged")
     time.sleep(30)
     start(small)
     settle(peers)
