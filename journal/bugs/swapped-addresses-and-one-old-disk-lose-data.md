@@ -8,6 +8,10 @@ was rebuilt. The real holders came later, and deleted their copies.
 **Fix.** Only a new folder stands in for a member: one that is still at the address of its first start, and has not spent 10 minutes in a working network in an earlier run. Each peer says in its
 replies which it is. A folder from before this change counts as established.
 
+**A regression on the way.** A peer that was wiped, and later put back on a copy from before the wipe, has its former id, and could no longer answer for its own seat. A small network that needed
+every vote then stayed stuck, which one of 210 new simulator seeds showed. A folder now counts as new again once it learns that another id has its seat at its own address. If the copy is also from before
+a move, that cannot be told from a swap, and the folder must be emptied. The simulator may still meet that.
+
 **Rejected.**
 
 - Putting a hash of the first address into the peer's id, which needs no new field. Addresses that flip between two orders would bring a peer back to its first one.

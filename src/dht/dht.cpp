@@ -98,6 +98,17 @@ struct Dht::Parts {
     tasks.spawn(become_established());
   }
 
+  // Another id has taken this folder's seat at this very address. So the folder is an old disk of that member, from
+  // before a wipe.
+  bool was_displaced(const Config& earlier, const Config& later) const {
+    const auto sits_here = [this](const Config& config, bool under_own_id) {
+      return std::ranges::any_of(config.members, [&](const Member& member) {
+        return member.peer.address == context.self.address && (member.peer.id == context.self.id) == under_own_id;
+      });
+    };
+    return sits_here(earlier, true) && sits_here(later, false) && !sits_here(later, true);
+  }
+
   // It counts from the next start.
   Task<> become_established() {
     const auto stands_in = [this](const Replica& replica) {
@@ -113,6 +124,10 @@ struct Dht::Parts {
   }
 
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
+    if (earlier && was_displaced(*earlier, replica.config())) {
+      context.self.is_established = false;
+      context.store.put_note(kNewcomerNote, context.self.address.text());
+    }
     loads.epoch_changed(replica, earlier);
     lateness.epoch_changed(replica.me());
     replicator.epoch_changed(replica.config().range);

@@ -216,6 +216,24 @@ TEST(Crashes, PeersThatHaveSwappedAddressesAreNoWipedDisksOfEachOther) {
   network.expect_nothing_lost();
 }
 
+TEST(Crashes, ACopyFromBeforeAWipeStillAnswersForItsSeat) {
+  TestNetwork network(4);
+  network.put_many(20);
+  network.world.run_for(11min);
+  TestPeer& peer = network.peers[3];
+  const MemoryStore::Contents backup = peer.disk;
+  peer.kill();
+  peer.disk = {};
+  peer.start();
+  network.settle();
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  peer.disk = backup;
+  std::ranges::for_each(all, &TestPeer::start);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Crashes, AGuardThatMeetsDamageRefusesNothing) {
   TestNetwork network(5);
   TestPeer& damaged = *network.holders(kKey).front();
