@@ -28,6 +28,8 @@ constexpr size_t kStrikesOnBatches = 3;
 constexpr size_t kTimesTheBest = 3;
 // What a stall loses with each round of heartbeats.
 constexpr int kStallFadesBy = 32;
+// While a common one is remembered, however far that has faded.
+constexpr Duration kStallAlwaysExcused = 4s;
 constexpr int kDoubtForStall = 4;
 constexpr Duration kMostDoubt = 12s;
 constexpr Duration kIdleAfter = 30s;
@@ -86,6 +88,7 @@ void Lateness::tick() {
   busy_until_ = context_.rpc.is_congested() ? now + kMemory : busy_until_;
   round_trip_ = std::exchange(quickest_, std::nullopt).value_or(round_trip_);
   std::erase_if(neighbours_, [&](const auto& entry) { return now - entry.second.last_used > kForgetNeighbourAfter; });
+  std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.until > kForgetNeighbourAfter; });
   const auto is_forgiven = [&](Time struck) { return now - struck >= kMemory; };
   for (auto& [run, known] : neighbours_) {
     std::erase_if(known.line, is_forgiven);
@@ -206,7 +209,13 @@ size_t Lateness::evidence_against(Incarnation neighbour) const {
 void Lateness::hear(Incarnation neighbour, const wire::Strikes& strikes) {
   Neighbour& speaker = this->neighbour(neighbour);
   speaker.said = strikes;
-  speaker.said_at = context_.now();
+  const Time now = speaker.said_at = context_.now();
+  for (const wire::Strikes::Count& count : strikes.counts()) {
+    if (const Incarnation late{count.incarnation()}; count.line() > 0 || count.batches() > 0) {
+      Spell& spell = spells_[std::minmax(neighbour, late)];
+      spell = {now > spell.until + stretch(kOpinionLife) ? now : spell.from, now};
+    }
+  }
   if (!strikes.counts().empty()) {
     on_news_();
   }
@@ -241,6 +250,40 @@ Duration Lateness::common_stall(const Config& config, const std::vector<Judge>& 
     }
   }
   return least.value_or(0) * 1ms;
+}
+
+Lateness::Spell Lateness::spell_between(const Member& one, const Member& other) const {
+  const auto found = spells_.find(std::minmax(one.peer.incarnation, other.peer.incarnation));
+  return found == spells_.end() ? Spell{} : found->second;
+}
+
+bool Lateness::all_stall(const Config& config) const {
+  const auto serving = std::span(config.members).first(config.count(Role::serving));
+  const auto has_strikes = [&](const Member& one) {
+    return std::ranges::any_of(serving, [&](const Member& other) {
+      return context_.now() < spell_between(one, other).until + stretch(kOpinionLife);
+    });
+  };
+  return common_stall(config, judges(config)) > 0s && std::ranges::any_of(serving, has_strikes);
+}
+
+bool Lateness::outlasts(Duration stall, const Member& holder, const Config& config) const {
+  const Time now = context_.now();
+  auto others = config.members | std::views::take(config.holder_count()) |
+                std::views::filter([&](const Member& member) { return &member != &holder; });
+  bool has_lasted = false;
+  for (const Member& one : others) {
+    // The strikes of one stall last for kMemory after it, and the next stall may well be longer than the last.
+    const Spell late = spell_between(one, holder);
+    has_lasted |= now < late.until + stretch(kOpinionLife) &&
+                  late.until > late.from + kMemory + std::max(2 * stall, kStallAlwaysExcused);
+    for (const Member& other : others) {
+      if (now < spell_between(one, other).until + stall + stretch(kOpinionLife)) {
+        return false;
+      }
+    }
+  }
+  return has_lasted;
 }
 
 Duration Lateness::doubt(const Config& config) const {
@@ -294,7 +337,11 @@ std::vector<size_t> Lateness::late_holders(const Config& config) const {
   const std::vector<Judge> panel = judges(config);
   std::vector<size_t> late;
   for (size_t holder = 0; holder < config.holder_count() && !panel.empty(); ++holder) {
-    if (is_late(config.members[holder], panel) && common_stall(config, panel) == 0s) {
+    if (!is_late(config.members[holder], panel)) {
+      continue;
+    }
+    if (const Duration stall = common_stall(config, panel);
+        stall == 0s || outlasts(stall, config.members[holder], config)) {
       late.push_back(holder);
     }
   }

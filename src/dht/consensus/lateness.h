@@ -71,8 +71,8 @@ class Lateness {
   // How much longer than usual a member must be silent to count as dead. Zero unless the network is congested, all the
   // holders keep stalling, or no write is waiting and a stall is likely.
   Duration doubt(const Config& config) const;
-  // Whether every pair of serving holders has lately seen a stall.
-  bool all_stall(const Config& config) const { return common_stall(config, judges(config)) > 0s; }
+  // Whether every pair of serving holders has lately seen a stall, and some pair still has strikes.
+  bool all_stall(const Config& config) const;
   // For how long the neighbour has answered trials with no strike or queue. Nothing if it has lately answered none.
   std::optional<Duration> on_time_for(Incarnation neighbour) const;
   Time last_answered_trial(Incarnation neighbour) const { return known(neighbour).trial_answered_at; }
@@ -99,6 +99,11 @@ class Lateness {
     wire::Strikes said;
     Time said_at = Time::min();
   };
+  // A time without a break in which one of two peers had strikes against the other.
+  struct Spell {
+    Time from = Time::max();
+    Time until = Time::min();
+  };
   // A voting holder, with the strikes that it has counted.
   struct Judge {
     const Member* member;
@@ -114,12 +119,18 @@ class Lateness {
   // None if nobody has counted anything.
   std::vector<Judge> judges(const Config& config) const;
   static bool is_late(const Member& holder, const std::vector<Judge>& judges);
+  // The latest, or an empty one.
+  Spell spell_between(const Member& one, const Member& other) const;
+  // Whether the holder has been late for longer than one such stall explains, while the others have got on.
+  bool outlasts(Duration stall, const Member& holder, const Config& config) const;
   // The stall that every pair of serving holders has lately seen.
   static Duration common_stall(const Config& config, const std::vector<Judge>& judges);
 
   Context& context_;
   std::function<void()> on_news_;
   std::map<Incarnation, Neighbour> neighbours_;
+  // By the lower incarnation and the higher.
+  std::map<std::pair<Incarnation, Incarnation>, Spell> spells_;
   // The quickest of the last round of heartbeats, and of this one so far.
   Duration round_trip_{};
   std::optional<Duration> quickest_;

@@ -368,5 +368,31 @@ TEST_F(Return, OfAFirstHolderSpreadsWhatItNeverPassedOnWithoutAComparison) {
   }
 }
 
+TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
+  for (const size_t place : {0, 3}) {
+    TestNetwork network(5);
+    TestPeer& writer = network.stranger_to(kKey);
+    const std::vector<TestPeer*> holders = network.holders(kKey);
+    const auto stall = [&](const std::vector<TestPeer*>& peers, Duration length) {
+      delay(network, peers, length);
+      network.world.run_for(length);
+      delay(network, {});
+    };
+    keep_writing(network, writer, 5s);
+    stall(network.live(), 2s);
+    keep_writing(network, writer, 15s);
+    const uint64_t before = sum(network, &Status::epochs_decided);
+    stall({holders[1]}, 1500ms);
+    keep_writing(network, writer, 15s);
+    EXPECT_EQ(sum(network, &Status::epochs_decided), before);
+
+    stall(network.live(), 2s);
+    keep_writing(network, writer, 5s);
+    holders[place]->host.line().set_quality({.mtu = 700});
+    EXPECT_TRUE(network.put(writer, kKey, std::string(2000, '.'), 20s));
+    EXPECT_LT(keep_writing(network, writer, 30s, 2000), 100ms);
+  }
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing
