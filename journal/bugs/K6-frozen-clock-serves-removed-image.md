@@ -25,7 +25,12 @@ We ran 12 peers with 600 images on three cores of a busy machine, with the confi
 | processor time for a search | 3.7 and 3.1 ms | 5.6 and 3.8 ms |
 | read of one image, median | 1.3 ms | 1.6 ms |
 
-It was not measured between regions, where the round trip is one to another region.
+Distance costs more. In the simulator, with six peers 20 ms apart (`mosaic-stress thin_uplink --peers 6`, seeds 1 to 3), the calm search p99 rose from 48 to 107 to 109 ms, and datagrams by a fifth.
+By reading, a search reads records in both of its rounds, and its lookups wait for a record that shares their message. Sending the two apart is untried.
+
+**A regression on the way.** With one thin uplink among those six, the p99 was 1.57 times the calm one, over its limit of 1.5. A holder waited two round trips for a slow voter before it asked another.
+It now waits one and a quarter, and six seeds give 0.84 to 1.0. Two earlier guesses did not mend it: asking peers last that call themselves slow, and asking again as soon as a new epoch is known. The second stayed, since a read otherwise
+waits up to three times as long as the change takes. Asking one spare voter mended that seed, but cost 4% more datagrams, and another seed then missed its share of complete searches.
 
 **Left.** Lookups of words are not confirmed, since a search makes many more of them. For up to 3 s after a thaw, and only until the holder hears from another member, a search may miss a new image that is merely similar to the query.
 

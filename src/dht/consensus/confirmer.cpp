@@ -59,12 +59,28 @@ Task<> Confirmer::run_round() {
   co_await Sleep(context_.clock(), 0s);
   const Time now = context_.now();
   std::erase_if(unanswered_since_, [&](const auto& entry) { return now - entry.second > kSilenceRemembered; });
-  Round round{std::exchange(next_, {}), Promise<>(context_.clock()), Timer(context_.clock())};
+  const auto place = under_way_.emplace(under_way_.end(), std::exchange(next_, {}), context_.clock());
+  Round& round = *place;
   const Duration patience = ask(round, false);
   round.give_up_at = now + kGiveUpAfter + (2 * patience);
   ask_again_after(round, patience);
   release_waiters(round, false);
   co_await round.over.future();
+  under_way_.erase(place);
+}
+
+void Confirmer::epoch_changed(Range range) {
+  const auto waits_for_it = [&](const Waiter& waiter) {
+    return std::ranges::any_of(waiter.open, [&](Key key) { return range.contains(key); });
+  };
+  for (Round& round : under_way_) {
+    if (std::ranges::any_of(round.waiters, waits_for_it)) {
+      round.again.set(context_.now(), [this, &round] {
+        release_waiters(round, context_.now() >= round.give_up_at);
+        ask_again_after(round, ask(round, false));
+      });
+    }
+  }
 }
 
 void Confirmer::ask_again_after(Round& round, Duration wait) {
@@ -136,7 +152,7 @@ Duration Confirmer::ask(Round& round, bool everyone) {
     round.calls.push_back(context_.rpc.start(message.to, method::kConfirm, message.question.SerializeAsString(),
                                              {.timeout = kLease, .resend = false}, on_reply));
   }
-  return kLeastPatience + (2 * longest) + (2 * context_.rpc.congestion());
+  return kLeastPatience + (longest * 5 / 4) + (2 * context_.rpc.congestion());
 }
 
 void Confirmer::hear(Round& round, transport::Contact voter, const std::vector<EpochOfRange>& claims,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 #include <vector>
@@ -20,6 +21,8 @@ class Confirmer {
 
   // See ReplicaView::confirm. It gives up after about a second, or when the lease ends.
   Future<std::vector<Key>> confirm(std::vector<Key> keys);
+  // The questions that were waiting for the range to settle begin again at once.
+  void epoch_changed(Range range);
 
  private:
   using EpochOfRange = std::pair<Range, Epoch>;
@@ -30,13 +33,15 @@ class Confirmer {
   };
   // Serves the questions that came before its first message, and no others.
   struct Round {
+    Round(std::vector<Waiter> waiting, Clock& clock) : waiters(std::move(waiting)), over(clock), again(clock) {}
+
     std::vector<Waiter> waiters;
     Promise<> over;
     Timer again;
     Time give_up_at{};
     // The other voters that have vouched.
-    std::map<EpochOfRange, std::set<Incarnation>> vouched{};
-    std::vector<transport::Rpc::Call> calls{};
+    std::map<EpochOfRange, std::set<Incarnation>> vouched;
+    std::vector<transport::Rpc::Call> calls;
   };
 
   static bool can_vouch(const Replica& replica);
@@ -54,6 +59,7 @@ class Confirmer {
   Replicas& replicas_;
   // For the round that is about to begin.
   std::vector<Waiter> next_;
+  std::list<Round> under_way_;
   std::map<Incarnation, Time> unanswered_since_;
   TaskScope rounds_;
 };

@@ -136,6 +136,7 @@ void Replicas::adopt_if_newer(const Config& config) {
   save(replica);
   publish_route(replica);
   drop_unneeded_data(replica);
+  confirmer_.epoch_changed(config.range);
   on_change_(replica, before);
 }
 
