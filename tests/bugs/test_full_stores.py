@@ -1,0 +1,43 @@
+"""Stores at --max-disk, while they split a list or mend damage."""
+
+import time
+
+from .images import clustered
+from .marks import open_bug, require, takes_minutes
+from .test_disks import fill
+from .timing import each, meanwhile, until
+
+
+@open_bug("full-during-a-split-removals-free-nothing", sometimes=True)
+@takes_minutes(2)
+def test_removals_make_room_in_peers_that_filled_during_a_split(site):
+    """R17, R18, D8: removing a third of the images from full peers deletes their postings, and makes room again."""
+    # With no option this happens in about two runs of three. The stores are full at about 96,000 postings.
+    peer, *_ = site.found(3, "--max-disk", "20MB", "--split-at", "85000")
+    ids = fill(site.peers, 16, 4)
+    require(len(ids) > 100, "the stores were not filled")
+    each(peer.erase, ids[::3], 32)
+    time.sleep(10)
+    is_freed = until(lambda: peer.status()["stored"]["room_bytes"] > 0, 60, pause=2)
+    saved = sum(peer.publish(clustered(10**6 + n), deadline_ms=2000).status == 200 for n in range(10))
+    assert is_freed and saved == 10, (saved, peer.status()["stored"])
+
+
+@open_bug("salvage-passes-max-disk", sometimes=True)
+def test_a_store_keeps_within_max_disk_after_a_flipped_bit_in_a_tree(site):
+    """Z8. The excess is brief, so the samples may miss it."""
+    # One long list, as a large network has.
+    peers = site.found(3, "--max-disk", "20MB", "--freeze-vocabulary")
+    fill(peers, 8, 4)
+    time.sleep(3)
+    peer = peers[2]
+    peer.stop()
+    require(peer.store_bytes() < 20_000_000, "too large already")
+    tree = max(peer.data.glob("*.cells"))
+    data = bytearray(tree.read_bytes())
+    data[100] ^= 1
+    tree.write_bytes(data)
+    with meanwhile(lambda: min(peer.store_bytes(), peer.store_bytes()), 0.002) as sizes:
+        peer.start()
+        time.sleep(8)
+    assert max(sizes) <= 20_000_000
