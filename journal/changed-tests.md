@@ -1,0 +1,61 @@
+# Tests that changed with the fixes
+
+A test that is itself wrong may be replaced only by one as strict. A model that did not write the changes read every test that lost or changed a line
+between 9d7d5af and 0f12b63, and the testers' scripts that changed. The verdicts are from reading, except where a run is named.
+
+## Existing tests
+
+No fault test had a limit, a timing or a seed loosened.
+
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| promise check | A write ends when its client hangs up, and no longer runs for ever. The workload gains abandoned removals, so a seed draws other requests. Its faults are the same. | The old rule allowed [late writes](bugs/K1-late-write-overrides.md). | stricter |
+| simulator | Recovery also needs two machines. Uneven runs are separate, and the old seeds draw as before. | new checks | stricter |
+| `ACodeSharedByThousandsOfImagesIsSampled` | All others must be found, where over 4,950 were enough. | It allowed [hidden postings](bugs/common-code-hides-other-postings.md). | stricter |
+| `OrdinaryFilesKeepTheIds…`, damaged membership, released data, `voting.pml` | more cases | | stricter |
+| `a_sync_does_not_bring_back_what_was_removed` | A rescan of a removed file is skipped. | It asserted [a bug](bugs/replace-brings-back-removed.md). | stricter |
+| `a_rescan_in_a_new_folder_replaces…` | Deleted. `a_namesake_stays_even_if_it_looks_the_same` asserts the opposite. | It asserted [a bug](bugs/replace-removes-a-look-alike.md). | as strict |
+| `MatchesRowsToFilesOrSaysWhyNot` | The row with the exact path wins. | It asserted [a bug](bugs/row-of-a-deleted-file-wins.md). | as strict |
+| `StopsAProcessAtTheTimeLimit` | The limit is on CPU time. A sleeping process is `busy`, in a second test. | It asserted [a bug](bugs/paused-peer-blames-the-picture.md). | as strict |
+| `NamesAMappedFileThatCannotBeRead` | Only a file that is read unchecked ends the process. Three new tests have the other cases. | It asserted [a bug](bugs/read-error-ends-every-start.md). | as strict |
+| `FrozenDisk.SilencesThePeer…` | Datagrams stop, and the thread runs on. | It asserted [a bug](bugs/stalled-disk-hangs-requests.md). | as strict |
+| `FrozenDisk.TakesOnlySoMuchMemory` | It asserts that datagrams stop at 4 MiB, and no longer that the writer waits. | the same | right, but looser: nothing bounds what the peer itself still appends |
+| `ProposerReportsAResignation…` | The proposer is a witness. Its times are the same. | A restarted holder now waits 3 s. | as strict |
+| end-to-end picture files | Each test has its own pictures. | A removal now outlasts a rename, so one test's reached the next. | as strict |
+| `the_right_to_found…`, `leaving_test`, `one_decision_test`, `config_test`, HTTP server, fixtures, page | a checksum, message types, names, a wording, helpers moved | new interfaces | as strict |
+| mutations | Patterns follow the code, and none is gone. All 152 matched once at 351dc0c. They were not run for this check. | | as strict |
+
+## The testers' scripts
+
+| script | what changed | why | verdict |
+| --- | --- | --- | --- |
+| [racing replacements](bugs/racing-replacements-are-busy.md) | One success of 64 is enough, if the others name their rivals. | They take turns. | **looser**, like the manual. The original demand is now an expected failure. |
+| [two old disks](bugs/two-old-disks-fork-the-network.md) | A peer is off for 60 s, not 35, and writes may then be refused. | The fix refuses them. | As strict on loss: it still fails on 9d7d5af. **Looser** on service: the original got no write in 90 s with three of four peers up. The test now runs both times. |
+| [Python's `replace`](bugs/python-replace-removes-other-works.md) | It accepts a refusal, and tries one more call. | The fix is a refusal. | as strict |
+| [shared key](bugs/K3-shared-key-hides-an-image.md) | It accepts a refusal of the second image, which must then be absent. | The fix is a refusal. | as strict on loss; that image cannot be published |
+
+## `tests/bugs` against the scripts
+
+These were weaker than their scripts. The same model tightened them, so nobody else has checked that. Each passed once afterwards.
+
+| test | gap |
+| --- | --- |
+| near twins, retouched copies, parts, few keypoints, odd first images, flipped postings, a word in mid-split | `busy` or an error passed for a right answer. |
+| newcomers after `recover` | It left out their publishes, which were the loss. |
+| a newer vocabulary | It left out the audits. |
+| two old disks; the largest machine | They could pass with no acknowledged write to check. The first did. |
+
+Three variants of scripts have no test: a network that shrinks from 364 peers, a damaged disk beside swapped addresses, and a replacement that its deadline cuts short before an edit.
+The alert for damage has no test in the repository. Without root, all of `tests/bugs` is skipped.
+
+## Promises that became weaker
+
+| page | now |
+| --- | --- |
+| [HTTP](../docs/http.md) | Racing replacements no longer all succeed. The second image of a key is refused. Features, arrays and concurrent reads have new limits. |
+| [suspension](../docs/suspension.md) | Going down to three voters takes 45 s, not 20, and a second death then stops writes until an operator acts. |
+| [placement](../docs/placement.md) | If all machines but one are full, publishes are `busy`, and removals and edits of texts are saved on that one alone. |
+| [guarantees](../docs/guarantees.md) | Only one old disk is allowed while a peer from a network of 3 is away. A restore needs every former member's folder put back or emptied. After a restart of all, every write waits for the range of key 0. |
+| [commands](../docs/commands.md) | After `recover`, a sync puts back lost postings only without its cache. `--replace` leaves a rescan's original in another folder. |
+| [vocabulary](../docs/vocabulary.md) | Only the newest tombstones are handed over, so a late posting may stay on disk until a search meets it. |
+| [matching](../docs/matching.md) | Of TIFFs, only those with Deflate are said to have a checksum. Sparse ones are refused. 92.8% of edited forms are called copies, where 95.1% were. |
