@@ -16,12 +16,14 @@ our own read function notes any read past the end of the file, and the file is t
 | --- | --- | --- |
 | arithmetic-coded JPEG | any cut, since the decoder goes on with zeros | it needs its end marker |
 | animated GIF | a cut in a later frame | it may not end inside a block |
-| animated PNG | the same, as read | it needs its last chunk |
+| animated PNG | the same, as read | it needs its closing chunk, or else every frame that it announces |
 | animated JPEG XL | the same, as read; no test, since libvips cannot write one | counting the frames must end in success |
 
 **What remains.** A GIF that is cut exactly between two frames cannot be told from the many that lack their closing byte.
 
 **Cost.** A TIFF whose link or tag points past its end by its writer's mistake is refused too, with the cause. It cannot be told from a cut one.
+The same holds for a last link that is missing, or that leads to no directory: the bytes are those of a longer document, cut or damaged there.
+At first an animated PNG without its closing chunk was refused too. That can be told, since it announces its frames, so now its last frame is decoded instead.
 
 **Tests.** `Viewer.ACutOffTiffIsNotAShorterOne`, `ATiffThatIsCutOffInItsPaletteIsRefused`, `ACutOffArithmeticJpegIsRefused` and
-`ACutOffAnimationIsNotAShorterOne`. All failed before the fix.
+`ACutOffAnimationIsNotAShorterOne`. All failed before the fix, as did `AnAnimatedPngNeedsItsFramesButNotItsClosingChunk` before its own.

@@ -8,4 +8,11 @@
 | white is zero, with alpha or a further band | a negative | libtiff's RGBA reader |
 | one band of 16 bits, in tiles that do not divide the width | garbled | libtiff's RGBA reader |
 
-**Open.** `tests/bugs/test_tiff_planes.py` shows it.
+**Fix.** `read_grey_planes` reads the grey and the first alpha with the plane reader that Lab already had, for every kind of number of 8, 16 or 32 bits. Floats of 16 bits are refused as rare.
+A tiled file with an unspecified channel before its alpha, which the first fix had made a refusal, is read again.
+
+**Format.** These files get new ids, in [features version 3](tiff-pyramid-loses-orientation.md), which no release has had.
+
+**What remains.** Planes of under 8 bits still go to libtiff's RGBA reader, and were not tried. Tiled CMYK in planes, of 16 bits or with an extra channel, is refused as damaged although it is sound.
+
+**Tests.** `tests/bugs/test_tiff_planes.py`, `Viewer.GreyInPlanesMayBeAnyKindOfNumber` and `AlphaMayFollowAnotherPlaneAndBeMultipliedIn`. The tester saw the first fail, and we saw the other two fail with the extractor from before the fix.

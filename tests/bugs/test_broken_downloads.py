@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from .marks import open_bug
 from .pictures import detailed, save
 
 
@@ -23,7 +22,6 @@ def sync_after_a_broken_download(site, ending):
     return peer.has(sound["id"])
 
 
-@open_bug("zero-filled-heic-replaces-the-sound-one")
 @pytest.mark.parametrize("ending", ["heic", "avif"])
 def test_a_file_whose_last_70_percent_are_zeros_removes_nothing(site, ending):
     assert sync_after_a_broken_download(site, ending)

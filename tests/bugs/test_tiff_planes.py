@@ -7,7 +7,6 @@ from functools import partial
 import numpy as np
 from PIL import Image
 
-from .marks import open_bug
 from .peers import patiently
 from .pictures import detailed, encoded
 
@@ -63,6 +62,5 @@ def misread(site):
     return wrong
 
 
-@open_bug("grey-tiff-in-planes-still-misread")
 def test_a_grey_tiff_in_planes_is_read_rightly_or_refused(site):
     assert not misread(site)

@@ -328,6 +328,47 @@ TEST_F(Viewer, GreyAndAlphaMayBeInPlanes) {
   }
 }
 
+TEST_F(Viewer, GreyInPlanesMayBeAnyKindOfNumber) {
+  const VImage full = grey_.scale();
+  for (const auto& [values, format] : {std::pair{full, SAMPLEFORMAT_UINT},
+                                       {(full * 257).cast(VIPS_FORMAT_USHORT), SAMPLEFORMAT_UINT},
+                                       {(full * 100).cast(VIPS_FORMAT_SHORT), SAMPLEFORMAT_INT},
+                                       {full / 255, SAMPLEFORMAT_IEEEFP}}) {
+    for (const int variant : {0, 1, 2, 3, 4, 5, 6, 7}) {
+      SCOPED_TRACE(testing::Message() << values.format() << " " << variant);
+      const bool is_tiled = (variant & 1) != 0;
+      const bool white_is_zero = (variant & 2) != 0;
+      const bool has_band = (variant & 4) != 0;
+      const auto tag = [&, kind = format](TIFF* tiff) {
+        TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, white_is_zero ? PHOTOMETRIC_MINISWHITE : PHOTOMETRIC_MINISBLACK);
+        TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+        TIFFSetField(tiff, TIFFTAG_SAMPLEFORMAT, kind);
+        if (is_tiled) {
+          tile(tiff);
+        }
+        if (has_band) {
+          with_extras({EXTRASAMPLE_UNSPECIFIED})(tiff);
+        }
+      };
+      expect_shows(tiff_of({{has_band ? values.bandjoin(values.flipver()) : values, tag}}),
+                   white_is_zero ? full.invert() : full);
+    }
+  }
+}
+
+TEST_F(Viewer, AlphaMayFollowAnotherPlaneAndBeMultipliedIn) {
+  const VImage alpha = (left_half_ / 2 + 128).cast(VIPS_FORMAT_UCHAR);
+  const VImage multiplied = (grey_ * alpha / 255).rint().cast(VIPS_FORMAT_UCHAR);
+  expect_shows(tiff_of({{multiplied.bandjoin(grey_.flipver()).bandjoin(alpha),
+                         [](TIFF* tiff) {
+                           tile(tiff);
+                           TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISBLACK);
+                           TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+                           with_extras({EXTRASAMPLE_UNSPECIFIED, EXTRASAMPLE_ASSOCALPHA})(tiff);
+                         }}}),
+               grey_.bandjoin(alpha));
+}
+
 TEST_F(Viewer, WhiteMayBeZeroInAnyKindOfNumber) {
   const VImage full = grey_.scale();
   const VImage ink = full.invert();
@@ -567,6 +608,28 @@ TEST_F(Viewer, ACutOffAnimationIsNotAShorterOne) {
     }
   }
   EXPECT_EQ(features(gif.substr(0, gif.size() - 1)).paging.pages, 3);
+}
+
+TEST_F(Viewer, AnAnimatedPngNeedsItsFramesButNotItsClosingChunk) {
+  const std::string whole = apng_of(painting_, {painting_, other_});
+  EXPECT_EQ(features(whole.substr(0, whole.rfind("IEND") - 4)).paging.pages, 2);
+  expect_refusal(extractor_.extract(whole.substr(0, whole.rfind("fcTL") - 4)), Kind::unreadable, "ends too early");
+  // The last frame's data was in two chunks.
+  const size_t last = whole.rfind("fdAT");
+  const std::string first_half = png_chunk("fdAT", whole.substr(last + 4, (whole.size() - last) / 2));
+  expect_refusal(extractor_.extract(whole.substr(0, last - 4) + first_half), Kind::unreadable, "damaged");
+}
+
+TEST_F(Viewer, APictureThatEndsInZerosIsRefused) {
+  for (const char* format : {".heic[strip]", ".avif[effort=0,strip]", ".jp2"}) {
+    SCOPED_TRACE(format);
+    const std::string whole = saved_as(painting_, format);
+    for (const size_t zeros : {size_t{64}, whole.size() / 10, whole.size() * 7 / 10}) {
+      expect_refusal(extractor_.extract(whole.substr(0, whole.size() - zeros) + std::string(zeros, '\0')),
+                     Kind::unreadable, "damaged");
+    }
+    EXPECT_EQ(features(whole + std::string(4096, '\0')).descriptors, features(whole).descriptors);
+  }
 }
 
 TEST_F(Viewer, ATiffThatIsCutOffInItsPaletteIsRefused) {

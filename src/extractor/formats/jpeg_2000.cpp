@@ -155,9 +155,19 @@ VipsInterpretation interpretation_of(const opj_image_t& image, size_t bands, uin
   return depth == 8 ? VIPS_INTERPRETATION_sRGB : VIPS_INTERPRETATION_RGB16;
 }
 
+// OpenJPEG takes the zeros of a broken-off copy for data, and does not miss the end marker after the last tile.
+bool has_zeros_for_its_end(std::string_view file) {
+  constexpr std::string_view kTileStart("\xFF\x90\x00\x0A", 4);
+  constexpr std::string_view kZeros("\0\0\0\0\0\0\0\0", 8);
+  return file.ends_with(kZeros) && file.find("\xFF\xD9", file.rfind(kTileStart)) == std::string_view::npos;
+}
+
 }  // namespace
 
 Picture read_jpeg_2000(std::string_view file, Wish wish) {
+  if (wish.version > 2 && has_zeros_for_its_end(file)) {
+    throw Refused::damaged();
+  }
   require_page(wish.page, 1);
   const Decoder header(file, 0);
   const Shape shape = header.shape();

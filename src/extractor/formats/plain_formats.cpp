@@ -2,9 +2,11 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 #include <opencv2/core.hpp>
 
 #include "extractor/formats/formats.h"
+#include "extractor/formats/heif_items.h"
 #include "extractor/formats/libvips.h"
 #include "runtime/bytes.h"
 
@@ -48,6 +50,13 @@ bool gif_ends_inside_a_block(std::string_view file) {
     }
   }
   return !reader.ok();
+}
+
+// A broken-off copy into a file of the full size leaves zeros, which the decoders take for a picture. HEVC and AV1 end
+// their data with a set bit, and some encoders pad it a little. AV1 has runs of zeros elsewhere.
+bool ends_in_zeros(std::string_view coded) {
+  constexpr std::array<char, 64> kZeros{};
+  return coded.ends_with(std::string_view(kZeros.data(), kZeros.size()));
 }
 
 // While it lives, each new block of memory is filled with that byte.
@@ -105,6 +114,9 @@ Picture read_webp(std::string_view file, Wish wish) {
 // Where coded data ends before the picture does, libde265 and libheif report nothing and leave the rest of their planes
 // unwritten. So a picture that may show such planes is read again in other memory, and must come out the same.
 Picture read_heif(std::string_view file, Wish wish) {
+  if (wish.version > 2 && std::ranges::any_of(coded_pieces_of_heif(file), ends_in_zeros)) {
+    throw Refused::damaged();
+  }
   Picture picture = read_heif_in_memory_of(0, file, wish);
   // Luma and chroma of zero make a green with no red or blue at all.
   constexpr int kDarkestGreen = 40;

@@ -31,6 +31,9 @@ struct Chunks {
   std::string_view chromaticities;
   bool is_srgb = false;
   bool is_animated = false;
+  uint32_t announced_frames = 0;
+  // An animation without its closing chunk.
+  bool is_unclosed = false;
   // Whether the picture for viewers without animation is the first frame too.
   bool begins_with_still = false;
   std::vector<Frame> frames;
@@ -52,12 +55,17 @@ Chunks find_chunks(std::string_view file) {
       *kept = type == name ? body : *kept;
     }
     chunks.is_srgb |= type == "sRGB";
-    chunks.is_animated |= type == "acTL";
+    if (type == "acTL") {
+      ByteReader control(body);
+      chunks.is_animated = true;
+      chunks.announced_frames = read_number(control);
+    }
     if (type == "IEND" || (type == "IDAT" && !chunks.is_animated)) {
       break;
     }
     if (!reader.ok() && chunks.is_animated) {
-      throw Refused::cut_off();
+      chunks.is_unclosed = true;
+      break;
     }
     if (type == "fcTL") {
       chunks.frames.push_back({.control = body});
@@ -111,6 +119,16 @@ cv::Mat read_frame(std::string_view file, const Chunks& chunks, const Frame& fra
   return to_rgba(stored);
 }
 
+// Some programs leave out the closing chunk. Nothing is lost if the last frame that was announced is whole.
+void require_last_frame(std::string_view file, const Chunks& chunks) {
+  if (chunks.frames.empty() || chunks.frames.size() != chunks.announced_frames || chunks.frames.back().data.empty()) {
+    throw Refused::cut_off();
+  }
+  ByteReader control(chunks.frames.back().control);
+  control.take(4);
+  read_frame(file, chunks, chunks.frames.back(), control.take(8));
+}
+
 // What the screen shows after that frame.
 cv::Mat play(std::string_view file, const Chunks& chunks, cv::Size size, uint32_t last) {
   enum class Disposal : uint8_t { keep, clear, restore };
@@ -151,6 +169,9 @@ Picture read_png(std::string_view file, Wish wish) {
   const Shape shape = Shape::of(still);
   shape.require_within_limits();
   const Chunks chunks = find_chunks(file);
+  if (chunks.is_unclosed) {
+    require_last_frame(file, chunks);
+  }
   const auto pages = static_cast<uint32_t>(chunks.is_animated ? std::max<size_t>(chunks.frames.size(), 1) : 1);
   require_page(wish.page, pages);
   Picture picture;

@@ -14,7 +14,7 @@
 
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
-#include "extractor/formats/tiff_lab_planes.h"
+#include "extractor/formats/tiff_planes.h"
 
 namespace mosaic::extractor {
 namespace {
@@ -182,9 +182,20 @@ class Tiff {
            field(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE;
   }
 
+  bool has_grey_planes() const {
+    return has_planes_of(PHOTOMETRIC_MINISBLACK) || has_planes_of(PHOTOMETRIC_MINISWHITE);
+  }
+
+  // libvips cannot read it, and libtiff's own conversion garbles the tiles at the right edge.
+  bool has_one_deep_grey_plane_in_tiles() const {
+    const uint16_t photometric = field(TIFFTAG_PHOTOMETRIC);
+    return (photometric == PHOTOMETRIC_MINISBLACK || photometric == PHOTOMETRIC_MINISWHITE) &&
+           field(TIFFTAG_BITSPERSAMPLE) > 8 && field(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE &&
+           TIFFIsTiled(tiff_.get()) != 0;
+  }
+
   bool libvips_can_read(uint32_t version) const {
-    if (version > 2 && (has_planes_of(PHOTOMETRIC_MINISBLACK) || has_planes_of(PHOTOMETRIC_MINISWHITE)) &&
-        field(TIFFTAG_SAMPLEFORMAT) == SAMPLEFORMAT_UINT) {
+    if (version > 2 && has_grey_planes()) {
       return false;
     }
     const uint16_t compression = field(TIFFTAG_COMPRESSION);
@@ -213,6 +224,9 @@ class Tiff {
     if (version > 2 && has_planes_of(PHOTOMETRIC_CIELAB) && field(TIFFTAG_SAMPLESPERPIXEL) >= 3 &&
         (bits == 8 || bits == 16)) {
       return with_orientation_and_profile(without_other_channels(read_lab_planes(tiff_.get())));
+    }
+    if (version > 2 && bits >= 8 && (has_grey_planes() || has_one_deep_grey_plane_in_tiles())) {
+      return with_orientation_and_profile(read_grey_planes(tiff_.get()));
     }
     if (!libvips_can_read(version)) {
       return read_whole(directory.shape, version, whole);

@@ -1,4 +1,4 @@
-#include "extractor/formats/tiff_lab_planes.h"
+#include "extractor/formats/tiff_planes.h"
 
 #include <algorithm>
 #include <cstring>
@@ -19,7 +19,8 @@ T field(TIFF* tiff, uint32_t tag) {
 }
 
 // A strip is taken for a tile of the full width.
-VImage read_plane(TIFF* tiff, uint16_t channel, size_t sample_bytes) {
+VImage read_plane(TIFF* tiff, uint16_t channel, VipsBandFormat format) {
+  const size_t sample_bytes = vips_format_sizeof(format);
   const size_t width = field<uint32_t>(tiff, TIFFTAG_IMAGEWIDTH);
   const size_t height = field<uint32_t>(tiff, TIFFTAG_IMAGELENGTH);
   const bool is_tiled = TIFFIsTiled(tiff) != 0;
@@ -43,22 +44,59 @@ VImage read_plane(TIFF* tiff, uint16_t channel, size_t sample_bytes) {
       }
     }
   }
-  VipsImage* const copy =
-      vips_image_new_from_memory_copy(plane.data(), plane.size(), static_cast<int>(width), static_cast<int>(height), 1,
-                                      sample_bytes == 1 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT);
+  VipsImage* const copy = vips_image_new_from_memory_copy(plane.data(), plane.size(), static_cast<int>(width),
+                                                          static_cast<int>(height), 1, format);
   if (copy == nullptr) {
     throw Refused::out_of_memory();
   }
   return VImage(copy);
 }
 
+VipsBandFormat format_of(TIFF* tiff) {
+  const auto bits = field<uint16_t>(tiff, TIFFTAG_BITSPERSAMPLE);
+  const auto kind = field<uint16_t>(tiff, TIFFTAG_SAMPLEFORMAT);
+  if (kind == SAMPLEFORMAT_UINT || kind == SAMPLEFORMAT_VOID) {
+    return bits == 8 ? VIPS_FORMAT_UCHAR : (bits == 16 ? VIPS_FORMAT_USHORT : VIPS_FORMAT_UINT);
+  }
+  if (kind == SAMPLEFORMAT_INT) {
+    return bits == 8 ? VIPS_FORMAT_CHAR : (bits == 16 ? VIPS_FORMAT_SHORT : VIPS_FORMAT_INT);
+  }
+  if (kind != SAMPLEFORMAT_IEEEFP || bits != 32) {
+    throw Refused::rare("a TIFF in planes of short floats or complex numbers");
+  }
+  return VIPS_FORMAT_FLOAT;
+}
+
 }  // namespace
+
+VImage read_grey_planes(TIFF* tiff) {
+  const VipsBandFormat format = format_of(tiff);
+  VImage shown = read_plane(tiff, 0, format);
+  if (field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_MINISWHITE &&
+      vips_band_format_isuint(format) != FALSE) {
+    shown = shown.invert();
+  }
+  uint16_t extras = 0;
+  uint16_t* kinds = nullptr;
+  TIFFGetField(tiff, TIFFTAG_EXTRASAMPLES, &extras, &kinds);
+  for (uint16_t extra = 0; extra < extras && shown.bands() == 1; ++extra) {
+    if (kinds[extra] != EXTRASAMPLE_UNSPECIFIED) {
+      shown = shown.bandjoin(read_plane(tiff, field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL) - extras + extra, format));
+    }
+    if (kinds[extra] == EXTRASAMPLE_ASSOCALPHA) {
+      const double opaque = format == VIPS_FORMAT_FLOAT ? 1 : vips_image_get_format_max(format);
+      shown = (shown[0] * opaque / shown[1]).cast(format).bandjoin(shown[1]);
+    }
+  }
+  return shown.copy(VImage::option()->set(
+      "interpretation", format == VIPS_FORMAT_USHORT ? VIPS_INTERPRETATION_GREY16 : VIPS_INTERPRETATION_B_W));
+}
 
 VImage read_lab_planes(TIFF* tiff) {
   const size_t sample_bytes = field<uint16_t>(tiff, TIFFTAG_BITSPERSAMPLE) / 8;
   std::vector<VImage> bands;
   for (uint16_t channel = 0; channel < field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL); ++channel) {
-    const VImage stored = read_plane(tiff, channel, sample_bytes);
+    const VImage stored = read_plane(tiff, channel, sample_bytes == 1 ? VIPS_FORMAT_UCHAR : VIPS_FORMAT_USHORT);
     const VImage wide = sample_bytes == 1 ? stored.cast(VIPS_FORMAT_USHORT) << 8 : stored;
     // Lightness is unsigned and has 15 bits. The others keep their bits.
     bands.push_back(channel == 0 ? (wide >> 1).cast(VIPS_FORMAT_SHORT)
