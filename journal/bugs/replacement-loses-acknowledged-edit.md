@@ -18,6 +18,6 @@ its own listing. So the other write is either handed to it, or is refused and ta
 
 **Cost.** One more read for each replacement, of its own image. The other reads only moved. A seal is one more write, in a race or after a failed publish, and a new kind of entry, `x`, that is kept for good.
 
-**What remains.** An edit that takes a later version keeps its listing beside the new one, as the manual says. Ending it too would mean replacing twice.
+**What remains.** An edit that takes a later version keeps its listing beside the new one, as the manual says. Ending it too would mean replacing twice. The [next replacement](edit-lost-to-two-replacements.md) takes it over.
 
 **Tests.** `OverlappingWrites.AReplacementLosesNoAcknowledgedEdit` and `.OfTwoReplacementsTheOneThatRemainsHasTheTextsOfBoth`, which failed before. The mutation is `seal-ignored`.

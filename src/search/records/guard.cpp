@@ -43,6 +43,7 @@ Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const
       .origin = stored->origin,
       .label = layout::parse_label(stored->encoded_label).value_or(Label()),
       .replaces = dht::Batch::parse(stored->replaces).value_or(dht::Batch()),
+      .inherited = stored->inherited,
       .done = record.is_done(store, *stored),
       .thumbnail = record.read_thumbnail(store, *stored),
       .frees_shared_thumbnail =
@@ -214,6 +215,7 @@ Objection Objection::parse(std::string_view reason) {
                       .origin = dht::Version{encoded.origin()},
                       .label = layout::parse_label(encoded.label()).value_or(Label()),
                       .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
+                      .inherited = encoded.inherited(),
                       .done = encoded.done(),
                       .thumbnail = encoded.thumbnail(),
                       .frees_shared_thumbnail = encoded.frees_shared_thumbnail()};
@@ -237,6 +239,7 @@ std::string Objection::reason() const {
   encoded.set_label(layout::encode_label(label));
   encoded.set_origin(static_cast<uint64_t>(origin));
   encoded.set_replaces(replaces.bytes());
+  encoded.set_inherited(static_cast<uint32_t>(inherited.to_ulong()));
   encoded.set_done(done);
   encoded.set_thumbnail(thumbnail);
   encoded.set_frees_shared_thumbnail(frees_shared_thumbnail);

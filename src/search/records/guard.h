@@ -49,6 +49,7 @@ struct Objection {
   Label label;
   // The tombstones of those that it replaces. Unless it is done, they may not have been sent.
   dht::Batch replaces;
+  Label::Texts inherited;
   bool done = false;
   std::string thumbnail;
   // No other listing shows the shared thumbnail, so the writer should delete it.

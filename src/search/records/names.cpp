@@ -14,11 +14,35 @@ bool is_saved(const dht::WriteResult& result) {
   return result.status == dht::WriteResult::Status::saved && result.refusals.empty();
 }
 
-size_t count_texts(const Label& label) {
-  return std::ranges::count_if(Label::kTexts, [&](auto text) { return !(label.*text).empty(); });
+size_t count_texts(const Label& label) { return (~label.empty_texts()).count(); }
+
+// An edit that overlaps a replacement can keep the old listing alive. This gives both listings the label that
+// `successor` would have if the edit had come first. False if none that it took over from is still live.
+bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
+  bool has_predecessor = false;
+  size_t sources = 0;
+  for ([[maybe_unused]] const dht::Entry& tombstone : successor.replaces) {
+    ++sources;
+  }
+  for (const dht::Entry& tombstone : successor.replaces) {
+    const std::optional<layout::ParsedName> name = layout::parse_name(tombstone);
+    const auto found = name ? listings.find(name->id) : listings.end();
+    if (found == listings.end() || found->second.origin > tombstone.version || successor.inherited.none()) {
+      continue;
+    }
+    has_predecessor = true;
+    if (OwnListing& old = found->second; old.version > tombstone.version) {
+      // Among several, a text that this one lacks may have come from another.
+      const Label::Texts unknown = sources == 1 ? Label::Texts() : old.label.empty_texts();
+      successor.label.copy_from(old.label, successor.inherited & ~unknown);
+      successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn;
+      old.label = successor.label;
+    }
+  }
+  return has_predecessor;
 }
 
-Legacy legacy_of(const std::map<ImageId, OwnListing>& listings, ImageId heir) {
+Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
   std::map<ImageId, dht::Version> replaced_at;
   for (const OwnListing& listing : listings | std::views::values) {
     for (const dht::Entry& tombstone : listing.replaces) {
@@ -28,6 +52,11 @@ Legacy legacy_of(const std::map<ImageId, OwnListing>& listings, ImageId heir) {
     }
   }
   Legacy legacy{.heir_replaced_at = replaced_at[heir]};
+  for (auto& [id, listing] : listings) {
+    if (catch_up(listing, listings) && id == heir) {
+      legacy.heir_caught_up = listing.label;
+    }
+  }
   std::multimap<size_t, Label, std::greater<>> labels_by_texts;
   for (const auto& [id, listing] : listings) {
     if (id != heir) {
@@ -122,7 +151,7 @@ Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes names
       }
     }
   }
-  co_return legacy_of(live, heir);
+  co_return legacy_of(std::move(live), heir);
 }
 
 Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, dht::Version last, Time deadline) {
@@ -145,7 +174,11 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
       break;
     }
     Objection missed = Objection::parse(result.refusals.front().reason);
-    listing = {.label = std::move(missed.label), .version = missed.version, .replaces = std::move(missed.replaces)};
+    listing = {.label = std::move(missed.label),
+               .version = missed.version,
+               .replaces = std::move(missed.replaces),
+               .inherited = missed.inherited,
+               .origin = missed.origin};
   }
   co_return listing;
 }

@@ -32,6 +32,8 @@ struct Legacy {
   size_t listings = 0;
   // One of them has replaced the heir's own listings below this version, so their texts are out of date.
   dht::Version heir_replaced_at = dht::Version::none;
+  // If the heir's own listing has taken over from one of them before: its label, with their edits since.
+  std::optional<Label> heir_caught_up;
 };
 
 class Names {

@@ -87,14 +87,31 @@ struct Publisher::Job {
   Legacy legacy;
   bool has_rivals = false;
 
+  Label own_label() const { return stored.version > legacy.heir_replaced_at ? stored.label : Label(); }
+
   Label label() const {
-    Label before = stored.version > legacy.heir_replaced_at ? stored.label : Label();
+    Label before = own_label();
+    if (legacy.heir_caught_up) {
+      before.copy_from(*legacy.heir_caught_up, stored.inherited);
+    }
     before.fill_from(legacy.label);
     return edit.applied_to(before);
   }
 
+  Label::Texts inherited() const {
+    if (replaced.versions.empty()) {
+      return stored.inherited & edit.left_out();
+    }
+    return (own_label().empty_texts() | (legacy.heir_caught_up ? stored.inherited : Label::Texts())) & edit.left_out();
+  }
+
   // The tombstones of an unfinished replacement, which would be lost with the listing that this one overwrites.
   dht::Batch owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
+
+  // Those of a finished one stay too while they tell where its inherited texts came from.
+  dht::Batch kept_tombstones() const {
+    return replaced.versions.empty() && inherited().any() ? stored.replaces : owed_tombstones();
+  }
 
   std::string thumbnail() const {
     if (label().thumbnail_withdrawn) {
@@ -301,7 +318,8 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
                  .keeps_geometry = job->keeps_geometry,
                  .unless_removed = job->edit.unless_removed,
                  .frees_shared_thumbnail = job->stored.frees_shared_thumbnail,
-                 .replaces = tombstones_of(*job)});
+                 .replaces = tombstones_of(*job),
+                 .inherited = job->inherited()});
     const dht::WriteResult result = co_await dht_.write(
         std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     if (result.status == Status::busy) {
@@ -321,10 +339,10 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
 dht::Batch Publisher::tombstones_of(const Job& job) const {
   dht::Batch tombstones = names_.first_tombstones(job.edit.name, job.replaced);
   size_t count = job.replaced.versions.size();
-  for (const dht::Entry& owed : job.owed_tombstones()) {
-    const std::optional<layout::ParsedName> name = layout::parse_name(owed);
+  for (const dht::Entry& kept : job.kept_tombstones()) {
+    const std::optional<layout::ParsedName> name = layout::parse_name(kept);
     if (name && !job.replaced.versions.contains(name->id) && count++ < kTombstonesAtOnce) {
-      tombstones.add(owed);
+      tombstones.add(kept);
     }
   }
   return tombstones;

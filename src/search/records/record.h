@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -33,6 +34,8 @@ struct Label {
   bool thumbnail_withdrawn = false;
 
   static constexpr std::array kTexts = {&Label::title, &Label::url, &Label::rights};
+  // By their places in `kTexts`.
+  using Texts = std::bitset<kTexts.size()>;
 
   // Takes over a withdrawal, and the texts that it lacks.
   void fill_from(const Label& other) {
@@ -42,6 +45,20 @@ struct Label {
         this->*text = other.*text;
       }
     }
+  }
+  void copy_from(const Label& other, Texts texts) {
+    for (size_t i = 0; i < kTexts.size(); ++i) {
+      if (texts[i]) {
+        this->*kTexts.at(i) = other.*kTexts.at(i);
+      }
+    }
+  }
+  Texts empty_texts() const {
+    Texts texts;
+    for (size_t i = 0; i < kTexts.size(); ++i) {
+      texts[i] = (this->*kTexts.at(i)).empty();
+    }
+    return texts;
   }
   bool operator==(const Label&) const = default;
 };
@@ -56,6 +73,7 @@ struct ListingEdit {
   // Fail with `not_found` rather than bring back a listing that was removed or replaced.
   bool unless_removed = false;
 
+  Label::Texts left_out() const { return Label::Texts().set(0, !title).set(1, !url).set(2, !rights); }
   Label applied_to(const Label& before) const {
     return {name, title.value_or(before.title), url.value_or(before.url), rights.value_or(before.rights),
             withdraws_thumbnail.value_or(before.thumbnail_withdrawn)};
@@ -77,6 +95,10 @@ struct OwnListing {
   bool has_thumbnail = false;
   // The tombstones of the listings that it replaces. Only their names and versions can be relied on.
   dht::Batch replaces;
+  // The texts that it only took over from those.
+  Label::Texts inherited;
+  // The version at which it was first published, before any amendment.
+  dht::Version origin = dht::Version::none;
 };
 
 // One publisher's part in a record.

@@ -60,6 +60,8 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const w
       wire::OwnState::Listing& own = *state.add_listings();
       own.set_index(index);
       own.set_version(static_cast<uint64_t>(listing.version));
+      own.set_origin(static_cast<uint64_t>(listing.origin));
+      own.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
       own.set_done(record.is_done(store, listing));
       own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
                                               : !record.read_thumbnail(store, listing).empty());
@@ -87,7 +89,9 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
                               .version = dht::Version{own.version()},
                               .done = own.done(),
                               .has_thumbnail = own.has_thumbnail(),
-                              .replaces = std::move(*replaces)});
+                              .replaces = std::move(*replaces),
+                              .inherited = own.inherited(),
+                              .origin = dht::Version{own.origin()}});
   }
   return state;
 }

@@ -42,6 +42,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
+  statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
   const ImageId id = record.id;
   const auto slot = layout::Slot::of(key.id(), listing.label.name);
   add_signed(batch, key, {id.key, layout::slot_name(layout::kListingKind, id, slot), version, {}},

@@ -26,6 +26,8 @@ struct NewListing {
   bool frees_shared_thumbnail = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
   dht::Batch replaces;
+  // The texts that it only took over from those listings.
+  Label::Texts inherited;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.

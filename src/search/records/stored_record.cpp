@@ -26,6 +26,7 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.publisher = std::move(*statement.mutable_publisher());
     listing.encoded_label = std::move(*statement.mutable_label());
     listing.replaces = std::move(*statement.mutable_replaces());
+    listing.inherited = statement.inherited();
     listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
     listing.unless_removed = statement.unless_removed();
     if (statement.has_thumbnail()) {

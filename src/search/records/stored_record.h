@@ -23,6 +23,8 @@ struct StoredListing {
   std::optional<layout::Tag> thumbnail;
   // The packed tombstones of the listings that it replaces.
   std::string replaces;
+  // The texts that it only took over from those.
+  Label::Texts inherited;
   // The version at which it was first published, before any amendment.
   dht::Version origin{};
   bool unless_removed = false;

@@ -144,6 +144,47 @@ TEST_F(OverlappingWrites, AReplacementLosesNoAcknowledgedEdit) {
   });
 }
 
+TEST_F(OverlappingWrites, TheNextReplacementKeepsAnEditThatOutlivedTheFirst) {
+  for (const bool repeats : {true, false}) {
+    for (const std::string title : {"corrected", ""}) {
+      size_t outlived = 0;
+      for_every_overlap([&](const Race& race) {
+        const vision::Features rescan = new_image();
+        const Acknowledged both =
+            race(replacing(rescan, {.name = name, .rights = "new"}), editing({.name = name, .title = title}));
+        outlived += network.read(id).live() ? 1 : 0;
+        const vision::Features last = repeats ? rescan : new_image();
+        ASSERT_TRUE(both.first && network.replace(kNear, last, {.name = name}));
+        const Label expected{.name = name, .title = both.second ? title : "old", .rights = "new"};
+        EXPECT_EQ(labels_of({id, id_of(last)}), std::vector{expected});
+      });
+      EXPECT_GT(outlived, 0);
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, ARepeatedReplacementKeepsTheEditsOfBothListings) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Acknowledged both = race(replacing(rescan, {.name = name}), editing({.name = name, .title = "new"}));
+    world.run_for(5s);
+    const ImageId old_scan = std::exchange(id, id_of(rescan));
+    ASSERT_TRUE(world.run(editing({.name = name, .rights = "new"})(kNear)));
+    ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
+    const Label expected{.name = name, .title = both.second ? "new" : "old", .rights = "new"};
+    EXPECT_EQ(labels_of({old_scan, id}), std::vector{expected});
+  });
+}
+
+TEST_F(OverlappingWrites, ARepeatedReplacementKeepsItsTextsIfTheOldImageWasPublishedAnew) {
+  list_new_image();
+  const vision::Features rescan = new_image();
+  ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
+  ASSERT_TRUE(network.publish(kNear, image, {.name = name, .title = "anew"}));
+  ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
+  EXPECT_EQ(labels_of({id, id_of(rescan)}), (std::vector{Label{.name = name, .title = "old", .rights = "old"}}));
+}
+
 TEST_F(OverlappingWrites, OfTwoReplacementsTheOneThatRemainsHasTheTextsOfBoth) {
   for_every_overlap([&](const Race& race) {
     const vision::Features one = new_image();
