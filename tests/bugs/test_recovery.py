@@ -101,7 +101,7 @@ def test_a_client_publishes_again_after_all_holders_restart_and_some_move(site):
     assert until(lambda: can_publish(client), 120, pause=10)
 
 
-@open_bug("power-cut-and-one-death")
+@open_bug("K19-power-cut-and-one-death")
 @takes_minutes(2)
 def test_four_of_five_peers_serve_after_a_power_cut(site):
     peers = site.found(5)

@@ -1,0 +1,26 @@
+# What the fixes cost
+
+`make bench` ran at 9d7d5af and at 865b588 in turn, three times each, on a quiet machine with 32 cores. [The manual](../docs/performance.md#the-standard-benchmark) has the table.
+In medians, a search's p99 rose by 8%, its CPU by 22% and its datagrams from 29 to 41. Publishes and recall stayed within the range of the old runs.
+
+The fixes were timed together, so no fix's own share is known from this. [Confirmed reads](bugs/K6-frozen-clock-serves-removed-image.md), switched off and on among 12 local peers,
+gave about the same rise in datagrams. The compiler's profile was not recorded anew, so changed functions are compiled without one. The benchmark sends descriptors,
+and so leaves out the new process for each picture. Each file in [bugs](bugs) says what its fix costs in availability, formats and protocol.
+
+The manual's earlier table, of 9d7d5af beside 0.4.0, is kept here.
+
+| | 9d7d5af | 0.4.0 |
+| --- | --- | --- |
+| search p99, ms | 3.92, 4.01, 4.10 | 3.68, 3.97, 4.14 |
+| CPU a search, idle cost included, ms | 4.4, 4.9, 5.3 | 5.6, 6.6, 5.8 |
+| datagrams a search, likewise | 29, 30, 29 | 63, 65, 64 |
+| publish p99, ms | 238, 240, 240 | 240, 240, 254 |
+| CPU a publish, ms | 12.6, 14.1, 14.1 | 16.6, 15.9, 16.8 |
+| hard recall@1 | 0.967, 0.963, 0.975 | 0.960, 0.964, 0.962 |
+| search by a small picture over HTTP, with extraction, ms | 58, 62, 61 | 56, 54, 64 |
+| search by a photograph, ms | 139, 139, 151 | 148, 146, 151 |
+| `mosaic remove` of one file, ms | 9, 34, 39 | 8, 41, 40 |
+| CPU of both scripts in all, s | **285, 278, 285** | 230, 229, 236 |
+
+The three rows before the last are medians from `bench/features.py --images 500`, on 8 peers. The last row includes preloading, whole folders, restarts and
+leaving, and it is not known which of those has become dearer.
