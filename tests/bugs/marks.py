@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from local_network import REPOSITORY
+
 
 class SetUpFailed(Exception):
     pass
@@ -16,6 +18,7 @@ def require(condition, what):
 
 def open_bug(name, *, sometimes=False):
     """The bug of journal/bugs/NAME.md, which the README lists among its known issues."""
+    require((REPOSITORY / f"journal/bugs/{name}.md").exists(), f"the journal has no {name}")
     return pytest.mark.xfail(reason=name, raises=AssertionError, strict=not sometimes)
 
 

@@ -7,11 +7,13 @@ import threading
 import time
 from functools import partial
 
+import pytest
+
 from local_network import wait_for
 
 from .faults import on_own_disks, slow_disks
 from .images import descriptors, features, id_of, one_changed
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import calm_down, found, patiently, running, sure
 from .timing import each, until
 
@@ -135,14 +137,17 @@ def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
 
 
 @takes_minutes(1)
-def test_removed_images_leave_a_holder_with_a_slow_disk(site):
+@pytest.mark.parametrize(
+    "size", [48, pytest.param(300, marks=open_bug("K7-removed-data-on-suspended-holder", sometimes=True))]
+)
+def test_removed_images_leave_a_holder_with_a_slow_disk(site, size):
     peer, *_, slow = found(on_own_disks(site.new_peers(4)))
-    ids = peer.save_numbered(range(20))
+    ids = [peer.save(descriptors(seed, size)) for seed in range(20)]
     with slow_disks([slow], 2, open_for=0.05):
         for _ in range(12):
             patiently(partial(peer.remove, "0" * 32))
             time.sleep(0.7)
-        for image_id in ids.values():
+        for image_id in ids:
             peer.erase(image_id)
         time.sleep(60)
         assert b"\nmosaic_postings_stored 0\n" in sure(lambda: slow.call("GET", "/metrics"))

@@ -125,7 +125,6 @@ def held_up(peer, seconds, first_seed):
 LARGE_DATAGRAMS = "meta length > 700"
 
 
-@open_bug("slow-holder-after-a-stall", sometimes=True)
 @takes_minutes(1)
 def test_one_bad_line_is_left_out_soon_after_a_general_stall(site):
     peers = site.new_peers(5)
@@ -142,7 +141,7 @@ def test_one_bad_line_is_left_out_soon_after_a_general_stall(site):
     assert sum(late) <= len(late) / 2
 
 
-@open_bug("three-slow-holders", sometimes=True)
+@open_bug("K16-three-slow-holders", sometimes=True)
 @takes_minutes(2)
 def test_three_holders_on_bad_lines_are_replaced_by_sound_peers(site):
     peers = site.new_peers(8, "--split-at", 300)
@@ -155,7 +154,7 @@ def test_three_holders_on_bad_lines_are_replaced_by_sound_peers(site):
     assert sum(late) <= len(late) / 4
 
 
-@open_bug("slow-syncs-and-one-death", sometimes=True)
+@open_bug("K20-slow-syncs-and-one-death", sometimes=True)
 @takes_minutes(2)
 def test_one_death_among_slow_disks_stops_reads_only_briefly(site):
     peers = found(on_own_disks(site.new_peers(5)))
