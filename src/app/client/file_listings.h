@@ -24,6 +24,8 @@ struct Page {
   bool is_published_under_any_name = false;
   bool is_withdrawn_under_any_name = false;
   bool stays_removed = false;
+  // Its record shows a removal, but the image was put back since, or has only changed names.
+  bool outlives_removal = false;
 
   bool is_listed() const { return !listing.is_null(); }
   bool is_new() const { return !is_listed() && !stays_removed; }
@@ -69,13 +71,18 @@ class FileListings {
 
  private:
   bool was_removed(const Json& record) const;
+  bool is_still_published(const Json& record) const;
+  bool has_moved_here(search::ImageId id, const Json& catalogue) const;
+  bool is_earlier(const std::string& id) const;
   const FormerId* as_former(const std::string& id);
   size_t index_of(const FormerId& old) const;
   void sort_namesakes(const Json& catalogue);
   Json listing_in_record(const std::string& id) const;
   EarlierImage read_earlier(Json listing, const PublishedFiles::State* then, bool is_of_this_file) const;
-  void find_removals_in_catalogue();
-  void find_rescans_of_removed_pages();
+  void find_removals_in_catalogue(const Json& removed);
+  const PublishedFiles::State* find_last_state(const Json& catalogue, const Json& removed) const;
+  std::vector<size_t> pages_without_earlier_scan() const;
+  void find_rescans_of_removed_pages(const PublishedFiles::State& last);
 
   BatchWorker& worker_;
   const InputFile& file_;

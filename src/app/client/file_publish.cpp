@@ -120,10 +120,19 @@ class FilePublish {
            (image.is_thumbnail_withdrawn && std::ranges::any_of(seen_.pages, shows_thumbnail));
   }
 
+  // Where the cache does not tell, all the images of the name may have been its pages at once.
+  size_t most_pages_beside(const EarlierImage& image) const {
+    return image.state != nullptr ? image.state->ids.size()
+                                  : std::ranges::count_if(seen_.pages, &Page::is_listed) +
+                                        std::ranges::count(seen_.earlier, nullptr, &EarlierImage::state);
+  }
+
   // Why the image must stay in spite of --replace, or null.
   const char* reason_to_keep(const EarlierImage& image) const {
-    if (is_careful_ && image.state != nullptr && image.state->ids.size() > seen_.pages.size()) {
-      return "the file has fewer pages than it had, and may be incomplete. If not, give it alone";
+    if (is_careful_ && most_pages_beside(image) > seen_.pages.size()) {
+      return image.state != nullptr
+                 ? "the file has fewer pages than it had, and may be incomplete. If not, give it alone"
+                 : "the file has fewer pages than its name has images, and may be incomplete. If not, give it alone";
     }
     if (image.heir ? seen_.pages[*image.heir].stays_removed : is_any_removed()) {
       return "the page in its place may be one that is skipped";
@@ -208,10 +217,11 @@ class FilePublish {
   // Returns the number replaced, where that was asked for.
   Json send() {
     for (const EarlierImage& image : replaced_) {
-      if (image.is_last_listing) {
-        published_.note_replaced(image.id(),
-                                 image.is_thumbnail_withdrawn ? Replaced::without_thumbnail : Replaced::with_thumbnail);
-      }
+      published_.note_replaced(
+          image.id(), image.names,
+          {.name = label_.name,
+           .how = image.is_thumbnail_withdrawn ? Replaced::without_thumbnail : Replaced::with_thumbnail,
+           .follows_removal = image.was_once_removed});
     }
     size_t replaced = 0;
     for (size_t page = 0; page < seen_.pages.size(); ++page) {
@@ -261,8 +271,8 @@ class FilePublish {
       features.thumbnail.clear();
     }
     std::vector<Parameter> parameters = label_parameters(page, withdraws);
-    // A removal may come between the look and this write.
-    parameters.emplace_back("unless_removed", is_careful_);
+    // A removal may come between the look and this write. The peer cannot tell it from an older one.
+    parameters.emplace_back("unless_removed", is_careful_ && !page.outlives_removal);
     if (replaces_by_name()) {
       parameters.emplace_back("replace", true);
     } else {

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 
+#include "app/client/output.h"
 #include "app/client/peer_client.h"
 #include "app/http/descriptor_formats.h"
 #include "app/http/image_reader.h"
@@ -32,7 +33,8 @@ constexpr auto kSystemFolders = std::to_array<std::string_view>(
 
 std::string ending_of(const fs::path& path) { return lower_case(path.extension().string()); }
 
-void add_folder(const fs::path& folder, const fs::path& name, std::vector<InputFile>& files) {
+void add_folder(const fs::path& folder, const fs::path& name, SystemFolders system_folders,
+                std::vector<InputFile>& files) {
   std::error_code error;
   std::vector<fs::directory_entry> entries(fs::directory_iterator(folder, error), fs::directory_iterator());
   if (error) {
@@ -41,13 +43,22 @@ void add_folder(const fs::path& folder, const fs::path& name, std::vector<InputF
   std::ranges::sort(entries);
   for (const fs::directory_entry& entry : entries) {
     const fs::path own_name = entry.path().filename();
-    if (own_name.string().starts_with('.') || std::ranges::count(kSystemFolders, lower_case(own_name.string())) > 0) {
+    if (own_name.string().starts_with('.')) {
       continue;
     }
-    if (entry.is_directory(error) && !entry.is_symlink(error)) {
-      add_folder(entry, name / own_name, files);
-    } else {
+    if (!entry.is_directory(error) || entry.is_symlink(error)) {
       files.push_back({.path = entry, .name = name / own_name, .optional = !has_image_ending(entry)});
+    } else if (std::ranges::count(kSystemFolders, lower_case(own_name.string())) == 0) {
+      add_folder(entry, name / own_name, system_folders, files);
+    } else if (system_folders == SystemFolders::enter) {
+      const size_t first = files.size();
+      add_folder(entry, name / own_name, system_folders, files);
+      for (InputFile& file : std::span(files).subspan(first)) {
+        file.system_folder = own_name;
+      }
+    } else {
+      fmt::print(stderr, "note: {} is left out, as a folder of deleted files or previews; give it too if you want it\n",
+                 printable(as_utf8(entry.path().string())));
     }
   }
 }
@@ -78,11 +89,11 @@ std::string read_descriptor_file(const fs::path& path) {
 
 bool has_image_ending(const fs::path& path) { return std::ranges::count(kImageEndings, ending_of(path)) > 0; }
 
-std::vector<InputFile> find_input_files(std::span<const fs::path> paths) {
+std::vector<InputFile> find_input_files(std::span<const fs::path> paths, SystemFolders system_folders) {
   std::vector<InputFile> files;
   for (const fs::path& path : paths) {
     if (std::error_code ignored; fs::is_directory(path, ignored)) {
-      add_folder(path, "", files);
+      add_folder(path, "", system_folders, files);
     } else {
       files.push_back({.path = path, .name = path.filename()});
     }

@@ -22,13 +22,19 @@ struct InputFile {
   bool optional = false;
   // Why it cannot be read, if that is known already.
   std::string problem;
+  // The name of the recycle bin or the like in which it was found, if any.
+  std::string system_folder;
 };
 
 bool has_image_ending(const std::filesystem::path& path);
 
-// Goes through folders in order of name. It leaves out hidden entries and the folders that file servers and Windows
-// keep for themselves, and does not follow links to other folders.
-std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths);
+// Those that file servers and Windows keep for themselves.
+enum class SystemFolders : uint8_t { leave_out, enter };
+
+// Goes through folders in order of name. It leaves out hidden entries, and does not follow links to other folders.
+// Each system folder that it leaves out is named on standard error.
+std::vector<InputFile> find_input_files(std::span<const std::filesystem::path> paths,
+                                        SystemFolders system_folders = SystemFolders::leave_out);
 
 // Pictures and features are known by their content, and .npy, .bvecs and .fvecs by their ending. Throws Rejected.
 vision::Features read_image(const InputFile& file, ExtractorPool& extractors, vision::Reading reading = {});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,7 +17,9 @@ namespace mosaic::app::client {
 struct EarlierImage {
   Json listing;
   bool is_thumbnail_withdrawn = false;
-  bool is_last_listing = false;
+  bool was_once_removed = false;
+  // Of all our listings of it, if its record has this one.
+  std::set<std::string> names;
   // The file as it was then, or null if that is not known.
   const PublishedFiles::State* state = nullptr;
   // The index of the page that takes its place.

@@ -32,6 +32,13 @@ uint64_t mark_of(const std::string& id, PublishedFiles::Replaced how) {
   return hash64(fmt::format("replaced {} {}", static_cast<int>(how), id));
 }
 
+// These two are details of the mark that they follow.
+uint64_t name_mark_of(const std::string& id, const std::string& name) {
+  return hash64(fmt::format("replaced under {} {}", id, name));
+}
+
+uint64_t removal_mark_of(const std::string& id) { return hash64("replaced after removal " + id); }
+
 std::string line_of(uint64_t key, std::span<const search::ImageId> ids = {}) {
   std::string line = fmt::format("{} {}", key, ids.size());
   for (const search::ImageId id : ids) {
@@ -126,11 +133,20 @@ void PublishedFiles::acknowledge(uint64_t fingerprint, std::span<const search::I
   append(line_of(fingerprint, ids));
 }
 
-void PublishedFiles::note_replaced(const std::string& id, Replaced how) {
+void PublishedFiles::note_replaced(const std::string& id, const std::set<std::string>& names,
+                                   const Replacement& replacement) {
   const std::lock_guard lock(mutex_);
+  std::set<std::string>& lost = names_lost_in_this_run_[id];
+  lost.insert(replacement.name);
   const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
-  if (parsed && replaced_in_this_run_.emplace(id, how).second) {
-    append(line_of(mark_of(id, how), {&*parsed, 1}));
+  if (parsed && !names.empty() && std::ranges::includes(lost, names) &&
+      replaced_in_this_run_.emplace(id, replacement).second) {
+    const std::span image(&*parsed, 1);
+    std::string lines = line_of(mark_of(id, replacement.how), image);
+    for (const std::string& name : lost) {
+      lines += line_of(name_mark_of(id, name), image);
+    }
+    append(lines + (replacement.follows_removal ? line_of(removal_mark_of(id), image) : ""));
   }
 }
 
@@ -139,13 +155,13 @@ void PublishedFiles::note_saved(const std::string& id) {
   if (replaced(id) != Replaced::no) {
     append(line_of(mark_of(id, Replaced::with_thumbnail)) + line_of(mark_of(id, Replaced::without_thumbnail)));
   }
-  replaced_in_this_run_[id] = Replaced::no;
+  replaced_in_this_run_[id] = {};
 }
 
 PublishedFiles::Replaced PublishedFiles::replaced(const std::string& id) const {
   const std::lock_guard lock(mutex_);
   if (const auto found = replaced_in_this_run_.find(id); found != replaced_in_this_run_.end()) {
-    return found->second;
+    return found->second.how;
   }
   for (const Replaced how : {Replaced::without_thumbnail, Replaced::with_thumbnail}) {
     if (by_fingerprint_.contains(mark_of(id, how))) {
@@ -153,6 +169,25 @@ PublishedFiles::Replaced PublishedFiles::replaced(const std::string& id) const {
     }
   }
   return Replaced::no;
+}
+
+bool PublishedFiles::was_replaced_under(const std::string& id, const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_lost_in_this_run_.find(id);
+  return found != names_lost_in_this_run_.end() ? found->second.contains(name) : has_detail(id, name_mark_of(id, name));
+}
+
+bool PublishedFiles::was_replaced_after_removal(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = replaced_in_this_run_.find(id);
+  return found != replaced_in_this_run_.end() ? found->second.follows_removal : has_detail(id, removal_mark_of(id));
+}
+
+// One that stands before the image's mark belongs to an earlier replacement.
+bool PublishedFiles::has_detail(const std::string& id, uint64_t detail) const {
+  const auto mark = by_fingerprint_.find(mark_of(id, replaced(id)));
+  const auto found = by_fingerprint_.find(detail);
+  return mark != by_fingerprint_.end() && found != by_fingerprint_.end() && found->second > mark->second;
 }
 
 // In one write, since other commands may be appending too.

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -47,13 +48,24 @@ class PublishedFiles {
   // The network does not tell a replaced listing from a removed one, but a replaced image may only have moved to
   // another name. These answer for this run too.
   enum class Replaced : uint8_t { no, with_thumbnail, without_thumbnail };
-  // Before an image's last listing is replaced. It holds until the image is saved again.
-  void note_replaced(const std::string& id, Replaced how);
+  struct Replacement {
+    std::string name;
+    Replaced how = Replaced::no;
+    // The record shows a removal for good, even once the image is back.
+    bool follows_removal = false;
+  };
+  // Before a listing is replaced. It counts once that was called for all the image's `names`, and then holds until the
+  // image is saved again.
+  void note_replaced(const std::string& id, const std::set<std::string>& names, const Replacement& replacement);
   void note_saved(const std::string& id);
   Replaced replaced(const std::string& id) const;
+  // Of the replacement that `replaced` tells of.
+  bool was_replaced_under(const std::string& id, const std::string& name) const;
+  bool was_replaced_after_removal(const std::string& id) const;
 
  private:
   void load(const std::filesystem::path& log, bool has_current_ids);
+  bool has_detail(const std::string& id, uint64_t detail) const;
   void append(const std::string& lines);
 
   std::vector<State> states_;
@@ -61,7 +73,8 @@ class PublishedFiles {
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
   mutable std::recursive_mutex mutex_;
-  std::unordered_map<std::string, Replaced> replaced_in_this_run_;
+  std::unordered_map<std::string, Replacement> replaced_in_this_run_;
+  std::unordered_map<std::string, std::set<std::string>> names_lost_in_this_run_;
   std::ofstream log_;
 };
 

@@ -15,6 +15,9 @@ std::string describe(const Json& result) {
   if (result["status"] == "duplicate") {
     return shown(result["file"]) + ": the same image as another that was given\n";
   }
+  if (result["status"] == "ignored") {
+    return fmt::format("ignored: {}: {}\n", shown(result["file"]), shown(result["message"]));
+  }
   const size_t removed = result["removed"];
   const size_t left = result["other_listings"];
   std::string line = fmt::format(
@@ -139,10 +142,29 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
   }
 }
 
+// A bin or a snapshot also holds copies of pictures that are published from elsewhere, and files that cannot be read.
+bool is_published_from_system_folder(const InputFile& file, BatchWorker& worker) {
+  try {
+    for (const search::ImageId id : possible_ids(file, {}, worker.extractors).ids) {
+      const Json record = worker.peer.own_record(id.text());
+      for (const Json& listing : record.at("listings")) {
+        if (listing["name"].get<std::string>().find(file.system_folder + '/') != std::string::npos) {
+          return true;
+        }
+      }
+    }
+  } catch (const Rejected& rejected) {
+    if (rejected.code == "busy") {
+      throw;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
-  std::vector<InputFile> files = find_input_files(options.targets);
+  std::vector<InputFile> files = find_input_files(options.targets, SystemFolders::enter);
   const size_t first_name = files.size();
   for (const std::string& name : options.names) {
     files.push_back({.path = name});
@@ -161,6 +183,9 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     const InputFile& file = files[position];
     if (position >= first_name) {
       return remove_named(worker.peer, file.path, "you have no listing of that name");
+    }
+    if (!file.system_folder.empty() && !is_published_from_system_folder(file, worker)) {
+      return Json{{"status", "ignored"}, {"message", "no listing of it is named after " + file.system_folder}};
     }
     if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
