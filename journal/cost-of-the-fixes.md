@@ -4,7 +4,7 @@
 In medians, a search's p99 rose by 8%, its CPU by 22% and its datagrams from 29 to 41. Publishes and recall stayed within the range of the old runs.
 
 The fixes were timed together, so no fix's own share is known from this. [Confirmed reads](bugs/K6-frozen-clock-serves-removed-image.md), switched off and on among 12 local peers,
-gave about the same rise in datagrams. The compiler's profile was not recorded anew, so changed functions are compiled without one. The benchmark sends descriptors,
+gave about the same rise in datagrams. Loopback hides their real price: among six simulated peers 20 ms apart, a search's p99 went from 48 ms to 108. The compiler's profile was not recorded anew, so changed functions are compiled without one. The benchmark sends descriptors,
 and so leaves out the new process for each picture. Each file in [bugs](bugs) says what its fix costs in availability, formats and protocol.
 
 The manual's earlier table, of 9d7d5af beside 0.4.0, is kept here.
