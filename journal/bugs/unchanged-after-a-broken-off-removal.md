@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `tests/end_to_end/test_syncs.py`: `test_a_file_is_unchanged_only_if_its_record_says_so`. It failed before the fix.
+
+**Still open, and rarer.** `test_publishing_a_file_puts_it_back_after_a_removal_that_lost_its_peer` lost over 50 of 230 files before the fix, and passed in three runs after it.
+In a fourth, on crowded cores, 2 were gone after `unchanged`. That was not traced. The guess is that the dead peer's tombstone had reached only some holders, so that a read
+still showed the listing, and that it took effect afterwards. Only a write takes a place in the order, and `unchanged` is a read.
+
+**Left to try.** Have a file that is given alone always written, as an edit with no fields, which a pending tombstone cannot override.
