@@ -10,6 +10,8 @@ is capped by their number, while the score of bare descriptors, with which it is
 if it is too small to be called a copy. Its former score orders it among other twins. The testers had proposed a tie-break for the first case and the better of two verdicts for the second.
 Neither puts a twin before an image that scores higher by the other measure.
 
+**A slip.** An image that is identical to a `region` or a view scored 0.999, and so came after its twins, as the tester of this fix, a model, showed. It now scores above them.
+
 **What remains.** Two images whose descriptors differ too little to change a code are both twins, and nothing stored tells which the copy came from.
 
 **Cost.** No other image's score changes, so recall does not. Comparing two images of one size costs about 600 more comparisons of codes.

@@ -14,6 +14,9 @@
 | let the age travel | It changes the entry and the store's log, and an hour's tombstones would still multiply. |
 | one tombstone for each image | Every write of a posting would have to look for one, and its arrival would have to delete postings. |
 
+**A wrong first try** applied the bound always. The tester of this fix, a model, removed 500 images during a long handover whose successors split meanwhile, and 3,612 postings stayed at every holder: the
+first word's copier brought them after their tombstones had been dropped. A word now hands over all its tombstones until known retirements lead to it. A word that two merges feed is not covered once one of them has ended.
+
 **Cost.** A posting that arrives late, after its word has ended and thousands of newer tombstones have displaced its own, stays until a search meets it. It is never returned, since a search reads the record.
 A handover begins with one pass over its word's tombstones, on the peer's thread.
 

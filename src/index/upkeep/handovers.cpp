@@ -115,6 +115,17 @@ Future<bool> Handovers::record(const Ending& ending) {
   return dht_.write_as_first_holder(ending.as_entry(dht_.next_version(ending.plan.word())));
 }
 
+std::vector<storage::PostingId> Handovers::tombstones_to_hand_over(const Plan& plan) {
+  const size_t most =
+      std::max(kLeastTombstonesHandedOver, kTombstonesForAPosting * store_.list_length(plan.word()) / plan.fanout());
+  std::vector<storage::PostingId> newest = store_.newest_tombstones(plan.word(), most);
+  // Until retirements lead to the word, an earlier word may still be copying the postings of any of them.
+  if (newest.size() == most && std::ranges::count(vocabulary_.known().live_words(), plan.word()) == 0) {
+    return store_.newest_tombstones(plan.word(), SIZE_MAX);
+  }
+  return newest;
+}
+
 Task<bool> Handovers::copy_list(Ending& ending) {
   struct Sent {
     Future<bool> saved;
@@ -122,9 +133,7 @@ Task<bool> Handovers::copy_list(Ending& ending) {
   };
 
   const Word word = ending.plan.word();
-  const std::vector<storage::PostingId> tombstones = store_.newest_tombstones(
-      word,
-      std::max(kLeastTombstonesHandedOver, kTombstonesForAPosting * store_.list_length(word) / ending.plan.fanout()));
+  const std::vector<storage::PostingId> tombstones = tombstones_to_hand_over(ending.plan);
   std::deque<Sent> sent;
   std::optional<dht::Key> next = ending.copied_below;
   Time checkpoint = runtime_.clock.now() + kCheckpointPeriod;

@@ -49,6 +49,8 @@ class Handovers {
   Task<> remind(Plan plan);
   Task<bool> hand_over(Ending& ending);
   Future<bool> record(const Ending& ending);
+  // In order of id.
+  std::vector<storage::PostingId> tombstones_to_hand_over(const Plan& plan);
   Task<bool> copy_list(Ending& ending);
   // Takes only these tombstones, which are sorted.
   Chunk read_chunk(const Plan& plan, dht::Key from, std::span<const storage::PostingId> tombstones);

@@ -182,26 +182,32 @@ bool Vocabulary::has_reunited(const Plan& division, size_t nesting) const {
   return true;
 }
 
-uint64_t Vocabulary::word_count() const {
-  if (!word_count_) {
-    word_count_ = 0;
-    // Only a merge's successor can be reached twice.
-    std::set<Word> merged;
-    std::vector<Word> open{kFirstWord};
-    if (unchecked_retirement_of(kRefuge) != nullptr) {
-      open.push_back(kRefuge);
-    }
-    while (!open.empty()) {
-      const Plan* plan = unchecked_retirement_of(open.back());
-      open.pop_back();
-      if (plan == nullptr) {
-        ++*word_count_;
-      } else if (plan->rule() != Rule::merge || merged.insert(plan->successor(0)).second) {
-        for (size_t index = 0; index < plan->fanout(); ++index) {
-          open.push_back(plan->successor(index));
-        }
+std::vector<Word> Vocabulary::live_words() const {
+  std::vector<Word> live;
+  // Only a merge's successor can be reached twice.
+  std::set<Word> merged;
+  std::vector<Word> open{kFirstWord};
+  if (unchecked_retirement_of(kRefuge) != nullptr) {
+    open.push_back(kRefuge);
+  }
+  while (!open.empty()) {
+    const Word word = open.back();
+    open.pop_back();
+    const Plan* plan = unchecked_retirement_of(word);
+    if (plan == nullptr) {
+      live.push_back(word);
+    } else if (plan->rule() != Rule::merge || merged.insert(plan->successor(0)).second) {
+      for (size_t index = 0; index < plan->fanout(); ++index) {
+        open.push_back(plan->successor(index));
       }
     }
+  }
+  return live;
+}
+
+uint64_t Vocabulary::word_count() const {
+  if (!word_count_) {
+    word_count_ = live_words().size();
   }
   return *word_count_;
 }

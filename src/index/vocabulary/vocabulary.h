@@ -62,7 +62,9 @@ class Vocabulary {
   // their pool. That one is live or has merged. Nothing while the word is divided.
   std::optional<Word> heir_of(Word word) const { return heir_of(word, 0); }
 
-  // Words that have not retired. It takes a pass over the retirements if they have changed.
+  // Those that have not retired, and to which known retirements lead. It takes a pass over the retirements.
+  std::vector<Word> live_words() const;
+  // How many those are. It takes a pass over the retirements if they have changed.
   uint64_t word_count() const;
   // The same at no cost, and exact unless some retirement is known before the one that made its word.
   uint64_t rough_word_count() const { return words_made_ - std::min<uint64_t>(retirements_.size(), words_made_ - 1); }

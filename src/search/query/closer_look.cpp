@@ -17,7 +17,6 @@ constexpr Duration kFirstPause = 50ms;
 // Of the picture found. journal/closer-look.md has the false copies that these prevent.
 constexpr double kLeastAreaForPart = 0.4;
 constexpr double kMostAreaFromAfar = 0.2;
-constexpr double kGreatestCopyScore = 0.999;
 
 bool is_copy(const SearchResult& result) { return result.match != Match::similar; }
 
@@ -36,7 +35,7 @@ void place(std::vector<SearchResult>& results, const Region& area) {
   for (SearchResult& result : results) {
     if (result.match == Match::identical) {
       result.match = Match::copy;
-      result.score = kGreatestCopyScore;
+      result.score = kScoreOfIdenticalPart;
       result.placement = {.in_query = Region::whole(), .in_result = Region::whole()};
     }
     if (result.placement) {

@@ -43,6 +43,9 @@ struct Query {
   SearchOptions options;
 };
 
+// Of an image that is identical to a part of the query. No other copy scores as much, and it never rounds to 1.
+inline constexpr double kScoreOfIdenticalPart = 0.99945;
+
 enum class Match : uint8_t { identical, copy, similar };
 
 // Where two pictures with keypoints agree.
@@ -77,7 +80,7 @@ struct SearchAnswer {
   std::vector<SearchResult> results;
   // At least one is answered.
   WordCounts words;
-  // Candidates left out because their record could not be read.
+  // Candidates left out because their record could not be read, or because a list of them was cut short.
   uint32_t unverified = 0;
   // The picture itself, and the views of it that were searched by. The counts above are their sums.
   uint32_t views = 1;

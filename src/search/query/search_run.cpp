@@ -64,14 +64,6 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
     round = next_round(candidates);
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
-  // One crowded lookup counts as answered if others show it, since an answer with none would be refused.
-  const std::vector<size_t> crowded = shortlist_.crowded_lookups(findings_);
-  for (const size_t lookup : std::span(crowded).subspan(crowded.size() > 1 ? 1 : 0)) {
-    asked_[lookup].failed = true;
-  }
-  if (twins_ && !twins_->complete()) {
-    asked_.front().failed = true;
-  }
   for (const dht::Key image : round.records) {
     shortlist_.set_standing(image, Standing::unreadable);
   }
@@ -233,7 +225,10 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
     return Failure{.kind = Failure::Kind::busy,
                    .message = "no peer answered this search's lookups in time; try again, or allow a longer deadline"};
   }
-  answer.unverified = static_cast<uint32_t>(shortlist_.count(Standing::unreadable));
+  // A list of hits or of twins that was cut short stands for one candidate that was never seen.
+  answer.unverified =
+      static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
+                            (twins_ && !twins_->complete() ? 1 : 0));
 
   for (const Candidate& candidate : candidates) {
     if (shortlist_.standing(candidate.image) != Standing::unread) {

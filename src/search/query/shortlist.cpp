@@ -36,6 +36,8 @@ constexpr size_t kManyImages = 4;
 // Bounds the answers that are under way at once, at 26 bytes a hit. Other lookups wait for the next round.
 constexpr size_t kMostWidenedHitsInRound = 6000;
 constexpr size_t kHitsGrowth = 6;
+// What hundreds of images share, in less than this share of the lookups, is a logo or a caption and makes no result.
+constexpr double kMostOverlayShare = 1.0 / 3;
 
 bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
 
@@ -168,6 +170,15 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
     }
   }
   return positions;
+}
+
+size_t Shortlist::count_cut_short(std::span<const Findings> findings) const {
+  const std::vector<size_t> crowded = crowded_lookups(findings);
+  const size_t at_widest =
+      std::ranges::count(crowded, storage::kMaxHits, [&](size_t i) { return findings[i].wanted_hits; });
+  const bool is_overlay =
+      static_cast<double>(crowded.size()) < kMostOverlayShare * static_cast<double>(findings.size());
+  return crowded.size() - (is_overlay ? at_widest : 0);
 }
 
 uint8_t Shortlist::widened_hits(const Findings& found) const {

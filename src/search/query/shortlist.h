@@ -30,12 +30,11 @@ class Shortlist {
   bool mark_overlays(std::span<Findings> findings) const;
   // `candidates` come best first.
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
-  // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
-  // are still lacking: others may hide behind those hits.
-  std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
-  // Those of them that the next round should ask for more hits. None once all have the most that a holder gives.
+  // The positions of crowded lookups that the next round should ask for more hits.
   std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
-  // How many hits such a lookup should ask for.
+  // The crowded lookups that may hide a result if the search ends now.
+  size_t count_cut_short(std::span<const Findings> findings) const;
+  // How many hits a crowded lookup should ask for.
   uint8_t widened_hits(const Findings& found) const;
 
  private:
@@ -51,6 +50,9 @@ class Shortlist {
     size_t places = 0;
   };
 
+  // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
+  // are still lacking: others may hide behind those hits.
+  std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
 
   size_t wanted_results_;

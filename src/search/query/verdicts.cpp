@@ -15,6 +15,7 @@ constexpr double kGreatestSimilarScore = 0.499;
 constexpr double kGreatestCopyScore = 0.999;
 // Only twins score above those two, by up to this.
 constexpr double kLeadOfTwins = 0.0004;
+static_assert(kGreatestCopyScore + kLeadOfTwins < kScoreOfIdenticalPart);
 
 constexpr uint32_t kSimilarInliers = 6;
 
