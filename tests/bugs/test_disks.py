@@ -11,10 +11,10 @@ import pytest
 
 from local_network import PROGRAM, wait_for
 
-from .faults import shell
+from .faults import on_own_disks, shell
 from .images import clustered, descriptors
-from .marks import require, takes_minutes
-from .peers import calm_down, found, is_calm, patiently, start, stop
+from .marks import open_bug, require, takes_minutes
+from .peers import calm_down, found, is_calm, kill, patiently, start, stop
 from .timing import each, meanwhile, until
 
 NOBODY = 65534
@@ -169,3 +169,17 @@ def test_a_clean_restart_works_beside_a_disk_without_a_free_byte(site):
         stop(peers)
         start(peers)
         assert until(lambda: peers[1].remove(ids[0], deadline_ms=2000).status == 200, 40)
+
+
+@open_bug("unseated-full-peer-and-two-crashes", sometimes=True)
+@takes_minutes(2)
+def test_service_returns_after_two_crashes_once_a_full_disk_has_room_again(site):
+    peers = found(site.new_peers(4) + on_own_disks(site.new_peers(1)))
+    ids = peers[0].save_numbered(range(20))
+    with peers[4].disk.full():
+        for number in range(100, 120):
+            peers[0].publish(descriptors(number), deadline_ms=1000)
+            time.sleep(1)
+        kill(peers[1:3])
+        time.sleep(6)
+    assert until(lambda: peers[0].publish(descriptors(999)).status == 200 and peers[0].tally(ids) == {"found": 20}, 70)

@@ -164,3 +164,11 @@ def test_parameters_in_the_body_are_used_or_refused(site):
     send("DELETE", "", "name=drop")
     assert peer.catalogue(name="keep")
     assert not send("PATCH", "?name=keep", "rights=Reserved") or peer.catalogue(name="keep")[0]["rights"] == "Reserved"
+
+
+def test_a_small_catalogue_can_be_listed_across_continents(site):
+    peers = site.found(5, "--impair-delay-ms", 125)
+    each(lambda number: peers[0].save(descriptors(number), name=f"n{number}"), range(20), 20)
+    for answer in each(lambda peer: peer.call("GET", "/v1/listings"), peers):
+        assert answer.status == 200, answer
+        assert len(answer.body["listings"]) == 20

@@ -19,7 +19,9 @@ constexpr char kAnswerMark = 1;
 // One answer's cost at a holder, which serves searches on the same thread.
 constexpr size_t kMaxAnswerBytes = size_t{64} * 1024;
 constexpr size_t kMaxEntriesScanned = 4096;
-constexpr size_t kShardsAtOnce = 32;
+// Six rounds cover all shards. Each takes two round trips, since it is confirmed.
+constexpr size_t kShardsAtOnce = 128;
+constexpr size_t kRoundGrowth = 4;
 // A page ends with the item that passes it.
 constexpr size_t kMaxPageBytes = size_t{512} * 1024;
 
@@ -146,7 +148,7 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   });
   CataloguePage page;
   // A large catalogue fills a page from its first shard, and a small one needs them all: so ask for more each round.
-  for (size_t shard = first_shard, width = 1; shard < end_shard; width = std::min(width * 2, kShardsAtOnce)) {
+  for (size_t shard = first_shard, width = 1; shard < end_shard; width = std::min(width * kRoundGrowth, kShardsAtOnce)) {
     answers.assign(std::min(width, end_shard - shard), std::nullopt);
     question.set_limit(query.limit - page.items.size());
     for (size_t i = 0; i < answers.size(); ++i) {
