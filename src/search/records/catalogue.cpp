@@ -148,7 +148,8 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   });
   CataloguePage page;
   // A large catalogue fills a page from its first shard, and a small one needs them all: so ask for more each round.
-  for (size_t shard = first_shard, width = 1; shard < end_shard; width = std::min(width * kRoundGrowth, kShardsAtOnce)) {
+  for (size_t shard = first_shard, width = 1; shard < end_shard;
+       width = std::min(width * kRoundGrowth, kShardsAtOnce)) {
     answers.assign(std::min(width, end_shard - shard), std::nullopt);
     question.set_limit(query.limit - page.items.size());
     for (size_t i = 0; i < answers.size(); ++i) {
