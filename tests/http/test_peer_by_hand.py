@@ -110,7 +110,7 @@ def test_a_network_is_founded_once_and_resumes_without_its_invite(operator, desc
 
 def test_the_right_to_found_is_used_up_expires_and_can_be_renewed(operator, tmp_path):
     invite = operator.init("a")
-    shutil.copytree(tmp_path / "a", tmp_path / "old")
+    operator.init("old")
     assert operator.start("a").status()["state"].startswith("founding")
     operator.stop("a")
     peer = operator.start("a")

@@ -61,8 +61,7 @@ void init(const InitSettings& settings) {
     }
   }
   membership.invite = choose_invite(settings, earlier, self);
-  membership.right_to_found = {settings.peers,
-                               std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())};
+  membership.right_to_found = RightToFound::grant(settings.data, settings.peers);
   membership.save(settings.data);
 
   if (settings.json) {

@@ -1,6 +1,8 @@
 #include "app/peer/membership.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -17,6 +19,15 @@ namespace {
 constexpr int kFormat = 1;
 constexpr std::string_view kFileName = "membership.json";
 constexpr std::string_view kLeftFileName = "left";
+constexpr std::string_view kSealFileName = "right-to-found";
+
+// Empty if the file is missing.
+std::string seal_of(const std::filesystem::path& file) {
+  struct statx facts{};
+  return statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &facts) == 0
+             ? fmt::format("{}-{}.{}", facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)
+             : "";
+}
 
 std::string line_of(const nlohmann::json& saved) {
   return saved.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -36,7 +47,8 @@ Membership from_json(const nlohmann::json& saved) {
                         .joined = saved.at("joined")};
   if (const auto right = saved.find("right_to_found"); right != saved.end()) {
     membership.right_to_found = {right->at("peers"),
-                                 std::chrono::sys_seconds(std::chrono::seconds(right->at("granted").get<int64_t>()))};
+                                 std::chrono::sys_seconds(std::chrono::seconds(right->at("granted").get<int64_t>())),
+                                 right->value("seal", "")};
   }
   const nlohmann::json options = saved.value("options", nlohmann::json::object());
   for (const auto& [name, option] : options.items()) {
@@ -49,6 +61,18 @@ Membership from_json(const nlohmann::json& saved) {
 }
 
 }  // namespace
+
+RightToFound RightToFound::grant(const std::filesystem::path& data, size_t peers) {
+  write_secret(data / kSealFileName, "");
+  return {peers, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()),
+          seal_of(data / kSealFileName)};
+}
+
+bool RightToFound::use(const std::filesystem::path& data, std::chrono::sys_seconds now) const {
+  const bool is_original = seal == seal_of(data / kSealFileName);
+  std::filesystem::remove(data / kSealFileName);
+  return is_original && now >= granted - 1min && now <= granted + kLifetime;
+}
 
 std::optional<Membership> Membership::load(const std::filesystem::path& data) {
   const std::filesystem::path file = data / kFileName;
@@ -81,7 +105,8 @@ void Membership::save(const std::filesystem::path& data) const {
   }
   if (right_to_found) {
     saved["right_to_found"] = {{"peers", right_to_found->peers},
-                               {"granted", right_to_found->granted.time_since_epoch().count()}};
+                               {"granted", right_to_found->granted.time_since_epoch().count()},
+                               {"seal", right_to_found->seal}};
   }
   for (const auto& [name, option] : options) {
     saved["options"][name] = {{"values", option.values}, {"from_config_file", option.from_config_file}};

@@ -14,15 +14,20 @@
 
 namespace mosaic::app {
 
-// `mosaic init` grants it. It expires, and the first start uses it up, so that an old copy of the founder's folder
-// cannot found a second network that answers "nothing found".
+// `mosaic init` grants it. It expires, the first start uses it up, and copying the folder leaves it behind, so that an
+// old copy of the founder's folder cannot found a second network that answers "nothing found".
 struct RightToFound {
   static constexpr std::chrono::minutes kLifetime{10};
 
   size_t peers = 0;
   std::chrono::sys_seconds granted;
+  // The inode and the time of birth of a file in the folder, which no copy of that file has.
+  std::string seal;
 
-  bool valid_at(std::chrono::sys_seconds now) const { return now >= granted - 1min && now <= granted + kLifetime; }
+  // Throws std::runtime_error.
+  static RightToFound grant(const std::filesystem::path& data, size_t peers);
+  // Whether it is valid. It is not afterwards.
+  bool use(const std::filesystem::path& data, std::chrono::sys_seconds now) const;
 };
 
 // An option of `mosaic peer`, as it was last given.

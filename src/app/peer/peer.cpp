@@ -10,6 +10,7 @@
 #include "app/peer/address_watch.h"
 #include "app/peer/addresses.h"
 #include "app/peer/defaults.h"
+#include "app/peer/double_watch.h"
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/secret_files.h"
@@ -120,14 +121,15 @@ HttpLimits limits_within(size_t open_files) {
 
 void warn_of_no_right_to_found(Log& log) {
   log.warn(
-      "the right to found has expired or was used by an earlier start. If the network does not exist yet, stop this "
+      "the right to found has expired, was used by an earlier start, or stayed behind when the folder was copied. If "
+      "the network does not exist yet, stop this "
       "peer, run `mosaic init` again and start it within 10 minutes; the invite stays the same");
 }
 
 // The number of peers to found with, or zero. The caller must save the membership before it acts on this.
-size_t use_right_to_found(Membership& membership, Runtime& runtime) {
+size_t use_right_to_found(Membership& membership, const std::filesystem::path& data, Runtime& runtime) {
   const RightToFound right = std::exchange(membership.right_to_found, std::nullopt).value();
-  if (!right.valid_at(runtime.clock.calendar_time())) {
+  if (!right.use(data, runtime.clock.calendar_time())) {
     warn_of_no_right_to_found(runtime.log);
     return 0;
   }
@@ -243,7 +245,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files));
   membership.options = settings.kept;
   if (membership.right_to_found && !options.dht.client_only) {
-    options.dht.founding_peers = use_right_to_found(membership, runtime);
+    options.dht.founding_peers = use_right_to_found(membership, settings.data, runtime);
     membership.save(settings.data);
   } else if (membership.founder && !membership.joined) {
     warn_of_no_right_to_found(runtime.log);
@@ -263,6 +265,11 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
     runtime.log.warn(fmt::format("the others no longer reach this peer at {}, so it starts again on {}, known as {}",
                                  options.address.text(), found.listen.text(), found.advertise.text()));
     moved_to = found;
+    process.stop();
+  });
+  std::optional<Address> older_run;
+  const DoubleWatch double_watch(runtime.clock, node, [&](Address other) {
+    older_run = other;
     process.stop();
   });
   ImageReader images(process);
@@ -292,6 +299,12 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   }
   process.run();
   saver.note_if_joined(node);
+  if (older_run) {
+    throw RunsElsewhere(
+        fmt::format("a copy of {} is running at {}, and one folder is one peer. Stop that one first, or start this "
+                    "one on an empty folder with --join",
+                    settings.data.string(), older_run->text()));
+  }
   if (!must_end && node.dht().lineage().is_outcast()) {
     throw std::runtime_error(node.dht().lineage().why_refused().value());
   }

@@ -40,8 +40,14 @@ struct PeerSettings {
   search::NodeOptions node;
 };
 
+class RunsElsewhere : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Returns after SIGTERM or SIGINT, or once the peer has left its network. Throws std::runtime_error if it cannot
 // start, or if the network turns its folder away.
+// Throws RunsElsewhere if a copy of the folder is running already.
 void run_peer(PeerSettings settings);
 
 }  // namespace mosaic::app

@@ -16,6 +16,7 @@ constexpr uint64_t kLeastDisk = uint64_t{1} << 20;
 
 // As in packaging/mosaic.service.
 constexpr int kHasLeftExitCode = 3;
+constexpr int kRunsElsewhereExitCode = 4;
 // Each of these is a decision about one start, so no file may repeat it.
 constexpr std::array kCommandLineOnly{"config", "help", "new-publisher", "rejoin", "reset-options"};
 
@@ -250,7 +251,12 @@ void add_peer_command(CLI::App& program) {
     if (!settings->reset_options) {
       apply_kept_options(*command, *settings);
     }
-    run_peer(*settings);
+    try {
+      run_peer(*settings);
+    } catch (const RunsElsewhere& error) {
+      fmt::print(stderr, "mosaic: {}\n", error.what());
+      throw CLI::RuntimeError(kRunsElsewhereExitCode);
+    }
   });
 }
 

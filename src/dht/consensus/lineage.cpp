@@ -137,6 +137,10 @@ bool Lineage::knows(PeerId peer) const {
          });
 }
 
+bool Lineage::has_nobody_to_ask() const {
+  return context_.options.contacts.empty() || (!has_met_kin_ && context_.now() - started_ >= kTimeToMeetKin);
+}
+
 bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& heard) const {
   const wire::Lineage& theirs = other.lineage();
   if (is_invited(own_, theirs.root())) {
@@ -145,7 +149,7 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
   if (is_blank(own_)) {
     // Data without a lineage may be of any network, and only its peers' ids tell which. It missed any recovery.
-    return is_empty ? heard.was_asked || knows(PeerId{other.peer()})
+    return is_empty ? heard.was_asked || knows(PeerId{other.peer()}) || (heard.is_confirmed && has_nobody_to_ask())
                     : !theirs.is_recovered() && knows(PeerId{other.peer()});
   }
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that

@@ -59,6 +59,8 @@ class Lineage final : public transport::LineageCheck {
   };
 
   bool knows(PeerId peer) const;
+  // Its invite names only itself, as the founder's does, or peers that do not answer.
+  bool has_nobody_to_ask() const;
   bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
   void follow(const wire::Lineage& other);
   void note_stranger(const Heard& heard, const wire::Lineage& other);

@@ -79,6 +79,9 @@ void PeerTable::merge(std::string_view fact) {
 }
 
 void PeerTable::consider(PeerRow claim) {
+  if (claim.info.id == self_.id && claim.info.incarnation != self_.incarnation && claim.alive()) {
+    other_run_ = {claim.info, other_run_.claims + 1};
+  }
   const PeerRow* known = find(claim.info.id);
   if (client_only_ && known != nullptr && claim.alive() && claim.info.incarnation != known->info.incarnation &&
       rank(claim) < rank(*known)) {

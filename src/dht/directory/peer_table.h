@@ -50,6 +50,12 @@ class PeerTable : public Topic {
  public:
   using Mates = std::set<std::pair<Address, PeerId>>;
 
+  // The latest claim that another run has this peer's id, and how many such claims have come.
+  struct OtherRun {
+    PeerInfo info;
+    size_t claims = 0;
+  };
+
   PeerTable(Runtime& runtime, Gossip& gossip, const PeerInfo& self, bool client_only, std::function<void()> on_change);
 
   void merge(std::string_view fact) override;
@@ -65,6 +71,7 @@ class PeerTable : public Topic {
   void forget_long_gone();
 
   const PeerInfo& self() const { return self_; }
+  const OtherRun& other_run() const { return other_run_; }
   const PeerRow* find(PeerId id) const { return rows_.find({static_cast<uint64_t>(id), 0}); }
   const RingTable<PeerRow>& rows() const { return rows_; }
 
@@ -125,6 +132,7 @@ class PeerTable : public Topic {
   boost::unordered_flat_map<uint32_t, Machine> machines_;
   boost::unordered_flat_map<uint32_t, uint32_t> alive_in_region_;
   Mates mates_;
+  OtherRun other_run_;
   std::set<PeerId> disputed_;
   Timer dispute_timer_{runtime_.clock};
 };
