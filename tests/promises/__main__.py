@@ -8,11 +8,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .faults import Faults
 from .hosts import ISOLATE, Loopback, Namespaces
+from .machine_faults import MACHINES, MachineFaults
 from .processes import Processes
 from .record import read_record
 from .report import report
 from .runs import RECORD_FILE, record_network, run_with_faults
+from .wide_faults import WideFaults
 
 LONG_SIZES = ((3, 3), (5, 5), (12, 6), (32, 16), (104, 13))  # peers, machines
 
@@ -23,19 +26,24 @@ def _parse() -> argparse.Namespace:
     run = commands.add_parser("run", help="found a network on this machine, load it, apply faults and judge")
     run.add_argument("--peers", type=int, default=5)
     run.add_argument("--machines", type=int, help="3 or more (default: one a peer)")
-    run.add_argument("--faults", nargs="+", default=[], help="names from faults.py (default: all)")
     run.add_argument("--partitions", action="store_true", help="give each machine a network namespace; needs root")
     long = commands.add_parser("long", help="`run --partitions` on 3, 5, 12, 32 and 104 peers at once")
+    machines = commands.add_parser("machines", help="ten namespaces with disks in two regions, and faults of machines")
+    machines.add_argument("--peers", type=int, default=20)
+    machines.set_defaults(machines=MACHINES, partitions=True, disks=True, upgrade_from=None)
     record = commands.add_parser("record", help="load a new network that runs elsewhere, and judge")
     record.add_argument("--peer", nargs="+", required=True, metavar="HOST:PORT", help="every peer's HTTP address")
     record.add_argument("--token-file", type=Path, required=True)
     record.add_argument("--seconds", type=float, default=300, help="faults must be over by then")
-    for command in (run, long, record):
+    for command in (run, long, machines, record):
         command.add_argument("--dir", type=Path, required=True, help="a new folder, for the record and the logs")
         command.add_argument("--seed", type=int, default=1, help="decides the images and the faults, not the timing")
         command.add_argument("--rate", type=float, default=60, help="stories a second, of about 3 requests each")
-    for command in (run, long):
+    for command in (run, long, machines):
         command.add_argument("--rounds", type=int, default=1, help="how often each fault is applied")
+        command.add_argument("--faults", nargs="+", default=[], help="names from README.md (default: all)")
+    for command in (run, long):
+        command.add_argument("--wide", action="store_true", help="also edits, near twins, `recover` and other pasts")
         command.add_argument("--disks", action="store_true", help="also a disk for each machine; needs loop devices")
         command.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="found the network with an older one")
     judge = commands.add_parser("judge", help="judge a record again")
@@ -59,6 +67,8 @@ def _run_all_sizes(options: argparse.Namespace) -> bool:
             "run",
             "--partitions",
             *(["--disks"] if options.disks else []),
+            *(["--wide"] if options.wide else []),
+            *(["--faults", *options.faults] if options.faults else []),
             *(f"--{k}={v}" for k, v in settings.items()),
         ]
         with folder.with_suffix(".txt").open("w") as output:
@@ -78,14 +88,15 @@ def main() -> bool:
         return report(record)
     if options.command == "long":
         return _run_all_sizes(options)
-    if options.command == "run" and (options.partitions or options.disks) and os.getpid() != 1:
+    if options.command != "record" and (options.partitions or options.disks) and os.getpid() != 1:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-m", "promises", *sys.argv[1:]])
     options.dir.mkdir(parents=True)
-    if options.command == "run":
+    if options.command != "record":
         machines = options.machines or options.peers
         hosts = Namespaces(machines) if options.partitions or options.disks else Loopback()
         network = Processes(options.dir.resolve(), machines, hosts, options.disks, options.upgrade_from)
-        run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults)
+        kind = MachineFaults if options.command == "machines" else WideFaults if options.wide else Faults
+        run_with_faults(network, options.peers, options.seed, options.rate, options.rounds, options.faults, kind)
     else:
         token = options.token_file.read_text().strip()
         record_network(options.dir / RECORD_FILE, options.peer, token, options.seed, options.rate, options.seconds)

@@ -5,12 +5,12 @@ from __future__ import annotations
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 from .listings import Key, Listings
-from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, Call, Event, Record
+from .record import ABANDONED, BROKEN, OUTSIDE_FAULTS, REPAIRED_COPIES, UNDECIDED, Call, Event, Record
 
 SAVED_COPIES = 3
 SMALLEST_BUDGET = 80  # The default breadth of docs/searching.md.
@@ -261,7 +261,7 @@ def searches_account_for_words(record: Record, _: Listings) -> Verdicts:
 def refusals_are_explicit(record: Record, _: Listings) -> Verdicts:
     for call in record.calls:
         if call.status > 0 and (call.status != 200 or not call.authorized):
-            may_miss = call.needs_the_image or call.removes_by_name
+            may_miss = call.needs_the_image or call.removes_by_name or call.kind == "edit"
             codes = {503: "busy"} | ({404: "not_found"} if may_miss else {})
             code = (codes if call.authorized else {401: "unauthorized"}).get(call.status)
             explained = (
@@ -331,7 +331,76 @@ def _publishes_return_between_faults(record: Record) -> Verdicts:
             yield _verdict(after, saved > len(late) / 2, f"only {saved} of {len(late)} publishes were saved before it")
 
 
-CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
+def edits_need_a_listing(record: Record, listings: Listings) -> Verdicts:
+    for edit in record.calls_of("edit"):
+        titles = listings.allowed(edit.image, edit).get((edit.publisher, edit.name), {None})
+        if edit.status == 200:
+            yield _verdict(edit, titles - {None}, "edits a listing that is gone")
+        elif edit.status == 404:
+            yield _verdict(edit, None in titles, "does not find a saved listing")
+
+
+def edits_undo_no_removal(record: Record, listings: Listings) -> Verdicts:
+    """The cases of `listings_are_current` in which an edit overlapped the removal, so that a run must have some."""
+    removals, gets = defaultdict(list), _gets_by_image(record)
+    for call in _answered(record, "remove"):
+        removals[call.image].append(call)
+    for edit in record.calls_of("edit"):
+        key = edit.publisher, edit.name
+        for get in gets[edit.image] if any(map(edit.overlaps, removals[edit.image])) else []:
+            if edit.start < get.start and listings.allowed(edit.image, get).get(key) == {None}:
+                yield _verdict(get, not _listing_in(get, key), f"an edit has brought {edit.name} back")
+
+
+def _reads_in_turn(images: Iterable[str], gets: dict[str, list[Call]], start: float, end: float) -> list[Call]:
+    """One of each image, in this order and between these times, or none."""
+    reads = []
+    for image in images:
+        read = next((get for get in gets[image] if start < get.start and get.end < end), None)
+        if not read:
+            return []
+        reads.append(read)
+        start = read.end
+    return reads
+
+
+def edits_are_kept(record: Record, _: Listings) -> Verdicts:
+    """Some image of a name has the rights of its last edit, whatever replaced the edited listing or was given up."""
+    removals, gets, publishes = _first_removals(record), _gets_by_image(record), _publishes_by_name(record)
+    edits = defaultdict(list)
+    for call in record.calls_of("edit"):
+        if call.status in (200, *UNDECIDED):
+            edits[call.publisher, call.name].append(call)
+    for key, its_edits in edits.items():
+        last, writes = max(its_edits, key=lambda edit: edit.start), publishes[key] + its_edits
+        rivals = [call for call in writes if call is not last and call.parameter("rights") is not None]
+        if last.status != 200 or any(call.over >= last.start for call in rivals):
+            continue
+        # Oldest first, since an unfinished replacement lists the new image before it ends the old.
+        images = dict.fromkeys(call.image for call in publishes[key])
+        removed = min(removals[key[0], subject] for subject in (*images, key[1]))
+        if reads := _reads_in_turn(images, gets, max(call.end for call in writes), removed):
+            shown, given = [(_listing_in(get, key) or {}).get("rights") for get in reads], last.parameter("rights")
+            yield _verdict(reads[-1], given in shown, f"the rights of {key[1]} are {shown}, and not {given}")
+
+
+def nearest_is_top(record: Record, listings: Listings) -> Verdicts:
+    """An image that differs from the query in one descriptor comes before those that differ in more."""
+    for call in _complete_searches(record):
+        if call.one_changed and listings.must_exist(call.image, call):
+            yield _verdict(call, _ids(call)[:1] == [call.image], "the image is not first for its twin")
+
+
+def healthy_means_two_machines(record: Record, listings: Listings) -> Verdicts:
+    for spell in record.events_of("spread"):
+        for audit in _answered(record, "audit"):
+            if spell.start < audit.start and audit.end < spell.end and listings.must_exist(audit.image, audit):
+                yield _verdict(audit, audit.answer["min_machines"] >= 2, "one machine has every copy of a posting")
+
+
+Check = Callable[[Record, Listings], Verdicts]
+
+CHECKS: list[Check] = [
     saved_on_three,
     saved_only_with_three,
     saved_is_known,
@@ -353,7 +422,17 @@ CHECKS: list[Callable[[Record, Listings], Verdicts]] = [
     expectations_are_met,
 ]
 
+# Each of these is judged, and must apply, in a record that has an event of that kind.
+WIDE_CHECKS: dict[Check, str] = {
+    edits_need_a_listing: "wide",
+    edits_undo_no_removal: "wide",
+    edits_are_kept: "wide",
+    nearest_is_top: "wide",
+    healthy_means_two_machines: "spread",
+}
+
 
 def judge(record: Record) -> dict[str, list[Verdict]]:
     listings = Listings(record)
-    return {check.__name__: list(check(record, listings)) for check in CHECKS}
+    checks = CHECKS + [check for check, kind in WIDE_CHECKS.items() if record.events_of(kind)]
+    return {check.__name__: list(check(record, listings)) for check in checks}

@@ -8,13 +8,14 @@ import json
 import select
 import socket
 from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import urlencode
 
 from .images import image, twin_of
 from .news import Directory
-from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, UNDECIDED, Call, Recorder
+from .record import ABANDONED, BROKEN, NOT_SENT, PATIENCE_S, UNDECIDED, WRITES, Call, Recorder
 
 HANG_UP_AFTER_S = 1.0
 
@@ -23,6 +24,7 @@ HANG_UP_AFTER_S = 1.0
 class Endpoint:
     address: str  # HOST:PORT of a peer's HTTP server
     publisher: str = ""
+    not_after: str | None = None  # See `Client.behind_a_proxy`.
 
 
 def _is_readable_soon(connection: socket.socket) -> bool:
@@ -71,10 +73,27 @@ class Client:
         query |= {"name": name} if name else {}
         return self._send(call, "DELETE", f"/v1/images/{call.image}", query, None, after_hanging_up)
 
-    def remove_by_name(self, at: Endpoint, number: int, name: str, **query: Any) -> Call:
+    def edit(
+        self, at: Endpoint, number: int, name: str, after_hanging_up: Callable[[], object] | None = None, **query: Any
+    ) -> Call:
+        """Gives the listing rights that no other write has given."""
+        call = replace(self._about("edit", at, number), name=name)
+        query = {"name": name, "rights": f"r{next(self._titles)}", **query}
+        return self._send(call, "PATCH", f"/v1/images/{call.image}", query, None, after_hanging_up)
+
+    def remove_by_name(
+        self, at: Endpoint, number: int, name: str, after_hanging_up: Callable[[], object] | None = None, **query: Any
+    ) -> Call:
         """`number` is one of the images that may have this name."""
         call = replace(self._about("remove", at, number), name=name)
-        return self._send(call, "DELETE", "/v1/listings", {"name": name, **query})
+        return self._send(call, "DELETE", "/v1/listings", {"name": name, **query}, None, after_hanging_up)
+
+    def behind_a_proxy(self, at: Endpoint) -> Endpoint:
+        """The same peer, for writes whose client it never sees leave. Their limit has passed when they are given up."""
+        with closing(http.client.HTTPConnection(at.address, timeout=PATIENCE_S)) as connection:
+            connection.request("GET", "/v1/status")
+            run, _, clock_ms = connection.getresponse().getheader("Mosaic-Clock", "").partition(".")
+        return replace(at, not_after=run and f"{run}.{int(clock_ms) + int(960 * HANG_UP_AFTER_S)}")
 
     def search(self, at: Endpoint, number: int, one_changed: bool = False, **query: Any) -> Call:
         call = replace(self._about_search(at, number), one_changed=one_changed)
@@ -92,11 +111,16 @@ class Client:
         call = self._about("audit", at, number)
         return self._send(call, "GET", f"/v1/images/{call.image}/audit", query)
 
+    def leave(self, at: Endpoint, deadline_ms: int) -> bool:
+        """Whether it has left. Unlike the command, this asks once."""
+        call, query = Call("leave", 0, 0, 0, peer=at.address), {"deadline_ms": deadline_ms}
+        return self._exchange(call, "POST", "/v1/leave", query, None, PATIENCE_S).status == 200
+
     def status(self, at: Endpoint) -> Call:
         call = self._exchange(Call("status", 0, 0, 0, peer=at.address), "GET", "/v1/status", {}, None, 5)
         if call.status == 200:
             kept = ("ready", "state", "peers", "vocabulary", "stored", "repairs_in_progress", "publisher", "machine")
-            call = replace(call, answer={key: call.answer[key] for key in ("id", *kept)})
+            call = replace(call, answer={key: call.answer[key] for key in ("id", "health", *kept)})
         self.recorder.add(call)
         return call
 
@@ -141,7 +165,7 @@ class Client:
 
     def _about(self, kind: str, at: Endpoint, number: int) -> Call:
         subject = image(self._seed, number)
-        call = Call(kind, 0, 0, 0, peer=at.address, publisher=at.publisher)
+        call = Call(kind, 0, 0, 0, peer=at.address, publisher=at.publisher, not_after=at.not_after)
         return replace(call, image=subject.id, number=number, descriptors=len(subject.descriptors))
 
     def _about_search(self, at: Endpoint, number: int) -> Call:
@@ -158,7 +182,7 @@ class Client:
         after_hanging_up: Callable[[], object] | None = None,
     ) -> Call:
         call = self._exchange(call, method, path, query, body, PATIENCE_S, after_hanging_up)
-        if call.kind in ("publish", "remove") and call.status in UNDECIDED:
+        if call.kind in WRITES and call.status in UNDECIDED:
             self.in_doubt.add(call.number)
         self.recorder.add(call)
         return call
@@ -175,8 +199,10 @@ class Client:
     ) -> Call:
         """Each call has its own connection, so a refused one is known to have had no effect."""
         target = f"{path}?{urlencode(query)}" if query else path
-        headers = {"Content-Type": "application/x-descriptors"} if body else {}
-        if call.kind in ("publish", "remove"):
+        headers = {"Content-Type": image(self._seed, call.number).content_type} if body else {}
+        if call.not_after:
+            headers["Mosaic-Not-After"] = call.not_after
+        if call.kind in (*WRITES, "leave"):
             headers["Authorization"] = f"Bearer {self._token if call.authorized else 'wrong'}"
         connection = http.client.HTTPConnection(call.peer, timeout=patience_s)
         status, answer, retry_after = NOT_SENT, None, False
@@ -186,7 +212,8 @@ class Client:
             status = BROKEN
             connection.request(method, target, body, headers)
             if after_hanging_up and not _is_readable_soon(connection.sock):
-                connection.sock.shutdown(socket.SHUT_WR)
+                if call.not_after is None:
+                    connection.sock.shutdown(socket.SHUT_WR)
                 call = replace(call, hung_up=self.recorder.now())
                 after_hanging_up()
             response = connection.getresponse()

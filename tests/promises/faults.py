@@ -28,11 +28,14 @@ SMALLEST_NETWORK = 3
 
 
 class Faults:
+    load = Workload
+
     def __init__(self, network: Processes, workload: Workload, observer: Observer, seed: int) -> None:
         self._network = network
         self._workload = workload
         self._observer = observer
         self._recorder = workload.client.recorder
+        self._seed = seed
         self._chance = random.Random(seed)
 
     def menu(self) -> list[Callable[[], None]]:

@@ -7,6 +7,9 @@ A write has ended as soon as its client has given up.
 
 A removal by name, and a publish that replaces, also write nothing to that name's registers in all other images. A 404
 to a removal by name writes nothing at all, but rules out the publishes that ended before it.
+
+An edit changes no title, and so is no write here. But one that overlaps a replacement may count as the later of the
+two, and its listing then stays.
 """
 
 from __future__ import annotations
@@ -15,7 +18,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .record import UNDECIDED, Call, Record
 
@@ -30,8 +33,7 @@ class _Write:
 
     @property
     def end(self) -> float:
-        """Whatever begins after this comes later, even if the peer has yet to answer."""
-        return self.call.end if self.call.hung_up is None else self.call.hung_up
+        return self.call.over
 
 
 class _Register:
@@ -64,6 +66,10 @@ class Listings:
                     by_image[call.image].append(call)
                 if call.removes_by_name or call.replaces:
                     by_name[call.publisher, call.name].append(call)
+        edits: dict[tuple[str, Key], list[Call]] = defaultdict(list)
+        for call in record.calls_of("edit"):
+            if call.status in (200, *UNDECIDED):
+                edits[call.image, (call.publisher, call.name)].append(call)
         self._registers: dict[str, dict[Key, _Register]] = {}
         self._images_under: dict[Key, list[str]] = defaultdict(list)
         for image, calls in by_image.items():
@@ -73,6 +79,13 @@ class Listings:
                 wide = [call for call in by_name[key] if call.removes_by_name or call.image != image]
                 writes = [_Write(call, call.title if call.kind == "publish" else None) for call in own]
                 writes += [_Write(call, None) for call in wide]
+                writes += [
+                    _Write(replace(edit, status=503), call.title)
+                    for edit in edits[image, key]
+                    if any(other.replaces and other.overlaps(edit) for other in wide)
+                    for call in own
+                    if call.kind == "publish"
+                ]
                 misses = [call for call in wide if call.status == 404]
                 self._registers[image][key] = _Register([w for w in writes if w.call.status != 404], misses)
                 self._images_under[key].append(image)

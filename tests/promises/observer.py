@@ -4,15 +4,15 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 from .client import Client, Endpoint
 from .news import listed_again, lists_exactly, retirements
-from .ranges import members, seats_of, share_in_teams
+from .ranges import fewest_machines, members, seats_of, share_in_teams
 from .read_back import read_back
-from .record import Event
+from .record import REPAIRED_COPIES, Event
 from .sweep import EVENTUALLY_S, PAUSE_S, UNEXCUSED, Item, Wait, insist, sweep, until
 from .workload import Workload, listing_names
 
@@ -142,6 +142,21 @@ class Observer:
         what = " ".join(["the leaver has no seat", *sorted(seats)])
         self._recorder.mark("expectation", what=what, met=bool(views) and not seats)
 
+    def expect_health(self) -> bool:
+        def is_healthy(at: Endpoint) -> bool:
+            call = self._client.status(at)
+            return call.status == 200 and bool(call.answer["health"]["state"] == "healthy")
+
+        return self._expect_of_each("every peer says healthy", self._workload.endpoints, is_healthy)
+
+    def expect_machines(self, machine_at: Mapping[str, str]) -> None:
+        """`machine_at` has each peer's machine, by its address."""
+        wanted = min(REPAIRED_COPIES, len(set(machine_at.values())))
+        self.expect(
+            f"every range is on {wanted} machines",
+            lambda: fewest_machines(self.views_of_ranges(), machine_at) >= wanted,
+        )
+
     def expect_teams(self) -> None:
         self.expect("most holders are in teams", lambda: share_in_teams(self.views_of_ranges()) > 0.5)
 
@@ -203,7 +218,7 @@ class Observer:
         return list({at.publisher: at for at in random.sample(endpoints, len(endpoints))}.values())
 
     def _for_each_image(self, what: str, wait: Callable[[int], Wait]) -> None:
-        self._expect_all(what, {number: wait(number) for number in range(self._workload.newest + 1)})
+        self._expect_all(what, {number: wait(number) for number in self._workload.numbers()})
 
     def _expect_of_each(self, what: str, endpoints: Iterable[Endpoint], holds: Callable[[Endpoint], bool]) -> bool:
         return self._expect_all(what, {at.address: until(partial(holds, at)) for at in endpoints})

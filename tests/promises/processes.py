@@ -8,6 +8,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from local_network import PROGRAM, mosaic, wait_for
@@ -22,6 +23,8 @@ class Process:
     def __init__(self, folder: Path, disk: Path, number: int, machine: int, publisher: int, hosts: Loopback) -> None:
         self.name = f"peer{number}"
         self.machine = machine
+        self.machine_name = f"m{machine}"
+        self.options: Sequence[str] = ()  # For every start.
         self.publisher = publisher
         self.program = PROGRAM
         self._hosts = hosts
@@ -30,11 +33,11 @@ class Process:
         self.old_copy = folder / f"{self.name}.old"
         self.launcher = hosts.launcher(machine)
         self._options = [
-            *("--data", self.data, "--machine", f"m{machine}"),
+            *("--data", self.data),
             *("--token-file", folder / "token", "--publisher-key", folder / f"publisher{publisher}.key"),
             *("--split-at", SPLIT_AT),
         ]
-        self._log = folder / f"{self.name}.log"
+        self.log = folder / f"{self.name}.log"
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -53,8 +56,9 @@ class Process:
     def start(self, invite: str = "", *options: str) -> None:
         addresses = ("--listen", self.address, "--http", self.address)
         join = ("--join", invite) if invite else ()
+        options = ("--machine", self.machine_name, *self.options, *options)
         command = [*self.launcher, self.program, "peer", *self._options, *addresses, *options, *join]
-        with self._log.open("a") as log:
+        with self.log.open("a") as log:
             self._child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def exit_code(self) -> int | None:
@@ -120,6 +124,7 @@ class Processes:
         self.disks = [Disk(folder / f"m{machine}") for machine in range(machines)] if own_disks else []
         self.peers: list[Process] = []
         self.invite = ""
+        self.options_on: Callable[[int], Sequence[str]] = lambda machine: ()
         self.token = secrets.token_hex(16)
         self._started = 0
         (folder / "token").touch(0o600)
@@ -139,9 +144,13 @@ class Processes:
 
     def join_in_place_of(self, former: Process, *options: str) -> Process:
         """On its machine, and with its key: once no peer has a key, nobody can remove that publisher's listings."""
-        peer = self._new(former.machine, former.publisher, former.program)
+        peer = self.new_beside(former)
         peer.start(self.invite, *options)
         return peer
+
+    def new_beside(self, other: Process) -> Process:
+        """The same, but it has yet to start."""
+        return self._new(other.machine, other.publisher, other.program)
 
     def gateways(self) -> list[Process]:
         """Each machine's peer with the lowest address."""
@@ -151,8 +160,8 @@ class Processes:
         """An invite names the peers of its day, and an empty folder needs one of them to be alive."""
         self.invite = _invite_in(self.command(peer, "invite").stdout)
 
-    def command(self, peer: Process, name: str) -> subprocess.CompletedProcess[str]:
-        return mosaic(name, "--peer", f"http://{peer.address}", "--json", token=self.token, check=False)
+    def command(self, peer: Process, *words: str) -> subprocess.CompletedProcess[str]:
+        return mosaic(*words, "--peer", f"http://{peer.address}", "--json", token=self.token, check=False)
 
     def end(self) -> None:
         for peer in self.peers:
@@ -163,6 +172,7 @@ class Processes:
         disk = self.disks[machine].folder if self.disks else self.folder
         self.peers.append(Process(self.folder, disk, self._started, machine, publisher, self.hosts))
         self.peers[-1].program = program
+        self.peers[-1].options = self.options_on(machine)
         self._started += 1
         return self.peers[-1]
 

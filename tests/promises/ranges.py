@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 KEY_BITS = 64
@@ -17,14 +17,19 @@ def _overlap(one: Any, other: Any) -> bool:
     return (int(first, 16) ^ int(other_first, 16)) >> (KEY_BITS - min(int(depth), int(other_depth))) == 0
 
 
+def _is_newest(view: Any, views: Sequence[Any]) -> bool:
+    return not any(other["epoch"] > view["epoch"] and _overlap(view, other) for other in views)
+
+
 def seats_of(address: str, views: Sequence[Any]) -> set[str]:
     """The ranges whose newest known epoch names this peer."""
-    return {
-        view["range"]
-        for view in views
-        if address in members(view)
-        and not any(other["epoch"] > view["epoch"] and _overlap(view, other) for other in views)
-    }
+    return {view["range"] for view in views if address in members(view) and _is_newest(view, views)}
+
+
+def fewest_machines(views: Sequence[Any], machine_at: Mapping[str, str]) -> int:
+    """On which any range is served, in its newest known epoch."""
+    newest = (view for view in views if _is_newest(view, views))
+    return min((len({machine_at[at] for at in view["serving"] if at in machine_at}) for view in newest), default=0)
 
 
 def share_in_teams(views: Sequence[Any]) -> float:

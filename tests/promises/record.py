@@ -25,11 +25,12 @@ UNDECIDED = (503, BROKEN, ABANDONED)  # A write that ended so may still take eff
 PATIENCE_S = 40.0  # Longer than any pause, and than the 10 s that a write may take.
 OUTSIDE_FAULTS = "faults from outside"
 REPAIRED_COPIES = 4
+WRITES = ("publish", "edit", "remove")
 
 
 @dataclass(frozen=True)
 class Call:
-    kind: str  # publish, remove, search, get, audit, catalogue, status or directory
+    kind: str  # publish, edit, remove, search, get, audit, catalogue, status or directory
     start: float
     end: float
     status: int
@@ -46,7 +47,16 @@ class Call:
     name: str = ""  # Empty in a removal of all the publisher's listings.
     title: str = ""  # Unique to one publish, so that a listing shows which write it came from.
     authorized: bool = True
-    hung_up: float | None = None  # When the client closed its sending half, if it did so before the answer.
+    hung_up: float | None = None  # When the client gave up, if it did so before the answer.
+    not_after: str | None = None  # With this limit it gave up unseen. Otherwise it closed its sending half.
+
+    @property
+    def over(self) -> float:
+        """Whatever begins after this comes later, even if the peer has yet to answer."""
+        return self.end if self.hung_up is None else self.hung_up
+
+    def overlaps(self, other: Call) -> bool:
+        return self.start <= other.over and other.start <= self.over
 
     @property
     def is_refusal(self) -> bool:
@@ -87,6 +97,8 @@ class Event:
     strike:      a fault began, which may take `peers` peers' copies out of reach.
     outnumbered: all this while, the peers whose addresses are in `what` could reach fewer than 3 live peers.
     silence:     some peers were paused all this while, which was too short for them to lose a seat.
+    wide:        the load has edits, keypoints and near twins.
+    spread:      all this while, three machines or more were up, and every peer had said `healthy` since they were.
     recovered:   every earlier fault is over and repaired.
     expectation: the driver waited for `what`, and `met` says whether it came.
     rest:        faults and load have ended on `peers` peers and `machines` machines. The final sweep follows.

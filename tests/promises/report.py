@@ -6,7 +6,7 @@ import json
 from collections import Counter
 
 from .checks import Verdict, judge
-from .record import ABANDONED, BROKEN, NOT_SENT, Call, Record
+from .record import ABANDONED, BROKEN, NOT_SENT, WRITES, Call, Record
 
 EXAMPLES_PER_CHECK = 2
 WRITES_PER_EXAMPLE = 6
@@ -31,7 +31,7 @@ def _explain(verdict: Verdict, record: Record) -> None:
     subject = verdict.subject
     print(f"  at {subject.start:.1f} s: {verdict.fault}")
     if isinstance(subject, Call):
-        earlier = [call for call in record.calls_of("publish", "remove") if call.start < subject.end]
+        earlier = [call for call in record.calls_of(*WRITES) if call.start < subject.end]
         names = {call.name for call in earlier if call.image == verdict.image} - {""}
         writes = [call for call in earlier if call.image == verdict.image or call.name in names]
         for write in sorted(writes, key=lambda call: call.end)[-WRITES_PER_EXAMPLE:]:
@@ -41,9 +41,9 @@ def _explain(verdict: Verdict, record: Record) -> None:
 
 def report(record: Record) -> bool:
     """Returns whether every promise was kept. A check that never applied has shown nothing, and so fails too."""
-    for kind in ("publish", "remove", "search", "get", "audit"):
-        outcomes = Counter(map(_outcome, record.calls_of(kind)))
-        print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
+    for kind in ("publish", "edit", "remove", "search", "get", "audit"):
+        if outcomes := Counter(map(_outcome, record.calls_of(kind))):
+            print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
     before_emptying = min((event.start for event in record.events_of("emptied")), default=float("inf"))
     for call in [c for c in record.calls_of("status") if c.status == 200 and c.end < before_emptying][-1:]:
         print("vocabulary before the last removals:", json.dumps(call.answer["vocabulary"]))

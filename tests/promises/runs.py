@@ -21,12 +21,14 @@ TEAMS_FROM_PEERS = 96
 CALM_S = 2.0  # Before each fault, so that there is something new to lose.
 
 
-def run_with_faults(network: Processes, peers: int, seed: int, rate: float, rounds: int, only: Sequence[str]) -> None:
+def run_with_faults(
+    network: Processes, peers: int, seed: int, rate: float, rounds: int, only: Sequence[str], kind: type[Faults]
+) -> None:
     """Founds the network. Each round applies every fault, or those named, in a new order, with recovery between."""
     with closing(Recorder(network.folder / RECORD_FILE, seed)) as recorder:
-        workload = Workload(Client(recorder, network.token, seed), seed, rate)
+        workload = kind.load(Client(recorder, network.token, seed), seed, rate)
         observer = Observer(workload)
-        faults = Faults(network, workload, observer, seed)
+        faults = kind(network, workload, observer, seed)
         menu = {fault.__name__: fault for fault in faults.menu()}
         names, chance = list(only or menu), random.Random(seed)
         plan = [menu[name] for _ in range(rounds) for name in chance.sample(names, len(names))]

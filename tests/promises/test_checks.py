@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from .checks import CHECKS, judge
+from .checks import CHECKS, WIDE_CHECKS, judge
 from .news import listed_again, lists_exactly
-from .ranges import seats_of, share_in_teams
+from .ranges import fewest_machines, seats_of, share_in_teams
 from .record import ABANDONED, BROKEN, NOT_SENT, OUTSIDE_FAULTS, Call, Event, Record
 from .report import report
 
@@ -42,6 +42,11 @@ def replacing(at, **fields):
 
 def with_rights(at, title, parameter):
     return publish(at, title, request=f"POST /v1/images?name=a{parameter}")
+
+
+def edit(at, rights="new", status=200, **fields):
+    answer = NOT_FOUND if status == 404 else {}
+    return call("edit", at, answer, status, name="a", request=f"PATCH /v1/images/x?name=a&rights={rights}", **fields)
 
 
 def get_other(at, *listings):
@@ -109,6 +114,11 @@ TWIN = hit(image="y", match="copy", score=0.8)
 RACE = [publish(0, request="POST /v1/images?name=a&replace=true"), replacing(0.5)]
 RIGHTS = with_rights(0, "t1", "&rights=mine")
 STILL_MINE = listing("t2") | {"rights": "mine"}
+WIDE = [Event("wide", 0, 0), RIGHTS]
+SPREAD = [*SAVED, Event("spread", 4, 9)]
+EDITED, UNEDITED = listing() | {"rights": "new"}, listing() | {"rights": "mine"}
+REPLACED = [*WIDE, edit(2), replacing(2.5)]
+NEAR = [*WIDE, publish(0, image="y")]
 
 # The check, what happened before, a right last step, and a wrong one.
 CASES = [
@@ -231,6 +241,25 @@ CASES = [
     ("expectations_are_met", [], Event("expectation", 0, 1), Event("expectation", 0, 1, met=False)),
     ("expectations_are_met", [LOST, replace(LOST, start=30, end=31)], publish(20), publish(20, status=503)),
     ("expectations_are_met", [LOST, replace(LOST, start=30, end=31)], publish(20), publish(10)),
+    ("edits_need_a_listing", WIDE, edit(0.5, status=404), edit(2, status=404)),
+    ("edits_need_a_listing", [*WIDE, remove(2)], edit(2.5), edit(4)),
+    ("edits_undo_no_removal", [*WIDE, remove(2), edit(2.5)], get(5), get(5, EDITED)),
+    ("edits_undo_no_removal", [*WIDE, remove_name(2, 1), edit(2.5, status=503)], get(5), get(5, EDITED)),
+    ("edits_are_kept", [*WIDE, edit(2)], get(5, EDITED), get(5, UNEDITED)),
+    ("edits_are_kept", [*WIDE, edit(2, "mine", took=5, hung_up=3), edit(4)], get(8, EDITED), get(8, UNEDITED)),
+    ("edits_are_kept", [*WIDE, get(8, UNEDITED), edit(4)], edit(2, "mine", took=5), edit(2, "mine")),
+    ("edits_are_kept", [*REPLACED, get_other(7, listing("t2"))], get(5, EDITED), get(5)),
+    ("edits_are_kept", [*REPLACED, get(5)], get_other(7, EDITED | {"title": "t2"}), get_other(7, STILL_MINE)),
+    ("removed_is_gone", [*WIDE, replacing(4), get(7, EDITED)], edit(3.5), edit(2)),
+    ("saved_is_known", [*WIDE, edit(2, status=503)], get(5, UNEDITED), get(5)),
+    (
+        "nearest_is_top",
+        NEAR,
+        search(5, COPY, TWIN, one_changed=True),
+        search(5, TWIN | {"score": 0.9}, COPY, one_changed=True),
+    ),
+    ("healthy_means_two_machines", SPREAD, audit(5, machines=2), audit(5, machines=1)),
+    ("healthy_means_two_machines", SPREAD, audit(2, machines=1), audit(5, machines=1)),
 ]
 
 
@@ -241,7 +270,7 @@ def test_one_wrong_step_fails_the_check(check, before, right, wrong):
 
 
 def test_every_check_is_shown_to_fail():
-    assert {case[0] for case in CASES} == {check.__name__ for check in CHECKS}
+    assert {case[0] for case in CASES} == {check.__name__ for check in [*CHECKS, *WIDE_CHECKS]}
 
 
 def test_faults_from_outside_excuse_only_their_own_times_once_those_are_known():
@@ -260,6 +289,13 @@ def test_a_seat_counts_until_a_later_epoch_of_that_range_is_known():
     old = view("8000000000000000/1", 1, "abcd", witnesses="z")
     assert seats_of("z", [old, view("4000000000000000/2", 2, "abcd")]) == {"8000000000000000/1"}
     assert seats_of("z", [old, view("c000000000000000/2", 2, "abcd")]) == set()
+
+
+def test_a_range_is_on_the_machines_of_its_newest_epoch():
+    machine_at, old = dict(zip("abcdef", "111234", strict=True)), view("8000000000000000/1", 1, "abc")
+    assert fewest_machines([old, view("0000000000000000/1", 2, "adef")], machine_at) == 1
+    assert fewest_machines([old, view("8000000000000000/1", 2, "adef")], machine_at) == 4
+    assert fewest_machines([], machine_at) == 0
 
 
 def test_holders_with_more_than_three_partners_are_in_no_team():

@@ -70,6 +70,10 @@ class Workload:
             self._to_remove.extend(old for old in past_era if old % 7)
         return number
 
+    def numbers(self) -> list[int]:
+        """Of all the images that may have been published."""
+        return list(range(self.newest + 1))
+
     def spare(self, endpoints: Collection[Endpoint]) -> None:
         """Sends these peers no more stories, and returns when those under way have had their answers."""
         with self._lock:
@@ -112,8 +116,8 @@ class Workload:
         if error := future.exception():
             self._errors.append(error)
 
-    def _pace(self) -> None:
-        weights = {
+    def _weights(self) -> dict[Callable[[], None], float]:
+        return {
             self._publish_new: 20,
             self._contest: 14,
             self._overtake_hurried_write: 6,
@@ -125,6 +129,9 @@ class Workload:
             self._write_without_token: 1,
             self._read_any: 56,
         }
+
+    def _pace(self) -> None:
+        weights = self._weights()
         running: dict[Callable[[], None], list[Future[Any]]] = {}
         due = time.monotonic()
         while not self._stopping.wait(max(0, due - time.monotonic())):
