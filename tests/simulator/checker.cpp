@@ -325,6 +325,28 @@ void Checker::catalogue_is_current(size_t publisher, const std::vector<search::C
   }
 }
 
+void Checker::edits_are_kept(size_t publisher, const std::vector<search::CatalogueItem>& items, Moment now) {
+  for (const Image& image : images_) {
+    const auto has_edit = [&](const search::CatalogueItem& item) {
+      return item.label.name == image.story_listing->name && item.label.title == image.edited_title;
+    };
+    if (image.edited_title && image.story_listing->publisher == publisher && std::ranges::none_of(items, has_edit)) {
+      std::string titles;
+      for (const search::CatalogueItem& item : items) {
+        titles += item.label.name == image.story_listing->name ? fmt::format(" '{}'", item.label.title) : "";
+      }
+      report("edit", image, {.began = now, .ended = now},
+             fmt::format("it is lost, and the name has the titles{}", titles));
+    }
+  }
+}
+
+void Checker::edit_needs_a_listing(const Image& image, Span edit, bool found) {
+  if (image.history.of_listing(image.story_listing.value(), edit) == (found ? Expected::absent : Expected::present)) {
+    report("edit", image, edit, found ? "a removed listing was edited" : "a saved listing was not found");
+  }
+}
+
 void Checker::failure_is_busy(const search::Failure& failure) {
   if (failure.kind != search::Failure::Kind::busy) {
     report("promise 4", fmt::format("a good request failed with other than busy: {}", failure.message));

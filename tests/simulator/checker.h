@@ -17,6 +17,12 @@ struct Image {
   History history;
   // If it is one of several scans that only ever replace each other under one name: all of them, itself included.
   std::vector<Image*> scans;
+  // Only its story writes to it, under this name.
+  std::optional<ListingId> story_listing;
+  // The one whose listing it is published to replace, in a story.
+  Image* predecessor = nullptr;
+  // An acknowledged edit gave this title, and no later write gave another or removed the name.
+  std::optional<std::string> edited_title;
 };
 
 // As these running peers store it. One that is damaged or being filled may have the record without its filing.
@@ -51,6 +57,9 @@ class Checker {
   void listings_are_current(const search::Record& record, Span read);
   // The same for a publisher's catalogue, in a settled network.
   void catalogue_is_current(size_t publisher, const std::vector<search::CatalogueItem>& items, Moment now);
+  // In a settled network: some image of each edited name has the edit's title, whatever replaced or was given up.
+  void edits_are_kept(size_t publisher, const std::vector<search::CatalogueItem>& items, Moment now);
+  void edit_needs_a_listing(const Image& image, Span edit, bool found);
   // Promise 4.
   void failure_is_busy(const search::Failure& failure);
   void words_add_up(const search::SearchAnswer& answer, size_t descriptors);

@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kCopies = 4;
 constexpr size_t kVoters = 7;
 constexpr size_t kContacts = 9;
-constexpr Duration kTimeToLeave = 60s;
 
 }  // namespace
 
@@ -92,6 +91,18 @@ Peer& Cluster::join() {
   Peer& peer = add_peer();
   start(peer);
   return peer;
+}
+
+Peer& Cluster::add_outsider() {
+  Peer& peer = add_peer();
+  peer.gone = true;
+  return peer;
+}
+
+void Cluster::start_outsider(Peer& peer) {
+  peer.gone = false;
+  start(peer);
+  peer.gone = true;
 }
 
 void Cluster::start(Peer& peer, size_t founding_peers) {

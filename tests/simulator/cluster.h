@@ -54,6 +54,7 @@ class Cluster {
  public:
   static constexpr size_t kPublishers = 2;
   static constexpr transport::NetworkSecret kSecret = {1};
+  static constexpr Duration kTimeToLeave = 60s;
 
   // Starts the peers, which have yet to find each other.
   Cluster(simulated::World& world, const ClusterOptions& options);
@@ -73,6 +74,10 @@ class Cluster {
 
   Peer& join();
   void start(Peer& peer) { start(peer, 0); }
+  // A peer that is down and no member, so that no check counts or asks it.
+  Peer& add_outsider();
+  // It is given the members' addresses, and stays an outsider. REQUIRES: it is gone.
+  void start_outsider(Peer& peer);
   // These three do nothing more to a peer that is down.
   void crash(Peer& peer) { stop(peer, false); }
   void cut_power(Peer& peer) { stop(peer, true); }

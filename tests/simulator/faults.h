@@ -36,6 +36,14 @@ enum class Fault : uint8_t {
   stutter,
   slow_machine,
   machine_outage,
+  racing_edit,
+  abandoned_write,
+  near_twins,
+  leave_beside_deaths,
+  recover,
+  foreign_folder,
+  lone_recover,
+  restore,
 };
 
 inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datagrams",
@@ -65,8 +73,16 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "narrow lines",
                                                                      "stutters",
                                                                      "slow machines",
-                                                                     "machine outages"});
-static_assert(kFaultNames.size() == static_cast<size_t>(Fault::machine_outage) + 1);
+                                                                     "machine outages",
+                                                                     "racing edits",
+                                                                     "abandoned writes",
+                                                                     "families of near twins",
+                                                                     "leaves beside deaths",
+                                                                     "recoveries",
+                                                                     "foreign folders",
+                                                                     "lone recoveries",
+                                                                     "restores"});
+static_assert(kFaultNames.size() == static_cast<size_t>(Fault::restore) + 1);
 
 struct FaultCounts {
   void add(Fault fault, uint64_t count = 1) { by_kind.at(static_cast<size_t>(fault)) += count; }

@@ -30,7 +30,11 @@ struct Campaign {
 };
 
 void print_failure(uint64_t seed, const RunOptions& run, std::string_view what) {
-  fmt::print("seed {} FAILED: {}\n  replay: mosaic-simulate --seed {}{}{}{} --verbose\n", seed, what, seed,
+  std::string wide = run.wide.empty() ? "" : " --wide";
+  for (const auto& [name, widening] : kWidenings) {
+    wide += run.wide.contains(widening) ? fmt::format(" {}", name) : "";
+  }
+  fmt::print("seed {} FAILED: {}\n  replay: mosaic-simulate --seed {}{}{}{}{} --verbose\n", seed, what, seed, wide,
              run.uneven ? " --uneven" : "", run.peers > 0 ? fmt::format(" --peers {}", run.peers) : "",
              run.storms != RunOptions().storms ? fmt::format(" --storms {}", run.storms) : "");
   std::fflush(stdout);
@@ -138,8 +142,19 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(3, 100'000));
   app.add_option("--storms", campaign.run.storms, "Spells of faults in each run")->capture_default_str();
   app.add_flag("--uneven", campaign.run.uneven, "Put those peers on one machine, and add a few small and distant ones");
+  const std::map<std::string, Widening> widenings(kWidenings.begin(), kWidenings.end());
+  std::vector<std::string> wide;
+  const CLI::Option* is_wide = app.add_option("--wide", wide, "Add these kinds of request and fault, or all of them")
+                                   ->expected(0, -1)
+                                   ->check(CLI::IsMember(widenings));
   app.add_flag("-v,--verbose", campaign.run.verbose, "Print faults, requests and peers' logs with simulated times");
   CLI11_PARSE(app, argc, argv);
+  std::erase(wide, "");
+  for (const auto& [name, widening] : widenings) {
+    if (is_wide->count() > 0 && (wide.empty() || std::ranges::count(wide, name) > 0)) {
+      campaign.run.wide.insert(widening);
+    }
+  }
   if (!seed) {
     return run_campaign(campaign) ? 0 : 1;
   }

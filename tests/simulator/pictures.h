@@ -12,6 +12,8 @@ struct Picture {
   search::ImageId id;
   // By ordinal.
   std::vector<vision::Code> codes;
+  // Then a lookup may be filled with the others' postings.
+  bool has_near_twins = false;
 };
 
 // Small synthetic pictures whose descriptors fall into clusters. Some carry one and the same watermark, which no split
@@ -22,6 +24,9 @@ class Painter {
 
   // Besides any watermark.
   Picture paint(size_t descriptors);
+  // Each of the others differs from the first in one descriptor of its own, which is never the last.
+  // REQUIRES: members < descriptors.
+  std::vector<Picture> paint_family(size_t members, size_t descriptors);
   // It has another id, so only the postings can lead from it to the original.
   vision::Features with_one_descriptor_changed(const Picture& picture);
   // Now and then with keypoints and a thumbnail, which leave its id the same and its record another.
@@ -31,6 +36,7 @@ class Painter {
  private:
   vision::Descriptor near(const vision::Descriptor& centre, int spread);
   vision::Descriptor next_descriptor();
+  vision::Descriptor retouched(const vision::Descriptor& original);
 
   simulated::SeededRandom random_;
   std::vector<vision::Descriptor> clusters_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "tests/simulator/episodes.h"
+#include "tests/simulator/stories.h"
 #include "tests/simulator/storm.h"
 #include "tests/simulator/workload.h"
 
@@ -73,12 +75,15 @@ Storm::Kind draw_storm(simulated::SeededRandom& random, bool last) {
   return random.chance(0.25) ? Storm::Kind::deaths : Storm::Kind::restarts;
 }
 
-void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& backups, size_t scale) {
+void weather_storm(Simulation& simulation, Storm::Kind kind, Storm::Backups& backups, size_t scale,
+                   const std::set<Widening>& wide) {
   simulated::SeededRandom& random = simulation.world.random();
   {
     const Workload workload(simulation, {.mean_gap = random.between(30ms, 200ms),
                                          .share_of_removals = !backups.empty() && random.chance(0.4) ? 0.9 : 0.25,
                                          .descriptors = kSmallPicture * scale});
+    // A storm of slowness must be the only fault.
+    const Stories stories(simulation, wide, /*may_pause=*/kind != Storm::Kind::slowness);
     for (Peer* peer : simulation.cluster.members()) {
       backups[peer->number].push_back(peer->host.disk().snapshot());
     }
@@ -160,7 +165,10 @@ RunResult random_run(uint64_t seed, const RunOptions& options) {
     const Storm::Kind kind = draw_storm(random, storm == options.storms);
     constexpr std::array kKinds = {"restarts", "deaths", "ruin", "slowness"};
     simulation.cluster.note(fmt::format("storm {} of {}", storm, kKinds.at(static_cast<size_t>(kind))));
-    weather_storm(simulation, kind, backups, scale);
+    weather_storm(simulation, kind, backups, scale, options.wide);
+    if (kind != Storm::Kind::ruin && !simulation.failed()) {
+      Episodes(simulation, options.wide, backups).play_one();
+    }
   }
   if (simulation.failed()) {
     simulation.cluster.note_ranges();

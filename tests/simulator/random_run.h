@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "tests/simulator/faults.h"
+#include "tests/simulator/widening.h"
 
 namespace mosaic::simulator {
 
@@ -14,6 +16,7 @@ struct RunOptions {
   size_t storms = 3;
   // One large machine and a few small, distant ones, which may join later and may be switched off.
   bool uneven = false;
+  std::set<Widening> wide;
   bool verbose = false;
 };
 

@@ -19,6 +19,8 @@ class ReplicaChecker {
   void check_ranges(Moment now);
   // Every peer that would answer for the image, even a paused one, has all its acknowledged writes.
   void check_image(const Image& image, Moment now);
+  // At a restore, after which the epochs since the backup are decided anew.
+  void forget_decisions() { decisions_.clear(); }
 
  private:
   void record_decision(const Peer& peer, const dht::RangeStatus& status);

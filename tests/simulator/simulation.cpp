@@ -100,7 +100,9 @@ void Simulation::require_current_catalogue(size_t publisher) {
     items.insert(items.end(), page->items.begin(), page->items.end());
     query.after = page->next;
   } while (!query.after.empty());
-  checker.catalogue_is_current(publisher, items, users.next_moment());
+  const Moment now = users.next_moment();
+  checker.catalogue_is_current(publisher, items, now);
+  checker.edits_are_kept(publisher, items, now);
 }
 
 void Simulation::require_every_posting() {

@@ -139,6 +139,11 @@ Future<Answer> Users::remove_by_name(Peer& peer, Image& image, Duration time_lim
                 [this, &peer, &image, write](Time deadline) { return run_write(&peer, &image, write, deadline); });
 }
 
+Future<Answer> Users::edit(Peer& peer, Image& image, std::string title, Duration time_limit) {
+  return submit(peer, describe("edit", image, title), writes_, time_limit,
+                [this, &peer, &image, title](Time deadline) { return run_edit(&peer, &image, title, deadline); });
+}
+
 Future<Answer> Users::search(Peer& peer, const Image& image) {
   return submit(peer, describe("search", image), reads_, kReadTime,
                 [this, &peer, &image](Time) { return run_search(&peer, &image, true); });
@@ -166,7 +171,8 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
   std::deque<PendingWrite> pending;
   pending.emplace_back(*this, image->history, image->history.begin(write));
   // To the other scans, a replacement is a removal.
-  for (Image* scan : image->scans) {
+  const std::vector<Image*> scans = image->predecessor != nullptr ? std::vector{image->predecessor} : image->scans;
+  for (Image* scan : scans) {
     if (scan != image) {
       pending.emplace_back(*this, scan->history,
                            scan->history.begin({Write::Kind::remove_one, write.listing, write.span}));
@@ -174,7 +180,7 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
   }
   search::Publisher& publisher = peer->node->publisher();
   std::optional<search::Failure> failure;
-  if (!image->scans.empty()) {
+  if (!scans.empty()) {
     const auto outcome =
         co_await publisher.replace(painter_.as_published(image->picture), {.name = write.listing.name}, deadline);
     failure = outcome ? std::nullopt : std::optional(outcome.failure());
@@ -207,6 +213,26 @@ Task<Answer> Users::run_write(Peer* peer, Image* image, Write write, Time deadli
     }
   }
   co_return Answer::complete;
+}
+
+Task<Answer> Users::run_edit(Peer* peer, Image* image, std::string title, Time deadline) {
+  const ListingId listing = image->story_listing.value();
+  Span span{.began = next_moment()};
+  // Beside a replacement it may count as the later of the two, and then the listing stays.
+  std::optional<PendingWrite> staying;
+  if (std::ranges::count(images_, image, &Image::predecessor) > 0 &&
+      image->history.of_listing(listing, {span.began, span.began}) != Expected::absent) {
+    staying.emplace(*this, image->history, image->history.begin({Write::Kind::publish, listing, span}));
+  }
+  const auto outcome =
+      co_await peer->node->publisher().amend(image->picture.id, {.name = listing.name, .title = title}, deadline);
+  span.ended = next_moment();
+  if (!outcome && outcome.failure().kind != search::Failure::Kind::not_found) {
+    checker_.failure_is_busy(outcome.failure());
+    co_return Answer::busy;
+  }
+  checker_.edit_needs_a_listing(*image, span, static_cast<bool>(outcome));
+  co_return outcome ? Answer::complete : Answer::partial;
 }
 
 Task<Answer> Users::run_search(Peer* peer, const Image* image, bool identical) {
@@ -263,7 +289,8 @@ Task<Answer> Users::run_lookups(Peer* peer, const Image* image, Time deadline) {
     }
   });
   for (size_t ordinal = 0; ordinal < image->picture.codes.size(); ++ordinal) {
-    if (const vision::Code& code = image->picture.codes[ordinal]; !painter_.is_watermark(code)) {
+    if (const vision::Code& code = image->picture.codes[ordinal];
+        !painter_.is_watermark(code) && !image->picture.has_near_twins) {
       ordinals.push_back(ordinal);
       lookups->add({.word = record->filing.word_of(ordinal), .code = code});
     }

@@ -42,12 +42,19 @@ class Users {
                         Duration time_limit = kWriteTime);
   // Through the catalogue, and without saying which image it is: the listing named `own_name_of(image)`.
   Future<Answer> remove_by_name(Peer& peer, Image& image, Duration time_limit = kWriteTime);
+  // Changes the title of the image's `story_listing`. It is `partial` if there is no such listing.
+  Future<Answer> edit(Peer& peer, Image& image, std::string title, Duration time_limit = kWriteTime);
+  // Any other write, for a caller that keeps the history itself.
+  Future<Answer> write(Peer& peer, std::string description, std::function<Task<Answer>(Time deadline)> work) {
+    return submit(peer, std::move(description), writes_, kWriteTime, std::move(work));
+  }
   Future<Answer> search(Peer& peer, const Image& image);
   Future<Answer> search_for_copy(Peer& peer, const Image& image);
   Future<Answer> get(Peer& peer, const Image& image);
   // Looks up each of the image's postings, since a search still finds a picture that has lost half of them.
   Future<Answer> look_up(Peer& peer, const Image& image);
 
+  Painter& painter() { return painter_; }
   Moment next_moment() { return ++moment_; }
   size_t requests_in_flight() const { return in_flight_; }
   const Tally& writes() const { return writes_; }
@@ -60,6 +67,7 @@ class Users {
                         std::function<Task<Answer>(Time deadline)> work);
   static Task<> run(std::shared_ptr<Request> request, std::function<Task<Answer>(Time deadline)> work);
   Task<Answer> run_write(Peer* peer, Image* image, Write write, Time deadline);
+  Task<Answer> run_edit(Peer* peer, Image* image, std::string title, Time deadline);
   Task<Answer> run_search(Peer* peer, const Image* image, bool identical);
   Task<Answer> run_get(Peer* peer, const Image* image, Time deadline);
   Task<Answer> run_lookups(Peer* peer, const Image* image, Time deadline);

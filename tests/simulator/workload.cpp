@@ -46,6 +46,9 @@ void Workload::write(Peer& peer) {
   }
   Image& image =
       new_image ? users.new_image(options_.descriptors) : choose_image(removal ? 1 - options_.share_of_removals : 0.7);
+  if (image.story_listing) {
+    return;
+  }
   if (!image.scans.empty()) {
     replace(image);
     return;
