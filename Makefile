@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 
 BUILD_PACKAGES := clang-19 lld cmake ninja-build pkg-config libboost1.81-dev libsodium-dev libgcrypt20-dev \
   libprotobuf-dev protobuf-compiler nlohmann-json3-dev libcli11-dev libfmt-dev libgtest-dev libgmock-dev \
-  libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev libseccomp-dev
+  libxxhash-dev libvips-dev libopencv-features2d-dev libutf8proc-dev libssl-dev libseccomp-dev libde265-dev libaom-dev
 DEMO_PACKAGES := python3 libvips-tools lomiri-wallpapers-16.04 lomiri-wallpapers-20.04
 DEB_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(DEMO_PACKAGES) $(DEB_PACKAGES) python3-jsonschema spin gcc python3-pytest python3-numpy \

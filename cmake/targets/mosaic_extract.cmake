@@ -3,7 +3,7 @@ find_package(PkgConfig REQUIRED)
 find_package(GTest REQUIRED)
 enable_testing()
 pkg_check_modules(VIPS REQUIRED IMPORTED_TARGET vips-cpp gmodule-no-export-2.0
-  gdk-pixbuf-2.0 lcms2 libjpeg libjxl libopenjp2 libtiff-4 libseccomp)
+  gdk-pixbuf-2.0 lcms2 libjpeg libjxl libopenjp2 libtiff-4 libseccomp libde265 aom)
 pkg_get_variable(VIPS_MODULES_PARENT vips libdir)
 # OpenCV's own CMake files come only with all its modules, which would install 140 libraries.
 find_path(OPENCV_INCLUDE_DIR opencv2/features2d.hpp PATH_SUFFIXES opencv4 REQUIRED)

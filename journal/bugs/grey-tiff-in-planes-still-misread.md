@@ -13,6 +13,6 @@ A tiled file with an unspecified channel before its alpha, which the first fix h
 
 **Format.** These files get new ids, in [features version 3](tiff-pyramid-loses-orientation.md), which no release has had.
 
-**What remains.** Planes of under 8 bits still go to libtiff's RGBA reader, and were not tried. Tiled CMYK in planes, of 16 bits or with an extra channel, is refused as damaged although it is sound.
+**What remains.** Planes of under 8 bits still go to libtiff's RGBA reader, and were not tried. Tiled CMYK in planes, of 16 bits or with an extra channel, was [refused as damaged](cmyk-in-tiles-and-planes-called-damaged.md).
 
 **Tests.** `tests/bugs/test_tiff_planes.py`, `Viewer.GreyInPlanesMayBeAnyKindOfNumber` and `AlphaMayFollowAnotherPlaneAndBeMultipliedIn`. The tester saw the first fail, and we saw the other two fail with the extractor from before the fix.

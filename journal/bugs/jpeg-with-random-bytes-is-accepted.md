@@ -1,6 +1,6 @@
 # Some JPEGs with random bytes inside are accepted
 
-This one is only partly fixed.
+This one is only partly fixed. A sync has [a further guard](unseen-damage-replaces-the-sound-picture.md).
 
 **Found by** the project's own [trial](../reading-files.md#damaged-jpegs): 14 of 100 JPEGs with 512 random bytes were accepted.
 

@@ -16,7 +16,7 @@ Grey in planes showed when we read every mix of colour space, depth, planes and 
 
 Lab that libvips wrote itself has a signed alpha of 0 to 255 already, so that fix goes by the file's sample format.
 
-**What remains.** ImageMagick 6 with `-interlace plane` writes Lab and YCbCr files that we read as noise. Their tag does not say planes.
+**What remained,** until [a later look](cmyk-in-tiles-and-planes-called-damaged.md). ImageMagick 6 with `-interlace plane` writes Lab and YCbCr files that we read as noise. Their tag does not say planes.
 CMYK with alpha, in tiles and planes, is refused as damaged and not as rare.
 
 **Format.** These files get new ids, in [features version 3](tiff-pyramid-loses-orientation.md).

@@ -12,7 +12,7 @@ and AV1 may code a flat area as a run of zeros.
 
 **The same mistake elsewhere.** The tester saw it in JPEG 2000 too. That is refused if it ends in zeros and has no end marker after its last tile.
 
-**What remains.** Fewer than 64 zeros at the end, and a zeroed block in the middle, can still pass.
+**What remained,** until [a later fix](unseen-damage-replaces-the-sound-picture.md). Fewer than 64 zeros at the end, and a zeroed block in the middle, can still pass.
 So can an animated WebP whose later frames are zeros, since only the frame that is indexed is decoded. Where that frame is whole, the image is the same.
 It was reported as cut off, so we first compared the file's length with its header. That was needless, and was taken out: all 21 plain cuts that we tried were refused already.
 

@@ -412,6 +412,30 @@ TEST_F(Viewer, LabMayHaveAlphaAndPlanes) {
   }
 }
 
+TEST_F(Viewer, CmykInTilesAndPlanesMayHave16BitsAndAlpha) {
+  const VImage inks = painting_.colourspace(VIPS_INTERPRETATION_CMYK).cast(VIPS_FORMAT_UCHAR);
+  VImage shown = inks.colourspace(VIPS_INTERPRETATION_sRGB).bandjoin(left_half_).copy();
+  shown.remove(VIPS_META_ICC_NAME);
+  for (const uint16_t alpha : {EXTRASAMPLE_UNASSALPHA, EXTRASAMPLE_ASSOCALPHA}) {
+    const VImage bytes = (alpha == EXTRASAMPLE_ASSOCALPHA ? inks & left_half_ : inks).bandjoin(left_half_);
+    for (const VImage& stored : {bytes, (bytes * 257).cast(VIPS_FORMAT_USHORT)}) {
+      for (const bool is_tiled : {false, true}) {
+        SCOPED_TRACE(testing::Message() << alpha << " " << stored.format() << " " << is_tiled);
+        expect_shows(tiff_of({{stored,
+                               [&](TIFF* tiff) {
+                                 TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_SEPARATED);
+                                 TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+                                 with_extras({alpha})(tiff);
+                                 if (is_tiled) {
+                                   tile(tiff);
+                                 }
+                               }}}),
+                     shown);
+      }
+    }
+  }
+}
+
 TEST_F(Viewer, APyramidInJpeg2000HasItsColours) {
   const VImage large = painting_.zoom(2, 2);
   expect_shows(saved_as(large, ".tif[tile,pyramid,compression=jp2k,Q=80]"), large);
@@ -632,6 +656,32 @@ TEST_F(Viewer, APictureThatEndsInZerosIsRefused) {
   }
 }
 
+TEST_F(Viewer, AHeicOrAvifWithOtherBytesInsideIsRefused) {
+  std::mt19937 draw(1);
+  for (const char* format : {".heic[strip]", ".avif[effort=0,strip]"}) {
+    const std::string whole = saved_as(painting_, format);
+    expect_shows(whole, painting_);
+    for (size_t tenths = 1; tenths < 10; ++tenths) {
+      SCOPED_TRACE(testing::Message() << format << " at " << tenths);
+      std::string file = whole;
+      std::generate_n(&file[file.size() * tenths / 10], 64, [&] { return tenths % 2 == 0 ? 0 : draw(); });
+      expect_refusal(extractor_.extract(file), Kind::unreadable, "damaged");
+    }
+  }
+}
+
+TEST_F(Viewer, AnAnimatedWebpWhoseLaterFramesAreZerosIsRefused) {
+  VImage frames = VImage::arrayjoin({painting_, painting_.invert()}, VImage::option()->set("across", 1)).copy();
+  frames.set("page-height", painting_.height());
+  std::string file = saved_as(frames, ".webp[strip]");
+  expect_shows(file, painting_);
+  const size_t second = file.rfind("ANMF");
+  for (size_t start = second - 8; start <= second; ++start) {
+    expect_refusal(extractor_.extract(file.substr(0, start) + std::string(file.size() - start, '\0')), Kind::unreadable,
+                   "");
+  }
+}
+
 TEST_F(Viewer, ATiffThatIsCutOffInItsPaletteIsRefused) {
   std::array<uint16_t, 256> ramp{};
   std::ranges::generate(ramp, [value = 256]() mutable { return --value * 257; });
@@ -734,6 +784,13 @@ TEST_F(Viewer, ARefusalNamesTheKindOfFile) {
                  Kind::unreadable, "a camera's raw file");
   expect_refusal(extractor_.extract(tiff_of({{painting_, tagged(TIFFTAG_BITSPERSAMPLE, 12)}})), Kind::unreadable,
                  "a TIFF with 12 bits");
+  const auto as_ycc_planes = [](TIFF* tiff) {
+    TIFFSetField(tiff, TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_YCBCR);
+    TIFFSetField(tiff, TIFFTAG_YCBCRSUBSAMPLING, 1, 1);
+    TIFFSetField(tiff, TIFFTAG_PLANARCONFIG, PLANARCONFIG_SEPARATE);
+  };
+  expect_refusal(extractor_.extract(tiff_of({{painting_.cast(VIPS_FORMAT_USHORT), as_ycc_planes}})), Kind::unreadable,
+                 "a rare kind of TIFF");
   // Only the first of its two tiles is written.
   expect_refusal(extractor_.extract(tiff_of({{painting_.zoom(3, 1), tile}})), Kind::unreadable, "sparse");
 }

@@ -45,7 +45,8 @@ class FilePublish {
     }
     const bool writes = !is_all_removed() && !is_as_wanted();
     Json result{{"status", !writes ? "unchanged" : options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
-    if (!options_.dry_run && (writes || !seen_.is_known || published_.last_state(file_.path) == nullptr)) {
+    if (!options_.dry_run &&
+        (writes || !seen_.is_known || !published_.had_at_this_length(file_.path, seen_.state.front().text()))) {
       published_.begin(file_.path, seen_.fingerprint, seen_.state);
       if (writes) {
         result.update(send());
@@ -127,12 +128,20 @@ class FilePublish {
                                         std::ranges::count(seen_.earlier, nullptr, &EarlierImage::state);
   }
 
+  // Damage that no decoder can see leaves a file's length as it was. Compressing another picture next to never does.
+  bool may_be_damaged_since(const EarlierImage& image) const {
+    return published_.had_at_this_length(file_.path, image.id()) && is_compressed_without_checksum(file_.path);
+  }
+
   // Why the image must stay in spite of --replace, or null.
   const char* reason_to_keep(const EarlierImage& image) const {
     if (is_careful_ && most_pages_beside(image) > seen_.pages.size()) {
       return image.state != nullptr
                  ? "the file has fewer pages than it had, and may be incomplete. If not, give it alone"
                  : "the file has fewer pages than its name has images, and may be incomplete. If not, give it alone";
+    }
+    if (is_careful_ && may_be_damaged_since(image)) {
+      return "the file shows another picture in just as many bytes, and may be damaged. If not, give it alone";
     }
     if (image.heir ? seen_.pages[*image.heir].stays_removed : is_any_removed()) {
       return "the page in its place may be one that is skipped";

@@ -26,6 +26,9 @@ constexpr size_t kMaxDescriptorFileBytes = size_t{2} << 20;
 constexpr auto kImageEndings = std::to_array<std::string_view>(
     {".avif", ".bmp",  ".bvecs", ".fvecs", ".gif", ".heic", ".heif", ".hif", ".j2k",  ".jp2",
      ".jpx",  ".jfif", ".jpeg",  ".jpg",   ".jxl", ".npy",  ".png",  ".tif", ".tiff", ".webp"});
+// JPEG 2000 is often coded to a fixed length, and a TIFF may not be compressed.
+constexpr auto kEndingsWithoutChecksum = std::to_array<std::string_view>(
+    {".avif", ".gif", ".heic", ".heif", ".hif", ".jfif", ".jpe", ".jpeg", ".jpg", ".jxl", ".webp"});
 // They hold deleted files, earlier states and previews, and are hidden where their owners look at them.
 constexpr auto kSystemFolders = std::to_array<std::string_view>(
     {"#recycle", "#snapshot", "$recycle.bin", "@eadir", "@recently-snapshot", "@recycle", "__macosx", "lost+found",
@@ -88,6 +91,10 @@ std::string read_descriptor_file(const fs::path& path) {
 }  // namespace
 
 bool has_image_ending(const fs::path& path) { return std::ranges::count(kImageEndings, ending_of(path)) > 0; }
+
+bool is_compressed_without_checksum(const fs::path& path) {
+  return std::ranges::count(kEndingsWithoutChecksum, ending_of(path)) > 0;
+}
 
 std::vector<InputFile> find_input_files(std::span<const fs::path> paths, SystemFolders system_folders) {
   std::vector<InputFile> files;

@@ -27,6 +27,8 @@ struct InputFile {
 };
 
 bool has_image_ending(const std::filesystem::path& path);
+// By its ending: damage may pass unseen in it, and its length depends on what it shows.
+bool is_compressed_without_checksum(const std::filesystem::path& path);
 
 // Those that file servers and Windows keep for themselves.
 enum class SystemFolders : uint8_t { leave_out, enter };

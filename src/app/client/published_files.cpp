@@ -28,6 +28,11 @@ uint64_t origin_of(const fs::path& file, const std::string& id) {
       fmt::format("{} {}", (fs::canonical(fs::absolute(file).parent_path(), ignored) / file.filename()).string(), id));
 }
 
+uint64_t sized_origin_of(const fs::path& file, const std::string& id) {
+  std::error_code ignored;
+  return origin_of(file, fmt::format("{} in {} bytes", id, fs::file_size(file, ignored)));
+}
+
 uint64_t mark_of(const std::string& id, PublishedFiles::Replaced how) {
   return hash64(fmt::format("replaced {} {}", static_cast<int>(how), id));
 }
@@ -121,10 +126,14 @@ const PublishedFiles::State* PublishedFiles::state_with(const fs::path& file, co
   return id.empty() || std::ranges::count(state.ids, id, &search::ImageId::text) > 0 ? &state : nullptr;
 }
 
+bool PublishedFiles::had_at_this_length(const fs::path& file, const std::string& id) const {
+  return by_origin_.contains(sized_origin_of(file, id));
+}
+
 void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> state) {
   std::string lines = line_of(fingerprint) + line_of(origin_of(file, ""));
   for (const search::ImageId id : state) {
-    lines += line_of(origin_of(file, id.text()));
+    lines += line_of(origin_of(file, id.text())) + line_of(sized_origin_of(file, id.text()));
   }
   append(lines + line_of(kNoFingerprint, state));
 }

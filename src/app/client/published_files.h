@@ -40,6 +40,8 @@ class PublishedFiles {
   // The latest state of the file at this path that had the image, or null.
   const State* state_with(const std::filesystem::path& file, const std::string& id) const;
   const State* last_state(const std::filesystem::path& file) const { return state_with(file, ""); }
+  // Whether the file at this path has had the image in just as many bytes as it has now.
+  bool had_at_this_length(const std::filesystem::path& file, const std::string& id) const;
 
   // Before anything is written for the file. It is unknown to `find` from then until `acknowledge`.
   void begin(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> state);

@@ -2,11 +2,10 @@
 #include <malloc.h>
 
 #include <algorithm>
-#include <array>
 #include <opencv2/core.hpp>
 
 #include "extractor/formats/formats.h"
-#include "extractor/formats/heif_items.h"
+#include "extractor/formats/heif_damage.h"
 #include "extractor/formats/libvips.h"
 #include "runtime/bytes.h"
 
@@ -52,11 +51,23 @@ bool gif_ends_inside_a_block(std::string_view file) {
   return !reader.ok();
 }
 
-// A broken-off copy into a file of the full size leaves zeros, which the decoders take for a picture. HEVC and AV1 end
-// their data with a set bit, and some encoders pad it a little. AV1 has runs of zeros elsewhere.
-bool ends_in_zeros(std::string_view coded) {
-  constexpr std::array<char, 64> kZeros{};
-  return coded.ends_with(std::string_view(kZeros.data(), kZeros.size()));
+// libwebp passes over zeros between frames as chunks of an unknown kind, and so takes the animation for a shorter one.
+bool webp_has_zeroed_chunk(std::string_view file) {
+  ByteReader whole(file);
+  whole.take(4);
+  const auto size = whole.read<uint32_t>();
+  ByteReader chunks(whole.rest().substr(0, size));
+  chunks.take(4);
+  bool has_frames = false;
+  while (chunks.rest().size() >= 8) {
+    const std::string_view kind = chunks.take(4);
+    if (has_frames && kind == std::string_view("\0\0\0\0", 4)) {
+      return true;
+    }
+    has_frames = has_frames || kind == "ANMF";
+    chunks.take((uint64_t{chunks.read<uint32_t>()} + 1) / 2 * 2);
+  }
+  return false;
 }
 
 // While it lives, each new block of memory is filled with that byte.
@@ -100,6 +111,9 @@ Picture read_gif(std::string_view file, Wish wish) {
 }
 
 Picture read_webp(std::string_view file, Wish wish) {
+  if (wish.version > 2 && webp_has_zeroed_chunk(file)) {
+    throw Refused::damaged();
+  }
   const VImage header = VImage::webpload_source(source_of(file));
   const Shape shape = Shape::of(header);
   shape.require_within_limits();
@@ -114,10 +128,10 @@ Picture read_webp(std::string_view file, Wish wish) {
 // Where coded data ends before the picture does, libde265 and libheif report nothing and leave the rest of their planes
 // unwritten. So a picture that may show such planes is read again in other memory, and must come out the same.
 Picture read_heif(std::string_view file, Wish wish) {
-  if (wish.version > 2 && std::ranges::any_of(coded_pieces_of_heif(file), ends_in_zeros)) {
+  Picture picture = read_heif_in_memory_of(0, file, wish);
+  if (wish.version > 2 && std::ranges::any_of(coded_items_of_heif(file, wish.page), is_damaged)) {
     throw Refused::damaged();
   }
-  Picture picture = read_heif_in_memory_of(0, file, wish);
   // Luma and chroma of zero make a green with no red or blue at all.
   constexpr int kDarkestGreen = 40;
   cv::Mat green;

@@ -194,6 +194,30 @@ class Tiff {
            TIFFIsTiled(tiff_.get()) != 0;
   }
 
+  // Of CMYK in planes, libtiff converts only four inks of 8 bits. libvips reads no tiles, and divides 16 bits by their
+  // alpha as if they were 8.
+  bool has_ink_planes_that_neither_reads() const {
+    const uint16_t bits = field(TIFFTAG_BITSPERSAMPLE);
+    const std::span<const uint16_t> extras = extra_channels();
+    if (!has_planes_of(PHOTOMETRIC_SEPARATED) || field(TIFFTAG_SAMPLESPERPIXEL) != 4 + extras.size() ||
+        field(TIFFTAG_INKSET) != INKSET_CMYK || (bits != 8 && bits != 16)) {
+      return false;
+    }
+    return TIFFIsTiled(tiff_.get()) != 0 ? bits == 16 || !extras.empty()
+                                         : bits == 16 && std::ranges::count(extras, EXTRASAMPLE_ASSOCALPHA) > 0;
+  }
+
+  // TIFFRGBAImageOK admits kinds for which libtiff then has no conversion.
+  bool libtiff_can_convert() const {
+    TIFFRGBAImage conversion{};
+    std::array<char, 1024> reason{};
+    if (TIFFRGBAImageBegin(&conversion, tiff_.get(), 1, reason.data()) == 0) {
+      return false;
+    }
+    TIFFRGBAImageEnd(&conversion);
+    return true;
+  }
+
   bool libvips_can_read(uint32_t version) const {
     if (version > 2 && has_grey_planes()) {
       return false;
@@ -225,8 +249,9 @@ class Tiff {
         (bits == 8 || bits == 16)) {
       return with_orientation_and_profile(without_other_channels(read_lab_planes(tiff_.get())));
     }
-    if (version > 2 && bits >= 8 && (has_grey_planes() || has_one_deep_grey_plane_in_tiles())) {
-      return with_orientation_and_profile(read_grey_planes(tiff_.get()));
+    if (version > 2 && bits >= 8 &&
+        (has_grey_planes() || has_one_deep_grey_plane_in_tiles() || has_ink_planes_that_neither_reads())) {
+      return with_orientation_and_profile(read_grey_or_ink_planes(tiff_.get()));
     }
     if (!libvips_can_read(version)) {
       return read_whole(directory.shape, version, whole);
@@ -268,8 +293,7 @@ class Tiff {
     const bool has_false_alpha = version > 2 && !extras.empty() && !is_alpha(extras.front());
 
     const uint16_t orientation = field(TIFFTAG_ORIENTATION);
-    if (std::array<char, 1024> reason{}; TIFFRGBAImageOK(tiff_.get(), reason.data()) == 0 ||
-                                         (has_false_alpha && std::ranges::any_of(extras, is_alpha))) {
+    if (!libtiff_can_convert() || (has_false_alpha && std::ranges::any_of(extras, is_alpha))) {
       throw Refused::rare("a rare kind of TIFF");
     }
     rgba.create(static_cast<int>(shape.height), static_cast<int>(shape.width), CV_8UC4);

@@ -69,9 +69,14 @@ VipsBandFormat format_of(TIFF* tiff) {
 
 }  // namespace
 
-VImage read_grey_planes(TIFF* tiff) {
+VImage read_grey_or_ink_planes(TIFF* tiff) {
   const VipsBandFormat format = format_of(tiff);
+  const bool is_inks = field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_SEPARATED;
+  const uint16_t colours = is_inks ? 4 : 1;
   VImage shown = read_plane(tiff, 0, format);
+  for (uint16_t channel = 1; channel < colours; ++channel) {
+    shown = shown.bandjoin(read_plane(tiff, channel, format));
+  }
   if (field<uint16_t>(tiff, TIFFTAG_PHOTOMETRIC) == PHOTOMETRIC_MINISWHITE &&
       vips_band_format_isuint(format) != FALSE) {
     shown = shown.invert();
@@ -79,17 +84,18 @@ VImage read_grey_planes(TIFF* tiff) {
   uint16_t extras = 0;
   uint16_t* kinds = nullptr;
   TIFFGetField(tiff, TIFFTAG_EXTRASAMPLES, &extras, &kinds);
-  for (uint16_t extra = 0; extra < extras && shown.bands() == 1; ++extra) {
+  for (uint16_t extra = 0; extra < extras && shown.bands() == colours; ++extra) {
     if (kinds[extra] != EXTRASAMPLE_UNSPECIFIED) {
       shown = shown.bandjoin(read_plane(tiff, field<uint16_t>(tiff, TIFFTAG_SAMPLESPERPIXEL) - extras + extra, format));
     }
     if (kinds[extra] == EXTRASAMPLE_ASSOCALPHA) {
       const double opaque = format == VIPS_FORMAT_FLOAT ? 1 : vips_image_get_format_max(format);
-      shown = (shown[0] * opaque / shown[1]).cast(format).bandjoin(shown[1]);
+      const VImage multiplied = shown.extract_band(0, VImage::option()->set("n", colours));
+      shown = (multiplied * opaque / shown[colours]).cast(format).bandjoin(shown[colours]);
     }
   }
-  return shown.copy(VImage::option()->set(
-      "interpretation", format == VIPS_FORMAT_USHORT ? VIPS_INTERPRETATION_GREY16 : VIPS_INTERPRETATION_B_W));
+  const VipsInterpretation grey = format == VIPS_FORMAT_USHORT ? VIPS_INTERPRETATION_GREY16 : VIPS_INTERPRETATION_B_W;
+  return shown.copy(VImage::option()->set("interpretation", is_inks ? VIPS_INTERPRETATION_CMYK : grey));
 }
 
 VImage read_lab_planes(TIFF* tiff) {

@@ -10,8 +10,8 @@ namespace mosaic::extractor {
 // REQUIRES: it is CIE Lab of 8 or 16 bits, in planes.
 vips::VImage read_lab_planes(TIFF* tiff);
 
-// The same for greys, but with no extra channel other than the first alpha.
-// REQUIRES: it is grey of 8, 16 or 32 bits, in planes.
-vips::VImage read_grey_planes(TIFF* tiff);
+// The same, but with no extra channel other than the first alpha.
+// REQUIRES: it is grey of 8, 16 or 32 bits, or CMYK of 8 or 16, in planes.
+vips::VImage read_grey_or_ink_planes(TIFF* tiff);
 
 }  // namespace mosaic::extractor
