@@ -1,16 +1,20 @@
-# Moderately edited copies of bare descriptors hide each other
-
-**Open.** No fix has been tried yet.
+# Moderately edited copies of bare descriptors hid each other
 
 **Found by** the tester of the fixes to searches, a model, with no fault. It is older than those fixes.
 
-**How it shows.** Thirty copies that each score about 0.68 are published. A search for the original returns none or one, in a complete answer. Three copies alone are all found, and so are all thirty with
-`exhaustive=true`. It shows from 8 copies on, and not with scores of 0.79 or more. Six photographs with keypoints did not show it.
+**How it showed.** Thirty copies that each score about 0.68 were published. A search for the original returned none or one, in a complete answer. Three copies alone were all found, and so were all thirty with
+`exhaustive=true`. It showed from 8 copies on, and not with scores of 0.79 or more. Six photographs with keypoints did not show it.
 
-**Cause,** from reading. All four hits of each lookup are copies at about one distance, so none stands out. They are farther than `kNeverClose`, so none counts as close, and the lookups do not look crowded.
-At most two weak candidates are read. [Widening](withheld-copies-hide-live-ones.md) needs all of a lookup's hits to have been read, so it does not begin.
+**Cause.** All four hits of each lookup are copies at about one distance, so none stands out. They are farther than `kNeverClose`, so none counts as close, and the lookups do not look crowded.
+At most two weak candidates were read. [Widening](withheld-copies-hide-live-ones.md) needs all of a lookup's hits to have been read, so it did not begin.
 
-**What to try.** Read the images that recur in many lookups, whatever their votes. That covers dozens of copies, but not hundreds, which seldom recur. For those, `kNeverClose` would have to follow the background. Both change
-what a search that matches nothing reads, so they need `recall_bench` and the counts of `../scores.md` again.
+**Fix.** A search that has nothing more to read, and lacks results, looks at the lookups whose last hit is nearer than half the background. It reads the two images that are in most of those, if they are in three, or if a third of all lookups are such.
+Each that proves a copy earns eight more a reading, and each withheld one two. Widening then begins as usual.
 
-**Test.** `test_30_copies_do_not_hide_each_other` is expected to fail.
+**Not taken.** Letting `kNeverClose` follow the background would give such hits votes, and so change the order of candidates in every search. The probes only add reads, after all others.
+
+**What remains.** Copies that are farther than half the background still hide each other, as they may where thousands of them make up the background itself.
+
+**Cost.** Up to two more records and one more round trip, for a picture with a common texture. A query of random descriptors still reads no record.
+
+**Tests.** `FaintCopies.DoNotHideEachOther` has 8, 30 and 600 copies, also beside the original and excluded. It failed without the fix, and so did `test_30_copies_do_not_hide_each_other` on real peers.

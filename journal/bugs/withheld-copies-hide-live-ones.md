@@ -17,7 +17,7 @@ which throws away the results that were found. So we spared one. The tester of t
 That tester also showed that 300 excluded images with one logo made every search for a picture with that logo `partial`. Lookups that are full at 255 hits now count only if a third of all are crowded. The price is that
 an image which shares nothing with the query but such a small and common part can be missed in a complete answer, as it is when that part is known for an overlay.
 
-**Not built.** Paging past 255 hits would find the live copies, and not only admit that some may be missing. A holder ranks by signatures, which is only roughly by
+**Not built then,** but [later](logo-in-withheld-images-hides-a-part.md). Paging past 255 hits would find the live copies, and not only admit that some may be missing. A holder ranks by signatures, which is only roughly by
 distance, so a page has no exact end unless it reads every row of the cells. Until then, a publisher with over 255 copies of one picture gets `partial` for others' copies of it.
 
 **Cost.** A search for a picture with at least 4 and fewer than `k` copies repeats up to all of its lookups with 24 hits, where it repeated 24 of them. Other searches are as before.

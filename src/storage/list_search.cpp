@@ -268,7 +268,7 @@ void ListSearch::rank_candidates(Nearest& answer) const {
     } else if (!run.superseded().contains({RowKind::posting, candidate.row_index})) {
       const auto distance = static_cast<uint16_t>(vision::distance(lookup_->code, row->value.code));
       const Hit hit{row->image, row->version, row->ordinal, distance, row->value.keypoint};
-      if (lookup_->twins.admits(hit)) {
+      if (lookup_->admits(hit)) {
         add_hit(answer, hit, lookup_->wanted_hits, draw_);
       }
     }

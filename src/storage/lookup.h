@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <cstdlib>
+#include <optional>
 #include <span>
 
 #include "dht/key.h"
@@ -14,6 +15,8 @@ namespace mosaic::storage {
 
 inline constexpr uint8_t kMaxHits = 255;
 inline constexpr uint8_t kDefaultEffort = 4;
+// Whoever wants more than kMaxHits asks for each of these shares of the images in turn.
+inline constexpr uint8_t kSlices = 8;
 
 // Narrows a lookup to the postings that have its very code within one place of `ordinal`. All are examined, however
 // many share the code, and the hits are the first from `first_image` on.
@@ -39,7 +42,12 @@ struct Lookup {
   // it too.
   uint8_t effort = kDefaultEffort;
   TwinFilter twins{};
+  // Admits only the images whose key leaves this remainder of kSlices. Not together with `twins`.
+  std::optional<uint8_t> slice{};
 
+  bool admits(const Hit& hit) const {
+    return twins.admits(hit) && (!slice || static_cast<uint64_t>(hit.image) % kSlices == *slice);
+  }
   bool operator==(const Lookup&) const = default;
 };
 

@@ -7,13 +7,12 @@ import numpy as np
 import pytest
 
 from .images import clustered, descriptors, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, is_calm, patiently, statuses, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
 from .timing import each, until
 
 
-@open_bug("thirty-copies-hide-each-other")
 def test_30_copies_do_not_hide_each_other(site):
     def edited(rows, seed):
         return (rows + np.random.default_rng([3, seed]).normal(0, 15, rows.shape)).clip(0, 255).astype(np.uint8)

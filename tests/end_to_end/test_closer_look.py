@@ -101,6 +101,13 @@ def test_a_negative_is_a_copy(search, photos):
     assert set(search(255 - photos[1])) == {"1"}
 
 
+def test_a_published_negative_does_not_hide_its_positive(network, search, photos, tmp_path):
+    network.peers[0].run("publish", save(255 - photos[1], tmp_path / "negative.jpg"))
+    found = search(255 - photos[1])
+    network.peers[0].run("remove", "--name", "negative.jpg")
+    assert set(found) == {"1", "negative.jpg"}
+
+
 def test_an_exhaustive_search_finds_a_picture_that_no_straight_line_sets_apart(search, photos):
     sheet = np.vstack([np.hstack([blocks(4 * row + column) for column in range(4)]) for row in range(4)])
     rows, columns = np.mgrid[: 4 * HEIGHT, : 4 * WIDTH]

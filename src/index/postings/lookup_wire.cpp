@@ -12,21 +12,22 @@ LookupQuestion::LookupQuestion(const storage::Lookup& lookup) {
   if (lookup.twins.is_on()) {
     put(bytes_of(lookup.twins.first_image));
     put(bytes_of(lookup.twins.ordinal));
+  } else if (lookup.slice) {
+    put(bytes_of(*lookup.slice));
   }
 }
 
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes) {
   constexpr size_t kPlainBytes = sizeof(vision::Code) + 2;
   constexpr size_t kFilterBytes = sizeof(dht::Key) + sizeof(uint16_t);
-  if (bytes.size() != kPlainBytes && bytes.size() != kPlainBytes + kFilterBytes) {
-    return std::nullopt;
-  }
   ByteReader reader(bytes);
   storage::Lookup lookup{word, reader.read<vision::Code>(), reader.read<uint8_t>(), reader.read<uint8_t>()};
-  if (bytes.size() > kPlainBytes) {
+  if (bytes.size() == kPlainBytes + kFilterBytes) {
     lookup.twins = {reader.read<dht::Key>(), reader.read<uint16_t>()};
+  } else if (!reader.done()) {
+    lookup.slice = reader.read<uint8_t>();
   }
-  return lookup;
+  return reader.ok() && reader.done() && lookup.slice < storage::kSlices ? std::optional(lookup) : std::nullopt;
 }
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,

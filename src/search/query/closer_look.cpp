@@ -81,10 +81,6 @@ Task<Outcome<SearchAnswer>> search_with(Clock* clock, Searcher* searcher, Query 
   if (!answer) {
     co_return answer;
   }
-  // Only a part can show a picture besides the one that was found.
-  if (!options.exhaustive && std::ranges::any_of(answer->results, is_copy)) {
-    std::erase_if(views, [](const vision::View& view) { return view.kind != Kind::part; });
-  }
   if (area != Region::whole()) {
     place(answer->results, area);
   }

@@ -62,6 +62,11 @@ Task<Outcome<SearchAnswer>> SearchRun::answer(Time deadline) {
       candidates = count_candidates();
     }
     round = next_round(candidates);
+    if (round.empty() && demote_similar(candidates)) {
+      shortlist_.mark_overlays(findings_);
+      candidates = count_candidates();
+      round = next_round(candidates);
+    }
   } while (!round.empty() && clock_.now() < deadline);
   // Whatever is still to do may hide a result, so the answer must show it.
   for (const dht::Key image : round.records) {
@@ -80,15 +85,34 @@ SearchRun::Round SearchRun::first_round() const {
   return round;
 }
 
-SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) const {
+SearchRun::Round SearchRun::next_round(std::span<const Candidate> candidates) {
   Round round = round_for_twins();
   if (round.records.empty()) {
     round.records = shortlist_.worth_reading(candidates, findings_);
   }
   if (round.empty()) {
+    round.records = shortlist_.take_probes(findings_);
+  }
+  if (round.empty()) {
     round.lookups = shortlist_.worth_widening(findings_);
   }
   return round;
+}
+
+void SearchRun::note_distinct_votes(std::span<const Candidate> candidates) {
+  for (const Candidate& candidate : candidates) {
+    if (shortlist_.standing(candidate.image) != Standing::unread) {
+      verdicts_.set_distinct_votes(candidate.image, candidate.distinct_votes);
+    }
+  }
+}
+
+bool SearchRun::demote_similar(std::span<const Candidate> candidates) {
+  if (!shortlist_.has_enough()) {
+    return false;
+  }
+  note_distinct_votes(candidates);
+  return shortlist_.demote_all_but(verdicts_.copies());
 }
 
 SearchRun::Round SearchRun::round_for_twins() const {
@@ -158,12 +182,16 @@ Task<> SearchRun::run(Round round, Time deadline) {
     if (std::exchange(asked.sent, true)) {
       found.wanted_hits = shortlist_.widened_hits(found);
     }
+    const uint8_t slices = found.wanted_hits > storage::kMaxHits ? storage::kSlices : 1;
     for (const index::Word word : asked.words) {
-      owners.push_back(i);
-      lookups->add({.word = word,
-                    .code = query_.body.codes[found.descriptor],
-                    .wanted_hits = found.wanted_hits,
-                    .effort = asked.effort});
+      for (uint8_t slice = 0; slice < slices; ++slice) {
+        owners.push_back(i);
+        lookups->add({.word = word,
+                      .code = query_.body.codes[found.descriptor],
+                      .wanted_hits = static_cast<uint8_t>(std::min<size_t>(found.wanted_hits, storage::kMaxHits)),
+                      .effort = asked.effort,
+                      .slice = slices > 1 ? std::optional(slice) : std::nullopt});
+      }
     }
   }
   co_await session.finish();
@@ -230,11 +258,7 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
                             (twins_ && !twins_->complete() ? 1 : 0));
 
-  for (const Candidate& candidate : candidates) {
-    if (shortlist_.standing(candidate.image) != Standing::unread) {
-      verdicts_.set_distinct_votes(candidate.image, candidate.distinct_votes);
-    }
-  }
+  note_distinct_votes(candidates);
   answer.results = std::move(verdicts_).results();
   std::erase_if(answer.results, [this](const SearchResult& result) { return result.score < options_.min_score; });
   answer.results.resize(std::min(answer.results.size(), options_.k));

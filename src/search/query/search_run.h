@@ -67,7 +67,10 @@ class SearchRun {
 
   std::vector<Candidate> count_candidates() const;
   Round first_round() const;
-  Round next_round(std::span<const Candidate> candidates) const;
+  Round next_round(std::span<const Candidate> candidates);
+  void note_distinct_votes(std::span<const Candidate> candidates);
+  // Only a copy fills one of the places that were asked for. Returns whether some that seemed to do so do not.
+  bool demote_similar(std::span<const Candidate> candidates);
   Round round_for_twins() const;
 
   Task<> run(Round round, Time deadline);

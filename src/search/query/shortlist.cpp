@@ -36,8 +36,15 @@ constexpr size_t kManyImages = 4;
 // Bounds the answers that are under way at once, at 26 bytes a hit. Other lookups wait for the next round.
 constexpr size_t kMostWidenedHitsInRound = 6000;
 constexpr size_t kHitsGrowth = 6;
-// What hundreds of images share, in less than this share of the lookups, is a logo or a caption and makes no result.
-constexpr double kMostOverlayShare = 1.0 / 3;
+// Keys are hashes, so hardly ever do more of so many fall in one slice than its answer holds.
+constexpr size_t kWidestHits = storage::kMaxHits * storage::kSlices * 3 / 4;
+// A long run of withheld images is read in ever larger rounds.
+constexpr size_t kMostPlacesForWithheld = 200;
+
+// Dozens of copies recur in the lookups that they fill. Thousands do not, but they fill this share of the lookups.
+constexpr size_t kLeastRecurrence = 3;
+constexpr double kFilledShare = 1.0 / 3;
+constexpr size_t kProbesPerWithheld = 2;
 
 bool is_withheld(Standing standing) { return standing == Standing::removed || standing == Standing::excluded; }
 
@@ -119,10 +126,15 @@ Shortlist::Reach Shortlist::reach(std::span<const Candidate> candidates, std::sp
   return reach;
 }
 
+size_t Shortlist::places() const {
+  const size_t withheld = count(Standing::removed) + count(Standing::excluded);
+  return wanted_results_ + kSpareCandidates + std::min(withheld / 2, kMostPlacesForWithheld);
+}
+
 std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candidates,
                                                std::span<const Findings> findings) const {
   Reach weak = reach(candidates, findings);
-  size_t places = wanted_results_ + kSpareCandidates;
+  size_t places = this->places();
   // Images that proved unlike the query give their places back, but only while copies keep turning up.
   size_t refunds = count(Standing::convincing);
   std::vector<dht::Key> images;
@@ -144,8 +156,46 @@ std::vector<dht::Key> Shortlist::worth_reading(std::span<const Candidate> candid
   return images;
 }
 
+std::vector<dht::Key> Shortlist::take_probes(std::span<const Findings> findings) {
+  if (has_enough()) {
+    return {};
+  }
+  size_t probed = 0;
+  size_t earned = 0;
+  for (const auto& [key, image] : images_) {
+    if (image.is_probed) {
+      ++probed;
+      earned += image.standing == Standing::convincing ? kPlacesPerWeakCopy : 0;
+      earned += is_withheld(image.standing) ? kProbesPerWithheld : 0;
+    }
+  }
+  const size_t most = std::min(places(), kWeakPlaces + earned - std::min(kWeakPlaces + earned, probed));
+  const bool is_filled = static_cast<double>(std::ranges::count_if(findings, &Findings::is_all_near)) >=
+                         kFilledShare * static_cast<double>(findings.size());
+  std::vector<dht::Key> probes;
+  for (const auto [image, lookups] : count_recurrences(findings)) {
+    if (probes.size() < most && standing(image) == Standing::unread &&
+        (lookups >= kLeastRecurrence || is_filled || earned > 0)) {
+      images_[image].is_probed = true;
+      probes.push_back(image);
+    }
+  }
+  return probes;
+}
+
+bool Shortlist::demote_all_but(std::span<const dht::Key> copies) {
+  bool changed = false;
+  for (auto& [key, image] : images_) {
+    if (image.standing == Standing::convincing && !std::ranges::binary_search(copies, key)) {
+      image.standing = Standing::overlay;
+      changed = true;
+    }
+  }
+  return changed;
+}
+
 std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> findings) const {
-  if (count(Standing::convincing) >= wanted_results_) {
+  if (has_enough()) {
     return {};
   }
   const auto is_explained = [this](const storage::Hit& hit) {
@@ -164,7 +214,7 @@ std::vector<size_t> Shortlist::crowded_lookups(std::span<const Findings> finding
 std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings) const {
   std::vector<size_t> positions;
   for (size_t hits = 0; const size_t i : crowded_lookups(findings)) {
-    if (findings[i].wanted_hits < storage::kMaxHits && hits < kMostWidenedHitsInRound) {
+    if (findings[i].wanted_hits < kWidestHits && hits < kMostWidenedHitsInRound) {
       hits += widened_hits(findings[i]);
       positions.push_back(i);
     }
@@ -172,16 +222,12 @@ std::vector<size_t> Shortlist::worth_widening(std::span<const Findings> findings
   return positions;
 }
 
-size_t Shortlist::count_cut_short(std::span<const Findings> findings) const {
-  const std::vector<size_t> crowded = crowded_lookups(findings);
-  const size_t at_widest =
-      std::ranges::count(crowded, storage::kMaxHits, [&](size_t i) { return findings[i].wanted_hits; });
-  const bool is_overlay =
-      static_cast<double>(crowded.size()) < kMostOverlayShare * static_cast<double>(findings.size());
-  return crowded.size() - (is_overlay ? at_widest : 0);
-}
+size_t Shortlist::count_cut_short(std::span<const Findings> findings) const { return crowded_lookups(findings).size(); }
 
-uint8_t Shortlist::widened_hits(const Findings& found) const {
+uint16_t Shortlist::widened_hits(const Findings& found) const {
+  if (found.wanted_hits >= storage::kMaxHits) {
+    return kWidestHits;
+  }
   return std::min<size_t>(std::max(found.wanted_hits * kHitsGrowth, wanted_results_ + kSpareCandidates),
                           storage::kMaxHits);
 }

@@ -30,17 +30,24 @@ class Shortlist {
   bool mark_overlays(std::span<Findings> findings) const;
   // `candidates` come best first.
   std::vector<dht::Key> worth_reading(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
+  // Images that lack votes, but may be copies that hide each other. They count as probed from then on.
+  std::vector<dht::Key> take_probes(std::span<const Findings> findings);
+  bool has_enough() const { return count(Standing::convincing) >= wanted_results_; }
+  // Takes the convincing images that are not among `copies`, which is sorted, for overlays. Returns whether there are
+  // any.
+  bool demote_all_but(std::span<const dht::Key> copies);
   // The positions of crowded lookups that the next round should ask for more hits.
   std::vector<size_t> worth_widening(std::span<const Findings> findings) const;
   // The crowded lookups that may hide a result if the search ends now.
   size_t count_cut_short(std::span<const Findings> findings) const;
-  // How many hits a crowded lookup should ask for.
-  uint8_t widened_hits(const Findings& found) const;
+  // How many hits a crowded lookup should ask for. More than storage::kMaxHits must be asked for in slices.
+  uint16_t widened_hits(const Findings& found) const;
 
  private:
   struct Image {
     Standing standing = Standing::unread;
     uint8_t clear_hits = 0;
+    bool is_probed = false;
   };
 
   // Every candidate with `likely_votes` is read, and `places` more that have `least_votes`.
@@ -53,6 +60,8 @@ class Shortlist {
   // The positions of lookups whose hits are taken up by copies, or by images that cannot be returned, while results
   // are still lacking: others may hide behind those hits.
   std::vector<size_t> crowded_lookups(std::span<const Findings> findings) const;
+  // For the images that may become results, and for the reads of one round.
+  size_t places() const;
   Reach reach(std::span<const Candidate> candidates, std::span<const Findings> findings) const;
 
   size_t wanted_results_;

@@ -106,7 +106,7 @@ Standing Verdicts::add(Compared compared) {
 void Verdicts::set_distinct_votes(dht::Key image, float votes) {
   const auto found = std::ranges::find(compared_, image, [](const Compared& one) { return one.record.id.key; });
   if (found != compared_.end()) {
-    found->distinct_votes = votes;
+    found->distinct_votes = std::max(found->distinct_votes, votes);
   }
 }
 
@@ -193,6 +193,17 @@ SearchResult Verdicts::judge_twin(const Compared& compared, const std::optional<
     result.placement = {.in_query = Region::whole(), .in_result = Region::whole()};
   }
   return result;
+}
+
+std::vector<dht::Key> Verdicts::copies() const {
+  std::vector<dht::Key> images;
+  for (const SearchResult& result : Verdicts(*this).results()) {
+    if (result.match != Match::similar) {
+      images.push_back(result.record.id.key);
+    }
+  }
+  std::ranges::sort(images);
+  return images;
 }
 
 std::vector<SearchResult> Verdicts::results() && {

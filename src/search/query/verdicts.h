@@ -52,9 +52,11 @@ class Verdicts {
   static Compared compare(const QueryImage& query, Record record);
   // Returns `unlike`, `overlay` or `convincing`.
   Standing add(Compared compared);
-  // Says how far a record's hits stood out among all that the index holds. Call it before `results`.
+  // Says how far a record's hits stood out among all that the index holds. The most that was said counts.
   void set_distinct_votes(dht::Key image, float votes);
 
+  // The images that `results` would call identical or copies, sorted.
+  std::vector<dht::Key> copies() const;
   // Best first, without the records that are unlike the query.
   std::vector<SearchResult> results() &&;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <map>
+#include <ranges>
 #include <tuple>
 
 #include "vision/geometry.h"
@@ -19,6 +21,8 @@ constexpr float kCloseShareOfBackground = 0.4F;
 constexpr float kAlwaysClose = 120;
 // In a small collection the background is far, and chance hits must not count.
 constexpr float kNeverClose = 240;
+// Without that bound, and a little farther, hits earn no votes but are worth a look if a lookup has no others.
+constexpr float kNearShareOfBackground = 0.5F;
 // Such hits are either many copies or something that unrelated images share. Records tell which.
 constexpr float kSharedVote = 0.5F;
 // Up to three hits agree on a placement by chance.
@@ -114,6 +118,11 @@ void Findings::add(std::span<const storage::Hit> more, uint16_t their_background
 
 bool Findings::may_hide_matches() const { return full() && static_cast<float>(hits.back().distance) < kFarthestMatch; }
 
+bool Findings::is_all_near() const {
+  return may_hide_matches() && !on_overlay &&
+         static_cast<float>(hits.back().distance) < kNearShareOfBackground * static_cast<float>(background);
+}
+
 float Findings::distinction(const storage::Hit& hit) const {
   const float last = full() ? static_cast<float>(hits.back().distance)
                             : std::max(kLastShareOfBackground * static_cast<float>(background), kNeverClose);
@@ -147,6 +156,23 @@ std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span
     return a.votes == b.votes ? a.image < b.image : a.votes > b.votes;
   });
   return candidates;
+}
+
+std::vector<Recurrence> count_recurrences(std::span<const Findings> findings) {
+  std::map<dht::Key, size_t> lookups;
+  for (const Findings& found : findings | std::views::filter(&Findings::is_all_near)) {
+    for (const storage::Hit& hit : found.hits) {
+      ++lookups[hit.image];
+    }
+  }
+  std::vector<Recurrence> recurrences;
+  recurrences.reserve(lookups.size());
+  for (const auto& [image, count] : lookups) {
+    recurrences.push_back({image, count});
+  }
+  std::ranges::sort(recurrences, std::greater(),
+                    [](const Recurrence& one) { return std::pair(one.lookups, one.image); });
+  return recurrences;
 }
 
 }  // namespace mosaic::search

@@ -14,7 +14,7 @@ namespace mosaic::search {
 struct Findings {
   // Its position in the query.
   uint16_t descriptor = 0;
-  uint8_t wanted_hits = 0;
+  uint16_t wanted_hits = 0;
   uint16_t background = 0;
   // The descriptor lies on a caption, a frame or a backdrop that an unrelated image has too, and so it does not vote.
   bool on_overlay = false;
@@ -27,6 +27,9 @@ struct Findings {
   bool full() const { return hits.size() == wanted_hits; }
   // Whether those may be near enough to say anything.
   bool may_hide_matches() const;
+  // Whether all the hits are far nearer than the background, so that they may be copies which keep each other from
+  // standing out.
+  bool is_all_near() const;
   // From 0 to 1: how far the hit stands out from the last one. Unrelated images give about 0.1.
   float distinction(const storage::Hit& hit) const;
   // From 0 to 1: how much nearer the hit is than unrelated postings tend to come, whatever the other hits.
@@ -47,5 +50,13 @@ struct Candidate {
 // one for each of its own. `keypoints` are the query's, or none.
 std::vector<Candidate> count_votes(std::span<const Findings> findings, std::span<const vision::Keypoint> keypoints,
                                    float least_votes);
+
+struct Recurrence {
+  dht::Key image{};
+  size_t lookups = 0;
+};
+
+// The images of the lookups that are all near, those in most of them first.
+std::vector<Recurrence> count_recurrences(std::span<const Findings> findings);
 
 }  // namespace mosaic::search

@@ -277,11 +277,60 @@ TEST_F(Searching, MoreExcludedCopiesThanALookupReturnsMakeTheAnswerPartial) {
     }
     return *ask(original, {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()});
   };
-  const SearchAnswer answer = ask_among(200);
-  EXPECT_FALSE(answer.partial());
-  EXPECT_EQ(answer.results.at(0).record.id, theirs);
-  EXPECT_TRUE(ask_among(100).partial());
+  for (const int more : {200, 100}) {
+    const SearchAnswer answer = ask_among(more);
+    EXPECT_FALSE(answer.partial());
+    EXPECT_EQ(answer.results.at(0).record.id, theirs);
+  }
+  EXPECT_TRUE(ask_among(1300).partial());
 }
+
+TEST_F(Searching, ALogoInManyExcludedImagesHidesNoPartFromACompleteAnswer) {
+  const Descriptors logo = fresh(12);
+  const ImageId theirs = publish(vision::edited(logo, 3, 0, random), 1);
+  const auto ask_among = [&](int more) {
+    for (int i = 0; i < more; ++i) {
+      publish(vision::joined(logo, fresh(2)), 0);
+    }
+    return *ask(vision::joined(logo, original), {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()});
+  };
+  const SearchAnswer answer = ask_among(1200);
+  EXPECT_FALSE(answer.partial());
+  ASSERT_FALSE(answer.results.empty());
+  EXPECT_EQ(answer.results[0].record.id, theirs);
+  EXPECT_TRUE(ask_among(400).partial());
+}
+
+TEST_F(Searching, ImagesThatProveOnlySimilarTakeNoPlaceFromACopy) {
+  const Descriptors image = fresh(270);
+  const Descriptors letters = fresh(15);
+  const Descriptors caption = vision::joined(letters, vision::edited(letters, 12, 0, random));
+  for (int i = 0; i < 6; ++i) {
+    publish(vision::joined(image, fresh(1)));
+    publish(vision::joined(caption, fresh(270)));
+  }
+  publish(vision::edited({image.begin(), image.begin() + 60}, 3, 0, random));
+  const SearchAnswer answer = *ask(vision::joined(image, caption), {.exhaustive = true});
+  EXPECT_FALSE(answer.partial());
+  EXPECT_EQ(std::ranges::count(answer.results, Match::copy, &SearchResult::match), 7);
+}
+
+class FaintCopies : public Searching, public testing::WithParamInterface<size_t> {};
+
+TEST_P(FaintCopies, DoNotHideEachOther) {
+  const auto faint_copy = [&] { return vision::edited(original, 15, 0, random); };
+  for (size_t i = 0; i < GetParam(); ++i) {
+    publish(faint_copy());
+  }
+  const size_t wanted = std::min<size_t>(GetParam(), 100);
+  EXPECT_EQ(ids_for(original, {.k = 100, .min_score = 0.5}).size(), wanted);
+  publish(original);
+  EXPECT_EQ(ids_for(original, {.k = 101, .min_score = 0.5}).size(), wanted + 1);
+  const ImageId theirs = publish(faint_copy(), 1);
+  EXPECT_EQ(ids_for(original, {.time_limit = 30s, .exclude_publisher = node(0).publisher().id()}), std::vector{theirs});
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, FaintCopies, testing::Values(8, 30, 600));
 
 TEST_F(Searching, AnExcludedPublishersCopiesDoNotHideAnothers) {
   for (int i = 0; i < 30; ++i) {
