@@ -17,4 +17,4 @@ Each that proves a copy earns eight more a reading, and each withheld one two. W
 
 **Cost.** Up to two more records and one more round trip, for a picture with a common texture. A query of random descriptors still reads no record.
 
-**Tests.** `FaintCopies.DoNotHideEachOther` has 8, 30 and 600 copies, also beside the original and excluded. It failed without the fix, and so did `test_30_copies_do_not_hide_each_other` on real peers.
+**Tests.** `FaintCopies.DoNotHideEachOther` has 8, 30 and 600 copies, also beside the original and excluded. Those of 8 and 600 failed without the fix, and so did `test_30_copies_do_not_hide_each_other` on real peers.

@@ -29,6 +29,7 @@ size_t Contents::load(const Manifest& manifest) {
     if (is_new) {
       files_.avoid_number(number);
       tree->second = CellTree::load(files_.open(number, FileKind::cells));
+      unreadable += tree->second ? 0 : 1;
     }
     return tree->second;
   };

@@ -26,6 +26,7 @@ std::array<Scanned, kAbreast> search_abreast(std::span<const Lookup> lookups, st
   std::array<Scanned, kAbreast> scanned{};
   for (Nearest& answer : answers.first(lookups.size())) {
     answer.list_length = answer.background = answer.hit_count = 0;
+    answer.is_cut_short = false;
   }
   const auto for_each_search = [&](auto stage) {
     for (size_t i = 0; i < lookups.size(); ++i) {
@@ -50,6 +51,7 @@ struct Errand {
     uint64_t list_length = 0;
     uint16_t background = 0;
     uint8_t hit_count = 0;
+    bool is_cut_short = false;
     Scanned scanned;
   };
 
@@ -69,7 +71,8 @@ struct Errand {
       return;
     }
     for (size_t i = 0; i < group.size(); ++i) {
-      answers.push_back({found[i].list_length, found[i].background, found[i].hit_count, scanned[i]});
+      answers.push_back(
+          {found[i].list_length, found[i].background, found[i].hit_count, found[i].is_cut_short, scanned[i]});
       hits.insert(hits.end(), found[i].hits().begin(), found[i].hits().end());
     }
   }
@@ -136,6 +139,7 @@ Task<> Finder::look_up_aside(std::vector<Lookup> lookups, std::vector<Nearest>* 
     answer.list_length = found.list_length;
     answer.background = found.background;
     answer.hit_count = found.hit_count;
+    answer.is_cut_short = found.is_cut_short;
     std::ranges::copy(hits.first(found.hit_count), answer.hit_slots.begin());
     hits = hits.subspan(found.hit_count);
     postings_scanned_ += found.scanned.signatures;

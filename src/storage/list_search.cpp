@@ -248,9 +248,14 @@ bool ListSearch::take_whole_homes() {
 
 void ListSearch::examine_candidates(Nearest& answer) {
   answer.hit_count = 0;
+  answer.is_cut_short = false;
   rank_candidates(answer);
   for (size_t examined = candidates_.size(); needs_more(answer, examined); examined += candidates_.size()) {
-    pick_candidates(examined);
+    if (examined >= kMostExaminedPostings) {
+      answer.is_cut_short = true;
+      return;
+    }
+    pick_candidates(std::min(examined, kMostExaminedPostings - examined));
     locate_candidates();
     rank_candidates(answer);
   }

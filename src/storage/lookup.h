@@ -33,13 +33,16 @@ struct TwinFilter {
   bool operator==(const TwinFilter&) const = default;
 };
 
+// A lookup stops once it has read so many postings whole. Ordinary ones read about as many as they want hits.
+inline constexpr size_t kMostExaminedPostings = size_t{1} << 16;
+
 struct Lookup {
   dht::Key word{};
   vision::Code code{};
   uint8_t wanted_hits = 4;
   // Scans one and a half cells of about 100 postings for each unit, however long the list is, and more if many hits are
   // wanted. Even the least effort finds a posting that has the very same code, unless `wanted_hits` other images have
-  // it too.
+  // it too or the answer is cut short.
   uint8_t effort = kDefaultEffort;
   TwinFilter twins{};
   // Admits only the images whose key leaves this remainder of kSlices. Not together with `twins`.
@@ -60,6 +63,8 @@ struct Nearest {
   // zero for an empty list.
   uint16_t background = 0;
   uint8_t hit_count = 0;
+  // So many postings looked alike that not all were examined, and nearer ones may be among the rest.
+  bool is_cut_short = false;
   union {
     std::array<Hit, kMaxHits> hit_slots;
   };

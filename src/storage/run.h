@@ -43,7 +43,7 @@ class Run {
  public:
   static constexpr size_t kCodesAtOnce = 256;
 
-  // `mapping` is null for a run in memory.
+  // `mapping` is null for a run whose cells are in memory.
   Run(dht::Key word, std::shared_ptr<const CellTree> tree, Grain grain, const MappedFile* mapping = nullptr)
       : word_(word), tree_(std::move(tree)), grain_(grain), mapping_(mapping) {}
   virtual ~Run() = default;

@@ -39,14 +39,9 @@ std::shared_ptr<Segment> Segment::open(std::shared_ptr<const StoredFile> file, u
   if (!trailer || Layout(*trailer).end > end) {
     return nullptr;
   }
-  std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
-  if (!tree || tree->cell_count(static_cast<Grain>(trailer->grain)) != trailer->cell_count) {
-    // Its rows need no tree, and can be salvaged.
-    auto segment = std::make_shared<Segment>(std::move(file), end, *trailer, CellTree::untrained());
-    segment->mark_damaged();
-    return segment;
-  }
-  return std::make_shared<Segment>(std::move(file), end, *trailer, std::move(tree));
+  const std::shared_ptr<const CellTree> tree = find_tree(trailer->tree_file);
+  const bool fits = tree && tree->cell_count(static_cast<Grain>(trailer->grain)) == trailer->cell_count;
+  return std::make_shared<Segment>(std::move(file), end, *trailer, fits ? tree : nullptr);
 }
 
 uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
@@ -56,8 +51,9 @@ uint64_t Segment::overhead_bytes(size_t cell_count, uint64_t image_count) {
 }
 
 Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
-                 std::shared_ptr<const CellTree> tree)
-    : Run(trailer.word, std::move(tree), static_cast<Grain>(trailer.grain), file->mapping.get()),
+                 const std::shared_ptr<const CellTree>& tree)
+    : Run(trailer.word, tree ? tree : CellTree::untrained(), tree ? static_cast<Grain>(trailer.grain) : Grain::twigs,
+          tree ? file->mapping.get() : nullptr),
       file_(std::move(file)),
       end_(end),
       trailer_(trailer) {
@@ -69,6 +65,28 @@ Segment::Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const Seg
   cell_table_ = reinterpret_cast<const CellTableEntry*>(start + layout.cell_table);
   filter_ = {reinterpret_cast<const FilterBlock*>(start + layout.filter), trailer.filter_blocks};
   overriding_ = {reinterpret_cast<const Place*>(start + layout.overriding), trailer.overriding_count};
+  if (!tree) {
+    make_one_cell();
+  }
+}
+
+// Writing the rows again at once would take as much room as the whole list. Merges do it a segment at a time.
+void Segment::make_one_cell() {
+  const uint32_t count = row_count(RowKind::posting);
+  own_cell_.reserve(count * kCellBytesPerPosting);
+  read_ahead();
+  for (uint32_t index = 0; index < count; ++index) {
+    // A damaged row marks the segment, whose cells are then not read.
+    const PostingRow* row = posting_row(index);
+    append(own_cell_, row != nullptr ? signature_kernels().sign(row->value.code, tree()->centre(0)) : Signature{});
+  }
+  for (uint32_t index = 0; index < count; ++index) {
+    append(own_cell_, index);
+  }
+  cells_ = own_cell_.data();
+  const uint64_t sum = signature_sum(reinterpret_cast<const Signature*>(cells_), count);
+  own_cell_table_ = {{{.first = 0, .checksum = cell_checksum(0, count, sum)}, {.first = count}}};
+  cell_table_ = own_cell_table_.data();
 }
 
 uint64_t Segment::stored_bytes() const { return Layout(trailer_).end; }
@@ -140,7 +158,7 @@ void Segment::check_cell(Cell cell, uint64_t sum) const {
 
 void Segment::verify_cells() const {
   std::vector<bool> listed(row_count(RowKind::posting));
-  for (size_t number = 0; number < trailer_.cell_count; ++number) {
+  for (size_t number = 0; number < tree()->cell_count(grain()); ++number) {
     const CellContents contents = cell(static_cast<Cell>(number));
     check_cell(static_cast<Cell>(number), signature_sum(contents.signatures, contents.count));
     for (const uint32_t index : std::span(contents.row_indexes, contents.count)) {

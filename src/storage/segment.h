@@ -1,7 +1,9 @@
 // An immutable run in a mapped file. Its rows are in order of id, and each id is there once.
 #pragma once
 
+#include <array>
 #include <functional>
+#include <string>
 
 #include "storage/run.h"
 #include "storage/segment_format.h"
@@ -14,14 +16,15 @@ class Segment final : public Run {
   using TreeFinder = std::function<std::shared_ptr<const CellTree>(FileNumber)>;
 
   // The segment that ends at `end` in the file's body. Reads only its trailer, and gives null if that is damaged.
-  // Without its tree it is marked as damaged, and its cells must not be read.
+  // Without its tree it reads all its rows, and keeps one cell of them in memory, as of an untrained tree.
   static std::shared_ptr<Segment> open(std::shared_ptr<const StoredFile> file, uint64_t end,
                                        const TreeFinder& find_tree);
   // At most what a segment takes beyond `Run::current_bytes`, apart from its overriding rows.
   static uint64_t overhead_bytes(size_t cell_count, uint64_t image_count);
 
+  // `tree` is null if it is missing.
   Segment(std::shared_ptr<const StoredFile> file, uint64_t end, const SegmentTrailer& trailer,
-          std::shared_ptr<const CellTree> tree);
+          const std::shared_ptr<const CellTree>& tree);
 
   bool may_hold(HashedImage image) const override;
   void prefetch_image(HashedImage image) const override {
@@ -46,8 +49,12 @@ class Segment final : public Run {
   uint32_t last_tombstone_at() const { return trailer_.last_tombstone_at; }
 
  private:
+  void make_one_cell();
   void verify_cells() const;
 
+  // Only for want of the tree.
+  std::string own_cell_;
+  std::array<CellTableEntry, 2> own_cell_table_;
   const char* cells_ = nullptr;
   const CellTableEntry* cell_table_ = nullptr;
   std::span<const FilterBlock> filter_;

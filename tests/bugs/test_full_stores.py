@@ -3,16 +3,15 @@
 import time
 
 from .images import clustered
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .test_disks import fill
 from .timing import each, meanwhile, until
 
 
-@open_bug("full-during-a-split-removals-free-nothing", sometimes=True)
 @takes_minutes(2)
 def test_removals_make_room_in_peers_that_filled_during_a_split(site):
     """R17, R18, D8: removing a third of the images from full peers deletes their postings, and makes room again."""
-    # With no option this happens in about two runs of three. The stores are full at about 96,000 postings.
+    # With no option a split is under way in about two runs of three. The stores are full at about 96,000 postings.
     peer, *_ = site.found(3, "--max-disk", "20MB", "--split-at", "85000")
     ids = fill(site.peers, 16, 4)
     require(len(ids) > 100, "the stores were not filled")
@@ -23,7 +22,6 @@ def test_removals_make_room_in_peers_that_filled_during_a_split(site):
     assert is_freed and saved == 10, (saved, peer.status()["stored"])
 
 
-@open_bug("salvage-passes-max-disk", sometimes=True)
 def test_a_store_keeps_within_max_disk_after_a_flipped_bit_in_a_tree(site):
     """Z8. The excess is brief, so the samples may miss it."""
     # One long list, as a large network has.

@@ -175,6 +175,22 @@ TEST_F(HandoverTest, TombstonesOutrunTheCopierThroughTheSuccessorsOwnHandovers) 
   network.expect_stored_exactly();
 }
 
+TEST_F(HandoverTest, RemovalsShortenAFrozenList) {
+  network.publish(random_codes(12'000, random), 200);
+  network.begin_proposal(0, {plan_by(Rule::split, kFirstWord, random)});
+  wait_until_frozen(kFirstWord);
+  // One is copied already, and the others are not.
+  network.world.run_for(1s);
+  network.remove(network.images.begin()->first);
+  for (int removed = 1; removed < 10; ++removed) {
+    network.remove(network.images.rbegin()->first);
+  }
+  network.world.run_for(1s);
+  EXPECT_EQ(network.peer(*network.first_holder(kFirstWord)).store.list_length(kFirstWord), 10'000);
+  network.settle();
+  network.expect_stored_exactly();
+}
+
 TEST(Tombstones, SplitsHandOverTheNewestAndDoNotMultiplyAllTheOthers) {
   IndexNetwork network(1, 4, kManual);
   Random& random = network.world.random();

@@ -181,6 +181,29 @@ TEST(StoreLookup, ASwampedCellHidesNoOtherCode) {
   }
 }
 
+TEST(StoreLookup, ACodeBesideAVeryCommonOneIsCutShortAndSaysSo) {
+  StoreRig rig(1, medium_files());
+  const vision::Code code = rig.random_code();
+  vision::Code beside = code;
+  beside[0] ^= 1;
+  rig.save(copies_of(code, 1, kMostExaminedPostings / 2));
+  rig.settle();
+  EXPECT_FALSE(rig.store->look_up({.word = kWord, .code = beside}).is_cut_short);
+  rig.save(copies_of(code, kMostExaminedPostings, kMostExaminedPostings));
+  rig.settle();
+  EXPECT_FALSE(rig.store->look_up({.word = kWord, .code = code}).is_cut_short);
+  size_t cut_short = 0;
+  // The tree's centre is the common code, so only a step in one direction keeps its signature.
+  for (size_t byte = 0; byte < 16; ++byte) {
+    beside = code;
+    beside[byte] ^= 1;
+    const Nearest nearest = rig.store->look_up({.word = kWord, .code = beside});
+    EXPECT_EQ(nearest.hit_count, 4);
+    cut_short += nearest.is_cut_short ? 1 : 0;
+  }
+  EXPECT_GT(cut_short, 0);
+}
+
 class StoreLookupAmongRemovedCopies : public ::testing::TestWithParam<uint8_t> {};
 
 TEST_P(StoreLookupAmongRemovedCopies, FindsThoseThatWereKept) {

@@ -1,5 +1,6 @@
 // Syncs, giving space back, and the limits of the disk.
 #include "runtime/hash.h"
+#include "storage/merge_policy.h"
 #include "tests/storage/store_rig.h"
 
 namespace mosaic::storage::testing {
@@ -287,6 +288,26 @@ TEST_P(SmallStore, KeepsWithinItsLimitWhileItIsFilledAndEmptied) {
   run_for(30s);
   EXPECT_LE(peak, GetParam());
   EXPECT_LT(rig.host.disk().used_bytes(), GetParam() / 3);
+}
+
+TEST_P(SmallStore, KeepsWithinItsLimitWithoutItsTrees) {
+  const uint64_t images = fill();
+  run_for(30s);
+  const uint64_t postings = rig.store->totals().postings;
+  rig.crash();
+  ASSERT_EQ(rig.files(".cells").empty(), postings < kWords * kLeastTrainedLength);
+  for (const std::string& tree : rig.files(".cells")) {
+    rig.host.disk().damage(tree, 100);
+  }
+  rig.open();
+  run_for(30s);
+  EXPECT_EQ(rig.store->totals().postings, postings);
+  for (uint64_t number = 0; number < images; number += 3) {
+    ASSERT_TRUE(rig.store->apply(image(number, 2)));
+    sync();
+  }
+  run_for(60s);
+  EXPECT_LE(peak, GetParam());
 }
 
 TEST_P(SmallStore, HasAReserveThatIsWithinItsLimitToo) {

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace mosaic::index {
+namespace {
+
+// Beside the background distance.
+constexpr uint16_t kCutShortBit = 0x8000;
+static_assert(vision::kMaxDistance < kCutShortBit);
+
+}  // namespace
 
 LookupQuestion::LookupQuestion(const storage::Lookup& lookup) {
   const auto put = [this](std::string_view field) { bytes_.insert(bytes_.end(), field.begin(), field.end()); };
@@ -33,7 +40,7 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
                    const std::optional<Ending>& ending, bool with_plan) {
   append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
-  append(out, nearest.background);
+  append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short ? kCutShortBit : 0)));
   append(out, nearest.hit_count);
   for (const storage::Hit& hit : nearest.hits()) {
     hit.append_to(out);
@@ -59,7 +66,9 @@ void append_answer(std::string& out, const storage::Nearest& nearest, const visi
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect) {
   ByteReader reader(bytes);
   nearest.list_length = reader.read<uint32_t>();
-  nearest.background = reader.read<uint16_t>();
+  const auto background = reader.read<uint16_t>();
+  nearest.background = background & ~kCutShortBit;
+  nearest.is_cut_short = (background & kCutShortBit) != 0;
   nearest.hit_count = reader.read<uint8_t>();
   static_assert(storage::kMaxHits == UINT8_MAX);
   for (size_t hit = 0; hit < nearest.hit_count; ++hit) {

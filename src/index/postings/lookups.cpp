@@ -31,6 +31,7 @@ void gather(storage::Nearest& into, const storage::Nearest& more, size_t wanted_
       into.hit_slots[into.hit_count++] = hit;
     }
   }
+  into.is_cut_short = into.is_cut_short || more.is_cut_short;
   // The longest list knows the neighbourhood best.
   if (more.list_length > into.list_length) {
     into.list_length = more.list_length;

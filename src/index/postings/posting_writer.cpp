@@ -20,15 +20,17 @@ constexpr size_t kTombstonesInABatch = 4096;
 constexpr int kFirstPause = 2;
 // Shorter than a lease, so it ends before anyone can know that the word's holders are gone.
 constexpr Duration kFrozenPlanTrust = 2s;
+constexpr Duration kThinningTime = 10s;
 
 }  // namespace
 
 Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteOptions options) {
   options.only_in_epoch.reset();
+  dht::Batch for_frozen;
   for (int waits = 0; !postings.empty();) {
     dht::Batch batch;
     for (RoutedPosting& routed : postings) {
-      routed.word = word_for(routed);
+      routed.word = word_for(routed, for_frozen);
       routed.posting.add_to(batch, routed.word);
     }
     dht::WriteResult result = co_await dht_.write(std::move(batch), options);
@@ -46,7 +48,16 @@ Task<bool> PostingWriter::write(std::vector<RoutedPosting> postings, dht::WriteO
       co_return false;
     }
   }
+  if (!for_frozen.empty()) {
+    co_await thin_frozen_lists(std::move(for_frozen), options);
+  }
   co_return true;
+}
+
+Task<> PostingWriter::thin_frozen_lists(dht::Batch tombstones, dht::WriteOptions options) {
+  options.past_guards = true;
+  options.deadline = std::min(options.deadline, runtime_.clock.now() + kThinningTime);
+  co_await dht_.write(std::move(tombstones), options);
 }
 
 Task<bool> PostingWriter::spread(std::vector<storage::Posting> tombstones, Plan plan, dht::WriteOptions options) {
@@ -130,13 +141,16 @@ std::vector<Plan> PostingWriter::stale_plans() const {
   return stale;
 }
 
-Word PostingWriter::word_for(const RoutedPosting& routed) const {
+Word PostingWriter::word_for(const RoutedPosting& routed, dht::Batch& for_frozen) const {
   const dht::Key image = routed.posting.id.image;
   Word word = vocabulary_.known().word_for(routed.code, image, routed.word);
   for (LoopWatch way(routed.word); !way.is_lost();) {
     const Plan* frozen = frozen_plan_of(word);
     if (frozen == nullptr) {
       break;
+    }
+    if (!routed.posting.value) {
+      routed.posting.add_to(for_frozen, word);
     }
     word = vocabulary_.known().word_for(routed.code, image, way.step_to(frozen->successor_for(routed.code, image)));
   }

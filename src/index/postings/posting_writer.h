@@ -42,7 +42,11 @@ class PostingWriter {
 
   // Takes plans from `waiting`, which several of these may share, until each one's word is ending.
   Task<bool> offer_in_turn(std::vector<Plan>& waiting, Time deadline);
-  Word word_for(const RoutedPosting& routed) const;
+  // Adds a tombstone to `for_frozen` for each frozen word that it passes.
+  Word word_for(const RoutedPosting& routed, dht::Batch& for_frozen) const;
+  // A frozen list takes no postings, but what is removed from it need be neither kept nor copied. A full peer may have
+  // no other way to finish the handover. The successors' tombstones do not depend on these.
+  Task<> thin_frozen_lists(dht::Batch tombstones, dht::WriteOptions options);
   const Plan* frozen_plan_of(Word word) const;
   // Null unless the word is known to be frozen or retired.
   const Plan* ending_of(Word word) const;

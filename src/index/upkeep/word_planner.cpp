@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "dht/directory/directory.h"
+#include "storage/run.h"
 
 namespace mosaic::index {
 namespace {
@@ -26,6 +27,9 @@ constexpr double kBytesWorthWeighing = 1.1;
 constexpr double kGrowthWorthWeighing = 1.05;
 constexpr Duration kAskTimeout = 5s;
 constexpr int kSurveysPerPatience = 3;
+constexpr uint64_t kSuccessorsOfASplit = 8;
+// Times its size: successors fall unevenly, and publishes go on meanwhile.
+constexpr uint64_t kRoomForACopy = 2;
 
 bool holds_several_images(storage::DiskStore& store, Word word) {
   std::optional<dht::Key> first;
@@ -64,6 +68,18 @@ Limits WordPlanner::limits() const {
 bool WordPlanner::is_live(Word word) const {
   return !tools_.store.version_of(word, storage::kEndingName) &&
          tools_.vocabulary.unchecked_retirement_of(word) == nullptr;
+}
+
+bool WordPlanner::has_room_to_copy(Word word, uint64_t postings) const {
+  for (const Word running : tools_.handovers.running_words()) {
+    postings += tools_.store.list_length(running);
+  }
+  const uint64_t holders = tools_.dht.holder_count(word);
+  const uint64_t peers = std::max<uint64_t>({tools_.dht.directory().peer_count(), holders, 1});
+  // Where it is likely to get no successor, the split only relieves it.
+  return peers > kSuccessorsOfASplit * holders ||
+         kRoomForACopy * postings * storage::kStoredRowBytes[storage::RowKind::posting] * holders / peers <=
+             tools_.store.bytes_until_full();
 }
 
 Task<> WordPlanner::tend_lists() {
@@ -145,7 +161,7 @@ Task<> WordPlanner::relieve_team() {
 
 Task<> WordPlanner::divide(storage::ListSummary list) {
   // Stripes go by image, so one image with many identical codes would be striped again for ever.
-  if (!holds_several_images(tools_.store, list.word)) {
+  if (!has_room_to_copy(list.word, list.length) || !holds_several_images(tools_.store, list.word)) {
     co_return;
   }
   const size_t fanout = fanout_for(list.length, limits());
@@ -159,7 +175,8 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   const std::optional<WordLoad> beyond =
       neighbour ? co_await tools_.census.load_of(*neighbour, deadline) : std::nullopt;
   // A neighbour that is due to split itself might choose another partner at the same moment.
-  const bool joining = beyond && beyond->postings < limits().most.postings;
+  const bool joining = beyond && beyond->postings < limits().most.postings &&
+                       has_room_to_copy(list.word, list.length + static_cast<uint64_t>(beyond->postings));
   storage::ListSummary whole = list;
   const size_t own_codes = sample.size();
   if (joining) {
@@ -208,7 +225,7 @@ Task<> WordPlanner::divide_hot_words() {
   }
   for (auto& [word, heat] : hot_) {
     const uint64_t length = tools_.store.list_length(word);
-    if (length < limits.least_hot_postings || !is_live(word)) {
+    if (length < limits.least_hot_postings || !is_live(word) || !has_room_to_copy(word, length)) {
       continue;
     }
     tools_.traffic.start_sample(word);

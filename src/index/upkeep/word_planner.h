@@ -57,6 +57,9 @@ class WordPlanner {
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;
+  // Whether this peer could store its share of a second copy of so many postings, beside those that it is copying. A
+  // handover cannot be called off, and one that lacks room takes whatever removals give back.
+  bool has_room_to_copy(Word word, uint64_t postings) const;
 
   Runtime& runtime_;
   Tools tools_;

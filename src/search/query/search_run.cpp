@@ -153,6 +153,7 @@ Task<> SearchRun::run(Round round, Time deadline) {
       asked_[owner].failed = true;
       return;
     }
+    asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
     Findings& found = findings_[owner];
     found.add(answer->hits(), answer->background);
     for (const dht::Key image : shortlist_.obvious_after(found)) {
@@ -256,7 +257,7 @@ Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates)
   // A list of hits or of twins that was cut short stands for one candidate that was never seen.
   answer.unverified =
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
-                            (twins_ && !twins_->complete() ? 1 : 0));
+                            std::ranges::count_if(asked_, &Asked::cut_short) + (twins_ && !twins_->complete() ? 1 : 0));
 
   note_distinct_votes(candidates);
   answer.results = std::move(verdicts_).results();

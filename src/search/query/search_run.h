@@ -52,6 +52,7 @@ class SearchRun {
     uint8_t effort = 0;
     bool sent = false;
     bool failed = false;
+    bool cut_short = false;
   };
 
   // The reads that a round begins with. `lookups` are positions in `findings_`. Those that were sent before ask for

@@ -49,6 +49,7 @@ void TwinSearch::add(const storage::Nearest* answer) {
     failed_ = true;
     return;
   }
+  failed_ = failed_ || answer->is_cut_short;
   for (const storage::Hit& hit : answer->hits()) {
     ++on_page_[hit.image];
   }
