@@ -20,6 +20,7 @@ from .wide_workload import WideWorkload
 
 VOLUNTEERS = 3
 DISTANCE_MS = 20
+CLIENT_DISTANCE_MS = 100
 SPREAD_S = 8.0
 TIME_TO_LEAVE_MS = 30_000
 DISMISSAL_S = 45.0  # After 30 s, the witnesses of a range give up on its silent holders.
@@ -35,6 +36,7 @@ class WideFaults(Faults):
         return [
             *super().menu(),
             self.abandoned_writes,
+            self.distant_client,
             self.uneven_machines,
             self.lose_largest_machine,
             self.leave_beside_deaths,
@@ -62,6 +64,17 @@ class WideFaults(Faults):
         for story in stories:
             story.result()
         self._workload.endpoints = [*self._workload.endpoints, at]
+
+    def distant_client(self) -> None:
+        """Its writes take long enough for others to come between their steps."""
+        options = ("--client-only", "--impair-delay-ms", str(CLIENT_DISTANCE_MS))
+        client = self._network.join_in_place_of(self._some(1)[0], *options)
+        if self._observer.admit([client.address]):
+            (at,) = self._endpoints([client])
+            self._workload.race_edits_with(at, 4 * CLIENT_DISTANCE_MS / 1000)
+            self._workload.spare([at])
+            self._kill("end the client", [client])
+            self._forget([client])
 
     def uneven_machines(self) -> None:
         """The small machines are also off for so long that the large one takes all their copies."""

@@ -17,6 +17,7 @@ from .record import Call
 from .workload import Workload
 
 SEARCHES_IN_A_FAMILY = 16
+DISTANT_RACES = 60
 
 Send = Callable[..., Call]
 
@@ -74,6 +75,21 @@ class WideWorkload(Workload):
             return tell
 
         return list(map(story, ("publish", "replacement", "edit", "removal", "removal by name")))
+
+    def race_edits_with(self, distant: Endpoint, seconds: float) -> None:
+        """Each removal goes through that peer, and an edit follows at another within this time."""
+
+        def race(number: int) -> None:
+            send, name = partial(self._anywhere, publisher=distant.publisher), f"{number}e"
+            send(self.client.publish, number, name)
+            edit = threading.Timer(self._chance.uniform(0, seconds), send, (self.client.edit, number, name))
+            edit.start()
+            (self.client.remove if number % 2 else self.client.remove_by_name)(distant, number, name)
+            edit.join()
+            self._get_each(number)
+
+        with ThreadPoolExecutor(4) as clients:
+            list(clients.map(race, [self.own_number() for _ in range(DISTANT_RACES)]))
 
     def _spawn(self, work: Callable[..., object], *arguments: object) -> Future[Any]:
         with self._gate:
