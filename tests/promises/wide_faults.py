@@ -105,7 +105,7 @@ class WideFaults(Faults):
             peer.start(self._network.invite)
         self._observer.admit([peer.address for peer in volunteers])
         yield volunteers
-        if self._observer.expect_recovery():
+        if not self.note_deaths() and self._observer.expect_recovery():
             self._restart_on(lambda peer: f"m{peer.machine}")
             for peer in volunteers:
                 self._leave(peer)
@@ -200,9 +200,9 @@ class WideFaults(Faults):
             other.end()
 
     def lone_recover(self) -> None:
-        """A peer that was replaced long ago returns while the others are off, and its operator gives up on them."""
-        absent = self._network.join_in_place_of(self._some(1)[0])
-        self._observer.admit([absent.address])
+        """A holder that was replaced long ago returns while the others are off, and its operator gives up on them."""
+        (absent,) = self._partners(1)
+        self._observer.admit([self._network.join_in_place_of(absent).address])
         time.sleep(LEASE_S * 3)
         self._kill("switch off", [absent], signal.SIGTERM)
         self._forget([absent])

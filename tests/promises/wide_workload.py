@@ -78,13 +78,14 @@ class WideWorkload(Workload):
 
     def race_edits_with(self, distant: Endpoint, seconds: float) -> None:
         """Each removal goes through that peer, and an edit follows at another within this time."""
+        removals: list[Send] = [self.client.remove, self.client.remove_by_name]
 
         def race(number: int) -> None:
             send, name = partial(self._anywhere, publisher=distant.publisher), f"{number}e"
             send(self.client.publish, number, name)
             edit = threading.Timer(self._chance.uniform(0, seconds), send, (self.client.edit, number, name))
             edit.start()
-            (self.client.remove if number % 2 else self.client.remove_by_name)(distant, number, name)
+            removals[number % 2](distant, number, name)
             edit.join()
             self._get_each(number)
 

@@ -187,10 +187,11 @@ void Episodes::foreign_folder() {
   require_turning_away(outsider);
 }
 
-// A peer that was replaced long ago returns, reaches nobody, and is told to give up on the others.
+// A holder that was replaced long ago returns, reaches nobody, and is told to give up on the others.
 void Episodes::lone_recover() {
-  Peer& absent = cluster_.join();
+  join(1);
   simulation_.require_settling();
+  Peer& absent = *partners().front();
   {
     const Load load(simulation_, wide_);
     cluster_.kill_for_good(absent);
