@@ -2,6 +2,7 @@
 #include "dht/placement/config_draft.h"
 #include "dht/reads/read_server.h"
 #include "dht/routing_methods.h"
+#include "index/services.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
 namespace mosaic::dht {
@@ -246,7 +247,7 @@ class ConfirmationRules : public LeaseRules {
   bool vouching = true;
 };
 
-TEST_F(ConfirmationRules, EachReadOfARecordOrCatalogueNeedsAMajorityBesidesTheLease) {
+TEST_F(ConfirmationRules, EachLookupAndReadOfARecordOrCatalogueNeedsAMajorityBesidesTheLease) {
   constexpr ServiceId kRecords{16};
   constexpr ServiceId kCatalogues{17};
   announce(config(1, 1));
@@ -257,10 +258,12 @@ TEST_F(ConfirmationRules, EachReadOfARecordOrCatalogueNeedsAMajorityBesidesTheLe
   script_vouching(puppets[1]);
   EXPECT_FALSE(answers(kRecords));
   EXPECT_FALSE(answers(kCatalogues));
+  EXPECT_FALSE(answers(index::kLookupService));
   // A witness stands in for a silent holder.
   script_vouching(puppets.back());
   EXPECT_TRUE(answers(kRecords));
   EXPECT_TRUE(answers(kCatalogues));
+  EXPECT_TRUE(answers(index::kLookupService));
   vouching = false;
   EXPECT_FALSE(answers(kRecords));
 }
