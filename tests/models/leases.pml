@@ -6,6 +6,8 @@
  *
  * The holder may resign for the epoch that it knows, and voters that are told so do not wait for their promises.
  *
+ * A voter goes on renewing while what it has accepted keeps the holder. succeeding.pml covers a change of the voters.
+ *
  * Which proposal wins is settled in voting.pml. Here each epoch has one. */
 
 /* -DBROKEN=RULE leaves a rule out. */
@@ -49,7 +51,7 @@ inline tick() {
 inline grant() {
   if
   :: asking && epoch[voter] == asked_epoch && !(granted_by & (1 << voter)) &&
-     (!accepted[voter] || BROKEN == STOP_RENEWING) && (!restarted[voter] || BROKEN == RESTARTED_GRANT_NOTHING) ->
+     (!accepted[voter] || epoch[voter] < DROPPING_EPOCH || BROKEN == STOP_RENEWING) && (!restarted[voter] || BROKEN == RESTARTED_GRANT_NOTHING) ->
      promise[voter] = MAX(promise[voter], LEASE - asked_age - (BROKEN == PROMISE_FROM_THAT_ASKING));
      granted_by = granted_by | (1 << voter); grants++
   :: else

@@ -24,20 +24,17 @@ constexpr Duration kSilenceRemembered = 3s;
 Confirmer::Confirmer(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kConfirm, [this](const transport::Request& request) {
     if (wire::Confirmation question; question.ParseFromString(request.body)) {
-      request.reply(answer(question).SerializeAsString());
+      request.reply(answer(request.from.incarnation, question).SerializeAsString());
     }
   });
 }
 
-// A restarted voter has no place, and may have forgotten what it accepted.
-bool Confirmer::can_vouch(const Replica& replica) { return replica.place() && !replica.accepted(); }
-
-wire::ConfirmationReply Confirmer::answer(const wire::Confirmation& question) {
+wire::ConfirmationReply Confirmer::answer(Incarnation holder, const wire::Confirmation& question) {
   wire::ConfirmationReply reply;
   for (const wire::RangeEpoch& claim : question.claims()) {
     const Range range = from_wire(claim.range());
     if (const Replica* replica = replicas_.at(range, claim.epoch())) {
-      reply.add_verdicts(can_vouch(*replica) ? wire::GRANTED : wire::REFUSED);
+      reply.add_verdicts(replica->stands_by(holder) ? wire::GRANTED : wire::REFUSED);
     } else {
       reply.add_verdicts(replicas_.answer_mismatch(range, claim.epoch(), *reply.mutable_newer()));
     }
@@ -115,8 +112,9 @@ Duration Confirmer::ask(Round& round, bool everyone) {
   std::map<Key, const Replica*> open;
   for (const Waiter& waiter : round.waiters) {
     for (const Key key : waiter.open) {
-      // While this peer has accepted a successor, so have the others, and only the news of it helps.
-      if (const Replica* replica = replicas_.containing(key); replicas_.can_answer(key) && can_vouch(*replica)) {
+      // While this peer has accepted a successor that rules it out, so have the others, and only the news of it helps.
+      if (const Replica* replica = replicas_.containing(key);
+          replicas_.can_answer(key) && replica->stands_by(context_.self.incarnation)) {
         open.emplace(replica->config().range.first, replica);
       }
     }
@@ -177,7 +175,7 @@ void Confirmer::hear(Round& round, transport::Contact voter, const std::vector<E
 void Confirmer::release_waiters(Round& round, bool give_up) {
   const auto is_confirmed = [&](const Replica& replica) {
     const Config& config = replica.config();
-    const size_t own = can_vouch(replica) && replica.me()->votes ? 1 : 0;
+    const size_t own = replica.stands_by(context_.self.incarnation) && replica.me()->votes ? 1 : 0;
     return round.vouched[{config.range, config.epoch}].size() + own >= config.majority();
   };
   for (Waiter& waiter : round.waiters) {

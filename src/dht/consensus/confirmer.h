@@ -12,8 +12,8 @@ namespace mosaic::dht {
 
 class Replicas;
 
-// Proves without a clock that a holder's epoch was still the newest when a question came: a majority of the voters,
-// asked afterwards, has accepted no successor. A lease cannot show that to a machine that was frozen with its clock.
+// Proves without a clock that no epoch had dropped a holder when a question came: a majority of the voters,
+// asked afterwards, still stands by it. A lease cannot show that to a machine that was frozen with its clock.
 // See tests/models/confirming.pml.
 class Confirmer {
  public:
@@ -44,7 +44,6 @@ class Confirmer {
     std::vector<transport::Rpc::Call> calls;
   };
 
-  static bool can_vouch(const Replica& replica);
   Task<> run_round();
   // Asks only as many voters as a majority needs, or else all that have not vouched. Returns how long they may take.
   Duration ask(Round& round, bool everyone);
@@ -53,7 +52,7 @@ class Confirmer {
   void hear(Round& round, transport::Contact voter, const std::vector<EpochOfRange>& claims,
             const transport::Reply& reply);
   void release_waiters(Round& round, bool give_up);
-  wire::ConfirmationReply answer(const wire::Confirmation& question);
+  wire::ConfirmationReply answer(Incarnation holder, const wire::Confirmation& question);
 
   Context& context_;
   Replicas& replicas_;

@@ -17,6 +17,16 @@ bool keeps_holding(const wire::Successors& value, Incarnation holder) {
   });
 }
 
+// Whether every majority of the successor's voters shares a run with every majority of the present ones.
+// See tests/models/succeeding.pml.
+bool majorities_meet(const Config& present, const Config& successor) {
+  const size_t lose_their_vote = std::ranges::count_if(present.members, [&](const Member& member) {
+    const std::optional<size_t> place = successor.place_of(member.peer.incarnation);
+    return member.votes && !(place && successor.members[*place].votes);
+  });
+  return present.majority() + successor.majority() > successor.voter_count() + lose_their_vote;
+}
+
 }  // namespace
 
 Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replica> earlier)
@@ -115,11 +125,18 @@ void Replica::vote(const wire::Proposal& proposal, wire::Vote& vote) {
   }
 }
 
+bool Replica::stands_by(Incarnation holder) const {
+  const auto needs_these_voters = [this](const wire::Config& next) {
+    return majorities_meet(config_, from_wire(next));
+  };
+  // A restarted voter has no place, and may have forgotten what it accepted.
+  return place_ && (!noted_.has_accepted() || (keeps_holding(noted_.accepted(), holder) &&
+                                               std::ranges::all_of(noted_.accepted().configs(), needs_these_voters)));
+}
+
 bool Replica::promise(Incarnation holder, Time heard) {
   const std::optional<size_t> asker = config_.place_of(holder);
-  // A restarted voter has no place, and may have forgotten what it accepted.
-  if (!place_ || noted_.has_accepted() || !asker || !config_.members[*asker].holds() ||
-      heard < ties_[*asker].withheld_until) {
+  if (!stands_by(holder) || !asker || !config_.members[*asker].holds() || heard < ties_[*asker].withheld_until) {
     return false;
   }
   ties_[*asker].promised_until = std::max(ties_[*asker].promised_until, heard + kLease);

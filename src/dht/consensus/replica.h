@@ -88,6 +88,9 @@ class Replica {
 
   // Leases.
 
+  // Whether this voter may renew the holder's lease and confirm its reads. Once it has accepted a successor, that must
+  // keep the holder, and be unable to end without one of any majority of the present voters.
+  bool stands_by(Incarnation holder) const;
   // Whether this voter promises the holder not to drop it until kLease after its asking was `heard`.
   bool promise(Incarnation holder, Time heard);
   void count_grant(Incarnation voter, Time asked_at);

@@ -278,6 +278,25 @@ TEST_F(ConfirmationRules, VoterVouchesOnlyForItsOwnEpochAndUntilItAccepts) {
   EXPECT_FALSE(vouches_for(current));
 }
 
+TEST_F(ConfirmationRules, VoterStandsByAHolderThatItsAcceptedSuccessorKeeps) {
+  const Config current = config(1, kAsWitness);
+  announce(current);
+  ASSERT_TRUE(propose(proposal(current, 1, successor_without(current, puppets[1].info))).granted());
+  EXPECT_TRUE(vouches_for(current));
+  EXPECT_TRUE(promises(puppets[0], current));
+  EXPECT_FALSE(promises(puppets[1], current));
+}
+
+TEST_F(ConfirmationRules, VoterStandsByNobodyIfItsAcceptedSuccessorCanEndWithoutThePresentMajority) {
+  const Config current = config(1, kAsWitness);
+  Config next = config(2, kAsWitness);
+  next.members[kHolders].peer.incarnation = Incarnation{1};
+  announce(current);
+  ASSERT_TRUE(propose(proposal(current, 1, next)).granted());
+  EXPECT_FALSE(vouches_for(current));
+  EXPECT_FALSE(promises(puppets[0], current));
+}
+
 TEST_F(ConfirmationRules, RestartedVoterVouchesForNothing) {
   const Config current = config(1, kAsWitness);
   announce(current);
