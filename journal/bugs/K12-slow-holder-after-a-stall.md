@@ -12,6 +12,6 @@ A suspended holder counts as no worse only while the serving ones still have str
 
 **Failed attempt.** The first limit was 8 s and twice the remembered stall. That stall fades, so one new stall of 1.5 s got its holder suspended. The limit now has a floor.
 
-**Cost.** In this case a suspension still takes 12 s or more, and not the usual 2 to 7 s.
+**Cost.** In this case a suspension took 12 s or more, and not the usual 2 to 7 s, until [that was shortened](slow-peer-delays-a-publish-in-seeds.md).
 
 **Test.** `Suspension.AStallOfAllExcusesAnotherStallButNoLastingFault`. Its second half fails without the fix, and its first half failed the first attempt. The rule for taking a holder back has no test of its own.

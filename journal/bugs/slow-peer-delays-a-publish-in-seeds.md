@@ -1,10 +1,13 @@
-# In a few seeds, a slow peer keeps a publish from being acknowledged (open)
+# In a few seeds, a slow peer kept a publish from being acknowledged
 
-**Found by** a campaign of new simulator seeds at 5c0cdb8: seed 311197, and 320111 and 320217 with `--uneven`. Nothing was lost or wrong in them.
+**Found by** a campaign of new simulator seeds at 5c0cdb8: seed 311197, and 320111, 320217 and 320327 with `--uneven`. The check of progress failed while one peer or machine was slow. Nothing was lost or wrong.
+The uneven ones had [another cause](lossy-large-machine-closes-a-sound-door.md). Build 9d7d5af fails seed 311197 too.
 
-**How it shows.** The check of progress fails while one peer is slow. In each of the three, a range had suspended a slow peer at most 11 s before.
-Build 9d7d5af fails seed 311197 in the same way, so the kind is not new.
+**Cause.** The storm before had left the memory of [a common stall](K12-slow-holder-after-a-stall.md). A holder on a thin line then had to have strikes for 12 s, and its lease took 3 s more.
+Of those 12 s, 8 were only the time for which one strike is remembered.
 
-**Cause.** Not traced. It may be what is left of [a slow holder that is taken back](K12-slow-holder-after-a-stall.md).
+**Fix.** A holder notes when a count of strikes last grew. Strikes that still come 4 s after the first, or twice the remembered stall, cannot be from one stall. The same holders are suspended as before, 8 s sooner.
 
-**Test.** None is marked, since any change of timing gives a seed another course. `mosaic-simulate --seed 311197 --verbose` replays it at that commit.
+**A wrong turn.** Log lines added for the tracing changed the seeds' course, since the simulator charges for each reading of the clock and times faults by log lines. We had to print past both.
+
+**Test.** `Suspension.AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly`.

@@ -1,7 +1,6 @@
 #include "transport/congestion_meter.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <utility>
 
 namespace mosaic::transport {
@@ -12,7 +11,6 @@ constexpr Duration kPeriod = 50ms;
 constexpr Duration kMemory = 1200ms;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
 constexpr Duration kQuietPeersCount = 30s;
-constexpr size_t kMaxPaths = 32;
 // A queue changes from one round trip to the next, if they are this far apart, and a path that has become longer does
 // not. A steady excess counts only beyond what a change of route may add, or while more is lost than can be paid for.
 constexpr Duration kTripGap = 200ms;
@@ -29,16 +27,38 @@ constexpr int kFewOverMost = 6;
 constexpr Duration kMostRemembered = 120ms;
 constexpr int kTimeForEachFade = 14;
 constexpr Duration kCongested = 30ms;
-
-using Delays = boost::container::static_vector<Duration, kMaxPaths>;
-
-// The longest that `enough` of them reach, or a majority. One alone says nothing.
-Duration reached_by(Delays& delays, size_t enough = kMaxPaths) {
-  std::ranges::sort(delays, std::greater());
-  return delays.size() < 2 ? 0us : std::max(delays[std::min(delays.size() / 2, enough - 1)], 0us);
-}
+constexpr Duration kNegligible = 1ms;
+constexpr size_t kMachinesToOutvoteOne = 3;
 
 }  // namespace
+
+Duration CongestionMeter::reached_by(Delays delays, size_t enough) const {
+  const auto needed = [&] { return std::min((delays.size() / 2) + 1, enough); };
+  // One alone says nothing.
+  const auto reached = [&] { return delays.size() < 2 ? 0us : std::max(delays[needed() - 1].first, 0us); };
+  std::ranges::sort(delays, std::greater());
+  const Duration by_all = reached();
+  if (by_all < kNegligible) {
+    return by_all;
+  }
+  const auto machine_of = [this](Address peer) {
+    const auto found = machines_.find(peer);
+    return found == machines_.end() ? std::nullopt : std::optional(found->second);
+  };
+  boost::container::flat_map<uint32_t, size_t> peers_on;
+  for (const auto& [delay, peer] : delays) {
+    if (const std::optional<uint32_t> machine = machine_of(peer)) {
+      ++peers_on[*machine];
+    }
+  }
+  const auto largest = std::ranges::max_element(peers_on, {}, [](const auto& entry) { return entry.second; });
+  if (peers_on.size() < kMachinesToOutvoteOne || largest->second < needed()) {
+    return by_all;
+  }
+  const auto is_there = [&](const auto& entry) { return machine_of(entry.second) == largest->first; };
+  delays.erase(std::ranges::remove_if(delays, is_there).begin(), delays.end());
+  return std::min(by_all, reached());
+}
 
 void CongestionMeter::add_own_wait(Duration waited) {
   const Time now = clock_.now();
@@ -86,9 +106,9 @@ void CongestionMeter::end_period(Time now) {
   const Duration elapsed = now - std::exchange(period_began_, now);
 
   Delays reports;
-  for (const Sample& report : reports_) {
+  for (const auto& [address, report] : reports_) {
     if (now <= report.taken + kQuietPeersCount) {
-      reports.push_back(now <= report.taken + kMemory ? report.delay : 0us);
+      reports.emplace_back(now <= report.taken + kMemory ? report.delay : 0us, address);
     }
   }
   const Duration many = reached_by(reports, kBusyByChance + (reports.size() / kReportsForEachBusy));
@@ -99,8 +119,8 @@ void CongestionMeter::end_period(Time now) {
   Delays queues;
   for (const auto& [address, path] : paths_) {
     if (now <= path.last.taken + kMemory + kDetour && path.excess != Duration::min()) {
-      excesses.push_back(path.excess);
-      queues.push_back(path.queue);
+      excesses.emplace_back(path.excess, address);
+      queues.emplace_back(path.queue, address);
     }
   }
   path_excess_ = reached_by(excesses);
@@ -111,7 +131,7 @@ Duration CongestionMeter::latest_excess() const {
   Delays excesses;
   for (const auto& [address, path] : paths_) {
     if (clock_.now() <= path.last.taken + kMemory) {
-      excesses.push_back(path.latest_excess);
+      excesses.emplace_back(path.latest_excess, address);
     }
   }
   return reached_by(excesses);

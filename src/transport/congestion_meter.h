@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/container/flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 
 #include "transport/messages.h"
 #include "transport/retry_account.h"
@@ -10,7 +11,7 @@ namespace mosaic::transport {
 
 // The one signal of overload: how long messages queue at this peer and on its paths, and what other peers say of
 // theirs. Every datagram feeds it, so it works in a peer that starts nothing itself. A stall that drains, a few slow
-// peers and mere distance do not move it. See journal/door.md.
+// peers, one bad machine and mere distance do not move it. See journal/door.md.
 class CongestionMeter {
  public:
   CongestionMeter(const Clock& clock, const RetryAccount& retries) : clock_(clock), retries_(retries) {}
@@ -20,7 +21,10 @@ class CongestionMeter {
   // It leaves out the waits for both peers' threads. Only a path that is used regularly is worth a place.
   void add_round_trip(Address to, Duration round_trip, bool is_regular);
   // Another peer's `report`, which came with the last wait.
-  void add_report(Address from, Duration queue) { reports_[from.packed() % reports_.size()] = {last_wait_at_, queue}; }
+  void add_report(Address from, Duration queue) {
+    reports_[from.packed() % reports_.size()] = {from, {last_wait_at_, queue}};
+  }
+  void set_machines(Machines machines) { machines_ = std::move(machines); }
 
   // The mean of the last moment's waits here.
   Duration own_wait() const;
@@ -34,9 +38,16 @@ class CongestionMeter {
   Duration latest_excess() const;
 
  private:
+  static constexpr size_t kMaxPaths = 32;
+
+  using Delays = boost::container::static_vector<std::pair<Duration, Address>, kMaxPaths>;
   struct Sample {
     Time taken = Time::min();
     Duration delay{};
+  };
+  struct Report {
+    Address from;
+    Sample sample;
   };
   struct Path {
     Sample last;
@@ -48,6 +59,8 @@ class CongestionMeter {
     Duration latest_excess{};
   };
 
+  // The longest that `enough` of them reach, or a majority. Of three machines or more, none decides that alone.
+  Duration reached_by(Delays delays, size_t enough = kMaxPaths) const;
   void end_period(Time now);
   bool is_stale() const;
   Duration standing_wait() const;
@@ -62,7 +75,8 @@ class CongestionMeter {
   // The mean of the last period that had any waits.
   Duration earlier_wait_{};
   // A peer has one place however much it sends, and shares it with others if there are many.
-  std::array<Sample, 31> reports_;
+  std::array<Report, 31> reports_;
+  Machines machines_;
   boost::container::flat_map<Address, Path> paths_;
   // As of the last period's end.
   Duration elsewhere_{};

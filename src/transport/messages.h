@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -11,6 +12,9 @@
 #include "runtime/network.h"
 
 namespace mosaic::transport {
+
+// Which machine each of some peers is on.
+using Machines = boost::container::flat_map<Address, uint32_t>;
 
 // Drawn at random each time a peer starts. Never zero.
 enum class Incarnation : uint64_t { unknown = 0 };

@@ -104,6 +104,8 @@ void Rpc::note_call_from(Address caller, Duration round_trip) {
   parts_->meter.add_round_trip(caller, round_trip, true);
 }
 
+void Rpc::set_machines(Machines machines) { parts_->meter.set_machines(std::move(machines)); }
+
 RetryAccount& Rpc::retries() { return parts_->retries; }
 
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }

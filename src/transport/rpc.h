@@ -78,6 +78,8 @@ class Rpc {
   void note_wait(Duration waited);
   // Tells what another peer has measured by calling this one, which then need not call it to know the congestion.
   void note_call_from(Address caller, Duration round_trip);
+  // Tells where the neighbours are, so that the queues of one large machine do not pass for congestion.
+  void set_machines(Machines machines);
   // Whoever sends a message again, to the same peer or another, pays from this first.
   RetryAccount& retries();
   const Counters& counters() const;

@@ -141,7 +141,6 @@ def test_one_bad_line_is_left_out_soon_after_a_general_stall(site):
     assert sum(late) <= len(late) / 2
 
 
-@open_bug("K16-three-slow-holders", sometimes=True)
 @takes_minutes(2)
 def test_three_holders_on_bad_lines_are_replaced_by_sound_peers(site):
     peers = site.new_peers(8, "--split-at", 300)

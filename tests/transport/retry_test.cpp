@@ -85,7 +85,7 @@ class Signal : public ::testing::Test {
   // Once a second, as heartbeats are. `of` gives each peer's queue delay and round trip.
   void hear(int seconds, const std::function<std::pair<Duration, Duration>(uint32_t peer)>& of) {
     for (int second = 0; second < seconds; ++second, world.run_for(1s)) {
-      for (uint32_t peer = 0; peer < 3; ++peer) {
+      for (uint32_t peer = 0; peer < peers; ++peer) {
         meter.add_own_wait(0us);
         meter.add_report({.host = peer}, of(peer).first);
         meter.add_round_trip({.host = peer}, of(peer).second, true);
@@ -96,6 +96,7 @@ class Signal : public ::testing::Test {
   simulated::World world{1};
   RetryAccount retries{world.clock()};
   CongestionMeter meter{world.clock(), retries};
+  uint32_t peers = 3;
 };
 
 TEST_F(Signal, OneSlowPeerDoesNotMoveItAndTwoOfThreeDo) {
@@ -106,6 +107,22 @@ TEST_F(Signal, OneSlowPeerDoesNotMoveItAndTwoOfThreeDo) {
   EXPECT_EQ(meter.congestion(), 100ms);
   world.run_for(3s);
   EXPECT_EQ(meter.congestion(), 0ms);
+}
+
+TEST_F(Signal, OneLargeMachineDoesNotMoveItAndAllMachinesDo) {
+  constexpr uint32_t kOnLargeMachine = 8;
+  peers = kOnLargeMachine + 2;
+  Machines machines;
+  for (uint32_t peer = 0; peer < peers; ++peer) {
+    machines[{.host = peer}] = peer < kOnLargeMachine ? 0 : peer;
+  }
+  meter.set_machines(machines);
+  hear(5, [](uint32_t) { return std::pair(0ms, 20ms); });
+  hear(3, [](uint32_t peer) { return peer < kOnLargeMachine ? std::pair(900ms, 900ms) : std::pair(0ms, 20ms); });
+  EXPECT_EQ(meter.congestion(), 0ms);
+  EXPECT_FALSE(meter.is_congested());
+  hear(3, [](uint32_t) { return std::pair(100ms, 20ms); });
+  EXPECT_EQ(meter.congestion(), 100ms);
 }
 
 TEST_F(Signal, AQueueOnTheWayShowsAndALongerPathIsExcusedInTheEnd) {

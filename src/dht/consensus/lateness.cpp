@@ -26,6 +26,8 @@ constexpr size_t kStrikesOnLine = 2;
 constexpr size_t kStrikesOnBatches = 3;
 // A slow holder has this many more for each strike between the two that get on best.
 constexpr size_t kTimesTheBest = 3;
+// A holder that judges alone needs this many voters to compare with.
+constexpr size_t kLeastReferences = 2;
 // What a stall loses with each round of heartbeats.
 constexpr int kStallFadesBy = 32;
 // While a common one is remembered, however far that has faded.
@@ -37,10 +39,14 @@ constexpr Duration kIdleAfter = 30s;
 constexpr Duration kNewFor = 1min;
 constexpr Duration kStallWhileNew = 1s;
 
-const wire::Strikes::Count& count_of(const wire::Strikes& strikes, const Member& member) {
-  const auto found = std::ranges::find(strikes.counts(), static_cast<uint64_t>(member.peer.incarnation),
-                                       &wire::Strikes::Count::incarnation);
+const wire::Strikes::Count& count_of(const wire::Strikes& strikes, Incarnation run) {
+  const auto found =
+      std::ranges::find(strikes.counts(), static_cast<uint64_t>(run), &wire::Strikes::Count::incarnation);
   return found == strikes.counts().end() ? wire::Strikes::Count::default_instance() : *found;
+}
+
+const wire::Strikes::Count& count_of(const wire::Strikes& strikes, const Member& member) {
+  return count_of(strikes, member.peer.incarnation);
 }
 
 }  // namespace
@@ -147,8 +153,28 @@ void Lateness::note_demand() {
 void Lateness::probe(const Member& member) {
   // A first holder that gets no large write looks idle to all but the one that a writer has asked about it.
   const auto accuses = [&](const auto& entry) { return count_of(entry.second.said, member).incarnation() != 0; };
-  if (context_.now() >= known(member.peer.incarnation).next_probe &&
-      (!is_idle() || std::ranges::any_of(neighbours_, accuses))) {
+  if (!is_idle() || std::ranges::any_of(neighbours_, accuses)) {
+    probe_if_due(member);
+  }
+}
+
+bool Lateness::is_in_dispute(const Config& config) const {
+  const auto disputes = [this](const Member& holder) {
+    const Neighbour& other = known(holder.peer.incarnation);
+    return ((!other.line.empty() && !is_idle()) || count_of(other.said, context_.self.incarnation).line() > 0) &&
+           context_.now() < other.said_at + stretch(kOpinionLife);
+  };
+  return std::ranges::any_of(std::span(config.members).first(config.holder_count()), disputes);
+}
+
+void Lateness::probe_for_dispute(const Member& member) {
+  if (context_.now() >= busy_until_) {
+    probe_if_due(member);
+  }
+}
+
+void Lateness::probe_if_due(const Member& member) {
+  if (context_.now() >= known(member.peer.incarnation).next_probe) {
     tasks_.spawn(send_probe(member.peer.contact()));
   }
 }
@@ -160,6 +186,7 @@ Task<> Lateness::send_probe(transport::Contact to) {
   const auto reply = co_await timed_call(to, method::kProbe, std::string(transport::kFragmentBytes, '\0'));
   if (reply && reply->from == to.incarnation && context_.now() - asked_at < stretch(kLate)) {
     neighbour(to.incarnation).next_probe = asked_at + kProbeInterval;
+    neighbour(to.incarnation).probe_passed_at = asked_at;
   }
 }
 
@@ -208,12 +235,16 @@ size_t Lateness::evidence_against(Incarnation neighbour) const {
 
 void Lateness::hear(Incarnation neighbour, const wire::Strikes& strikes) {
   Neighbour& speaker = this->neighbour(neighbour);
-  speaker.said = strikes;
+  const wire::Strikes before = std::exchange(speaker.said, strikes);
   const Time now = speaker.said_at = context_.now();
   for (const wire::Strikes::Count& count : strikes.counts()) {
     if (const Incarnation late{count.incarnation()}; count.line() > 0 || count.batches() > 0) {
       Spell& spell = spells_[std::minmax(neighbour, late)];
-      spell = {now > spell.until + stretch(kOpinionLife) ? now : spell.from, now};
+      const wire::Strikes::Count& earlier = count_of(before, late);
+      const bool has_grown = count.line() > earlier.line() || count.batches() > earlier.batches();
+      spell = {.from = now > spell.until + stretch(kOpinionLife) ? now : spell.from,
+               .until = now,
+               .struck_at = std::max(spell.struck_at, has_grown ? now : now - kMemory)};
     }
   }
   if (!strikes.counts().empty()) {
@@ -273,10 +304,10 @@ bool Lateness::outlasts(Duration stall, const Member& holder, const Config& conf
                 std::views::filter([&](const Member& member) { return &member != &holder; });
   bool has_lasted = false;
   for (const Member& one : others) {
-    // The strikes of one stall last for kMemory after it, and the next stall may well be longer than the last.
+    // The next stall may well be longer than the last.
     const Spell late = spell_between(one, holder);
     has_lasted |= now < late.until + stretch(kOpinionLife) &&
-                  late.until > late.from + kMemory + std::max(2 * stall, kStallAlwaysExcused);
+                  late.struck_at > late.from + std::max(2 * stall, kStallAlwaysExcused);
     for (const Member& other : others) {
       if (now < spell_between(one, other).until + stall + stretch(kOpinionLife)) {
         return false;
@@ -333,15 +364,41 @@ bool Lateness::is_late(const Member& holder, const std::vector<Judge>& judges) {
          (std::ranges::all_of(others, blames_line) || (*best_pair == 0 && std::ranges::any_of(judges, blames_batches)));
 }
 
+bool Lateness::is_shown_late(const Member& holder, const Config& config) const {
+  const Neighbour& accused = known(holder.peer.incarnation);
+  if (accused.line.size() < 2 * kStrikesOnLine || accused.line.back() - accused.line.front() < kStallAlwaysExcused) {
+    return false;
+  }
+  const Time now = context_.now();
+  size_t references = 0;
+  size_t admitted_strikes = 0;
+  for (const Member& member : config.members) {
+    const Neighbour& other = known(member.peer.incarnation);
+    // A peer of this machine says nothing of the machine's line.
+    const bool tries_the_line =
+        member.peer.machine != context_.self.machine || holder.peer.machine == context_.self.machine;
+    if (tries_the_line && other.line.empty() && other.stall == 0s &&
+        now < other.probe_passed_at + kProbeInterval + kOpinionLife) {
+      ++references;
+      // A peer whose every call is late stops counting strikes, but still tells how long the replies take.
+      const wire::Strikes::Count& admitted = count_of(accused.said, member);
+      admitted_strikes += admitted.line() + (admitted.stall_ms() > 0 ? 1 : 0);
+    }
+  }
+  return references >= kLeastReferences && admitted_strikes >= kStrikesOnLine && now < accused.said_at + kMemory &&
+         now >= busy_until_;
+}
+
 std::vector<size_t> Lateness::late_holders(const Config& config) const {
   const std::vector<Judge> panel = judges(config);
   std::vector<size_t> late;
   for (size_t holder = 0; holder < config.holder_count() && !panel.empty(); ++holder) {
-    if (!is_late(config.members[holder], panel)) {
-      continue;
-    }
-    if (const Duration stall = common_stall(config, panel);
-        stall == 0s || outlasts(stall, config.members[holder], config)) {
+    const Member& member = config.members[holder];
+    const auto is_excused = [&] {
+      const Duration stall = common_stall(config, panel);
+      return stall > 0s && !outlasts(stall, member, config);
+    };
+    if ((is_late(member, panel) && !is_excused()) || is_shown_late(member, config)) {
       late.push_back(holder);
     }
   }

@@ -50,6 +50,11 @@ class Lateness {
   // Tries, now and then, whether a full datagram gets to a first holder and back as a write would. Heartbeats are too
   // small and too urgent to show that.
   void probe(const Member& member);
+  // Whether there are strikes between this holder and another that answers. Then it times all the voters, since only
+  // the others can show whose line is at fault.
+  bool is_in_dispute(const Config& config) const;
+  // As `probe`, but even if this peer is idle, and not if it is overloaded.
+  void probe_for_dispute(const Member& member);
   // REQUIRES: the trial fills a datagram.
   void try_out(transport::Contact suspended, std::string trial) {
     tasks_.spawn(send_trial(suspended, std::move(trial)));
@@ -62,7 +67,8 @@ class Lateness {
   bool is_verdict_urgent() const { return !is_idle() && !context_.rpc.is_congested(); }
   void hear(Incarnation neighbour, const wire::Strikes& strikes);
 
-  // By their places. None unless two other holders are on time with each other and are not overloaded.
+  // By their places. None unless two other holders are on time with each other and are not overloaded, or this peer
+  // is on time with two other voters.
   std::vector<size_t> late_holders(const Config& config) const;
   // The same, but none unless there are writes for them to hold up.
   std::vector<size_t> slow_holders(const Config& config) const {
@@ -91,6 +97,7 @@ class Lateness {
     Duration stall{};
     Duration least_round_trip = kMemory;
     Time next_probe{};
+    Time probe_passed_at = Time::min();
     Time on_time_since{};
     Time trial_answered_at = Time::min();
     Time kept_up_at{};
@@ -103,6 +110,8 @@ class Lateness {
   struct Spell {
     Time from = Time::max();
     Time until = Time::min();
+    // The last strike was counted then, or later.
+    Time struck_at = Time::min();
   };
   // A voting holder, with the strikes that it has counted.
   struct Judge {
@@ -114,11 +123,15 @@ class Lateness {
   Neighbour& neighbour(Incarnation run);
   const Neighbour& known(Incarnation run) const;
   void strike(Incarnation run, std::deque<Time> Neighbour::* kind);
+  void probe_if_due(const Member& member);
   Task<> send_probe(transport::Contact to);
   Task<> send_trial(transport::Contact suspended, std::string trial);
   // None if nobody has counted anything.
   std::vector<Judge> judges(const Config& config) const;
   static bool is_late(const Member& holder, const std::vector<Judge>& judges);
+  // Whether the holder has long been late for this peer, and itself has strikes against voters that this peer finds on
+  // time. That needs no second sound holder, and no holder on the same bad line can vouch for it.
+  bool is_shown_late(const Member& holder, const Config& config) const;
   // The latest, or an empty one.
   Spell spell_between(const Member& one, const Member& other) const;
   // Whether the holder has been late for longer than one such stall explains, while the others have got on.

@@ -83,9 +83,14 @@ void Leases::beat() {
 
   Round round;
   caller_.reset();
+  transport::Machines machines;
   for (auto& [first, replica] : replicas_.all()) {
     add_routine_claims(round, replica);
+    for (const Member& member : replica.config().members) {
+      machines.emplace(member.peer.address, member.peer.machine);
+    }
   }
+  context_.rpc.set_machines(std::move(machines));
   std::ignore = take_new_suspects();
   send(std::move(round));
   if (!caller_ && next_retry_ < now) {
@@ -117,6 +122,9 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
         lateness_.probe(member);
       }
     }
+    if (lateness_.is_in_dispute(config)) {
+      time_all_voters(round, replica);
+    }
     if (now - replica.last_contact() < kOrphanedAfter) {
       return;
     }
@@ -130,6 +138,21 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
     // All the members that this peer remembers may be gone.
     for (const PeerInfo& holder : context_.directory.route(config.range.first).value_or(Route{}).holders) {
       claim(round, replica, holder.contact());
+    }
+  }
+}
+
+// Only heartbeats show the transport that some paths have no queue.
+void Leases::time_all_voters(Round& round, Replica& replica) {
+  for (const Member& member : replica.config().members) {
+    if (!member.votes || member.suspended || member.peer == context_.self) {
+      continue;
+    }
+    if (!member.holds()) {
+      claim(round, replica, member.peer.contact());
+    }
+    if (unanswered_for(member) < kLease) {
+      lateness_.probe_for_dispute(member);
     }
   }
 }

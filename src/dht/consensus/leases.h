@@ -76,6 +76,7 @@ class Leases {
 
   const Neighbour& known(Incarnation run) const;
   void add_routine_claims(Round& round, Replica& replica);
+  void time_all_voters(Round& round, Replica& replica);
   // Whether the member's next heartbeat can be relied on to renew its promise in time.
   bool can_listen_to(const Replica& replica, size_t member) const;
   void claim(Round& round, Replica& replica, transport::Contact to);

@@ -97,6 +97,51 @@ TEST(Suspension, TwoSlowHoldersOfOneRangeGiveWayToOneFiller) {
   EXPECT_EQ(range_at(*holders[1]).serving.size(), 3);
 }
 
+class ThreeBadLines : public ::testing::TestWithParam<std::tuple<Fault, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(FirstOrLastIsSound, ThreeBadLines,
+                         ::testing::Combine(::testing::Values(Fault::late, Fault::lossy, Fault::narrow),
+                                            ::testing::Values(0, 3)));
+
+TEST_P(ThreeBadLines, AreFoundByTheSoundHolderAlone) {
+  const auto [fault, place] = GetParam();
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  std::vector<TestPeer*> slow = network.holders(kKey);
+  const TestPeer& sound = *slow[place];
+  std::erase(slow, &sound);
+  keep_writing(network, writer, 5s, 2000);
+  if (fault == Fault::late) {
+    delay(network, slow);
+  }
+  for (TestPeer* peer : slow) {
+    peer->host.line().set_quality(
+        {.loss = fault == Fault::lossy ? 0.3 : 0, .mtu = fault == Fault::narrow ? 700U : 1500U});
+  }
+  keep_writing(network, writer, 25s, 2000);
+  EXPECT_LT(keep_writing(network, writer, 5s, 2000), 100ms);
+  for (const TestPeer* peer : slow) {
+    EXPECT_EQ(std::ranges::count(range_at(sound).serving, peer->dht().self()), 0);
+  }
+  expect_has_everything(network, sound);
+}
+
+TEST(Suspension, TwoHoldersBehindOneBadLineCannotVouchForEachOther) {
+  TestNetwork network(8);
+  TestPeer& writer = network.stranger_to(kKey);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  const auto is_behind = [&](Address peer) {
+    return peer == holders[0]->host.address() || peer == holders[2]->host.address();
+  };
+  network.world.fabric().set_links([&](Address from, Address to) {
+    return is_behind(from) != is_behind(to) ? simulated::Link{.loss = 0.3} : simulated::Link{};
+  });
+  keep_writing(network, writer, 20s, 2000);
+  EXPECT_LT(keep_writing(network, writer, 5s, 2000), 100ms);
+  for (size_t place = 0; place < holders.size(); ++place) {
+    EXPECT_EQ(std::ranges::count(range_at(*holders[1]).serving, holders[place]->dht().self()), place % 2);
+  }
+}
+
 TEST(Suspension, LeavesThreeHolders) {
   for (const size_t peers : {3, 4}) {
     TestNetwork network(peers);
@@ -392,6 +437,19 @@ TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
     EXPECT_TRUE(network.put(writer, kKey, std::string(2000, '.'), 20s));
     EXPECT_LT(keep_writing(network, writer, 30s, 2000), 100ms);
   }
+}
+
+TEST(Suspension, AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly) {
+  TestNetwork network(5);
+  TestPeer& writer = network.stranger_to(kKey);
+  const std::vector<TestPeer*> holders = network.holders(kKey);
+  keep_writing(network, writer, 5s);
+  delay(network, network.live(), 1s);
+  network.world.run_for(3s);
+  delay(network, {});
+  keep_writing(network, writer, 15s);
+  delay(network, {holders[2]});
+  EXPECT_LT(keep_writing(network, writer, 10s), 100ms);
 }
 
 }  // namespace
