@@ -1,4 +1,6 @@
 // Holders that are slow, and how they come back. tests/simulator/stress measures the same with whole peers.
+#include <ranges>
+
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -436,6 +438,28 @@ TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
     holders[place]->host.line().set_quality({.mtu = 700});
     EXPECT_TRUE(network.put(writer, kKey, std::string(2000, '.'), 20s));
     EXPECT_LT(keep_writing(network, writer, 30s, 2000), 100ms);
+  }
+}
+
+TEST(SlowDisks, OneDeathStopsNoReadsOfTheOtherHolders) {
+  constexpr Duration kSyncsOnceIn = 4s;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    TestNetwork network(5, 5, seed);
+    network.put_many(32);
+    for (TestPeer* peer : network.live()) {
+      peer->running->store.sync_time = [&, phase = network.world.random().between({}, 1s)] {
+        return kSyncsOnceIn - ((network.world.now().time_since_epoch() + phase) % kSyncsOnceIn);
+      };
+    }
+    network.world.run_for(5s);
+    network.peers.back().kill();
+    std::map<Key, int> failures;
+    for (const Time end = network.world.now() + 90s; network.world.now() < end; network.world.run_for(1s)) {
+      for (const auto& [key, value] : network.saved) {
+        failures[key] += network.get(network.peers[0], key, 900ms) == value ? 0 : 1;
+      }
+    }
+    EXPECT_EQ(std::ranges::max(failures | std::views::values), 0) << "seed " << seed;
   }
 }
 
