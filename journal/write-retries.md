@@ -94,6 +94,5 @@ These are of the first version of the queues, before versions became writes. The
 
 - A first holder cannot know which postings a coordinator saved, so finishing a publish sends all of them once. The coordinator
   could go on with its unsaved parcels after answering `busy`.
-- A range that is lost for good leaves records stuck for good, and their first holders then refuse even publishes that do not
-  need it, until an operator recovers the range.
+- A range that is lost for good leaves records stuck for good. Their first holders [used to refuse](bugs/K17-lost-range-stops-unrelated-publishes.md) even publishes that did not need it.
 - A write of postings to a word whose plan is undecided backs off, but is not paid from the account.

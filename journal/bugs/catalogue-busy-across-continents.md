@@ -6,10 +6,11 @@
 
 **Cause.** A small catalogue needs all 256 shards, which were read in 13 rounds of 1, 2, 4 and up to 32. Confirming each round made that 26 round trips, within 5 s.
 
-**Fix.** The rounds grow fourfold, up to 128. Six of them take 12 round trips, one fewer than before the confirmations.
+**A first fix** made the rounds grow fourfold, which only moved the wall back to 400 ms.
 
-**Cost.** The last round of a page may read about three times the listings that the page needs, where it was as many again. That is by reasoning, and was not measured.
+**Fix.** At its deadline a page ends with the shards that it has read, and gives `next`. Only a page that has read none is `busy`. Each round is also as wide as the items
+so far suggest, up to 128 shards, so a small catalogue takes three rounds.
 
-**What remains.** The same wall stands at over 400 ms, as it did before. Ending the page early at the deadline, with `next`, would remove it. That was not tried.
+**Cost.** A lost range shows as one short page, at the deadline, before the `busy`. A page may be empty and still have a `next`, as it could before among many tombstones.
 
-**Test.** `test_a_small_catalogue_can_be_listed_across_continents`, which failed without the fix.
+**Tests.** `test_a_small_catalogue_can_be_listed_across_continents` and `test_a_catalogue_that_cannot_be_read_in_time_comes_in_shorter_pages`. Each failed without its fix.

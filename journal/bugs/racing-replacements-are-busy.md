@@ -5,7 +5,17 @@
 **Cause.** Replacements of one name take turns, since each takes over from the last. A turn is three saved writes in a row, so 64 of them cannot be relied on to fit a deadline of 10 s, however well they
 are spaced. The manual's "all succeed" had no such bound.
 
-**Fix.** The answer now names the rivals, and the manual says that those whose turn does not come are `busy`. We did not make them quicker: 55 of 64 were `busy` in one run. A first try blamed the rivals only for a failure
-before the listing was sent, and missed the racer whose turn came just before its deadline.
+**A first attempt** only named the rivals in the answer, and weakened the manual. 55 of 64 were still `busy`.
 
-**Test.** `Replacements.ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals`, which failed before. The tester's script wanted all 64 to succeed. It now wants every refusal to name the rivals, and one image to remain.
+**Fix.** A loser needs no turn if the winner's result would be the same had the loser gone just before it. That holds unless the loser sets a text that the winner left out,
+changes the withdrawal, or brings more to the same image. It then waits until the winner is done, and answers with `replaced` 0. The others take a turn, and stand in for the rest in theirs.
+
+The winner must have a later claim than the loser's first. Otherwise a write that its client had given up could swallow a later one. For that, a claim is now saved in its own epoch, since
+a first holder that has been replaced hands out low versions. The loser writes no tombstone for its intent, which could end a rival's listing of the same image.
+
+**What is left.** A replacement with `replaces=` spares other images, so it stands in for nobody. Dozens of those on one name still take turns, and name their rivals when they are `busy`.
+
+**Cost.** Two new fields in a listing. A replacement saves its done mark by itself and at once, which is one more write, after its answer.
+
+**Tests.** `test_64_racing_replacements_of_one_name_all_succeed`, `Replacements.OfDozensAllSucceedAndNoTextIsLost` and `NoneIsAcknowledgedWhileTheOldImageIsListed`. The mutations are
+`superseded-loses-a-text` and `superseded-too-soon`. `ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals` needs some to fail, and so now uses `replaces=`.

@@ -12,8 +12,11 @@
 
 **Test.** `tests/end_to_end/test_syncs.py`: `test_a_file_is_unchanged_only_if_its_record_says_so`. It failed before the fix.
 
-**Still open, and rarer.** `test_publishing_a_file_puts_it_back_after_a_removal_that_lost_its_peer` lost over 50 of 230 files before the fix, and passed in three runs after it.
-In a fourth, on crowded cores, 2 were gone after `unchanged`. That was not traced. The guess is that the dead peer's tombstone had reached only some holders, so that a read
-still showed the listing, and that it took effect afterwards. Only a write takes a place in the order, and `unchanged` is a read.
+**A second cause.** After that fix, 2 of 230 files were once gone after `unchanged`. A removal's tombstone was still on its way, or at some holders only, so the read
+showed the listing. Only a write takes a place in the order. With a remover 400 ms away, whose deadline passes just after it has sent the tombstone, 3 of 10 were lost in each run.
 
-**Left to try.** Have a file that is given alone always written, as an edit with no fields, which a pending tombstone cannot override.
+**Its fix.** A file that is given alone is always sent, and is still called `unchanged` if nothing differed. A sync need not be: it keeps removals, so either order ends the same.
+
+**Its cost.** One reading and one publish for such a file.
+
+**Its test.** `test_a_file_that_is_given_alone_outlasts_a_removal_that_is_still_on_its_way`, which failed before.

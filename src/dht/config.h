@@ -19,6 +19,9 @@ inline constexpr size_t kMinCopies = 3;
 inline constexpr size_t kMaxDiskSets = 64;
 // From this size on, ranges stay with teams of four peers that share all their ranges and have one first holder.
 inline constexpr size_t kLeastPeersForTeams = 96;
+// A forced recovery adds at least this, to outrank any epochs that the lost members decided without the survivors'
+// hearing. So a range with a lower epoch has never been rebuilt.
+inline constexpr Epoch kEpochLeap = 1000;
 
 enum class Role : uint8_t { witness, filling, serving };
 

@@ -1,5 +1,7 @@
 #include "search/node.h"
 
+#include "dht/config.h"
+#include "dht/directory/directory.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
 
@@ -91,6 +93,18 @@ Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
     co_return Failure{Failure::Kind::busy, "the holders of the image's words are busy or silent; try again"};
   }
   co_return *audit;
+}
+
+bool Node::may_have_lost_postings() const {
+  const dht::Directory& directory = parts_->dht.directory();
+  const auto is_alive = [&](dht::PeerId holder) {
+    const dht::PeerRow* row = directory.peers().find(holder);
+    return row != nullptr && row->alive();
+  };
+  // The route of a range that has just been rebuilt may still be the one to its dead holders.
+  return !directory.covers_ring() || !directory.routes().rows().ascend({}, [&](const dht::RouteRow& route) {
+    return route.epoch < dht::kEpochLeap && std::ranges::any_of(directory.routes().holders(route), is_alive);
+  });
 }
 
 uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout::kSummaryKind); }

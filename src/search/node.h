@@ -47,6 +47,8 @@ class Node {
                                        std::optional<std::string> name, Time deadline);
   // Asks each holder of each of the image's postings what it really stores.
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
+  // False only if no range seems to have been lost, or ever rebuilt by force. Then every saved posting is still there.
+  bool may_have_lost_postings() const;
 
   transport::Rpc& rpc();
   storage::DiskStore& store();

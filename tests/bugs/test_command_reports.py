@@ -14,7 +14,7 @@ from local_network import PROGRAM, wait_for
 from mosaic_client import Client, MosaicError
 
 from .images import descriptors
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, finish, kill, ranges, running, settle, stop, wait_until_ready
 from .pictures import picture, rescan, save
 from .timing import each, together, until
@@ -179,7 +179,6 @@ def test_a_command_fails_if_its_output_cannot_be_written(site):
         assert subprocess.run([PROGRAM, "list", "--json", "--peer", peer.url], stdout=output).returncode != 0
 
 
-@open_bug("unchanged-after-a-broken-off-removal", sometimes=True)
 @takes_minutes(1)
 def test_publishing_a_file_puts_it_back_after_a_removal_that_lost_its_peer(site):
     other, *_, peer = site.found(5)

@@ -166,6 +166,12 @@ def test_parameters_in_the_body_are_used_or_refused(site):
     assert not send("PATCH", "?name=keep", "rights=Reserved") or peer.catalogue(name="keep")[0]["rights"] == "Reserved"
 
 
+def test_a_catalogue_that_cannot_be_read_in_time_comes_in_shorter_pages(site):
+    peer, *_ = site.found(4)
+    peer.save_numbered(range(20))
+    assert len(site.distant_client(peer, 300).catalogue(deadline_ms=800)) == 20
+
+
 def test_a_small_catalogue_can_be_listed_across_continents(site):
     peers = site.found(5, "--impair-delay-ms", 125)
     each(lambda number: peers[0].save(descriptors(number), name=f"n{number}"), range(20), 20)

@@ -9,7 +9,7 @@ from functools import partial
 from local_network import REPOSITORY
 
 from .images import descriptors, features, id_of
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import NO_ANSWER, sure
 from .pictures import picture, save
 from .timing import timed, together
@@ -90,11 +90,11 @@ def test_racing_replacements_of_one_name_succeed_or_name_their_rivals(site):
     assert len(peers[0].catalogue()) == 1
 
 
-@open_bug("racing-replacements-are-busy", sometimes=True)
 def test_64_racing_replacements_of_one_name_all_succeed(site):
     peers = site.found(5)
     answers = together(*(partial(peers[n % 5].publish, descriptors(n), name="n", replace=True) for n in range(64)))
     assert [answer.status for answer in answers] == [200] * 64
+    assert len(peers[0].catalogue()) == 1
 
 
 def test_a_paused_peer_drops_the_writes_of_clients_that_have_hung_up(site):

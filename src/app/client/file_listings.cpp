@@ -18,6 +18,17 @@ Json listing_with(const Json& listings, const char* key, const std::string& valu
   return found == listings.end() ? Json() : *found;
 }
 
+bool has_all_postings(PeerClient& peer, const std::string& id) {
+  try {
+    return peer.get("/v1/images/" + id + "/audit").at("min_copies") > 0;
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    return false;
+  }
+}
+
 }  // namespace
 
 FileListings::FileListings(BatchWorker& worker, const InputFile& file, const std::string& name,
@@ -58,6 +69,9 @@ void FileListings::look() {
                                                     replaced == Replaced::without_thumbnail,
                      .stays_removed = shows_removal && !outlives_removal,
                      .outlives_removal = outlives_removal});
+    if (Page& page = pages.back(); is_known && page.is_listed() && record.value("needs_audit", false)) {
+      page.listing["done"] = page.listing["done"] == true && has_all_postings(worker_.peer, page.id);
+    }
   }
   sort_namesakes(catalogue);
   if (rules_.keeps_removals && std::ranges::any_of(pages, &Page::is_new)) {

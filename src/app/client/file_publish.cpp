@@ -31,7 +31,7 @@ class FilePublish {
                .replaces = options.replace}) {}
 
   Json run() {
-    if (!seen_.is_known || options_.force) {
+    if (!seen_.is_known || !is_careful_) {
       seen_.read();
     }
     seen_.look();
@@ -43,8 +43,10 @@ class FilePublish {
     if (options_.replace && !is_all_removed()) {
       choose_what_is_replaced();
     }
-    const bool writes = !is_all_removed() && !is_as_wanted();
-    Json result{{"status", !writes ? "unchanged" : options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
+    const bool changes = !is_all_removed() && !is_as_wanted();
+    // No read shows a removal that is still on its way, and only a write can outrank it.
+    const bool writes = changes || !is_careful_;
+    Json result{{"status", !changes ? "unchanged" : options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
     if (!options_.dry_run &&
         (writes || !seen_.is_known || !published_.had_at_this_length(file_.path, seen_.state.front().text()))) {
       published_.begin(file_.path, seen_.fingerprint, seen_.state);
@@ -61,7 +63,7 @@ class FilePublish {
               {"id", seen_.pages.front().id}};
     }
     result["id"] = first_page().id;
-    result.update(writes ? describe_changes() : Json::object());
+    result.update(changes ? describe_changes() : Json::object());
     result.update(describe_what_is_left());
     return result;
   }
@@ -73,7 +75,7 @@ class FilePublish {
 
   bool needs_reading() const {
     return !is_all_removed() && (std::ranges::any_of(seen_.pages, &Page::is_new) || !seen_.former.empty() ||
-                                 (options_.replace && !seen_.earlier.empty()) || (!is_careful_ && !is_as_wanted()));
+                                 (options_.replace && !seen_.earlier.empty()));
   }
 
   void require_name_of_one_work() const {

@@ -133,9 +133,7 @@ void request_recovery(const PeerOptions& peer) {
   print_answer(peer, answer,
                fmt::format("Rebuilt {}. {}\n", counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
   if (!answer["ranges"].empty()) {
-    fmt::print(
-        stderr,
-        "note: to put back what was lost, each publisher deletes ~/.cache/mosaic and publishes its folders again\n");
+    fmt::print(stderr, "note: to put back what was lost, each publisher publishes its folders again\n");
   }
 }
 

@@ -249,6 +249,9 @@ Reply get_own_listings(Call call) {
                  {"other_listings", record->listings.size() - own.listings.size()},
                  {"removed", own.removed},
                  {"any_name_removed", own.any_name_removed}};
+  if (call.site.node.may_have_lost_postings()) {
+    answer["needs_audit"] = true;
+  }
   if (name) {
     answer["name_removed"] = own.name_removed;
   }

@@ -11,9 +11,6 @@
 namespace mosaic::dht {
 namespace {
 
-// Outranks any epochs that the lost members decided without the survivors' hearing.
-constexpr Epoch kEpochLeap = 1000;
-
 // The holders fill from all the survivors' disks.
 Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch) {
   Config rebuilt{.range = range, .epoch = epoch, .history_since = epoch};

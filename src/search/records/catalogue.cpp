@@ -19,9 +19,7 @@ constexpr char kAnswerMark = 1;
 // One answer's cost at a holder, which serves searches on the same thread.
 constexpr size_t kMaxAnswerBytes = size_t{64} * 1024;
 constexpr size_t kMaxEntriesScanned = 4096;
-// Six rounds cover all shards. Each takes two round trips, since it is confirmed.
 constexpr size_t kShardsAtOnce = 128;
-constexpr size_t kRoundGrowth = 4;
 // A page ends with the item that passes it.
 constexpr size_t kMaxPageBytes = size_t{512} * 1024;
 
@@ -102,6 +100,13 @@ void take_items(const wire::CatalogueAnswer& answer, size_t shard, const Catalog
   }
 }
 
+// How many more would fill the page, if they are like those that it was read from. Names are spread evenly.
+size_t shards_to_fill(const CataloguePage& page, size_t limit, size_t shards_read) {
+  const size_t by_items = shards_read * limit / (page.items.size() + 1);
+  const size_t by_bytes = shards_read * kMaxPageBytes / (page.bytes + 1);
+  return std::min(std::max(std::min(by_items, by_bytes), 2 * shards_read) - shards_read, kShardsAtOnce);
+}
+
 }  // namespace
 
 CatalogueReader::CatalogueReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
@@ -147,9 +152,9 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
     }
   });
   CataloguePage page;
-  // A large catalogue fills a page from its first shard, and a small one needs them all: so ask for more each round.
+  // A large catalogue fills a page from its first shard, and a small one needs them all.
   for (size_t shard = first_shard, width = 1; shard < end_shard;
-       width = std::min(width * kRoundGrowth, kShardsAtOnce)) {
+       width = shards_to_fill(page, query.limit, shard - first_shard)) {
     answers.assign(std::min(width, end_shard - shard), std::nullopt);
     question.set_limit(query.limit - page.items.size());
     for (size_t i = 0; i < answers.size(); ++i) {
@@ -158,6 +163,10 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
     }
     co_await session.finish();
     for (const std::optional<wire::CatalogueAnswer>& answer : answers) {
+      if (!answer && shard > first_shard) {
+        page.next = Cursor::at(shard, {}).text();
+        co_return page;
+      }
       if (!answer) {
         co_return Failure{Failure::Kind::busy, "part of the catalogue could not be read; try again"};
       }

@@ -55,7 +55,8 @@ class CatalogueReader {
  public:
   CatalogueReader(dht::Reads& reads, storage::DiskStore& store);
 
-  // The order is arbitrary, but the same on every peer.
+  // The order is arbitrary, but the same on every peer. At the deadline the page ends with what has been read, and
+  // only one that has made no progress is `busy`.
   Task<Outcome<CataloguePage>> list(CatalogueQuery query, Time deadline);
 
  private:

@@ -26,6 +26,8 @@ constexpr Duration kRevisitPause = 5s;
 constexpr Duration kStuckAfter = Publisher::kTimeLimit;
 // With so many stuck, new publishes would most likely only add to them.
 constexpr size_t kMaxDebt = 4;
+// By then the network has replaced the dead and the slow. Until then, a refusal should cost as little as possible.
+constexpr Duration kLastingAfter = 45s;
 // With one more listing and its thumbnail, a batch still fits one message.
 constexpr size_t kFullBatchBytes = size_t{64} * 1024;
 constexpr size_t kMaxQueued = 16384;
@@ -75,13 +77,14 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   if (const std::optional<Objection> objection = object_to(store_, entry, dht_.leads(entry.key))) {
     return objection->reason();
   }
-  // A record of an earlier epoch comes from another holder, and is owed already.
-  if (entry.name.starts_with(layout::kSummaryKind) && dht::epoch_of(entry.version) == dht_.leads(entry.key) &&
-      debt() >= kMaxDebt) {
-    return Objection{.kind = Objection::Kind::in_debt}.reason();
+  const bool is_statement = entry.name.starts_with(layout::kListingKind);
+  // A listing of an earlier epoch comes from another holder, and is owed already.
+  if (is_statement && dht::epoch_of(entry.version) == dht_.leads(entry.key) && debt(kStuckAfter) >= kMaxDebt &&
+      !entry.value.empty() && !is_tombstone(entry) && !has_tried_ranges(entry)) {
+    const bool lasts = debt(kLastingAfter) > 0;
+    return Objection{.kind = lasts ? Objection::Kind::in_lasting_debt : Objection::Kind::in_debt}.reason();
   }
   // Another holder may send a summary without its listing.
-  const bool is_statement = entry.name.starts_with(layout::kListingKind);
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
       check_later(name->id, is_statement && is_tombstone(entry) ? kRemovalGrace : kPublishGrace);
@@ -90,9 +93,9 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
   return std::nullopt;
 }
 
-size_t Finisher::debt() const {
+size_t Finisher::debt(Duration stuck_for) const {
   return std::ranges::count_if(visits_, [&](const auto& visit) {
-    return runtime_.clock.now() - visit.second >= kStuckAfter && dht_.leads(visit.first.key);
+    return runtime_.clock.now() - visit.second >= stuck_for && dht_.leads(visit.first.key);
   });
 }
 

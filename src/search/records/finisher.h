@@ -15,7 +15,8 @@ namespace mosaic::search {
 
 // It learns of work from the writes that pass its guard, and looks through a range's records only when it begins to
 // lead that range, or after a repair. Every step may be repeated, by this peer or the next first holder. Each is
-// written once, and the DHT retries what is unsaved. While several records wait for that, it refuses new publishes.
+// written once, and the DHT retries what is unsaved. While several records wait for that, it refuses new publishes that
+// may need the same.
 //
 // A first holder that is replaced may have passed an unacknowledged write to some holders, and not to its successor. So
 // the others look through their records too whenever the first holder changes, and send it those that stay unfinished.
@@ -28,8 +29,8 @@ class Finisher {
 
  private:
   std::optional<std::string> guard(const dht::Entry& entry);
-  // Records that this peer leads, and cannot finish for now.
-  size_t debt() const;
+  // Records that this peer leads, and has been unable to finish for that long.
+  size_t debt(Duration stuck_for) const;
   size_t workers_allowed() const;
   void adjust_pace();
   void check_later(ImageId id, Duration wait);

@@ -31,6 +31,8 @@ struct Objection {
     geometry_overtaken = 'o',
     // The first holder has several publishes that it cannot finish. Try later.
     in_debt = 'd',
+    // It has had them for long, so a range may be lost. Try those that the publish needs, and take a new version.
+    in_lasting_debt = 'n',
     // Another image has the same key, and postings know no more of an id. It is listed, or has yet to be cleaned up.
     key_taken = 'c',
     key_not_free_yet = 'w',

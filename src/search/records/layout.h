@@ -26,6 +26,8 @@ inline constexpr char kSummaryKind = 's';
 // One for the whole image, as 0.4.0 and earlier stored it. It is only read and deleted.
 inline constexpr char kSharedThumbnailKind = 't';
 inline constexpr char kThumbnailKind = 'v';
+// No part of a record. It is written to learn whether a range takes writes.
+inline constexpr char kTrialKind = 'w';
 inline constexpr char kSealKind = 'x';
 
 // The first 8 bytes of a BLAKE2b hash. Entry names stay in memory at every holder, so they are kept short.
@@ -86,7 +88,10 @@ struct Geometry {
 
   Tag tag() const;
   // Higher with keypoints than with a size alone, and zero with neither.
-  uint32_t detail() const { return (keypoints.empty() ? 0 : 2) + (summary.width == 0 ? 0 : 1); }
+  static uint32_t detail_of(bool has_keypoints, uint32_t width) {
+    return (has_keypoints ? 2 : 0) + (width == 0 ? 0 : 1);
+  }
+  uint32_t detail() const { return detail_of(!keypoints.empty(), summary.width); }
 };
 
 std::string encode_body(const Body& body);

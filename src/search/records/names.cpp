@@ -76,15 +76,41 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
 
 Task<std::optional<dht::Version>> Names::claim(std::string name, Time deadline) {
   const auto slot = layout::Slot::of(key_.id(), name);
-  const std::optional<dht::Version> version =
-      co_await dht_.take_version(layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name)), deadline);
-  if (!version) {
+  const dht::Key key = layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name));
+  while (const std::optional<dht::Version> version = co_await dht_.take_version(key, deadline)) {
+    dht::Batch batch;
+    layout::add_claim(batch, slot, *version);
+    const dht::WriteResult result = co_await dht_.write(
+        std::move(batch), {.deadline = deadline, .only_in_epoch = dht::epoch_of(*version), .crowded = true});
+    if (result.status != dht::WriteResult::Status::epoch_over) {
+      co_return is_saved(result) ? version : std::nullopt;
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Winner>> Names::find_winner(std::string name, dht::Version claim, Time deadline) {
+  // Its listing enters the catalogue only once that is saved. With more than these, a turn is still under way.
+  constexpr size_t kMostListings = 4;
+  const CatalogueQuery query{.publisher = key_.id(), .name = name, .limit = kMostListings};
+  const Outcome<CataloguePage> page = co_await catalogues_.list(query, deadline);
+  if (!page) {
     co_return std::nullopt;
   }
-  dht::Batch batch;
-  layout::add_claim(batch, slot, *version);
-  const dht::WriteResult result = co_await dht_.write(std::move(batch), {.deadline = deadline, .crowded = true});
-  co_return is_saved(result) ? version : std::nullopt;
+  std::vector<Task<std::optional<Record>>> reads;
+  for (const CatalogueItem& item : page->items) {
+    reads.push_back(records_.read(RecordQuery::of_own(item.id, key_.id(), name), deadline));
+  }
+  std::optional<Winner> winner;
+  for (std::optional<Record>& record : co_await when_all(clock_, std::move(reads))) {
+    for (const OwnListing& listing : record ? std::span(record->own.listings) : std::span<OwnListing>()) {
+      if (listing.label.name == name && listing.turn.claim > claim) {
+        claim = listing.turn.claim;
+        winner = {record->id, listing, layout::Geometry::detail_of(record->has_keypoints, record->width)};
+      }
+    }
+  }
+  co_return winner;
 }
 
 Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {

@@ -36,6 +36,14 @@ struct Legacy {
   std::optional<Label> heir_caught_up;
 };
 
+// The live listing of a replacement that has had its turn.
+struct Winner {
+  ImageId id;
+  OwnListing listing;
+  // Of its image's layout::Geometry.
+  uint32_t detail = 0;
+};
+
 class Names {
  public:
   Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, const PublisherKey& key)
@@ -43,8 +51,11 @@ class Names {
 
   // Versions of different records cannot be compared, so a replacement first saves a claim at the name's own key. It
   // then saves its intent, and goes ahead only if `find` shows no later claim. Of two that go ahead, the later
-  // claimant has therefore seen the other's intent, and the earlier has not. Nothing if the deadline passed.
+  // claimant has therefore seen the other's intent, and the earlier has not. A claim outranks all that were saved
+  // before the call. Nothing if the deadline passed.
   Task<std::optional<dht::Version>> claim(std::string name, Time deadline);
+  // The one with the latest claim, if that is later than `claim`. Nothing if it finds none, or cannot read.
+  Task<std::optional<Winner>> find_winner(std::string name, dht::Version claim, Time deadline);
   Task<Outcome<Namesakes>> find(std::string name, Time deadline);
   // Afterwards, no write that `end` would cover can be acknowledged unless the result reflects it. Nothing if the
   // deadline passed. REQUIRES: `heir` is not among the namesakes.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "dht/directory/directory.h"
 #include "search/records/filing_choice.h"
 #include "search/records/guard.h"
 #include "search/records/statement.h"
@@ -19,6 +20,9 @@ using Status = dht::WriteResult::Status;
 constexpr Duration kDraftTime = 400us;
 constexpr Duration kDoneMarkDelay = 2s;
 constexpr Duration kLongestBackOff = 1s;
+// For the winner of a race to finish. Its coordinator may have failed.
+constexpr Duration kWaitForWinner = 3s;
+constexpr Duration kWinnerPollPause = 200ms;
 
 // A first holder may have been replaced without knowing, so only a read proves that a listing is gone.
 Failure just_removed() { return {Failure::Kind::busy, "the listing seems to have just been removed; try again"}; }
@@ -85,7 +89,25 @@ struct Publisher::Job {
   std::optional<std::set<ImageId>> only;
   Namesakes replaced;
   Legacy legacy;
+  Turn turn;
   bool has_rivals = false;
+  bool ranges_tried = false;
+  // A rival has done all that it would have, so it sends nothing.
+  bool is_superseded = false;
+
+  // Whether all would be as it is now if this replacement had taken its turn just before the winner.
+  bool leaves_no_trace_on(const Winner& winner) const {
+    const Label& label = winner.listing.label;
+    Label handed_on = label;
+    handed_on.copy_from(edit.applied_to(label), winner.listing.turn.left_out);
+    // Of the same image, a later publish keeps what it does not bring.
+    const bool adds_to_image =
+        winner.id == record.id &&
+        (record.geometry().detail() > winner.detail ||
+         (!record.thumbnail.empty() && !winner.listing.has_thumbnail && !label.thumbnail_withdrawn));
+    return !adds_to_image && handed_on == label &&
+           edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
+  }
 
   Label own_label() const { return stored.version > legacy.heir_replaced_at ? stored.label : Label(); }
 
@@ -149,6 +171,7 @@ struct Publisher::Job {
         record.body.insets = std::move(objection.geometry.insets);
         return std::nullopt;
       case Objection::Kind::in_debt:
+      case Objection::Kind::in_lasting_debt:
         return Failure{Failure::Kind::busy,
                        "the network has yet to finish earlier publishes; try again later, and if that keeps failing, "
                        "see whether peers are down or their disks are full"};
@@ -275,6 +298,10 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
     co_return version.failure();
   }
 
+  if (job->is_superseded) {
+    co_return Published{.id = job->record.id, .label = job->label()};
+  }
+
   const Time deadline = job->limit.deadline;
   Published published{.id = job->record.id, .label = job->label(), .replaced = job->legacy.listings};
   const auto slot = layout::Slot::of(id(), job->edit.name);
@@ -291,7 +318,8 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
       !co_await save_tombstones(&dht_, job->owed_tombstones(), {.deadline = deadline})) {
     co_return Failure{Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
   }
-  mark_done(published.id, slot, *version);
+  // Rivals may be waiting for the mark.
+  mark_done(published.id, slot, *version, job->turn.claim != dht::Version::none);
   co_return published;
 }
 
@@ -304,6 +332,9 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
     const Outcome<dht::Version> version = co_await announcing;
     if (!version) {
       co_return may_be_stored ? not_saved("the image's record") : version;
+    }
+    if (job->is_superseded) {
+      co_return version;
     }
     if (!job->limit.is_awaited()) {
       co_return abandoned();
@@ -319,7 +350,9 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
                  .unless_removed = job->edit.unless_removed,
                  .frees_shared_thumbnail = job->stored.frees_shared_thumbnail,
                  .replaces = tombstones_of(*job),
-                 .inherited = job->inherited()});
+                 .inherited = job->inherited(),
+                 .turn = job->turn,
+                 .ranges_tried = job->ranges_tried});
     const dht::WriteResult result = co_await dht_.write(
         std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
     if (result.status == Status::busy) {
@@ -327,13 +360,44 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
     }
     may_be_stored |= result.status == Status::epoch_over;
     if (!result.refusals.empty()) {
-      if (std::optional<Failure> failure = job->meet(Objection::parse(result.refusals.front().reason))) {
+      Objection objection = Objection::parse(result.refusals.front().reason);
+      if (objection.kind == Objection::Kind::in_lasting_debt && co_await try_ranges(job)) {
+        job->ranges_tried = true;
+      } else if (std::optional<Failure> failure = job->meet(std::move(objection))) {
         co_return may_be_stored ? not_saved("the image's record") : *failure;
       }
     } else if (result.status == Status::saved) {
       co_return version;
     }
   }
+}
+
+Task<bool> Publisher::try_ranges(const Job* job) {
+  const NewRecord& record = job->record;
+  dht::Batch catalogue_entry;
+  layout::add_catalogue_entry(catalogue_entry, record.id, layout::Slot::of(id(), job->edit.name), {}, std::nullopt);
+  std::set<dht::Key> keys{(*catalogue_entry.begin()).key};
+  for (size_t ordinal = 0; ordinal < record.body.codes.size(); ++ordinal) {
+    keys.insert(
+        index_.vocabulary().word_for(record.body.codes[ordinal], record.id.key, record.filing.word_of(ordinal)));
+  }
+  // Always the same entry at a range's first key, so that they never add up.
+  std::set<dht::Key> first_keys;
+  const auto is_gone = [&](const dht::PeerInfo& holder) { return dht_.directory().is_gone(holder.id); };
+  for (const dht::Key key : keys) {
+    const std::optional<dht::Route> route = dht_.directory().route(key);
+    if (!route || std::ranges::all_of(route->holders, is_gone)) {
+      co_return false;
+    }
+    first_keys.insert(route->range.first);
+  }
+  const std::string_view kind(&layout::kTrialKind, 1);
+  dht::Batch trials;
+  for (const dht::Key key : first_keys) {
+    trials.add({key, kind, dht::just_after(dht::Version::none), kind});
+  }
+  const Time now = runtime_.clock.now();
+  co_return co_await save(std::move(trials), {.deadline = now + ((job->limit.deadline - now) / 3), .crowded = true});
 }
 
 dht::Batch Publisher::tombstones_of(const Job& job) const {
@@ -375,11 +439,13 @@ Task<Outcome<dht::Version>> Publisher::announce(Job* job) {
 Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
   Clock& clock = runtime_.clock;
   const Time deadline = job->limit.deadline;
+  std::optional<dht::Version> first_claim;
   for (const Time began = clock.now();;) {
     const std::optional<dht::Version> claim = co_await names_.claim(job->edit.name, deadline);
     if (!claim) {
       co_return not_saved("the listing's name");
     }
+    first_claim = first_claim.value_or(*claim);
     const Outcome<dht::Version> version = co_await announce(job);
     if (!version) {
       co_return version;
@@ -399,6 +465,7 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
         co_return unread();
       }
       job->legacy = std::move(*legacy);
+      job->turn = job->only ? Turn() : Turn{*claim, job->edit.left_out()};
       co_return version;
     }
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.
@@ -407,10 +474,31 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
     // Each try passes the door by itself, or the door would take a long rivalry for a slow holder's queue.
     job->ticket = {};
     co_await Sleep(clock, std::max(Duration(0), std::min(pause, deadline - clock.now())));
+    job->is_superseded = co_await is_superseded(job, *first_claim);
+    if (job->is_superseded) {
+      co_return version;
+    }
     job->ticket = co_await dht_.admission().admit_write(deadline);
     if (!job->ticket) {
       co_return refusal(job->ticket);
     }
+  }
+}
+
+// A winner with a later claim was still awaited after this replacement began, so this one may count as the earlier. It
+// has also seen the intent of any listing that this one sent before its claim. Once it is done, it has ended them all.
+Task<bool> Publisher::is_superseded(const Job* job, dht::Version claim) {
+  Clock& clock = runtime_.clock;
+  const Time deadline = job->limit.deadline;
+  for (const Time end = std::min(clock.now() + kWaitForWinner, deadline);;) {
+    const std::optional<Winner> winner = co_await names_.find_winner(job->edit.name, claim, deadline);
+    if (!winner || !job->leaves_no_trace_on(*winner)) {
+      co_return false;
+    }
+    if (winner->listing.done || clock.now() + kWinnerPollPause > end) {
+      co_return winner->listing.done;
+    }
+    co_await Sleep(clock, runtime_.random.jitter(kWinnerPollPause));
   }
 }
 
@@ -440,19 +528,28 @@ Task<bool> Publisher::save(dht::Batch batch, dht::WriteOptions options) {
   co_return (co_await dht_.write(std::move(batch), options)).status == Status::saved;
 }
 
-void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version) {
-  if (done_marks_.empty()) {
-    tasks_.spawn(send_done_marks());
-  }
-  done_marks_.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), version, {}});
+void Publisher::mark_done(ImageId id, layout::Slot slot, dht::Version version, bool at_once) {
+  dht::Batch mark;
+  mark.add({id.key, layout::slot_name(layout::kDoneKind, id, slot), version, {}});
   unsaved_marks_.emplace(id.key, version);
+  if (at_once) {
+    tasks_.spawn(save_done_marks(std::move(mark), false));
+    return;
+  }
+  if (done_marks_.empty()) {
+    tasks_.spawn(send_done_marks_soon());
+  }
+  done_marks_.add(mark);
 }
 
-Task<> Publisher::send_done_marks() {
+Task<> Publisher::send_done_marks_soon() {
   co_await Sleep(runtime_.clock, kDoneMarkDelay);
+  co_await save_done_marks(std::exchange(done_marks_, {}), true);
+}
+
+Task<> Publisher::save_done_marks(dht::Batch marks, bool through_hubs) {
   // A mark that is lost only costs a publish's postings being written twice.
-  const dht::Batch marks = std::exchange(done_marks_, {});
-  co_await save(marks, {.deadline = runtime_.clock.now() + kTimeLimit, .through_hubs = true});
+  co_await save(marks, {.deadline = runtime_.clock.now() + kTimeLimit, .through_hubs = through_hubs});
   for (const dht::Entry& mark : marks) {
     unsaved_marks_.erase({mark.key, mark.version});
   }

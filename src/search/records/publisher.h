@@ -61,14 +61,18 @@ class Publisher {
   Task<Outcome<Published>> draft_and_save(vision::Features features, Job job);
   Task<Outcome<Published>> save_all(Job* job);
   Task<Outcome<dht::Version>> save_record(Job* job);
-  // These return a version under which the listing may be sent.
+  // These return a version under which the listing may be sent, unless the job is then superseded.
   Task<Outcome<dht::Version>> announce(Job* job);
   Task<Outcome<dht::Version>> announce_replacement(Job* job);
+  Task<bool> is_superseded(const Job* job, dht::Version claim);
+  // Whether the ranges of its postings and its catalogue entry all take writes.
+  Task<bool> try_ranges(const Job* job);
   // For the listing to carry, in case this peer fails.
   dht::Batch tombstones_of(const Job& job) const;
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
-  void mark_done(ImageId id, layout::Slot slot, dht::Version version);
-  Task<> send_done_marks();
+  void mark_done(ImageId id, layout::Slot slot, dht::Version version, bool at_once);
+  Task<> send_done_marks_soon();
+  Task<> save_done_marks(dht::Batch marks, bool through_hubs);
 
   Runtime& runtime_;
   dht::Dht& dht_;

@@ -86,6 +86,13 @@ struct Listing {
   Label label;
 };
 
+// What rivals need to know of a replacement that spares no image.
+struct Turn {
+  // Of its claim to the name. None for any other write.
+  dht::Version claim = dht::Version::none;
+  Label::Texts left_out;
+};
+
 // A live listing, with what only its own publisher needs to know.
 struct OwnListing {
   Label label;
@@ -99,6 +106,7 @@ struct OwnListing {
   Label::Texts inherited;
   // The version at which it was first published, before any amendment.
   dht::Version origin = dht::Version::none;
+  Turn turn;
 };
 
 // One publisher's part in a record.

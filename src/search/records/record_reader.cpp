@@ -62,6 +62,8 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const w
       own.set_version(static_cast<uint64_t>(listing.version));
       own.set_origin(static_cast<uint64_t>(listing.origin));
       own.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+      own.set_claim(static_cast<uint64_t>(listing.turn.claim));
+      own.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
       own.set_done(record.is_done(store, listing));
       own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
                                               : !record.read_thumbnail(store, listing).empty());
@@ -91,7 +93,8 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
                               .has_thumbnail = own.has_thumbnail(),
                               .replaces = std::move(*replaces),
                               .inherited = own.inherited(),
-                              .origin = dht::Version{own.origin()}});
+                              .origin = dht::Version{own.origin()},
+                              .turn = {dht::Version{own.claim()}, own.left_out()}});
   }
   return state;
 }

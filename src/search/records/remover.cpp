@@ -29,26 +29,52 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
   if (!ticket) {
     co_return refusal(ticket);
   }
-  Outcome<Namesakes> namesakes = co_await names_.find(name, limit.deadline);
-  if (!namesakes) {
-    co_return namesakes.failure();
+  // A replacement that began meanwhile may have taken over the texts, or the place, of a listing that was found. It
+  // saved its intent before that listing ended, so the next look finds it, and it then counts as the earlier write.
+  Removals removals;
+  for (size_t looks = 1;; ++looks) {
+    Outcome<Namesakes> namesakes = co_await names_.find(name, limit.deadline);
+    if (!namesakes) {
+      co_return namesakes.failure();
+    }
+    // An image that is published again and again must not hold up the removal.
+    std::erase_if(namesakes->versions,
+                  [&](const auto& namesake) { return looks > 2 && removals.contains(namesake.first); });
+    if (namesakes->versions.empty()) {
+      break;
+    }
+    if (std::optional<Failure> failure = co_await remove_from_all(std::move(*namesakes), name, limit, &removals)) {
+      co_return *failure;
+    }
   }
-  auto& left = namesakes->versions;
-  Removal total{.wrote = !left.empty()};
-  while (!left.empty()) {
-    std::vector<Task<Outcome<Removal>>> removals;
-    for (; !left.empty() && removals.size() < kImagesAtOnce; left.erase(left.begin())) {
-      removals.push_back(remove_from(left.begin()->first, name, limit));
-    }
-    for (const Outcome<Removal>& removal : co_await when_all(clock_, std::move(removals))) {
-      if (!removal) {
-        co_return removal.failure();
-      }
-      total.removed += removal->removed;
-      total.other_listings += removal->other_listings;
-    }
+  Removal total{.wrote = !removals.empty()};
+  for (const Removal& removal : removals | std::views::values) {
+    total.removed += removal.removed;
+    total.other_listings += removal.other_listings;
   }
   co_return total;
+}
+
+Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
+                                                      Removals* removals) {
+  auto& left = namesakes.versions;
+  while (!left.empty()) {
+    std::vector<ImageId> ids;
+    std::vector<Task<Outcome<Removal>>> tasks;
+    for (; !left.empty() && tasks.size() < kImagesAtOnce; left.erase(left.begin())) {
+      ids.push_back(left.begin()->first);
+      tasks.push_back(remove_from(ids.back(), name, limit));
+    }
+    const std::vector<Outcome<Removal>> outcomes = co_await when_all(clock_, std::move(tasks));
+    for (size_t i = 0; i < ids.size(); ++i) {
+      if (!outcomes[i]) {
+        co_return outcomes[i].failure();
+      }
+      Removal& removal = (*removals)[ids[i]];
+      removal = {std::max(removal.removed, outcomes[i]->removed), outcomes[i]->other_listings};
+    }
+  }
+  co_return std::nullopt;
 }
 
 Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit) {

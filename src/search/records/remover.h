@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -32,6 +33,10 @@ class Remover {
   Task<Outcome<Removal>> remove_named(std::string name, WriteLimit limit);
 
  private:
+  using Removals = std::map<ImageId, Removal>;
+
+  Task<std::optional<Failure>> remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
+                                               Removals* removals);
   Task<Outcome<Removal>> remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit);
   Task<Outcome<dht::Version>> save_tombstone(ImageId id, std::optional<std::string> name, WriteLimit limit);
 

@@ -43,6 +43,9 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+  statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
+  statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+  statement.set_ranges_tried(listing.ranges_tried);
   const ImageId id = record.id;
   const auto slot = layout::Slot::of(key.id(), listing.label.name);
   add_signed(batch, key, {id.key, layout::slot_name(layout::kListingKind, id, slot), version, {}},
@@ -78,6 +81,11 @@ std::optional<wire::Statement> genuine_statement(const dht::Entry& entry) {
   }
   const std::optional<Label> label = layout::parse_label(statement.label());
   return label && name->name == layout::tag_of(label->name) ? std::optional(std::move(statement)) : std::nullopt;
+}
+
+bool has_tried_ranges(const dht::Entry& entry) {
+  wire::Statement statement;
+  return statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) && statement.ranges_tried();
 }
 
 bool is_tombstone(const dht::Entry& entry) {

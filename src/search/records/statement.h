@@ -28,6 +28,9 @@ struct NewListing {
   dht::Batch replaces;
   // The texts that it only took over from those listings.
   Label::Texts inherited;
+  Turn turn;
+  // Every range that its postings need has just taken a write, so the first holder's debt does not bar it.
+  bool ranges_tried = false;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.
@@ -40,5 +43,6 @@ void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::
 // Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
 std::optional<wire::Statement> genuine_statement(const dht::Entry& entry);
 bool is_tombstone(const dht::Entry& entry);
+bool has_tried_ranges(const dht::Entry& entry);
 
 }  // namespace mosaic::search

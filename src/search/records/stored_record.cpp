@@ -29,6 +29,7 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.inherited = statement.inherited();
     listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
     listing.unless_removed = statement.unless_removed();
+    listing.turn = {dht::Version{statement.claim()}, statement.left_out()};
     if (statement.has_thumbnail()) {
       listing.thumbnail = layout::Tag{statement.thumbnail()};
     }

@@ -28,6 +28,7 @@ struct StoredListing {
   // The version at which it was first published, before any amendment.
   dht::Version origin{};
   bool unless_removed = false;
+  Turn turn;
 };
 
 struct StoredBody {

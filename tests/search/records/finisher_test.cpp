@@ -170,6 +170,49 @@ TEST_F(TidyingWithoutAWord, RefusesNewPublishesWhileSeveralAreStuck) {
   EXPECT_TRUE(network.publish(kOurs, image));
 }
 
+// The only word is well, and what is lost is the range of one shard of our catalogue.
+TEST(TidyingBesideALostRange, RefusesOnlyThePublishesThatNeedIt) {
+  RecordNetwork network{1, 40};
+  const auto catalogue_holders = [&](ImageId id) {
+    dht::Batch entry;
+    layout::add_catalogue_entry(entry, id, layout::Slot::of(network.node(kOurs).publisher().id(), ""), {}, {});
+    return network.holders_of({.key = (*entry.begin()).key});
+  };
+  const auto are_apart = [](const std::vector<size_t>& some, const std::vector<size_t>& others) {
+    return std::ranges::find_first_of(some, others) == some.end();
+  };
+  uint32_t number = 0;
+  const auto next_image = [&](const auto& fits) {
+    while (!fits(id_of(made_up_image(++number, 4)))) {
+    }
+    return made_up_image(number, 4);
+  };
+  const ImageId first = id_of(next_image([&](ImageId id) {
+    return are_apart(catalogue_holders(id), network.holders_of(id)) &&
+           are_apart(catalogue_holders(id), network.holders_of({.key = index::kFirstWord}));
+  }));
+  const std::vector<size_t> lost = catalogue_holders(first);
+  const std::vector<size_t> of_record = network.holders_of(first);
+  std::vector<vision::Features> needing_it(5);
+  for (vision::Features& image : needing_it) {
+    image =
+        next_image([&](ImageId id) { return network.holders_of(id) == of_record && catalogue_holders(id) == lost; });
+  }
+  const vision::Features unrelated = next_image(
+      [&](ImageId id) { return network.holders_of(id) == of_record && are_apart(catalogue_holders(id), lost); });
+
+  for (const size_t holder : lost) {
+    network.crash(holder);
+  }
+  for (const vision::Features& image : std::span(needing_it).first(4)) {
+    ASSERT_FALSE(network.publish(kOurs, image, {}, 1s));
+  }
+  network.world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_FALSE(network.publish(kOurs, needing_it.back()));
+  EXPECT_FALSE(network.stored_at(of_record.front(), id_of(needing_it.back())).has_live_listing());
+  EXPECT_TRUE(network.publish(kOurs, unrelated));
+}
+
 // A first holder that retires starts no comparison between the holders.
 class TidyingAfterARetirement : public Tidying {
  protected:

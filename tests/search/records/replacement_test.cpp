@@ -18,6 +18,19 @@ class Replacements : public testing::Test {
     co_return static_cast<bool>(published);
   }
 
+  Task<bool> ends_at_once(ImageId old, uint32_t image) {
+    const size_t peer = image % 5;
+    if (!co_await replace(peer, image, "a")) {
+      co_return false;
+    }
+    co_return !(co_await network.node(peer).records().read(RecordQuery::of(old), network.in(5s, peer)))->live();
+  }
+
+  Task<bool> remove_named(std::string name, Duration wait) {
+    co_await Sleep(world.clock(), wait);
+    co_return static_cast<bool>(co_await network.node(kOurs).publisher().remove_named(name, network.in(10s, kOurs)));
+  }
+
   std::vector<bool> race(std::vector<Task<bool>> racers) {
     return world.run(when_all(world.clock(), std::move(racers)));
   }
@@ -64,10 +77,71 @@ TEST_F(Replacements, OfManyThatAlsoShareImagesOneRemains) {
   }
 }
 
-TEST_F(Replacements, ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals) {
+TEST_F(Replacements, OfDozensAllSucceedAndNoTextIsLost) {
+  ASSERT_TRUE(network.publish(0, made_up_image(64), {.name = "a", .title = "Old", .url = "old", .rights = "CC0"}));
   std::vector<Task<Outcome<Published>>> racers;
   for (uint32_t image = 0; image < 64; ++image) {
-    racers.push_back(network.node(0).publisher().replace(made_up_image(image), {.name = "a"}, network.in(5s, 0)));
+    ListingEdit edit{.name = "a", .title = std::to_string(image)};
+    if (image == 5) {
+      edit.rights = "Reserved";
+    } else if (image == 9) {
+      edit.withdraws_thumbnail = true;
+    }
+    const size_t peer = image % 5;
+    racers.push_back(network.node(peer).publisher().replace(made_up_image(image), edit, network.in(10s, peer)));
+  }
+  EXPECT_EQ(std::ranges::count_if(world.run(when_all(world.clock(), std::move(racers))), std::logical_not()), 0);
+  const std::vector<ImageId> live = live_among(0, 65);
+  ASSERT_EQ(live.size(), 1);
+  const Label label = network.read(live[0]).listings.at(0).label;
+  EXPECT_EQ(id_of(made_up_image(std::stoi(label.title))), live[0]);
+  EXPECT_EQ(label.url, "old");
+  EXPECT_EQ(label.rights, "Reserved");
+  EXPECT_TRUE(label.thumbnail_withdrawn);
+  EXPECT_EQ(network.fewest_copies(live[0]), 4);
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(live_among(0, 65), live);
+}
+
+TEST_F(Replacements, NoneIsAcknowledgedWhileTheOldImageIsListed) {
+  const ImageId old = *network.publish(0, made_up_image(64), {.name = "a"});
+  // Its tombstone takes long to be saved.
+  world.fabric().set_all_links({.delay = 60ms, .jitter = kDelay});
+  std::vector<Task<bool>> racers;
+  for (uint32_t image = 0; image < 64; ++image) {
+    racers.push_back(ends_at_once(old, image));
+  }
+  EXPECT_EQ(race(std::move(racers)), std::vector(64, true));
+}
+
+TEST_F(Replacements, OneThatOverlapsARemovalOfItsNameKeepsNoRemovedText) {
+  size_t survivors = 0;
+  constexpr uint32_t kSteps = 60;
+  for (uint32_t step = 0; step < kSteps; ++step) {
+    const std::string name = std::to_string(step);
+    ASSERT_TRUE(network.publish(0, made_up_image(2 * step), {.name = name, .title = "Removed"}));
+    std::vector<Task<bool>> racers;
+    racers.push_back(replace(1, (2 * step) + 1, name, step * kDelay));
+    racers.push_back(remove_named(name, 20 * kDelay));
+    ASSERT_EQ(race(std::move(racers)), std::vector(2, true));
+    for (const ImageId id : live_among(2 * step, 2)) {
+      ++survivors;
+      EXPECT_EQ(network.read(id).listings.at(0).label.title, "") << step;
+    }
+  }
+  EXPECT_GT(survivors, 0);
+  EXPECT_LT(survivors, kSteps);
+}
+
+// One that spares other images stands in for no rival, so each of these needs a turn.
+TEST_F(Replacements, ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals) {
+  std::set<ImageId> all;
+  for (uint32_t image = 0; image < 64; ++image) {
+    all.insert(id_of(made_up_image(image)));
+  }
+  std::vector<Task<Outcome<Published>>> racers;
+  for (uint32_t image = 0; image < 64; ++image) {
+    racers.push_back(network.node(0).publisher().replace(made_up_image(image), {.name = "a"}, network.in(5s, 0), all));
   }
   const std::vector<Outcome<Published>> outcomes = world.run(when_all(world.clock(), std::move(racers)));
   const auto names_rivals = [](const Outcome<Published>& outcome) {
