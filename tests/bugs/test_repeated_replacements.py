@@ -1,10 +1,11 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from .images import descriptors
 from .marks import require
 from .peers import sure
-from .timing import each
+from .timing import each, together
 
 
 def test_an_acknowledged_edit_survives_a_replacement_and_its_repetition(site):
@@ -26,3 +27,27 @@ def test_an_acknowledged_edit_survives_a_replacement_and_its_repetition(site):
     outcomes = each(is_lost, range(60), 4)
     require(any(status == 200 for status, _ in outcomes), outcomes)
     assert sum(lost for _, lost in outcomes) == 0
+
+
+def test_texts_that_were_all_set_on_the_new_listing_survive_the_next_replacement(site):
+    peer, *_ = site.found(4)
+    far = site.distant_client(peer, 40)
+
+    def texts_at_the_end(number):
+        """Nothing unless the edit has outlived the first replacement."""
+        name, (first, second, third) = f"n{number}", (descriptors(3 * number + place, 20) for place in range(3))
+        old = peer.save(first, name=name, title="old", url="old", rights="old")
+        together(
+            partial(far.save, second, name=name, replace=True, title="new", url="new", rights="new"),
+            partial(peer.edit, old, name=name, url="edited"),
+            delays=[0, 0.1 + number * 0.005],
+        )
+        if len(peer.catalogue(name=name)) < 2:
+            return None
+        peer.save(third, name=name, replace=True)
+        (listing,) = peer.catalogue(name=name)
+        return listing["title"], listing["rights"]
+
+    outcomes = [texts for texts in each(texts_at_the_end, range(80), 4) if texts]
+    require(len(outcomes) >= 10, outcomes)
+    assert set(outcomes) == {("new", "new")}

@@ -59,6 +59,9 @@ struct Objection {
 
   static Objection parse(std::string_view reason);
   std::string reason() const;
+  OwnListing listing() const {
+    return {.label = label, .version = version, .replaces = replaces, .inherited = inherited, .origin = origin};
+  }
 };
 
 // Nothing for an entry that may be stored, or that is not part of a record. `epoch` is this first holder's: an older

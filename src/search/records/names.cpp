@@ -27,7 +27,7 @@ bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
   for (const dht::Entry& tombstone : successor.replaces) {
     const std::optional<layout::ParsedName> name = layout::parse_name(tombstone);
     const auto found = name ? listings.find(name->id) : listings.end();
-    if (found == listings.end() || found->second.origin > tombstone.version || successor.inherited.none()) {
+    if (found == listings.end() || found->second.origin > tombstone.version) {
       continue;
     }
     has_predecessor = true;
@@ -152,13 +152,14 @@ Task<bool> Names::end(std::string name, Namesakes namesakes, Time deadline) {
   co_return true;
 }
 
-Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes namesakes, ImageId heir, Time deadline) {
+Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes namesakes, ImageId heir,
+                                               OwnListing heirs_own, Time deadline) {
   auto& left = namesakes.versions;
-  if (!left.empty()) {
-    // The heir's own listing may have replaced some of them already.
-    left[heir] = dht::Version::none;
-  }
   std::map<ImageId, OwnListing> live;
+  // It may have replaced some of them already.
+  if (heirs_own.version != dht::Version::none) {
+    live.emplace(heir, std::move(heirs_own));
+  }
   while (!left.empty()) {
     std::vector<ImageId> ids;
     std::vector<Task<std::optional<OwnListing>>> reads;
@@ -199,12 +200,7 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
     if (result.refusals.empty()) {
       break;
     }
-    Objection missed = Objection::parse(result.refusals.front().reason);
-    listing = {.label = std::move(missed.label),
-               .version = missed.version,
-               .replaces = std::move(missed.replaces),
-               .inherited = missed.inherited,
-               .origin = missed.origin};
+    listing = Objection::parse(result.refusals.front().reason).listing();
   }
   co_return listing;
 }

@@ -58,8 +58,10 @@ class Names {
   Task<std::optional<Winner>> find_winner(std::string name, dht::Version claim, Time deadline);
   Task<Outcome<Namesakes>> find(std::string name, Time deadline);
   // Afterwards, no write that `end` would cover can be acknowledged unless the result reflects it. Nothing if the
-  // deadline passed. REQUIRES: `heir` is not among the namesakes.
-  Task<std::optional<Legacy>> read_legacy(std::string name, Namesakes namesakes, ImageId heir, Time deadline);
+  // deadline passed. `heirs_own` is the listing that the write will amend, and so one that its first holder will check.
+  // REQUIRES: `heir` is not among the namesakes.
+  Task<std::optional<Legacy>> read_legacy(std::string name, Namesakes namesakes, ImageId heir, OwnListing heirs_own,
+                                          Time deadline);
   // Ends these listings, and spares any that their images have been given since.
   Task<bool> end(std::string name, Namesakes namesakes, Time deadline);
   // Those that `end` would send first: all of them, unless there are hundreds.

@@ -130,10 +130,8 @@ struct Publisher::Job {
   // The tombstones of an unfinished replacement, which would be lost with the listing that this one overwrites.
   dht::Batch owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
 
-  // Those of a finished one stay too while they tell where its inherited texts came from.
-  dht::Batch kept_tombstones() const {
-    return replaced.versions.empty() && inherited().any() ? stored.replaces : owed_tombstones();
-  }
+  // Those of a finished one stay too, since they tell which listings are older, should an edit have kept those alive.
+  dht::Batch kept_tombstones() const { return replaced.versions.empty() ? stored.replaces : owed_tombstones(); }
 
   std::string thumbnail() const {
     if (label().thumbnail_withdrawn) {
@@ -460,7 +458,7 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
         return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));
       });
       std::optional<Legacy> legacy =
-          co_await names_.read_legacy(job->edit.name, job->replaced, job->record.id, deadline);
+          co_await names_.read_legacy(job->edit.name, job->replaced, job->record.id, job->stored.listing(), deadline);
       if (!legacy) {
         co_return unread();
       }

@@ -1,4 +1,5 @@
 // Two writes to one name, overlapping by every amount, end as some order of them would.
+#include "search/records/statement.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -161,6 +162,48 @@ TEST_F(OverlappingWrites, TheNextReplacementKeepsAnEditThatOutlivedTheFirst) {
       EXPECT_GT(outlived, 0);
     }
   }
+}
+
+TEST_F(OverlappingWrites, TheNextReplacementKeepsTheNewListingsTextsIfThoseAreAllItsOwn) {
+  for (const bool sets_them_later : {false, true}) {
+    size_t outlived = 0;
+    for_every_overlap([&](const Race& race) {
+      const vision::Features rescan = new_image();
+      const ListingEdit texts{.name = name, .title = "new", .url = "", .rights = ""};
+      ASSERT_TRUE(race(replacing(rescan, sets_them_later ? ListingEdit{.name = name} : texts),
+                       editing({.name = name, .url = "edited"}))
+                      .first);
+      outlived += network.read(id).live() ? 1 : 0;
+      world.run_for(5s);
+      ASSERT_TRUE(!sets_them_later || network.publish(kNear, rescan, texts));
+      const vision::Features last = new_image();
+      ASSERT_TRUE(network.replace(kNear, last, {.name = name}));
+      EXPECT_EQ(labels_of({id, id_of(rescan), id_of(last)}), std::vector{texts.applied_to({})});
+    });
+    EXPECT_GT(outlived, 0);
+  }
+}
+
+TEST_F(OverlappingWrites, AReplacementTakesOverTheTextsThoughOneHolderHasAnEarlierTryOfIt) {
+  list_new_image();
+  const Label old = network.read(id).listings.at(0).label;
+  const NewRecord rescan = NewRecord::of(image = new_image());
+  const size_t holder = network.holders_of(rescan.id).back();
+  const auto version_for = [&](ImageId of) {
+    return *world.run(network.node(kNear).dht().take_version(of.key, soon(kNear)));
+  };
+  const PublisherKey key(RecordNetwork::kOurKey);
+  NewListing listing{.label = old, .inherited = Label::Texts().set()};
+  add_tombstone(listing.replaces, key, id, dht::just_after(version_for(id)), name);
+  dht::Batch earlier_try;
+  const dht::Version version = version_for(rescan.id);
+  rescan.add_to(earlier_try, version);
+  add_listing(earlier_try, key, rescan, version, listing);
+  ASSERT_TRUE(network.node(holder).store().apply(earlier_try));
+
+  // Asked itself, that holder reads its own copy.
+  ASSERT_TRUE(network.replace(holder, image, {.name = name}));
+  EXPECT_EQ(labels_of({id, rescan.id}), std::vector{old});
 }
 
 TEST_F(OverlappingWrites, ARepeatedReplacementKeepsTheEditsOfBothListings) {
