@@ -4,7 +4,7 @@
 
 **Cause.** The [rule that no write is saved on one machine of three](K4-all-copies-on-one-machine.md) covered removals too, which are how one makes room.
 
-**Fix.** Once a first holder has for 6 s been turned down by another machine for want of room, its ranges on one machine take the writes that a full store would take.
+**First fix, [since replaced](removals-saved-on-one-machine.md).** Once a first holder has for 6 s been turned down by another machine for want of room, its ranges on one machine take the writes that a full store would take.
 Such a range has no copy elsewhere from which a removed image could come back.
 
 **Not changed.** Publishes stay `busy`, since they would be lost with one machine of three. The health says so.

@@ -18,20 +18,22 @@ struct Context {
   PeerInfo self;
   // This peer is handing over its ranges and seats.
   bool leaving = false;
-  // When the store last failed to take or sync a write.
+  // When the store last refused a write for want of room, and when it last failed to take or sync one otherwise.
+  std::optional<Time> store_was_full_at = std::nullopt;
   std::optional<Time> store_failed_at = std::nullopt;
   // Since when the store has not even saved a note, as a vote is.
   std::optional<Time> syncs_fail_since = std::nullopt;
 
-  // Until then, a range that is on this machine alone has long been turned down by the others for want of room.
-  Time others_lack_room_until{};
   bool had_teams = false;
   Time started_at = now();
   // Until then, a sample has shown that most peers answer this one.
   Time reaches_most_until{};
 
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
-  bool store_is_failing() const { return store_failed_at && now() - *store_failed_at < 30s; }
+  bool store_is_failing() const {
+    const auto is_recent = [this](std::optional<Time> failure) { return failure && now() - *failure < 30s; };
+    return is_recent(store_failed_at) || (is_recent(store_was_full_at) && store.room_bytes() == 0);
+  }
   Duration unsynced_for() const { return syncs_fail_since ? now() - *syncs_fail_since : 0s; }
   // Teams outlast the loss of a third of the peers, so that an outage does not also rearrange the network.
   bool has_teams() {
@@ -46,10 +48,14 @@ struct Context {
     return config.takes_writes() && (directory.peers().machine_count() < kMachinesToSpareOne ||
                                      std::ranges::any_of(config.members, holds_elsewhere));
   }
-  // The same, but removals pass while the other machines have no room for the range, since they are what makes room.
-  bool can_save(const Batch& batch, const Config& config) const {
-    return can_save_writes(config) ||
-           (config.takes_writes() && now() < others_lack_room_until && !store.needs_room(batch));
+  // Whether the member is still filling, and the range would save no write without it for want of a second machine.
+  bool fills_as_last_elsewhere(const Config& config, const Member& member) const {
+    const auto holds_elsewhere = [&](const Member& other) {
+      return other.holds() && other.peer != member.peer && other.peer.machine != config.members.front().peer.machine;
+    };
+    return member.role == Role::filling && directory.peers().machine_count() >= kMachinesToSpareOne &&
+           member.peer.machine != config.members.front().peer.machine &&
+           std::ranges::none_of(config.members, holds_elsewhere);
   }
   Clock& clock() const { return runtime.clock; }
   Time now() const { return runtime.clock.now(); }

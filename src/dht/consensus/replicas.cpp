@@ -171,7 +171,7 @@ bool Replicas::store(Replica& replica, const Batch& entries) {
   const bool is_stored =
       entries.empty() || (is_needed ? context_.store.apply_from_reserve(entries) : context_.store.apply(entries));
   if (!is_stored) {
-    context_.store_failed_at = context_.now();
+    (context_.store.bytes_until_full() == 0 ? context_.store_was_full_at : context_.store_failed_at) = context_.now();
     replica.set_unfit(true);
   }
   return is_stored;

@@ -210,10 +210,10 @@ bool ConfigDraft::are_confined(const std::vector<PeerInfo>& holders) const {
 }
 
 bool ConfigDraft::is_last_elsewhere(size_t member) const {
+  const Slot& one = slots_[member];
   const std::vector<PeerInfo> others =
-      peers_if([&](const Slot& slot) { return slot.role == Role::serving && &slot != &slots_[member]; });
-  return slots_[member].role == Role::serving && are_confined(others) &&
-         others.front().machine != slots_[member].peer.machine;
+      peers_if([&](const Slot& slot) { return slot.role >= one.role && &slot != &one; });
+  return one.holds() && are_confined(others) && others.front().machine != one.peer.machine;
 }
 
 bool ConfigDraft::is_writable() const {
@@ -330,6 +330,15 @@ void ConfigDraft::recruit(std::span<const Candidate> candidates) {
       break;
     }
     replica(chosen->peer);
+  }
+}
+
+void ConfigDraft::recruit_second_machine(std::vector<Candidate> candidates) {
+  if (are_confined(peers_if(&Slot::holds))) {
+    for (Candidate& candidate : candidates) {
+      candidate.can_hold = true;
+    }
+    spread_out(candidates);
   }
 }
 

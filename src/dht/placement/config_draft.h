@@ -78,13 +78,16 @@ class ConfigDraft {
   // Adds holders and witnesses, on different machines and in different regions as far as the candidates allow. One
   // holder may retire for a candidate on a further machine or in a further region.
   void recruit(std::span<const Candidate> candidates);
+  // If all holders are on one machine, adds one on another, whatever its room. It may never finish filling, but a full
+  // store takes removals, and those are what makes room.
+  void recruit_second_machine(std::vector<Candidate> candidates);
   // Holders that are not retiring.
   size_t staying_holders() const;
   // Retiring and filling ones included.
   size_t holder_count() const;
   // Whether the holders that stay are all on one machine, in a network that must be able to lose it.
   bool is_confined() const { return are_confined(staying()); }
-  // Whether the serving holders would be so without this one, and are not with it.
+  // Whether the holders would be so without this one, and are not with it. No filling one makes up for a serving one.
   bool is_last_elsewhere(size_t member) const;
   // Whether it has a serving holder, and enough holders on enough machines to save a write.
   bool is_writable() const;

@@ -304,10 +304,8 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   }
   attendance_.staff(draft, *replica, survey, slow, candidates);
   // The grace has grown if the search has been failing for longer than a restarted peer withholds its room.
-  if (draft.is_confined() && grace > 2 * kSurveyGrace && std::ranges::any_of(candidates, [this](const Candidate& one) {
-        return one.peer.machine != context_.self.machine && !one.can_hold;
-      })) {
-    context_.others_lack_room_until = context_.now() + (3 * kLongestRest);
+  if (grace > 2 * kSurveyGrace) {
+    draft.recruit_second_machine(candidates);
   }
 
   if (may_resign(draft, *replica)) {
@@ -331,10 +329,15 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
 }
 
 bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) const {
-  if (!replica.holds() || draft.is_last_elsewhere(*replica.place())) {
+  if (!replica.holds()) {
     return false;
   }
   const size_t me = *replica.place();
+  // One that has no whole copy and cannot even sync a removal makes way for another machine.
+  const bool is_of_use = replica.me()->role == Role::serving || !context_.syncs_fail_since;
+  if (is_of_use && draft.is_last_elsewhere(me)) {
+    return false;
+  }
   const bool copies_suffice = draft.serving_besides(me, true) >= kMinCopies;
   // While an unfit holder stays, the range takes removals at best. With two holders it would take nothing.
   if (replica.unfit()) {

@@ -26,7 +26,7 @@ bool HolderRoom::try_to_take(const Config& config, const Batch& batch) {
   std::vector<std::pair<PeerInfo, Scarce*>> needed;
   for (const Member& member : config.members) {
     if (const auto known = scarce_.find(member.peer.incarnation);
-        known != scarce_.end() && config.cannot_spare(member)) {
+        known != scarce_.end() && (config.cannot_spare(member) || context_.fills_as_last_elsewhere(config, member))) {
       needed.emplace_back(member.peer, &known->second);
     }
   }

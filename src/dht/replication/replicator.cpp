@@ -161,7 +161,7 @@ bool Replicator::apply(Replica& replica, const Batch& batch) {
 Future<bool> Replicator::write_as_first_holder(Replica& replica, const Batch& batch, Haste haste) {
   const Promise<bool> saved(context_.clock());
   // Damage can come to light between a caller's check and its write.
-  if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save(batch, replica.config()) ||
+  if (!replica.leads() || !replicas_.lineage().is_confirmed() || !context_.can_save_writes(replica.config()) ||
       bytes_in_flight_ > kMaxBytesInFlight || batch.bytes().size() > kMaxUncutBatchBytes ||
       !holder_room_.try_to_take(replica.config(), batch) || !apply(replica, batch)) {
     saved.set(false);

@@ -105,7 +105,8 @@ TEST(Spread, TheLastHolderOutsideOneMachineGivesWayToADistantPeerWhenItIsSlow) {
 
 TEST(Spread, NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo) {
   TestNetwork network(machines("AAAAA"));
-  network.put_many(20);
+  // An empty range fits even a full peer.
+  network.put_many(200);
   EXPECT_EQ(confined_ranges(network.peers[0]), 0);
   for (const std::string& machine : machines("BC")) {
     network.add_on(machine).running->store.full = true;
@@ -118,15 +119,37 @@ TEST(Spread, NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo) {
   }
   for (uint64_t range = 0; range < 16; ++range) {
     EXPECT_TRUE(network.put(network.peers[0], Key{range << 60}, "", 1s)) << "a deletion makes room";
+    EXPECT_TRUE(is_stored_outside(network, Key{range << 60}, "A"));
     network.world.run_for(5s);
   }
   EXPECT_FALSE(network.put(network.peers[0], kKey, "still on one machine"));
+  EXPECT_LT(highest_epoch(network.peers[0]), 10);
 
   network.peers[6].running->store.full = false;
   EXPECT_TRUE(network.put(network.peers[0], kKey, "on two"));
   network.world.run_for(10s);
   EXPECT_EQ(confined_ranges(network.peers[0]), 0);
   expect_all_stored_outside(network, "A");
+}
+
+TEST(Spread, DeletionsReachASecondMachineWhicheverFullOneIsLeft) {
+  for (const bool crashes : {false, true}) {
+    TestNetwork network(machines("AAAA"));
+    network.put_many(100);
+    for (const std::string& machine : machines("BCD")) {
+      network.add_on(machine).running->store.full = true;
+    }
+    for (TestPeer* peer : network.live()) {
+      peer->running->store.takes_deletions = true;
+    }
+    network.world.run_for(30s);
+    crashes ? network.peers[4].kill() : void(network.peers[4].running->store.fails_syncs = true);
+    for (uint64_t range = 0; range < 16; ++range) {
+      const Key key{range << 60};
+      EXPECT_TRUE(network.put(network.peers[0], key, "", 40s)) << crashes;
+      EXPECT_TRUE(network.peers[5].stores(key) || network.peers[6].stores(key)) << crashes;
+    }
+  }
 }
 
 TEST(Spread, OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn) {
