@@ -106,29 +106,56 @@ std::optional<Config> Config::sibling() const {
   return other;
 }
 
-bool Config::is_quorum(std::span<const PeerInfo> answered) const {
-  std::set<size_t> unrestarted;
-  std::set<size_t> on_own_disk;
-  std::set<size_t> of_any_kind;
-  for (const PeerInfo& peer : answered) {
-    const std::optional<size_t> replica = seat_of(peer);
-    if (!replica || !members[*replica].votes) {
-      continue;
+bool Config::is_settled_by(std::span<const Assent> assents) const {
+  const auto seats = [&](auto counts) {
+    std::set<size_t> found;
+    for (const Assent& assent : assents) {
+      const std::optional<size_t> seat = seat_of(assent.voter);
+      if (seat && members[*seat].votes && counts(assent, members[*seat].peer)) {
+        found.insert(*seat);
+      }
     }
-    of_any_kind.insert(*replica);
-    if (members[*replica].peer.id == peer.id) {
-      on_own_disk.insert(*replica);
-    }
-    if (members[*replica].peer.incarnation == peer.incarnation) {
-      unrestarted.insert(*replica);
-    }
+    return found.size();
+  };
+  const size_t unrestarted = seats([](const Assent& one, const PeerInfo& named) {
+    return one.is_saved && one.voter.incarnation == named.incarnation;
+  });
+  if (!unanimous && unrestarted >= majority()) {
+    return true;
   }
+
+  const size_t of_any_kind = seats([](const Assent& one, const PeerInfo& /*named*/) { return one.is_saved; });
+  const size_t on_own_disk =
+      seats([](const Assent& one, const PeerInfo& named) { return one.is_saved && one.voter.id == named.id; });
   const size_t recovery_quorum = std::min(voter_count(), majority() + kForgetfulVoters);
   // A wiped voter is known to have forgotten. Without this limit, new peers at reused addresses would let a
   // long-absent peer decide an old epoch again.
   const size_t wiped_allowed = std::min(kForgetfulVoters, majority() - 1);
-  return (!unanimous && unrestarted.size() >= majority()) ||
-         (of_any_kind.size() >= recovery_quorum && on_own_disk.size() + wiped_allowed >= recovery_quorum);
+  if (of_any_kind >= recovery_quorum && on_own_disk + wiped_allowed >= recovery_quorum) {
+    return true;
+  }
+
+  // The other two quorums count only runs that began before the phase. Otherwise two phases that overlap could each
+  // rest on a voter that has forgotten the other.
+  const auto is_known = [](const Assent& one, const PeerInfo& named) {
+    return one.was_known || one.voter.incarnation == named.incarnation;
+  };
+  const size_t known_and_saved =
+      seats([&](const Assent& one, const PeerInfo& named) { return one.is_saved && is_known(one, named); });
+  const size_t wiped = of_any_kind - on_own_disk;
+  // Two majorities of an even number share two voters, so one of those may have restarted.
+  const bool with_one_restarted =
+      voter_count() % 2 == 0 && known_and_saved >= majority() + wiped && unrestarted + 1 >= majority();
+  // All voters together miss nothing that was saved, and every later quorum meets one that has saved this and kept it.
+  const bool with_unsaved = seats(is_known) == voter_count() && wiped <= wiped_allowed &&
+                            known_and_saved > kForgetfulVoters + voter_count() - recovery_quorum;
+  return with_one_restarted || with_unsaved;
+}
+
+bool Config::is_quorum(std::span<const PeerInfo> answered) const {
+  std::vector<Assent> assents;
+  std::ranges::transform(answered, std::back_inserter(assents), [](const PeerInfo& peer) { return Assent{peer}; });
+  return is_settled_by(assents);
 }
 
 bool Config::is_recovered_by(std::span<const DiskRead> read) const {

@@ -51,6 +51,15 @@ struct DiskRead {
   bool intact = false;
 };
 
+// A voter's yes in one phase of Paxos.
+struct Assent {
+  PeerInfo voter;
+  // If not, its disk failed, and it remembers the vote only until it restarts.
+  bool is_saved = true;
+  // The proposer had heard from this run before the phase began.
+  bool was_known = true;
+};
+
 struct Config {
   Range range;
   Epoch epoch = 0;
@@ -97,7 +106,9 @@ struct Config {
   // In the epoch of a split, the other half. They were decided together, so whoever learns one must adopt both.
   std::optional<Config> sibling() const;
 
-  // Whether these peers' votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
+  // Whether these votes settle a phase of Paxos, even if two restarted voters have forgotten everything.
+  bool is_settled_by(std::span<const Assent> assents) const;
+  // Whether they would, if these runs were asked next.
   bool is_quorum(std::span<const PeerInfo> answered) const;
   // Whether these disks together hold every acknowledged write. Each set needs one that has been intact and running
   // since it was listed, or else three, of which two may be old.

@@ -171,7 +171,6 @@ def test_a_clean_restart_works_beside_a_disk_without_a_free_byte(site):
         assert until(lambda: peers[1].remove(ids[0], deadline_ms=2000).status == 200, 40)
 
 
-@open_bug("unseated-full-peer-and-two-crashes", sometimes=True)
 @takes_minutes(2)
 def test_service_returns_after_two_crashes_once_a_full_disk_has_room_again(site):
     peers = found(site.new_peers(4) + on_own_disks(site.new_peers(1)))

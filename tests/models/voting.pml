@@ -4,7 +4,7 @@
  * A request and its reply are one step here. Delay and loss appear as the freedom to take that step late or never. */
 
 /* -DBROKEN=RULE leaves a rule out. */
-mtype = {NONE, RECOVERY_QUORUM, UNANIMITY};
+mtype = {NONE, RECOVERY_QUORUM, UNANIMITY, ONE_RESTARTED, RUNS_KNOWN_BEFORE, UNSAVED_ONLY_WITH_ALL, ENOUGH_SAVED};
 #ifndef BROKEN
 #define BROKEN NONE
 #endif
@@ -19,37 +19,70 @@ mtype = {NONE, RECOVERY_QUORUM, UNANIMITY};
 #ifndef UNANIMOUS
 #define UNANIMOUS 0
 #endif
+/* -DUNSAVING=N: the disks of the first N voters may fail to save a vote, which then lasts until a restart. */
+#ifndef UNSAVING
+#define UNSAVING 0
+#endif
 #define BALLOTS 2
+#define EVERYBODY 255
 #define MAJORITY (VOTERS / 2 + 1)
 
 #define EXTRA (BROKEN == RECOVERY_QUORUM -> FORGETFUL - 1 : FORGETFUL)
 #define RECOVERY (MAJORITY + EXTRA < VOTERS -> MAJORITY + EXTRA : VOTERS)
 
 byte promised[VOTERS], accepted_ballot[VOTERS], accepted_value[VOTERS];
+byte saved_promised[VOTERS], saved_ballot[VOTERS], saved_value[VOTERS];
 bool restarted[VOTERS];
+/* For each proposer, the voters whose runs began after its phase did. */
+byte unknown[BALLOTS + 1];
+/* For each proposer, the voters that have answered in this phase. */
+byte asked[BALLOTS + 1];
 byte forgotten, decided;
 
-inline count_vote() {
-  asked = asked | (1 << voter);
-  votes++;
-  if
-  :: !restarted[voter] -> unrestarted_votes++
-  :: else
-  fi
+inline save() {
+  saved_promised[voter] = promised[voter];
+  saved_ballot[voter] = accepted_ballot[voter];
+  saved_value[voter] = accepted_value[voter]
 }
 
-#define QUORUM (unrestarted_votes >= MAJORITY && (!UNANIMOUS || BROKEN == UNANIMITY) || votes >= RECOVERY)
+inline count_vote() {
+  asked[ballot] = asked[ballot] | (1 << voter);
+  is_known = BROKEN == RUNS_KNOWN_BEFORE || !(unknown[ballot] & (1 << voter));
+  if
+  :: save();
+     votes++;
+     unrestarted_votes = unrestarted_votes + !restarted[voter];
+     known_votes = known_votes + is_known
+  :: voter < UNSAVING -> unsaved_votes = unsaved_votes + is_known
+  fi;
+  unknown[ballot] = unknown[ballot] & ~(1 << voter);
+  is_known = false
+}
+
+#define BY_MAJORITY (unrestarted_votes >= MAJORITY && (!UNANIMOUS || BROKEN == UNANIMITY))
+#define WITH_ONE_RESTARTED (VOTERS % 2 == 0 && known_votes >= MAJORITY && \
+                            unrestarted_votes >= MAJORITY - (BROKEN == ONE_RESTARTED -> 2 : 1))
+#define WITH_UNSAVED (known_votes + unsaved_votes >= VOTERS - (BROKEN == UNSAVED_ONLY_WITH_ALL) && \
+                      known_votes > FORGETFUL + VOTERS - RECOVERY - (BROKEN == ENOUGH_SAVED))
+#define QUORUM (BY_MAJORITY || votes >= RECOVERY || WITH_ONE_RESTARTED || WITH_UNSAVED)
+
+inline begin_phase() {
+  votes = 0; unrestarted_votes = 0; known_votes = 0; unsaved_votes = 0; highest = 0;
+  asked[ballot] = 0; unknown[ballot] = 0
+}
 
 proctype proposer(byte ballot) {
-  byte voter, asked, votes, unrestarted_votes, highest;
+  byte voter, votes, unrestarted_votes, known_votes, unsaved_votes, highest;
   byte value = ballot;
-  bool accepting;
+  bool accepting, is_known;
+  d_step { begin_phase() }
 end:
   do
   :: atomic {
+       !(QUORUM && accepting);
        select (voter : 0 .. VOTERS - 1);
        if
-       :: (asked & (1 << voter)) || ballot < promised[voter]
+       :: (asked[ballot] & (1 << voter)) || ballot < promised[voter]
        :: else ->
           promised[voter] = ballot;
           if
@@ -62,19 +95,27 @@ end:
        fi;
        voter = 0
      }
-  :: d_step { QUORUM && !accepting -> accepting = true; asked = 0; votes = 0; unrestarted_votes = 0; highest = 0 }
-  :: d_step { QUORUM && accepting -> assert(decided == 0 || decided == value); decided = value }
+  :: d_step { QUORUM && !accepting -> accepting = true; begin_phase() }
+  :: atomic {
+       QUORUM && accepting -> assert(decided == 0 || decided == value);
+       decided = value; value = 0; begin_phase(); asked[ballot] = EVERYBODY;
+       break
+     }
   od
 }
 
 init {
-  byte voter;
-  atomic { for (voter : 1 .. BALLOTS) { run proposer(voter) }; voter = 0 }
+  byte voter, ballot;
+  atomic { for (voter : 1 .. BALLOTS) { asked[voter] = EVERYBODY; run proposer(voter) }; voter = 0 }
 end:
   do
   :: atomic {
        select (voter : 0 .. VOTERS - 1);
        restarted[voter] = true;
+       for (ballot : 1 .. BALLOTS) { unknown[ballot] = unknown[ballot] | (1 << voter) & ~asked[ballot] };
+       promised[voter] = saved_promised[voter];
+       accepted_ballot[voter] = saved_ballot[voter];
+       accepted_value[voter] = saved_value[voter];
        if
        :: true
        :: forgotten < FORGETFUL ->
@@ -87,7 +128,8 @@ end:
           if
           :: accepted_ballot[voter] <= promised[voter]
           :: true -> accepted_ballot[voter] = 0; accepted_value[voter] = 0
-          fi
+          fi;
+          save()
        fi;
        voter = 0
      }

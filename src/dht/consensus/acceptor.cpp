@@ -61,6 +61,7 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
   // The proposer waits for this sync, and for those of other disks that may well be as slow.
   replica->contest(is_rival ? began + kLongestSync : contested_until);
   vote.set_granted(co_await context_.store.sync());
+  vote.set_unsaved(!vote.granted());
   replica = replicas_.at(current);
   if (is_rival && replica != nullptr && replica->contested_until() == began + kLongestSync) {
     replica->contest(contested_until + (2 * (context_.now() - began)));

@@ -1,6 +1,7 @@
 #include "dht/consensus/proposer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
@@ -10,14 +11,15 @@ namespace {
 
 constexpr Duration kUnwillingFor = 10s;
 
-bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes) {
-  std::vector<PeerInfo> voters;
-  for (const wire::Vote& vote : votes) {
-    if (vote.granted()) {
-      voters.push_back(from_wire(vote.voter()));
-    }
+bool is_assent(const wire::Vote& vote) { return vote.granted() || vote.unsaved(); }
+
+bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes, const std::vector<PeerInfo>& known) {
+  std::vector<Assent> assents;
+  for (const wire::Vote& vote : votes | std::views::filter(is_assent)) {
+    const PeerInfo voter = from_wire(vote.voter());
+    assents.push_back({voter, vote.granted(), std::ranges::count(known, voter.incarnation, &PeerInfo::incarnation) > 0});
   }
-  return config.is_quorum(voters);
+  return config.is_settled_by(assents);
 }
 
 std::vector<PeerInfo> members_of(const Config& config) {
@@ -40,16 +42,21 @@ bool has_voted(const PeerInfo& peer, const std::vector<wire::Vote>& votes) {
   return std::ranges::any_of(votes, [&](const wire::Vote& vote) { return from_wire(vote.voter()).id == peer.id; });
 }
 
+bool has_granted(const PeerInfo& peer, const std::vector<wire::Vote>& votes) {
+  return std::ranges::any_of(
+      votes, [&](const wire::Vote& vote) { return vote.granted() && from_wire(vote.voter()).id == peer.id; });
+}
+
 bool has_run_voted(const PeerInfo& run, const std::vector<wire::Vote>& votes) {
   return std::ranges::any_of(votes, [&](const wire::Vote& vote) { return from_wire(vote.voter()) == run; });
 }
 
 // If not, all peers may have been restored from a backup.
-bool has_unrestarted_majority(const Config& config, const std::vector<wire::Vote>& votes) {
+bool is_half_unrestarted(const Config& config, const std::vector<wire::Vote>& votes) {
   return std::cmp_greater_equal(
       std::ranges::count_if(config.members,
                             [&](const Member& member) { return member.votes && has_run_voted(member.peer, votes); }),
-      config.majority());
+      (config.voter_count() + 1) / 2);
 }
 
 }  // namespace
@@ -59,12 +66,12 @@ bool Proposer::is_unwilling(PeerId peer) const {
   return found != unwilling_until_.end() && context_.now() < found->second;
 }
 
-bool Proposer::all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& granted) {
+bool Proposer::all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& assents) {
   const Time now = context_.now();
   std::erase_if(unwilling_until_, [&](const auto& entry) { return entry.second <= now; });
   bool all = true;
   for (const PeerInfo& recruit : recruits) {
-    if (!has_voted(recruit, granted)) {
+    if (!has_granted(recruit, assents)) {
       unwilling_until_[recruit.id] = now + kUnwillingFor;
       all = false;
     }
@@ -73,7 +80,7 @@ bool Proposer::all_consented(const std::vector<PeerInfo>& recruits, const std::v
 }
 
 Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current, wire::Proposal proposal,
-                                                                 std::vector<PeerInfo> recruits, Duration timeout) {
+                                                                 std::vector<PeerInfo> known, std::vector<PeerInfo> recruits, Duration timeout) {
   std::vector<PeerInfo> asked = members_of(current);
   for (const PeerInfo& recruit : recruits) {
     asked.push_back(recruit);
@@ -81,7 +88,7 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   }
   const auto is_over = [&](const std::vector<wire::Vote>& so_far) {
     return so_far.back().has_promised() || so_far.back().has_newer() ||
-           (has_quorum(current, so_far) &&
+           (has_quorum(current, so_far, known) &&
             std::ranges::all_of(recruits, [&](const PeerInfo& recruit) { return has_voted(recruit, so_far); }));
   };
   std::vector<wire::Vote> votes = co_await gather<wire::Vote>(context_, replicas_.contacts(asked), method::kPropose,
@@ -92,21 +99,22 @@ Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current,
   }
   // Then the recruits were not waited for, and their silence is not held against them.
   const bool outbid = !recruits.empty() && std::ranges::any_of(votes, &wire::Vote::has_promised);
-  if (replicas_.at(current) == nullptr || !has_quorum(current, votes) || outbid) {
+  if (replicas_.at(current) == nullptr || !has_quorum(current, votes, known) || outbid) {
     co_return std::nullopt;
   }
-  std::erase_if(votes, [](const wire::Vote& vote) { return !vote.granted(); });
+  std::erase_if(votes, std::not_fn(is_assent));
   co_return votes;
 }
 
 struct Proposer::SecondPhase {
   Config current;
   wire::Proposal proposal;
+  std::vector<PeerInfo> known;
   Duration patience;
   Promise<bool> accepted;
 };
 
-Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, Duration patience) {
+Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known, Duration patience) {
   const Replica* own = replicas_.at(current);
   if (own == nullptr) {
     co_return false;
@@ -114,7 +122,7 @@ Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, D
   if (own->resigned()) {
     proposal.add_resigned(static_cast<uint64_t>(context_.self.incarnation));
   }
-  SecondPhase phase{std::move(current), std::move(proposal), patience, Promise<bool>(context_.clock())};
+  SecondPhase phase{std::move(current), std::move(proposal), std::move(known), patience, Promise<bool>(context_.clock())};
   TaskScope tries;
   tries.spawn(ask_to_accept(&phase));
   for (const size_t holder : own->leases_ended_by(phase.proposal)) {
@@ -127,7 +135,7 @@ Task<> Proposer::ask_to_accept(SecondPhase* phase) {
   if (Replica* own = replicas_.at(phase->current)) {
     phase->proposal.set_wait_ms((own->withhold_leases(phase->proposal, context_.now()) - context_.now()) / 1ms);
   }
-  phase->accepted.set((co_await run_phase(phase->current, phase->proposal, {}, kLease + phase->patience)).has_value());
+  phase->accepted.set((co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience)).has_value());
 }
 
 Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
@@ -136,8 +144,7 @@ Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
   co_await ask_to_accept(phase);
 }
 
-Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value,
-                                                        Duration patience) {
+Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value, std::vector<PeerInfo> known, Duration patience) {
   const Replica* replica = replicas_.at(current);
   if (replica == nullptr) {
     co_return std::nullopt;
@@ -148,7 +155,7 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
   *proposal.mutable_ballot() = to_wire(Ballot{highest_round_, context_.self.incarnation});
 
   const std::vector<PeerInfo> recruits = recruits_of(current, value.value_or(wire::Successors()));
-  const auto promises = co_await run_phase(current, proposal, recruits, patience);
+  const auto promises = co_await run_phase(current, proposal, known, recruits, patience);
   if (!promises) {
     co_return std::nullopt;
   }
@@ -159,10 +166,10 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
     co_return std::nullopt;
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
-  if (is_own && current.range.contains(Lineage::kAnchor) && !has_unrestarted_majority(current, *promises)) {
+  if (is_own && current.range.contains(Lineage::kAnchor) && !is_half_unrestarted(current, *promises)) {
     *proposal.mutable_value()->mutable_mark() = replicas_.lineage().draw_mark();
   }
-  if (!co_await run_second_phase(current, proposal, patience)) {
+  if (!co_await run_second_phase(current, proposal, known, patience)) {
     co_return std::nullopt;
   }
 

@@ -17,7 +17,8 @@ class Proposer {
   // Tries once to decide the epoch after `current`, and announces the decision. That is `value` unless a voter has
   // accepted something else. Without a value it only finishes another's proposal. Returns what was decided.
   // `value` goes to the vote only with the consent of every peer that it adds. Each phase waits `patience` for votes.
-  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value,
+  // `known` are the runs that have answered before the call.
+  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value, std::vector<PeerInfo> known,
                                                 Duration patience);
 
   // Whether the peer was lately asked for its consent in vain, so that naming it again would hold a range up.
@@ -28,14 +29,14 @@ class Proposer {
   struct SecondPhase;
 
   // Whether a quorum accepts. The voters are asked again whenever a holder resigns, since they can then wait less.
-  Task<bool> run_second_phase(Config current, wire::Proposal proposal, Duration patience);
+  Task<bool> run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known, Duration patience);
   Task<> ask_to_accept(SecondPhase* phase);
   Task<> ask_again_once_resigned(SecondPhase* phase, PeerInfo holder);
-  // The granted votes, if they are a quorum. It also asks the recruits, and waits for their answers.
+  // The votes in favour, if they are a quorum. It also asks the recruits, and waits for their answers.
   Task<std::optional<std::vector<wire::Vote>>> run_phase(Config current, wire::Proposal proposal,
-                                                         std::vector<PeerInfo> recruits, Duration timeout);
+                                                         std::vector<PeerInfo> known, std::vector<PeerInfo> recruits, Duration timeout);
   // Remembers those that have not.
-  bool all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& granted);
+  bool all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& assents);
 
   Context& context_;
   Replicas& replicas_;

@@ -192,7 +192,9 @@ Attendance::Findings Attendance::apply(const Survey& survey, const Replica& repl
     if (const Duration unsynced = reply->unsynced_seconds() * 1s; unsynced > 0s && !member.holds()) {
       draft.note_silent(place);
       if (must_unseat(unsynced)) {
-        draft.dismiss(place, std::max(absence_after(unsynced, config.range), ConfigDraft::Absence::lasting));
+        // It still counts in a restart of all, so a small network gains nothing by doing without it.
+        draft.dismiss(place, ConfigDraft::Absence::brief);
+        draft.give_up_on(place);
       }
     }
     if (reply->leaving() && (member.role != Role::serving || run != member.peer)) {

@@ -33,7 +33,7 @@ class Attendance {
   bool has_member_to_dismiss(const Replica& replica) const;
   bool may_return(const Replica& replica, size_t member) const;
 
-  // A peer whose disk saves nothing gives no votes, so it loses its seats.
+  // A peer whose disk saves nothing is missing from a majority, so it gives its seats to others.
   static bool must_unseat(Duration unsynced);
 
   // The current configuration, with no place kept for those that have been suspended for too long.

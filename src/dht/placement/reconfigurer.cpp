@@ -232,7 +232,7 @@ Task<> Reconfigurer::attend(Config config, Wish wish) {
     co_return;
   }
   if (replica != nullptr && (value || replica->accepted()) && context_.now() >= replica->contested_until()) {
-    if (const auto decided = co_await proposer_.propose(config, value, patience * kVoteTimeout)) {
+    if (const auto decided = co_await proposer_.propose(config, value, efforts.surveyed, patience * kVoteTimeout)) {
       report(config, *decided, dead);
     }
   } else if (!value) {
@@ -254,6 +254,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
                                                          std::vector<PeerInfo>& dead) {
   const Survey heard = co_await surveyor_.survey(config, grace);
   const Survey survey = heard.without_hesitant();
+  efforts_[{config.range, config.epoch}].surveyed = survey.answered();
   Replica* replica = replicas_.at(config);
   if (replica == nullptr || !config.is_quorum(survey.answered())) {
     co_return std::nullopt;

@@ -46,6 +46,8 @@ class Reconfigurer {
     Time next_look_for_holders{};
     std::optional<Time> waiting_for_holder_since;
     std::optional<Time> slow_holder_since;
+    // The runs that answered the last survey.
+    std::vector<PeerInfo> surveyed;
   };
   using EpochOfRange = std::pair<Range, Epoch>;
 

@@ -31,6 +31,7 @@ Config founded(uint32_t size) {
 
 using Absence = ConfigDraft::Absence;
 using Peers = std::vector<PeerInfo>;
+using Assents = std::vector<Assent>;
 using Disks = std::vector<DiskRead>;
 
 TEST(Quorum, NeedsAMajorityOfUnrestartedVoters) {
@@ -43,6 +44,26 @@ TEST(Quorum, OrTwoMoreOfAnyKind) {
   EXPECT_TRUE(founded(7).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4), wiped(5), wiped(6)}));
   EXPECT_TRUE(founded(3).is_quorum(Peers{restarted(1), restarted(2), wiped(3)}));
   EXPECT_FALSE(founded(5).is_quorum(Peers{restarted(1), restarted(2), restarted(3), restarted(4)}));
+}
+
+TEST(Quorum, OfAnEvenNumberMayHaveOneRestartedVoterThatWasKnown) {
+  EXPECT_TRUE(founded(4).is_quorum(Peers{peer(1), peer(2), restarted(3)}));
+  EXPECT_TRUE(founded(6).is_quorum(Peers{peer(1), peer(2), peer(3), restarted(4)}));
+  EXPECT_FALSE(founded(4).is_quorum(Peers{peer(1), restarted(2), restarted(3)}));
+  EXPECT_FALSE(founded(4).is_quorum(Peers{peer(1), peer(2), wiped(3)}));
+  EXPECT_FALSE(founded(5).is_quorum(Peers{peer(1), peer(2), restarted(3)}));
+  EXPECT_FALSE(founded(4).is_settled_by(Assents{{peer(1)}, {peer(2)}, {.voter = restarted(3), .was_known = false}}));
+}
+
+TEST(Quorum, HasUnsavedVotesOnlyIfAllVoteAndThreeSave) {
+  const auto unsaved = [](const PeerInfo& voter) { return Assent{.voter = voter, .is_saved = false}; };
+  Assents assents{{restarted(1)}, {restarted(2)}, {restarted(3)}, unsaved(restarted(4))};
+  EXPECT_TRUE(founded(4).is_settled_by(assents));
+  EXPECT_FALSE(founded(5).is_settled_by(assents));
+  assents[0].was_known = false;
+  EXPECT_FALSE(founded(4).is_settled_by(assents));
+  EXPECT_FALSE(founded(4).is_settled_by(Assents{{peer(1)}, {peer(2)}, unsaved(peer(3)), unsaved(peer(4))}));
+  EXPECT_FALSE(founded(5).is_settled_by(Assents{{peer(1)}, {peer(2)}, unsaved(peer(3))}));
 }
 
 TEST(Quorum, StrangersAtOldAddressesCannotMakeOne) {

@@ -66,6 +66,18 @@ TEST(Voters, OneOfFourMayDieWhileAnotherIsCutOffForHalfAMinute) {
   network.expect_nothing_lost();
 }
 
+TEST(Voters, OneOfFourMayStopWhileAnotherIsOffForHalfAMinute) {
+  TestNetwork network(4);
+  network.put_many(20);
+  network.peers[3].kill();
+  network.world.run_for(35s);
+  network.peers[2].kill();
+  network.peers[3].start();
+  network.settle();
+  network.put_many(20);
+  network.expect_nothing_lost();
+}
+
 TEST(Voters, AnOldDiskAndAPeerThatWasWipedLongAgoDecideNoEpochAgain) {
   TestNetwork network(3);
   std::deque<TestPeer>& peers = network.peers;
@@ -142,15 +154,16 @@ TEST(Voters, APeerThatKeepsCrashingSoonAfterItsStartHoldsUpWritesOnlyOnce) {
   }
 }
 
-TEST(Voters, APeerThatCannotSyncLosesItsVotesUntilItCanAgain) {
-  for (const size_t size : {4, 5, 10}) {
+TEST(Voters, APeerThatCannotSyncHoldsUpNoRestartOfAll) {
+  for (const size_t size : {4, 5, 6, 10}) {
     TestNetwork network(size);
     network.put_many(50);
     TestPeer& broken = network.peers.back();
     broken.running->store.full = broken.running->store.fails_syncs = true;
     network.put_many(100);
     network.world.run_for(90s);
-    EXPECT_TRUE(broken.dht().status().ranges.empty()) << size;
+    // Five voters or fewer have none to spare.
+    EXPECT_EQ(broken.dht().status().ranges.empty(), size > 5) << size;
     for (TestPeer* peer : network.live()) {
       peer->kill();
       peer->start();
@@ -162,6 +175,24 @@ TEST(Voters, APeerThatCannotSyncLosesItsVotesUntilItCanAgain) {
     broken.running->store.full = broken.running->store.fails_syncs = false;
     network.world.run_for(60s);
     EXPECT_FALSE(broken.dht().status().ranges.empty()) << size;
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(Voters, APeerThatCouldNotSyncMakesUpTheMajorityOnceItCan) {
+  for (const Duration full_for : {20s, 200s}) {
+    TestNetwork network(5);
+    network.put_many(50);
+    MemoryStore& broken = network.peers.back().running->store;
+    broken.full = broken.fails_syncs = true;
+    network.put_many(100);
+    network.world.run_for(full_for);
+    network.peers[1].kill();
+    network.peers[2].kill();
+    network.world.run_for(6s);
+    broken.full = broken.fails_syncs = false;
+    network.settle(70s);
+    network.put_many(20);
     network.expect_nothing_lost();
   }
 }
