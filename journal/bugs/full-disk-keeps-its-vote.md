@@ -7,8 +7,8 @@
 **Fix.** A peer that is full or failing saves a note every 3 s. While that fails it offers no vote, and its replies to surveys say for how long. It then loses its seats after 5 s,
 and proposes that itself. It counts as missing and not as having left, so [three that remain](two-old-disks-fork-the-network.md) decide only together.
 
-**What remains.** A restart of all within those 5 s, or 45 s among four peers, still waits for room on that disk. So does one while the peer is still a holder, as it is until a write to the range has failed or the balancer has moved it.
+**Later.** Among five peers or fewer that [caused a new stop](unseated-full-peer-and-two-crashes.md). There it now keeps its seat, and its unsaved vote counts in a restart of all.
 
 **Cost.** One small sync every 3 s at a full peer, and a new field in `SurveyReply`.
 
-**Tests.** `Voters.APeerThatCannotSyncLosesItsVotesUntilItCanAgain`, which failed without the fix, and `test_a_clean_restart_works_beside_a_disk_without_a_free_byte`.
+**Tests.** `Voters.APeerThatCannotSyncHoldsUpNoRestartOfAll`, which failed without the fix, and `test_a_clean_restart_works_beside_a_disk_without_a_free_byte`.

@@ -17,9 +17,8 @@ Two more rules close the time before that decision:
   the backup's lineage, which the latecomer's continues.
 - A longer lineage is taken only from a peer that is known, or [confirmed and called](latecomer-at-dead-peers-address-spoils-restore.md). So a latecomer may start first, or never stop.
 
-**Not covered.** A peer that was a member at the backup, is left on its newer folder, and starts along with the restored ones. To each of them that looks exactly like
-its own return on an old disk, which must work. The manual has always asked for every folder to be put back. Nor is a backup covered that was taken without
-stopping all peers, or a past that was given up on a version without lineages.
+**Not covered.** A member that is left on its newer folder has [its own file](missed-member-undoes-a-restore.md). Not covered are a backup that was taken without
+stopping all peers, and a past that was given up on a version without lineages.
 
 **Cost.** After a restart of all, writes wait for the range of key 0, even if their own ranges are ready. If that range stays stuck, so do all writes, until `recover`.
 

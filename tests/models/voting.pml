@@ -104,6 +104,16 @@ end:
   od
 }
 
+inline restart() {
+  restarted[voter] = true;
+  for (ballot : 1 .. BALLOTS) { unknown[ballot] = unknown[ballot] | (1 << voter) & ~asked[ballot] };
+  ballot = 0;
+  promised[voter] = saved_promised[voter];
+  accepted_ballot[voter] = saved_ballot[voter];
+  accepted_value[voter] = saved_value[voter]
+}
+
+/* A restart that loses nothing only makes a vote count for less, and so is left out. */
 init {
   byte voter, ballot;
   atomic { for (voter : 1 .. BALLOTS) { asked[voter] = EVERYBODY; run proposer(voter) }; voter = 0 }
@@ -111,14 +121,11 @@ end:
   do
   :: atomic {
        select (voter : 0 .. VOTERS - 1);
-       restarted[voter] = true;
-       for (ballot : 1 .. BALLOTS) { unknown[ballot] = unknown[ballot] | (1 << voter) & ~asked[ballot] };
-       promised[voter] = saved_promised[voter];
-       accepted_ballot[voter] = saved_ballot[voter];
-       accepted_value[voter] = saved_value[voter];
        if
        :: true
-       :: forgotten < FORGETFUL ->
+       :: promised[voter] != saved_promised[voter] || accepted_ballot[voter] != saved_ballot[voter] -> restart()
+       :: forgotten < FORGETFUL && saved_promised[voter] > 0 ->
+          restart();
           forgotten++;
           /* Any earlier promise, and the last acceptance only if that was no later. */
           do

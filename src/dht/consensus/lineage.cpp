@@ -14,6 +14,7 @@ constexpr std::string_view kNote = "lineage";
 // With these, a statement fits a datagram.
 constexpr int kMarksKept = 256;
 constexpr int kInvitationsKept = 4;
+constexpr size_t kOthersKept = 16;
 constexpr Duration kRefusalRemembered = 60s;
 constexpr Duration kWarningInterval = 10min;
 // By then a peer has knocked at the addresses that it knows.
@@ -38,6 +39,14 @@ bool continues(const wire::Lineage& later, const wire::Lineage& earlier) {
 uint32_t digest_of(const wire::Lineage& lineage) {
   const uint32_t last = lineage.marks().empty() ? 0 : *lineage.marks().rbegin();
   return is_blank(lineage) ? 0 : static_cast<uint32_t>(hash64(bytes_of(last), lineage.root()));
+}
+
+// As many of the voters as keep their disks in a restart of all that must work, but no more than three.
+size_t voters_to_uphold(const Config& config) {
+  if (config.unanimous || config.voter_count() < kMinCopies) {
+    return 1;
+  }
+  return config.voter_count() <= kHolders ? 2 : 3;
 }
 
 template <typename Number>
@@ -116,13 +125,56 @@ void Lineage::follow(const wire::Lineage& other) {
   own_.set_length(other.length());
   *own_.mutable_marks() = other.marks();
   save();
+  if (const auto upheld = others_upheld_at_.extract(digest_)) {
+    upheld_at_ = upheld.mapped();
+  }
+  if (last_refusal_ && last_refusal_->cause == Refusal::not_upheld) {
+    last_refusal_.reset();
+  }
 }
 
 std::string Lineage::statement() const {
   wire::LineageStatement statement;
   statement.set_peer(static_cast<uint64_t>(context_.self.id));
   *statement.mutable_lineage() = own_;
+  if (const std::optional<Time> upheld = upheld_at()) {
+    statement.set_upheld_ms_ago(((context_.now() - *upheld) / 1ms) + 1);
+  }
   return statement.SerializeAsString();
+}
+
+void Lineage::note_survey(const Config& config, std::span<const PeerInfo> answered, Time began) {
+  const size_t voters = std::ranges::count_if(config.members, [&](const Member& member) {
+    return member.votes && std::ranges::count(answered, member.peer.id, &PeerInfo::id) > 0;
+  });
+  if (config.range.contains(kAnchor) && voters >= voters_to_uphold(config)) {
+    upheld_at_ = std::max(upheld_at_, std::optional(began));
+  }
+}
+
+std::optional<Time> Lineage::upheld_at() const {
+  std::optional<Time> latest = upheld_at_;
+  for (const Replica& replica : replicas_ | std::views::values) {
+    if (replica.lease_until() != Time{}) {
+      latest = std::max(latest, std::optional(replica.lease_until() - kTrustedLease));
+    }
+  }
+  return latest;
+}
+
+// Its proposer may have been the only one to learn of it before all stopped.
+bool Lineage::has_accepted_last_mark(const wire::Lineage& other) const {
+  const auto anchor = replicas_.find(kAnchor);
+  const std::optional<wire::Successors> value = anchor == replicas_.end() ? std::nullopt : anchor->second.accepted();
+  return value && !other.marks().empty() && value->mark().place() == other.length() &&
+         value->mark().value() == *other.marks().rbegin();
+}
+
+bool Lineage::is_upheld(const wire::LineageStatement& other, const Heard& heard) const {
+  const wire::Lineage& theirs = other.lineage();
+  // A folder that never had a seat loses nothing to a peer that has worked with others.
+  return theirs.length() == 0 || (replicas_.empty() && heard.is_confirmed) || has_accepted_last_mark(theirs) ||
+         others_upheld_at_.contains(digest_of(theirs));
 }
 
 void Lineage::note_kin(bool is_confirmed) {
@@ -143,9 +195,6 @@ bool Lineage::has_nobody_to_ask() const {
 
 bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& heard) const {
   const wire::Lineage& theirs = other.lineage();
-  if (is_invited(own_, theirs.root())) {
-    return true;
-  }
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
   if (is_blank(own_)) {
     // Data without a lineage may be of any network, and only its peers' ids tell which. It missed any recovery.
@@ -164,18 +213,38 @@ void Lineage::hear(const Heard& heard) {
     return;
   }
   const wire::Lineage& theirs = other.lineage();
-  if (should_follow(other, heard)) {
+  if (const Duration age = other.upheld_ms_ago() * 1ms; age > 0ms && age <= context_.now() - started_) {
+    if (others_upheld_at_.size() >= kOthersKept) {
+      others_upheld_at_.clear();
+    }
+    Time& upheld = others_upheld_at_[digest_of(theirs)];
+    upheld = std::max(upheld, context_.now() - age);
+  }
+  const bool is_ahead = should_follow(other, heard);
+  if (is_invited(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
     follow(theirs);
+  } else if (is_ahead) {
+    note_unsupported(heard.from);
   } else if (!is_blank(theirs) && !continues(own_, theirs) && (is_blank(own_) || !continues(theirs, own_)) &&
              !is_invited(theirs, own_.root())) {
     note_stranger(heard, theirs);
   }
 }
 
+void Lineage::note_unsupported(Address peer) {
+  if (const Time now = context_.now(); now - started_ >= kTimeToMeetKin && !is_confirmed_) {
+    last_refusal_ = {.at = now, .by = peer, .cause = Refusal::not_upheld};
+    if (now >= next_warning_) {
+      next_warning_ = now + kWarningInterval;
+      context_.runtime.log.warn(*why_refused());
+    }
+  }
+}
+
 void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
   const Time now = context_.now();
   if (heard.was_asked) {
-    last_refusal_ = {.at = now, .by = heard.from, .has_same_root = other.root() == own_.root()};
+    last_refusal_ = {.at = now, .by = heard.from, .cause = other.root() == own_.root() ? Refusal::other_mark : Refusal::other_root};
     if (heard.is_confirmed && refused_by_.size() < kMinCopies) {
       refused_by_.insert(heard.from);
     }
@@ -196,11 +265,18 @@ std::optional<std::string> Lineage::why_refused() const {
   if (!last_refusal_ || context_.now() - last_refusal_->at > kRefusalRemembered) {
     return std::nullopt;
   }
+  if (last_refusal_->cause == Refusal::not_upheld) {
+    return fmt::format(
+        "The peer at {} has a later past than this one, which too few running peers share. Nothing was changed on "
+        "either side. After a restore, stop that peer and put its backup back too, or empty its folder. Otherwise "
+        "start the missing peers, or run `mosaic recover` at that peer.",
+        last_refusal_->by.text());
+  }
   return fmt::format(
       "The peer at {} turns this one away, since their data has different pasts: {}. Nothing was changed on either "
       "side. To join that network, start on an empty folder with --join.",
       last_refusal_->by.text(),
-      last_refusal_->has_same_root
+      last_refusal_->cause == Refusal::other_mark
           ? "one side was restored from a backup without the other"
           : "they are of different foundings, or `mosaic recover` was run on one side without the other");
 }

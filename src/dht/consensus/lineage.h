@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "dht/consensus/replica.h"
@@ -15,6 +16,9 @@ namespace mosaic::dht {
 //
 // A lineage is a root, which a founding or a sweeping recovery draws, and a mark for each time that all peers may have
 // restarted. A restore looks like such a restart, and so it draws another mark than the past that it gives up.
+//
+// A longer lineage may be that of a few folders that a restore has missed. So it is taken only once it is upheld: by a
+// lease, or by so many of the anchor's voters that the others can be old disks.
 class Lineage final : public transport::LineageCheck {
  public:
   // The voters of this key's range decide the marks.
@@ -36,6 +40,9 @@ class Lineage final : public transport::LineageCheck {
   // Does nothing unless the invitation still stands.
   void take_root(uint64_t root);
 
+  // Call it with those that answered a survey of any range.
+  void note_survey(const Config& config, std::span<const PeerInfo> answered, Time began);
+
   // Call it when the lineage is known to have its mark for the last restart of all.
   void confirm() { is_confirmed_ = true; }
   // Until then nothing may be acknowledged, since a folder from an abandoned past could still undo it.
@@ -55,15 +62,21 @@ class Lineage final : public transport::LineageCheck {
   struct Refusal {
     Time at;
     Address by;
-    bool has_same_root = false;
+    enum Cause : uint8_t { other_root, other_mark, not_upheld } cause = other_root;
   };
 
   bool knows(PeerId peer) const;
   // Its invite names only itself, as the founder's does, or peers that do not answer.
   bool has_nobody_to_ask() const;
   bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
+  // The last time at which this lineage is known to have been upheld.
+  std::optional<Time> upheld_at() const;
+  // Whether it has been upheld since this run began, which is after a restore has stopped the others.
+  bool is_upheld(const wire::LineageStatement& other, const Heard& heard) const;
+  bool has_accepted_last_mark(const wire::Lineage& other) const;
   void follow(const wire::Lineage& other);
   void note_stranger(const Heard& heard, const wire::Lineage& other);
+  void note_unsupported(Address peer);
   void save();
 
   Context& context_;
@@ -71,6 +84,10 @@ class Lineage final : public transport::LineageCheck {
   wire::Lineage own_;
   uint32_t digest_ = 0;
   bool is_confirmed_ = false;
+
+  std::optional<Time> upheld_at_;
+  // By their digests, the lineages of others that were lately said to be upheld, and when they were.
+  std::map<uint32_t, Time> others_upheld_at_;
 
   Time started_;
   bool has_met_kin_ = false;

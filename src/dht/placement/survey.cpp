@@ -140,6 +140,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
                       !((late && !has_restarted) || is_spare || context_.directory.is_gone(member.peer.id)));
   }
 
+  const Time began = context_.now();
   Survey survey;
   survey.replies.resize(config.members.size());
   const auto is_enough = [&](const std::vector<wire::SurveyReply>& so_far) {
@@ -158,6 +159,9 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       lateness_.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
     replicas_.adopt(reply.newer());
+  }
+  if (replicas_.at(config) != nullptr) {
+    replicas_.lineage().note_survey(config, survey.answered(), began);
   }
   co_return survey;
 }

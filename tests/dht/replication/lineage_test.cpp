@@ -201,6 +201,89 @@ TEST_P(Restore, LatecomersAtAddressesThatAreCalledChangeNothing) {
   expect_refused(network, latecomers);
 }
 
+// How many peers there are, how many of them the restore misses, and whether those even keep running.
+class PartialRestore : public ::testing::TestWithParam<std::tuple<size_t, size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Peers, PartialRestore,
+                         ::testing::Values(std::tuple(3, 1, false), std::tuple(4, 1, false), std::tuple(4, 1, true),
+                                           std::tuple(5, 2, false), std::tuple(5, 2, true), std::tuple(12, 1, false),
+                                           std::tuple(12, 2, true)));
+
+TEST_P(PartialRestore, IsNotUndoneByTheMembersThatItMissed) {
+  const auto [size, count, keep_running] = GetParam();
+  TestNetwork network(size);
+  network.put_many(50);
+  const Peers all = network.live();
+  const Peers missed(all.begin(), all.begin() + static_cast<ptrdiff_t>(count));
+  const Peers restored(all.begin() + static_cast<ptrdiff_t>(count), all.end());
+  stop(all);
+  std::map<const TestPeer*, MemoryStore::Contents> backup;
+  for (const TestPeer* peer : all) {
+    backup[peer] = peer->disk;
+  }
+  const std::map<Key, std::string> saved = network.saved;
+  start(all);
+  network.settle();
+  for (const auto& [key, value] : saved) {
+    ASSERT_TRUE(network.put(*all.front(), key, "a mistake"));
+  }
+  network.saved = saved;
+
+  const auto restore = [&](const Peers& peers) {
+    stop(peers);
+    std::ranges::for_each(peers, [&](TestPeer* peer) { peer->disk = backup[peer]; });
+    start(peers);
+  };
+  if (!keep_running) {
+    stop(missed);
+    start(missed);
+  }
+  restore(restored);
+  network.world.run_for(60s);
+  for (const auto& [key, value] : saved) {
+    ASSERT_EQ(network.get(*all.back(), key, 100ms).value_or(value), value);
+  }
+  EXPECT_TRUE(all.back()->dht().status().ready || all.back()->dht().lineage().why_refused());
+
+  stop(missed);
+  std::ranges::for_each(missed, [&](TestPeer* peer) { peer->disk = backup[peer]; });
+  start(missed);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+TEST(Lineages, DisksFromBeforeTheLastRestartOfAllComeThroughAnother) {
+  for (const auto& [size, old] : {std::pair(3, 1), {4, 2}, {5, 2}, {7, 2}, {30, 2}}) {
+    TestNetwork network(size);
+    const Peers all = network.live();
+    const Peers holders = network.holders(Lineage::kAnchor);
+    const MemoryStore::Contents backups[] = {holders[0]->disk, holders[1]->disk};
+    restart_all(network);
+    network.put_many(50);
+    stop(all);
+    for (int i = 0; i < old; ++i) {
+      holders[i]->disk = backups[i];
+    }
+    start(all);
+    network.settle();
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(Lineages, AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway) {
+  TestNetwork network(4);
+  const Peers members = network.live();
+  TestPeer& stranger = add_stopped(network, foreign_folder());
+  stranger.start();
+  network.world.fabric().isolate(members[0]->host.address());
+  TestPeer& newcomer = add_stopped(network, {});
+  knock_at(newcomer, {&stranger, members[0]});
+  newcomer.start();
+  network.world.run_for(3s);
+  network.world.fabric().heal();
+  network.world.run_for(30s);
+  EXPECT_TRUE(newcomer.dht().status().ready);
+}
+
 TEST(Lineages, NothingIsAcknowledgedAfterARestartOfAllUntilItsMarkIsDecided) {
   TestNetwork network(40);
   std::set<Address> voters;

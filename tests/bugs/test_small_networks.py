@@ -1,0 +1,56 @@
+"""Networks of four, in which every vote counts."""
+
+import shutil
+import time
+
+import pytest
+
+from .images import descriptors
+from .marks import open_bug, takes_minutes
+from .peers import start, stop, wait_until_ready
+from .timing import each, until
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize("seconds", [35, pytest.param(60, marks=open_bug("second-of-four-stops"))])
+def test_three_of_four_take_writes_whichever_was_off(site, seconds):
+    first, _, third, fourth = site.found(4)
+    saved = first.save_numbered(range(20))
+    fourth.stop()
+    time.sleep(seconds)
+    third.stop()
+    fourth.start()
+    assert until(lambda: first.publish(descriptors(100), deadline_ms=3000).status == 200, 30)
+    assert first.sure_tally(saved) == {"found": 20}
+
+
+def put_back(peers):
+    for peer in peers:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("count", [1, pytest.param(2, marks=open_bug("missed-member-undoes-a-restore"))])
+def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
+    peers = site.found(4)
+    saved = peers[0].save_numbered(range(30))
+    stop(peers)
+    for peer in peers:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(peers)
+    wait_until_ready(peers)
+    # The mistake that the restore is to undo.
+    each(peers[0].erase, saved.values())
+
+    stop(peers)
+    missed, restored = peers[:count], peers[count:]
+    put_back(restored)
+    start(peers)
+    assert until(lambda: "has a later past" in str(restored[0].status()), 20)
+
+    stop(missed)
+    put_back(missed)
+    start(missed)
+    wait_until_ready(peers)
+    assert peers[0].sure_tally(saved) == {"found": 30}
