@@ -98,15 +98,18 @@ struct Dht::Parts {
     tasks.spawn(become_established());
   }
 
-  // Another id has taken this folder's seat at this very address. So the folder is an old disk of that member, from
-  // before a wipe.
+  // Whether this folder is an old disk of the member that is now at its address, from before a wipe. That member has
+  // taken its seat at this very address, or has moved here since and the folder has no seat of its own left.
   bool was_displaced(const Config& earlier, const Config& later) const {
     const auto sits_here = [this](const Config& config, bool under_own_id) {
       return std::ranges::any_of(config.members, [&](const Member& member) {
         return member.peer.address == context.self.address && (member.peer.id == context.self.id) == under_own_id;
       });
     };
-    return sits_here(earlier, true) && sits_here(later, false) && !sits_here(later, true);
+    const auto has_seat = [this](const Replica& one) { return !one.outdated() && one.config().seat_of(context.self); };
+    return sits_here(later, false) && !sits_here(later, true) &&
+           (sits_here(earlier, true) ||
+            (earlier.seat_of(context.self) && std::ranges::none_of(replicas.all() | std::views::values, has_seat)));
   }
 
   // It counts from the next start.

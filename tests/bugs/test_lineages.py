@@ -6,9 +6,11 @@ import tarfile
 import time
 from pathlib import Path
 
+import pytest
+
 from .images import descriptors, near_copy
 from .marks import require, takes_minutes
-from .peers import found, join, start, stop, sure, wait_until_ready
+from .peers import found, is_settled, join, kill, ranges, running, settle, start, stop, sure, wait_until_ready
 from .timing import each, until
 
 
@@ -89,3 +91,87 @@ def test_recover_rebuilds_ranges_that_still_answer_reads_but_can_decide_nothing(
 
     assert until(takes_publishes, 30)
     assert first.tally(saved) == {"found": 20}
+
+
+@takes_minutes(2)
+def test_a_peer_that_rejoined_after_the_backup_does_not_spoil_a_restore(site):
+    *peers, former = site.found(5)
+    saved = peers[0].save_numbered(range(30))
+    # Growth takes seats from the first peers. They keep their last note of each such range.
+    peers += site.join(peers[0], 7)
+    time.sleep(30)
+    settle([*peers, former])
+    former.must("leave")
+    former.process.wait(30)
+    time.sleep(5)
+    settle(peers)
+    require(former.address not in json.dumps(ranges(peers)), "a range still names the peer that has left")
+
+    stop(peers)
+    for peer in peers:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(peers)
+    settle(peers)
+
+    former.start("--rejoin")
+    wait_until_ready([former])
+    time.sleep(15)
+    peers[0].save_numbered(range(30, 150))
+    # The mistake that the restore is to undo.
+    each(peers[0].erase, saved.values())
+    time.sleep(5)
+
+    stop([*peers, former])
+    for peer in peers:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    start([former, *peers])
+    until(lambda: is_settled(running([*peers, former])), 60)
+    time.sleep(10)
+    assert peers[0].tally(saved) == peers[0].tally(saved, near_copy) == {"found": 30}
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize("latecomers_are", ["restarted", "left running"])
+def test_an_emptied_member_does_not_spoil_a_restore(site, latecomers_are):
+    *copied, emptied = peers = site.found(4)
+    saved = peers[0].save_numbered(range(30))
+    settle(peers)
+    stop(peers)
+    for peer in copied:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(peers)
+    settle(peers)
+    late = site.join(peers[0], 2)
+    time.sleep(20)
+    peers[0].save_numbered(range(30, 150))
+    # The mistake that the restore is to undo.
+    each(peers[0].erase, saved.values())
+    time.sleep(5)
+    emptied.invite = late[0].new_invite()
+
+    restarted = late if latecomers_are == "restarted" else []
+    stop(peers + restarted)
+    for peer in peers:
+        shutil.rmtree(peer.data)
+    for peer in copied:
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    # The machine with nothing to unpack is up first.
+    start([*restarted, emptied])
+    time.sleep(5)
+    start(copied)
+    assert until(lambda: is_settled(peers), 60), peers[0].status()["health"]
+    time.sleep(5)
+    assert peers[0].tally(saved) == peers[0].tally(saved, near_copy) == {"found": 30}
+
+
+def test_empty_folders_join_just_after_recover(site):
+    dead, survivors = site.new_peers(4), site.new_peers(3, "--impair-delay-ms", 50)
+    found(dead + survivors)
+    kill(dead)
+    time.sleep(15)
+    invite, newcomers = survivors[1].new_invite(), site.new_peers(4)
+    survivors[0].must("recover", "--accept-data-loss")
+    for peer in newcomers:
+        peer.start("--join", invite)
+    assert until(lambda: all(peer.status().get("ready") for peer in newcomers), 20), [p.log() for p in newcomers]

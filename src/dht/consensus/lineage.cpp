@@ -41,6 +41,10 @@ uint32_t digest_of(const wire::Lineage& lineage) {
   return is_blank(lineage) ? 0 : static_cast<uint32_t>(hash64(bytes_of(last), lineage.root()));
 }
 
+bool names(const Replica& replica, PeerId peer) {
+  return std::ranges::count(replica.config().members, peer, [](const Member& member) { return member.peer.id; }) > 0;
+}
+
 // As many of the voters as keep their disks in a restart of all that must work, but no more than three.
 size_t voters_to_uphold(const Config& config) {
   if (config.unanimous || config.voter_count() < kMinCopies) {
@@ -137,6 +141,7 @@ std::string Lineage::statement() const {
   wire::LineageStatement statement;
   statement.set_peer(static_cast<uint64_t>(context_.self.id));
   *statement.mutable_lineage() = own_;
+  statement.set_holds_nothing(std::ranges::none_of(replicas_ | std::views::values, &Replica::holds));
   if (const std::optional<Time> upheld = upheld_at()) {
     statement.set_upheld_ms_ago(((context_.now() - *upheld) / 1ms) + 1);
   }
@@ -172,8 +177,9 @@ bool Lineage::has_accepted_last_mark(const wire::Lineage& other) const {
 
 bool Lineage::is_upheld(const wire::LineageStatement& other, const Heard& heard) const {
   const wire::Lineage& theirs = other.lineage();
-  // A folder that never had a seat loses nothing to a peer that has worked with others.
-  return theirs.length() == 0 || (replicas_.empty() && heard.is_confirmed) || has_accepted_last_mark(theirs) ||
+  // A spare may be the only peer that a newcomer's invite names.
+  const bool is_best_word = replicas_.empty() && other.holds_nothing() && heard.is_confirmed;
+  return theirs.length() == 0 || is_best_word || has_accepted_last_mark(theirs) ||
          others_upheld_at_.contains(digest_of(theirs));
 }
 
@@ -183,10 +189,15 @@ void Lineage::note_kin(bool is_confirmed) {
 }
 
 bool Lineage::knows(PeerId peer) const {
-  return context_.directory.peer(peer) || std::ranges::any_of(replicas_ | std::views::values, [&](const Replica& one) {
-           return std::ranges::count(one.config().members, peer, [](const Member& member) { return member.peer.id; }) >
-                  0;
-         });
+  return context_.directory.peer(peer) ||
+         std::ranges::any_of(replicas_ | std::views::values, [&](const Replica& one) { return names(one, peer); });
+}
+
+bool Lineage::works_with(PeerId peer) const {
+  auto seats = replicas_ | std::views::values | std::views::filter([this](const Replica& one) {
+                 return !one.outdated() && names(one, context_.self.id);
+               });
+  return seats.empty() ? knows(peer) : std::ranges::any_of(seats, [&](const Replica& one) { return names(one, peer); });
 }
 
 bool Lineage::has_nobody_to_ask() const {
@@ -201,10 +212,15 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
     return is_empty ? heard.was_asked || knows(PeerId{other.peer()}) || (heard.is_confirmed && has_nobody_to_ask())
                     : !theirs.is_recovered() && knows(PeerId{other.peer()});
   }
+  // It joined while a recovery was under way, too late for the muster.
+  if (theirs.is_recovered() && theirs.root() != own_.root() && replicas_.empty() && sponsor_ == PeerId{other.peer()}) {
+    return true;
+  }
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
   // this peer calls. But then no working network has confirmed it.
   return continues(theirs, own_) &&
-         (knows(PeerId{other.peer()}) || (heard.was_asked && (heard.is_confirmed || is_empty)));
+         (works_with(PeerId{other.peer()}) || (heard.is_confirmed && knows(PeerId{other.peer()})) ||
+          (heard.was_asked && (heard.is_confirmed || is_empty)));
 }
 
 void Lineage::hear(const Heard& heard) {
@@ -222,8 +238,12 @@ void Lineage::hear(const Heard& heard) {
   }
   const bool is_ahead = should_follow(other, heard);
   if (is_invited(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
+    if (is_blank(own_) && replicas_.empty()) {
+      sponsor_ = PeerId{other.peer()};
+      *own_.mutable_invitations() = theirs.invitations();
+    }
     follow(theirs);
-  } else if (is_ahead) {
+  } else if (is_ahead || (heard.was_asked && !is_blank(own_) && continues(theirs, own_))) {
     note_unsupported(heard.from);
   } else if (!is_blank(theirs) && !continues(own_, theirs) && (is_blank(own_) || !continues(theirs, own_)) &&
              !is_invited(theirs, own_.root())) {
@@ -262,14 +282,15 @@ void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
 }
 
 std::optional<std::string> Lineage::why_refused() const {
-  if (!last_refusal_ || context_.now() - last_refusal_->at > kRefusalRemembered) {
+  if (!last_refusal_ || context_.now() - last_refusal_->at > kRefusalRemembered ||
+      (last_refusal_->cause == Refusal::not_upheld && is_confirmed_)) {
     return std::nullopt;
   }
   if (last_refusal_->cause == Refusal::not_upheld) {
     return fmt::format(
-        "The peer at {} has a later past than this one, which too few running peers share. Nothing was changed on "
-        "either side. After a restore, stop that peer and put its backup back too, or empty its folder. Otherwise "
-        "start the missing peers, or run `mosaic recover` at that peer.",
+        "The peer at {} has a later past than this one, which the network may have given up. Nothing was changed on "
+        "either side. After a restore, stop every peer that was not restored, and put its backup back or empty its "
+        "folder. Otherwise start the missing peers, or run `mosaic recover` at that peer.",
         last_refusal_->by.text());
   }
   return fmt::format(

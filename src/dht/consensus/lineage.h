@@ -65,7 +65,10 @@ class Lineage final : public transport::LineageCheck {
     enum Cause : uint8_t { other_root, other_mark, not_upheld } cause = other_root;
   };
 
+  // From any time, however long ago.
   bool knows(PeerId peer) const;
+  // Whether the peer is in a range with this one. For a peer in none, whether it knows the other.
+  bool works_with(PeerId peer) const;
   // Its invite names only itself, as the founder's does, or peers that do not answer.
   bool has_nobody_to_ask() const;
   bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
@@ -85,6 +88,8 @@ class Lineage final : public transport::LineageCheck {
   uint32_t digest_ = 0;
   bool is_confirmed_ = false;
 
+  // The peer from which this run took its folder's first lineage.
+  std::optional<PeerId> sponsor_;
   std::optional<Time> upheld_at_;
   // By their digests, the lineages of others that were lately said to be upheld, and when they were.
   std::map<uint32_t, Time> others_upheld_at_;

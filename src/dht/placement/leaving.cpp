@@ -102,12 +102,14 @@ Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, Rol
   context.leaving = true;
   context.directory.report_gone(context.self);
   reconfigurer.review_soon();
+  std::set<Range> handed_over;
   std::set<Range> unconfirmed;
   bool is_needed = false;
   while (context.now() < deadline && !is_needed) {
     const std::vector<Range> needed = ranges_needing(context.self, replicas);
     unconfirmed.insert(needed.begin(), needed.end());
-    if (needed.empty() && co_await roll_call.recall_replicas()) {
+    handed_over.insert(needed.begin(), needed.end());
+    if (needed.empty() && co_await roll_call.recall_replicas(handed_over)) {
       unconfirmed = co_await confirm_all(context, replicas, std::move(unconfirmed));
       if (unconfirmed.empty() && ranges_needing(context.self, replicas).empty()) {
         co_return std::nullopt;

@@ -55,10 +55,14 @@ wire::RollCallReply RollCall::answer(const wire::RollCall& call) const {
   for (const auto& [first, replica] :
        std::ranges::subrange(replicas_.all().lower_bound(Key{call.from()}), replicas_.all().end())) {
     // What a former member remembers may be long out of date.
-    if (!replica.outdated() && replica.config().seat_of(context_.self) &&
-        (replica.config().seat_of(caller) || replica.config().lists(caller) ||
-         (replica.accepted() && may_name(*replica.accepted(), caller))) &&
-        !add_to_page(replica.config(), *reply.mutable_binding())) {
+    const Config& config = replica.config();
+    if (replica.outdated() || !config.seat_of(context_.self)) {
+      continue;
+    }
+    const bool binds =
+        config.seat_of(caller) || config.lists(caller) || (replica.accepted() && may_name(*replica.accepted(), caller));
+    if (binds ? !add_to_page(config, *reply.mutable_binding())
+              : config.voter_count() < kVoters && !add_to_page(config, *reply.mutable_small())) {
       reply.set_resume(static_cast<uint64_t>(first));
       break;
     }
@@ -66,7 +70,14 @@ wire::RollCallReply RollCall::answer(const wire::RollCall& call) const {
   return reply;
 }
 
-Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact) {
+void RollCall::take_up(const Config& config) {
+  replicas_.adopt(config);
+  if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
+    replica->consent();
+  }
+}
+
+Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact, const std::set<Range>* handed_over) {
   wire::RollCall call;
   *call.mutable_peer() = to_wire(context_.self);
   if (const PeerRow* own = context_.directory.peers().find(context_.self.id); own != nullptr && context_.leaving) {
@@ -78,10 +89,13 @@ Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact) {
   while (const auto reply =
              co_await context_.rpc.ask<wire::RollCallReply>(contact, method::kRollCall, call, kTimeout)) {
     for (const wire::Config& named : reply->binding().configs()) {
-      const Config config = from_wire(named);
-      replicas_.adopt(config);
-      if (Replica* replica = replicas_.at(config); replica != nullptr && !replica->binds(context_.self)) {
-        replica->consent();
+      take_up(from_wire(named));
+    }
+    for (const wire::Config& small : reply->small().configs()) {
+      const Config config = from_wire(small);
+      if (!context_.options.client_only &&
+          std::ranges::none_of(*handed_over, [&](Range range) { return range.overlaps(config.range); })) {
+        take_up(config);
       }
     }
     const PeerInfo answering = from_wire(reply->peer());
@@ -96,7 +110,7 @@ Task<std::optional<PeerId>> RollCall::recall_from(transport::Contact contact) {
   co_return std::nullopt;
 }
 
-Task<bool> RollCall::recall_replicas() {
+Task<bool> RollCall::recall_replicas(std::set<Range> handed_over) {
   const std::optional<std::vector<Route>> routes =
       routes_around(context_.directory, Key{static_cast<uint64_t>(context_.self.id)});
   if (!routes) {
@@ -108,7 +122,7 @@ Task<bool> RollCall::recall_replicas() {
   }
   std::vector<Task<std::optional<PeerId>>> calls;
   for (const transport::Contact& contact : replicas_.contacts(holders)) {
-    calls.push_back(recall_from(contact));
+    calls.push_back(recall_from(contact, &handed_over));
   }
   const std::vector<std::optional<PeerId>> sources = co_await when_all(context_.clock(), std::move(calls));
   std::set<std::optional<PeerId>> answered(sources.begin(), sources.end());

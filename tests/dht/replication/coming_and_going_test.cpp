@@ -1,3 +1,4 @@
+#include "dht/context.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/replication/test_network.h"
 
@@ -64,6 +65,57 @@ TEST(LeavingAlone, IsHeardOfWithoutGossip) {
   network.world.run_for(100ms);
   ASSERT_EQ(leave_together(network, {&leaver}, 20s), 1);
   EXPECT_TRUE(network.peers[0].dht().directory().peers().find(id)->condition.leaving);
+}
+
+TEST(LeavingAlone, SettlesAConsentThatItsDiskHasLost) {
+  TestNetwork network(5);
+  const RangeStatus range = network.peers[0].dht().status().ranges.front();
+  TestPeer& witness = *std::ranges::find(network.peers, range.witnesses.front().address,
+                                         [](const TestPeer& peer) { return peer.host.address(); });
+  // A newcomer that no proposal reaches, and so one without a seat.
+  TestPeer& newcomer = network.add();
+  newcomer.running->rpc.serve(method::kPropose, [](const transport::Request& /*ignored*/) {});
+  network.world.run_for(5s);
+  const PeerInfo leaver = newcomer.dht().self();
+
+  // The second phase of a proposal to which an earlier run had consented. It is held up until the peer has left.
+  wire::ReplicaNote note;
+  ASSERT_TRUE(note.ParseFromString(witness.disk.notes.at("seat/0000000000000000")));
+  wire::Proposal proposal;
+  *proposal.mutable_current() = note.config();
+  proposal.mutable_ballot()->set_round(1000);
+  Config next = from_wire(note.config());
+  ++next.epoch;
+  next.members.push_back({leaver});
+  *proposal.mutable_value()->add_configs() = to_wire(next);
+
+  ASSERT_EQ(leave_together(network, {&newcomer}, 20s), 1);
+  network.world.run(network.peers[0].running->rpc.ask<wire::Vote>(witness.dht().self().contact(), method::kPropose,
+                                                                  proposal, 1s));
+  network.world.run_for(5s);
+  for (TestPeer* peer : network.live()) {
+    peer->kill();
+    peer->start();
+  }
+  network.settle();
+}
+
+TEST(Notes, OfFormerRangesStopAtOneForEachRangeOfTheRing) {
+  TestNetwork network(4);
+  for (int turn = 0; turn < 12; ++turn) {
+    network.put_many(20);
+    network.add();
+    network.add();
+    network.world.run_for(20s);
+    ASSERT_EQ(leave_together(network, {network.live()[1]}, 60s), 1);
+  }
+  network.settle();
+  std::set<Range> ring;
+  for (const TestPeer* peer : network.live()) {
+    std::ranges::transform(peer->dht().status().ranges, std::inserter(ring, ring.end()), &RangeStatus::range);
+  }
+  const auto is_seat = [](const auto& note) { return note.first.starts_with("seat/"); };
+  EXPECT_LE(std::ranges::count_if(network.peers[0].disk.notes, is_seat), ring.size());
 }
 
 TEST(Founding, WaitsForPeersThatAnswer) {

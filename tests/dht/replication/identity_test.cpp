@@ -27,6 +27,28 @@ TEST(ReusedAddress, ADeadHolderIsReplacedAndLosesItsVoteThoughAnotherMemberAnswe
   network.expect_nothing_lost();
 }
 
+TEST(ReusedAddress, AFolderFromBeforeAWipeAndAMoveVotesInARestartOfAll) {
+  TestNetwork network(4);
+  network.put_many(20);
+  TestPeer& first = network.peers[3];
+  const MemoryStore::Contents backup = first.disk;
+  first.kill();
+  first.disk = {};
+  first.start();
+  network.settle();
+  first.kill();
+  TestPeer& moved = network.peers.emplace_back(network.world.add_host(), first.options, first.disk, nullptr);
+  moved.start();
+  network.settle();
+
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  moved.disk = backup;
+  std::ranges::for_each(all, &TestPeer::start);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(FrozenClock, AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch) {
   constexpr ServiceId kConfirmed{1};
   TestNetwork network(5);
