@@ -31,7 +31,7 @@ holders of the 128 ranges around it, and takes up the seats that they name, acce
 for each range, so a peer that is cut off no longer leaves at all. The old code failed this case too, if the peer was only a
 witness, since routes name no witnesses.
 
-Two gaps remain, and both count as one death:
+Two gaps remained, and both count as one death. The first has since been [closed](bugs/K18-left-peer-remains-a-voter.md) for small networks.
 
 - A peer consents, restarts on an old or empty disk, and leaves, all before any holder that it asks has accepted that proposal.
 - In a network of over 128 ranges a wiped peer has a new place on the ring, so it asks the wrong holders. If it leaves in

@@ -9,8 +9,8 @@ was rebuilt. The real holders came later, and deleted their copies.
 replies which it is. A folder from before this change counts as established.
 
 **A regression on the way.** A peer that was wiped, and later put back on a copy from before the wipe, has its former id, and could no longer answer for its own seat. A small network that needed
-every vote then stayed stuck, which one of 210 new simulator seeds showed. A folder now counts as new again once it learns that another id has its seat at its own address. If the copy is also from before
-a move, that cannot be told from a swap, and the folder must be emptied. The simulator may still meet that.
+every vote then stayed stuck, which one of 210 new simulator seeds showed. A folder now counts as new again once it learns that another id has its seat at its own address. A copy that is also from before
+a move needed [one more rule](folder-from-before-a-wipe-and-a-move.md).
 
 **Rejected.**
 

@@ -13,7 +13,7 @@ from local_network import PROGRAM, wait_for
 
 from .faults import on_own_disks, shell
 from .images import clustered, descriptors
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, found, is_calm, kill, patiently, start, stop
 from .timing import each, meanwhile, until
 

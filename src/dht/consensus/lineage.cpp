@@ -264,7 +264,8 @@ void Lineage::note_unsupported(Address peer) {
 void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
   const Time now = context_.now();
   if (heard.was_asked) {
-    last_refusal_ = {.at = now, .by = heard.from, .cause = other.root() == own_.root() ? Refusal::other_mark : Refusal::other_root};
+    last_refusal_ = {
+        .at = now, .by = heard.from, .cause = other.root() == own_.root() ? Refusal::other_mark : Refusal::other_root};
     if (heard.is_confirmed && refused_by_.size() < kMinCopies) {
       refused_by_.insert(heard.from);
     }

@@ -17,7 +17,8 @@ bool has_quorum(const Config& config, const std::vector<wire::Vote>& votes, cons
   std::vector<Assent> assents;
   for (const wire::Vote& vote : votes | std::views::filter(is_assent)) {
     const PeerInfo voter = from_wire(vote.voter());
-    assents.push_back({voter, vote.granted(), std::ranges::count(known, voter.incarnation, &PeerInfo::incarnation) > 0});
+    assents.push_back(
+        {voter, vote.granted(), std::ranges::count(known, voter.incarnation, &PeerInfo::incarnation) > 0});
   }
   return config.is_settled_by(assents);
 }
@@ -80,7 +81,8 @@ bool Proposer::all_consented(const std::vector<PeerInfo>& recruits, const std::v
 }
 
 Task<std::optional<std::vector<wire::Vote>>> Proposer::run_phase(Config current, wire::Proposal proposal,
-                                                                 std::vector<PeerInfo> known, std::vector<PeerInfo> recruits, Duration timeout) {
+                                                                 std::vector<PeerInfo> known,
+                                                                 std::vector<PeerInfo> recruits, Duration timeout) {
   std::vector<PeerInfo> asked = members_of(current);
   for (const PeerInfo& recruit : recruits) {
     asked.push_back(recruit);
@@ -114,7 +116,8 @@ struct Proposer::SecondPhase {
   Promise<bool> accepted;
 };
 
-Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known, Duration patience) {
+Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, std::vector<PeerInfo> known,
+                                      Duration patience) {
   const Replica* own = replicas_.at(current);
   if (own == nullptr) {
     co_return false;
@@ -122,7 +125,8 @@ Task<bool> Proposer::run_second_phase(Config current, wire::Proposal proposal, s
   if (own->resigned()) {
     proposal.add_resigned(static_cast<uint64_t>(context_.self.incarnation));
   }
-  SecondPhase phase{std::move(current), std::move(proposal), std::move(known), patience, Promise<bool>(context_.clock())};
+  SecondPhase phase{std::move(current), std::move(proposal), std::move(known), patience,
+                    Promise<bool>(context_.clock())};
   TaskScope tries;
   tries.spawn(ask_to_accept(&phase));
   for (const size_t holder : own->leases_ended_by(phase.proposal)) {
@@ -135,7 +139,8 @@ Task<> Proposer::ask_to_accept(SecondPhase* phase) {
   if (Replica* own = replicas_.at(phase->current)) {
     phase->proposal.set_wait_ms((own->withhold_leases(phase->proposal, context_.now()) - context_.now()) / 1ms);
   }
-  phase->accepted.set((co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience)).has_value());
+  phase->accepted.set(
+      (co_await run_phase(phase->current, phase->proposal, phase->known, {}, kLease + phase->patience)).has_value());
 }
 
 Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
@@ -144,7 +149,8 @@ Task<> Proposer::ask_again_once_resigned(SecondPhase* phase, PeerInfo holder) {
   co_await ask_to_accept(phase);
 }
 
-Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value, std::vector<PeerInfo> known, Duration patience) {
+Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::optional<wire::Successors> value,
+                                                        std::vector<PeerInfo> known, Duration patience) {
   const Replica* replica = replicas_.at(current);
   if (replica == nullptr) {
     co_return std::nullopt;

@@ -18,8 +18,8 @@ class Proposer {
   // accepted something else. Without a value it only finishes another's proposal. Returns what was decided.
   // `value` goes to the vote only with the consent of every peer that it adds. Each phase waits `patience` for votes.
   // `known` are the runs that have answered before the call.
-  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value, std::vector<PeerInfo> known,
-                                                Duration patience);
+  Task<std::optional<wire::Successors>> propose(Config current, std::optional<wire::Successors> value,
+                                                std::vector<PeerInfo> known, Duration patience);
 
   // Whether the peer was lately asked for its consent in vain, so that naming it again would hold a range up.
   bool is_unwilling(PeerId peer) const;
@@ -34,7 +34,8 @@ class Proposer {
   Task<> ask_again_once_resigned(SecondPhase* phase, PeerInfo holder);
   // The votes in favour, if they are a quorum. It also asks the recruits, and waits for their answers.
   Task<std::optional<std::vector<wire::Vote>>> run_phase(Config current, wire::Proposal proposal,
-                                                         std::vector<PeerInfo> known, std::vector<PeerInfo> recruits, Duration timeout);
+                                                         std::vector<PeerInfo> known, std::vector<PeerInfo> recruits,
+                                                         Duration timeout);
   // Remembers those that have not.
   bool all_consented(const std::vector<PeerInfo>& recruits, const std::vector<wire::Vote>& assents);
 

@@ -90,8 +90,8 @@ TEST(LeavingAlone, SettlesAConsentThatItsDiskHasLost) {
   *proposal.mutable_value()->add_configs() = to_wire(next);
 
   ASSERT_EQ(leave_together(network, {&newcomer}, 20s), 1);
-  network.world.run(network.peers[0].running->rpc.ask<wire::Vote>(witness.dht().self().contact(), method::kPropose,
-                                                                  proposal, 1s));
+  network.world.run(
+      network.peers[0].running->rpc.ask<wire::Vote>(witness.dht().self().contact(), method::kPropose, proposal, 1s));
   network.world.run_for(5s);
   for (TestPeer* peer : network.live()) {
     peer->kill();

@@ -1,0 +1,10 @@
+# A folder from before both a wipe and a move could not vote
+
+**Found by** reading, while fixing [swapped addresses](swapped-addresses-and-one-old-disk-lose-data.md), which caused it. A peer is wiped, later moves to another address, and is then put back on a copy from before the wipe.
+It has a former id at an address that this id never had, so it answered for no seat, and a small network that needed every vote stayed `busy`.
+
+**Fix.** A folder also counts as new again when it learns that it has lost its last seat, and another id is a member at its present address. Peers that have only swapped addresses keep their own seats, so the rule leaves them alone.
+
+**What remains.** A folder that was off until it had lost all its seats, and returns at another member's address, counts as that member's empty disk. So does a new folder.
+
+**Test.** `ReusedAddress.AFolderFromBeforeAWipeAndAMoveVotesInARestartOfAll`.
