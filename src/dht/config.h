@@ -88,6 +88,8 @@ struct Config {
   size_t count(Role role) const;
   size_t holder_count() const { return members.size() - count(Role::witness); }
   bool any_suspended() const;
+  // Whether a forced recovery made this epoch, which no voters decided.
+  bool is_rebuilt() const { return history_since == epoch && first_holder() == nullptr; }
   size_t voter_count() const;
   size_t majority() const { return (voter_count() / 2) + 1; }
   // The first that is serving.

@@ -47,10 +47,11 @@ def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
     missed, restored = peers[:count], peers[count:]
     put_back(restored)
     start(peers)
-    assert until(lambda: "has a later past" in str(restored[0].status()), 20)
+    was_told = until(lambda: "has a later past" in str(restored[0].status()), 20)
 
     stop(missed)
     put_back(missed)
     start(missed)
     wait_until_ready(peers)
     assert peers[0].sure_tally(saved) == {"found": 30}
+    assert was_told

@@ -14,6 +14,8 @@ constexpr std::string_view kNote = "lineage";
 // With these, a statement fits a datagram.
 constexpr int kMarksKept = 256;
 constexpr int kInvitationsKept = 4;
+// A recovery that was cut off must not take over the network when it returns.
+constexpr Duration kInvitationsLast = 30s;
 constexpr size_t kOthersKept = 16;
 constexpr Duration kRefusalRemembered = 60s;
 constexpr Duration kWarningInterval = 10min;
@@ -64,9 +66,10 @@ void add_within(int most, google::protobuf::RepeatedField<Number>& numbers, Numb
 }  // namespace
 
 Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
-    : context_(context), replicas_(replicas), started_(context.now()) {
+    : context_(context), replicas_(replicas), invitations_end_(context.clock()), started_(context.now()) {
   if (const auto note = context_.store.notes().find(kNote); note != context_.store.notes().end()) {
     own_.ParseFromString(note->second);
+    own_.clear_invitations();
   }
   digest_ = digest_of(own_);
   context_.rpc.check_lineage(this);
@@ -104,8 +107,12 @@ void Lineage::add(const wire::Mark& mark) {
 void Lineage::accept_invitation(uint64_t root) {
   if (root != own_.root() && !is_invited(own_, root)) {
     add_within(kInvitationsKept, *own_.mutable_invitations(), root);
-    save();
+    invitations_end_.set(context_.now() + kInvitationsLast, [this] { own_.clear_invitations(); });
   }
+}
+
+uint64_t Lineage::highest_invitation() const {
+  return own_.invitations().empty() ? 0 : std::ranges::max(own_.invitations());
 }
 
 void Lineage::take_root(uint64_t root) {
@@ -240,7 +247,7 @@ void Lineage::hear(const Heard& heard) {
   if (is_invited(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
     if (is_blank(own_) && replicas_.empty()) {
       sponsor_ = PeerId{other.peer()};
-      *own_.mutable_invitations() = theirs.invitations();
+      std::ranges::for_each(theirs.invitations(), [this](uint64_t root) { accept_invitation(root); });
     }
     follow(theirs);
   } else if (is_ahead || (heard.was_asked && !is_blank(own_) && continues(theirs, own_))) {

@@ -35,8 +35,11 @@ class Lineage final : public transport::LineageCheck {
   wire::Mark draw_mark();
   // REQUIRES: it is decided.
   void add(const wire::Mark& mark);
-  // This peer will take that root as soon as it meets it, or a higher one that it was invited to.
+  // This peer will take that root if it meets it within half a minute, or a higher one that it was invited to.
   void accept_invitation(uint64_t root);
+  // Zero if there is none.
+  uint64_t highest_invitation() const;
+  uint64_t root() const { return own_.root(); }
   // Does nothing unless the invitation still stands.
   void take_root(uint64_t root);
 
@@ -93,6 +96,8 @@ class Lineage final : public transport::LineageCheck {
   std::optional<Time> upheld_at_;
   // By their digests, the lineages of others that were lately said to be upheld, and when they were.
   std::map<uint32_t, Time> others_upheld_at_;
+
+  Timer invitations_end_;
 
   Time started_;
   bool has_met_kin_ = false;

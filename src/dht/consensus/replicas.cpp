@@ -130,7 +130,7 @@ void Replicas::adopt_if_newer(const Config& config) {
     drop_copy(replica);
   }
   // It names this run, so it was decided after the last restart of all.
-  if (config.range.contains(Lineage::kAnchor) && replica.place()) {
+  if (config.range.contains(Lineage::kAnchor) && replica.place() && !config.is_rebuilt()) {
     lineage_.confirm();
   }
   save(replica);

@@ -106,8 +106,8 @@ Task<std::vector<Range>> ForcedRecovery::run() {
   if (context_.options.client_only || (replicas_.all().empty() && !context_.directory.has_routes())) {
     co_return rebuilt;
   }
-  const uint64_t root = context_.runtime.random();
-  const Muster::Findings findings = co_await muster_.call(root);
+  const uint64_t former_root = replicas_.lineage().root();
+  const Muster::Findings findings = co_await muster_.call();
   std::vector<Muster::Known> ranges;
   for (const Range part : findings.unserved) {
     divide(part, findings, ranges);
@@ -125,7 +125,11 @@ Task<std::vector<Range>> ForcedRecovery::run() {
   }
   // The network may then be living on out of reach, and the new epochs must never outrank its own.
   if (stuck_share >= 0.5) {
-    replicas_.lineage().take_root(root);
+    // Its own invitation stands however long this has taken, unless a rival recovery has won.
+    if (replicas_.lineage().root() == former_root) {
+      replicas_.lineage().accept_invitation(findings.root);
+    }
+    replicas_.lineage().take_root(findings.root);
     context_.runtime.log.warn(fmt::format(
         "the network goes on with the {} peers that answered. Any other peer or client needs an empty folder to join",
         findings.present.size()));

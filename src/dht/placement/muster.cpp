@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kTimeout = 3s;
 constexpr size_t kAskedAtOnce = 512;
+// It leaves room for thousands of recoveries that each outbid the last.
+constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 52;
 constexpr int kMaxRangesInMessage = 4096;
 
 void add_unserved(Range part, const std::set<Range>& served, std::vector<Range>& unserved) {
@@ -47,6 +49,7 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
 struct Muster::Round {
   wire::Muster question;
   std::map<PeerId, PeerInfo> present;
+  uint64_t highest_invitation = 0;
   std::set<Range> served;
   std::map<Range, Known> known;
 };
@@ -60,8 +63,11 @@ Muster::Muster(Context& context, Replicas& replicas) : context_(context), replic
 }
 
 wire::MusterReply Muster::answer(const wire::Muster& question) {
-  replicas_.lineage().accept_invitation(question.invitation());
+  if (question.invitation() != 0) {
+    replicas_.lineage().accept_invitation(question.invitation());
+  }
   wire::MusterReply reply;
+  reply.set_highest_invitation(replicas_.lineage().highest_invitation());
   *reply.mutable_peer() = to_wire(context_.self);
   for (const auto& [first, replica] :
        std::ranges::subrange(replicas_.all().lower_bound(Key{question.from()}), replicas_.all().end())) {
@@ -106,6 +112,7 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
              co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, kTimeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
+    round->highest_invitation = std::max(round->highest_invitation, reply->highest_invitation());
     for (const wire::Range& range : reply->served()) {
       round->served.insert(from_wire(range));
     }
@@ -122,9 +129,8 @@ Task<> Muster::ask_all(std::vector<transport::Contact> contacts, Round* round) {
   co_await in_turns(context_.clock(), contacts.size(), kAskedAtOnce, [&](size_t i) { return ask(contacts[i], round); });
 }
 
-Task<Muster::Findings> Muster::call(uint64_t invitation) {
+Task<Muster::Findings> Muster::call() {
   Round round;
-  round.question.set_invitation(invitation);
   co_await ask_all(everybody(), &round);
 
   Findings findings;
@@ -138,6 +144,8 @@ Task<Muster::Findings> Muster::call(uint64_t invitation) {
   for (const Range range : findings.unserved.size() <= kMaxRangesInMessage ? findings.unserved : std::vector{Range{}}) {
     *round.question.add_ranges() = to_wire(range);
   }
+  findings.root = round.highest_invitation + 1 + context_.runtime.random.below(kRootsToDrawFrom);
+  round.question.set_invitation(findings.root);
   std::vector<transport::Contact> answering;
   std::ranges::transform(round.present | std::views::values, std::back_inserter(answering), &PeerInfo::contact);
   co_await ask_all(std::move(answering), &round);

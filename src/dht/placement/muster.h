@@ -18,8 +18,10 @@ class Muster {
     bool outdated = false;
   };
   struct Findings {
-    // In ring order. Each has accepted the invitation.
+    // In ring order. Each has been invited to `root`, unless the whole ring is served.
     std::vector<PeerInfo> present;
+    // Higher than any to which they had been invited before.
+    uint64_t root = 0;
     // The parts of the ring of which none of them is the first holder, with a lease that proves a quorum.
     std::vector<Range> unserved;
     // Of those parts, each under the first key that it was found for. They are from before `known` was asked for.
@@ -30,8 +32,7 @@ class Muster {
 
   Muster(Context& context, Replicas& replicas);
 
-  // `invitation` is for Lineage::accept_invitation.
-  Task<Findings> call(uint64_t invitation);
+  Task<Findings> call();
 
  private:
   struct Round;

@@ -30,11 +30,11 @@ TEST_P(LostRange, IsRebuiltWithAllOtherStuckOnesAtAnyPeer) {
   network.put_many(200);
   kill_members_of(network, kKey);
   network.world.run_for(15s);
-  const uint32_t lineage = network.live().back()->dht().lineage().digest();
+  const uint64_t root = network.live().back()->dht().lineage().root();
   const std::vector<Range> rebuilt = network.world.run(network.live().back()->dht().force_recovery());
   EXPECT_TRUE(std::ranges::any_of(rebuilt, [](Range range) { return range.contains(kKey); }));
   // Where most of the ring works, clients and absent peers need do nothing.
-  EXPECT_EQ(network.live().back()->dht().lineage().digest() == lineage, GetParam() == 60);
+  EXPECT_EQ(network.live().back()->dht().lineage().root() == root, GetParam() == 60);
   give_up_what_no_live_disk_has(network);
   network.settle(120s);
   network.expect_nothing_lost();
@@ -83,6 +83,57 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
   give_up_what_no_live_disk_has(network);
   network.settle();
   network.expect_nothing_lost();
+  network.put_many(20);
+}
+
+TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingWhenItReturns) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    TestNetwork network(5, 1000, seed);
+    const std::vector<TestPeer*> all = network.live();
+    std::ranges::for_each(all, &TestPeer::kill);
+    std::ranges::for_each(std::span(all).first(4), &TestPeer::start);
+    network.world.run_for(10s);
+    TestPeer& absentee = network.peers[0];
+    TaskScope first_try;
+    first_try.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&absentee.dht()));
+    // Its muster has waited 3 s for the dead peer, and its surveys do so now.
+    network.world.run_for(4s);
+    network.world.fabric().isolate(absentee.host.address());
+    network.world.run_for(5s);
+    ASSERT_EQ(first_try.size(), 0);
+
+    // The others recover without it, or wait.
+    if (seed <= 6) {
+      ASSERT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).empty());
+    }
+    network.world.run_for(seed <= 6 ? 2s : 40s);
+    const uint64_t root = network.peers[1].dht().lineage().root();
+    network.world.fabric().heal();
+    network.world.run_for(20s);
+    EXPECT_EQ(network.peers[1].dht().lineage().root(), root) << seed;
+  }
+}
+
+TEST(ForcedRecovery, OfKeyZeroAfterARestartOfAllAddsItsMark) {
+  TestNetwork network(40);
+  const RangeStatus anchor = network.holders(Lineage::kAnchor).front()->dht().status().ranges.front();
+  const Lineage& before = network.peers[0].dht().lineage();
+  const uint64_t root = before.root();
+  const uint32_t digest = before.digest();
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  for (TestPeer* peer : all) {
+    if (std::ranges::count(anchor.witnesses, peer->host.address(), &PeerInfo::address) == 0) {
+      peer->start();
+    }
+  }
+  network.world.run_for(15s);
+  ASSERT_FALSE(network.world.run(network.live().back()->dht().force_recovery()).empty());
+  network.settle(120s);
+  for (const TestPeer* peer : network.live()) {
+    ASSERT_EQ(peer->dht().lineage().root(), root);
+    ASSERT_NE(peer->dht().lineage().digest(), digest);
+  }
   network.put_many(20);
 }
 

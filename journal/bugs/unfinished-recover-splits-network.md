@@ -1,0 +1,14 @@
+# A peer that lost its line during `recover` later tore the recovered network in two
+
+**Found by** the second tester of the operator's tools, a model. The others ran `recover` again and worked on. When the first peer returned, in half of the runs the old peers deserted to it, and acknowledged images were gone.
+
+**Cause.** An invitation to a new root was on disk and never ended. Of two roots the higher won, and both were random.
+
+**Fix.** A recovery asks for the highest invitation first, and draws a higher root, so the later of two always wins. It invites only in its second round, and so only peers that it has heard.
+An invitation ends after 30 s or with the run, which covers a network that goes on without a second recovery.
+
+**What remains.** If the others regain their quorum and write within those 30 s, and the recovering peer is back by then too, its recovery takes effect as if it had been run then.
+
+**Cost.** A peer that answered a recovery, and then hears nothing of it for 30 s, is turned away like one that did not answer. `MusterReply` has a new field.
+
+**Tests.** `ForcedRecovery.ThatWasCutOffTakesOverNothingWhenItReturns` and `test_an_unfinished_recover_does_not_take_over_a_later_one`.

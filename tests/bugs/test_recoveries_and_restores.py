@@ -1,0 +1,143 @@
+"""Restores and recoveries beside an earlier recovery, or a client that keeps running."""
+
+import itertools
+import shutil
+import time
+from collections import Counter
+
+from .faults import cut, heal
+from .images import descriptors, near_copy
+from .marks import needs_many_cores, require, takes_minutes
+from .peers import finish, found, is_settled, join, kill, ranges, running, settle, start, stop, wait_until_ready
+from .timing import each, until
+
+
+def two_voters_of_key_zero(site, peers):
+    """The two that share the fewest other ranges."""
+    views = ranges(peers)
+
+    def share(pair):
+        both = [view for view in views if set(pair) <= {*view["serving"], *view["witnesses"]}]
+        return sum(2 ** -int(view["range"].split("/")[1]) for view in both)
+
+    pair = min(itertools.combinations(views[0]["serving"] + views[0]["witnesses"], 2), key=share)
+    require(share(pair) < 0.5, "half of the ring would be stuck")
+    return [site.at(address) for address in pair]
+
+
+@takes_minutes(3)
+@needs_many_cores
+def test_peers_that_joined_after_a_backup_and_a_recover_are_turned_away(site):
+    peers = site.found(16)
+    saved = peers[0].save_numbered(range(30))
+    time.sleep(5)
+    settle(peers)
+    broken = two_voters_of_key_zero(site, peers)
+    others = [peer for peer in peers if peer not in broken]
+    stop(peers)
+    for peer in peers:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+
+    # Two machines do not come up again.
+    start(others)
+    time.sleep(15)
+    require(others[0].health() == "unavailable", "no range is stuck")
+    others[0].must("recover", "--accept-data-loss")
+    late = site.join(others[0], 4)
+    others[0].save_numbered(range(1000, 1120))
+    time.sleep(30)
+    settle(others + late)
+    # The mistake that the restore is to undo.
+    each(others[0].erase, saved.values())
+
+    stop(others + late)
+    for peer in peers:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    start(peers)
+    settle(peers)
+    fresh = others[0].save_numbered(range(200, 230))
+    removed = {number: saved.pop(number) for number in range(10)}
+    each(others[0].erase, removed.values())
+    kept = saved | fresh
+    require(others[0].sure_tally(kept, near_copy) == {"found": 50}, "the restore failed")
+
+    start(late)
+    time.sleep(20)
+    until(lambda: is_settled(running(peers + late)), 45)
+    tallies = [others[0].tally(kept, query) for query in (descriptors, near_copy)]
+    assert tallies == [{"found": 50}] * 2, tallies
+    assert not others[0].tally(removed)["found"]
+
+
+@takes_minutes(3)
+def test_an_unfinished_recover_does_not_take_over_a_later_one(site):
+    absentee, *others, _ = peers = site.found(5)
+    saved = others[0].save_numbered(range(30))
+    # A power cut that one peer does not survive. The README prescribes `recover`.
+    kill(peers)
+    start([absentee, *others])
+    time.sleep(10)
+    first_try = absentee.begin("recover", "--accept-data-loss")
+    # It takes 6 s, most of them waiting for the dead peer.
+    time.sleep(2)
+    for peer in others:
+        cut(absentee, peer)
+    finish(first_try)
+    absentee.stop()
+    heal()
+
+    require(others[0].health() == "unavailable", "the first try has worked")
+    others[0].must("recover", "--accept-data-loss")
+    new = site.join(others[0], 5)
+    saved |= others[0].save_numbered(range(30, 200))
+    time.sleep(40)
+    settle(others + new)
+    saved |= others[0].save_numbered(range(200, 260))
+
+    removed = {number: saved.pop(number) for number in range(30)}
+    each(others[0].erase, removed.values())
+
+    absentee.start()
+    time.sleep(30)
+
+    def statuses(peer, ids):
+        return Counter(each(lambda image_id: peer.get(image_id, deadline_ms=1000).status, ids.values(), 32))
+
+    seen = [(statuses(peer, saved), statuses(peer, removed)) for peer in (others[0], new[0])]
+    assert seen == [({200: 230}, {404: 30})] * 2, (seen, [peer.health() for peer in site.peers])
+
+
+@takes_minutes(2)
+def test_a_running_client_does_not_let_a_latecomer_spoil_a_restore(site):
+    *peers, dead, latecomer = site.new_peers(6)
+    found([*peers, dead])
+    saved = peers[0].save_numbered(range(30))
+    dead.kill()
+    time.sleep(30)
+    stop(peers)
+    for peer in peers:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(peers)
+    wait_until_ready(peers)
+
+    latecomer.port = dead.port
+    join(peers[0], [latecomer])
+    site.client(peers[0])
+    time.sleep(15)
+    peers[0].save_numbered(range(30, 150))
+    # The mistake that the restore is to undo.
+    each(peers[0].erase, saved.values())
+    time.sleep(5)
+
+    stop([*peers, latecomer])
+    for peer in peers:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    # It has nothing to unpack, and is up first.
+    latecomer.start()
+    time.sleep(15)
+    start(peers)
+    until(lambda: is_settled(peers), 60)
+    time.sleep(10)
+    assert peers[0].tally(saved) == peers[0].tally(saved, near_copy) == {"found": 30}
