@@ -173,7 +173,8 @@ Task<std::optional<wire::Successors>> Proposer::propose(Config current, std::opt
   }
   *proposal.mutable_value() = is_own ? *value : latest.accepted();
   // A rebuilt range names the runs that were there, which may all have restarted.
-  if (is_own && current.range.contains(Lineage::kAnchor) && (current.is_rebuilt() || !is_half_unrestarted(current, *promises))) {
+  if (is_own && current.range.contains(Lineage::kAnchor) &&
+      (current.is_rebuilt() || !is_half_unrestarted(current, *promises))) {
     *proposal.mutable_value()->mutable_mark() = replicas_.lineage().draw_mark();
   }
   if (!co_await run_second_phase(current, proposal, known, patience)) {
