@@ -350,6 +350,12 @@ size_t ConfigDraft::least_voters(Absence absence) const {
 
 std::vector<bool> ConfigDraft::choose_voters() const {
   std::vector<bool> votes(slots_.size());
+  // A silent voter of three hands its vote straight to a newcomer. Had it been one of four, the three that remain would
+  // have to decide together ever after.
+  if (is_of_three() && std::cmp_equal(std::ranges::count_if(slots_, &Slot::answers), kMinCopies)) {
+    std::transform(slots_.begin(), slots_.end(), votes.begin(), std::mem_fn(&Slot::answers));
+    return votes;
+  }
   size_t voting_holders = 0;
   for (size_t chosen = 0; chosen < std::min(kVoters, slots_.size()); ++chosen) {
     // The first holders vote because their heartbeats then make up each other's majority.
@@ -400,7 +406,7 @@ bool ConfigDraft::must_be_unanimous(const std::vector<bool>& votes) const {
   for (size_t member = 0; member < slots_.size(); ++member) {
     misses_a_peer |= !votes[member] && slots_[member].absence != Absence::leaving;
   }
-  return misses_a_peer && std::cmp_equal(std::ranges::count(votes, true), kMinCopies);
+  return misses_a_peer && !is_of_three() && std::cmp_equal(std::ranges::count(votes, true), kMinCopies);
 }
 
 void ConfigDraft::put_successors_first(std::vector<Member>& members) const {

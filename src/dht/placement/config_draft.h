@@ -134,6 +134,8 @@ class ConfigDraft {
   void spread_out(std::span<const Candidate> candidates);
   // A member that is absent in this way keeps its vote while the range has fewer voters.
   size_t least_voters(Absence absence) const;
+  // Whether the range is of a network of three, in which only one disk may be old.
+  bool is_of_three() const { return current_.voter_count() == kMinCopies && !current_.unanimous; }
   std::vector<bool> choose_voters() const;
   // Gives votes to members that answer, even to leaving ones, until those could decide the epoch after the next.
   void keep_quorum(std::vector<bool>& votes) const;

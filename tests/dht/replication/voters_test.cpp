@@ -55,6 +55,35 @@ TEST(Voters, ThreeThatAreLeftOfFourRestartAndAnswerReadsThroughACrash) {
   EXPECT_EQ(network.get(network.peers[0], kKey), "value");
 }
 
+TEST(Voters, ANetworkOfThreeReplacesOneDeadPeerAfterAnother) {
+  for (const Duration delay : {0s, 10s, 60s}) {
+    TestNetwork network(3);
+    for (size_t dead = 0; dead < 3; ++dead) {
+      network.put_many(20);
+      network.peers[dead].kill();
+      network.world.run_for(delay);
+      network.add();
+      network.settle();
+      network.world.run_for(90s);
+    }
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(Voters, OneOfThreeThatWasReplacedGetsAVoteAgainWhenItReturns) {
+  TestNetwork network(3);
+  network.world.fabric().isolate(network.peers[0].host.address());
+  network.add();
+  network.world.run_for(10s);
+  network.world.fabric().heal();
+  network.settle(120s);
+  // Two voters of three would go on here, and two of four may not.
+  network.peers[1].kill();
+  network.peers[0].kill();
+  network.world.run_for(10s);
+  EXPECT_EQ(network.get(network.peers[2], kKey), std::nullopt);
+}
+
 TEST(Voters, OneOfFourMayDieWhileAnotherIsCutOffForHalfAMinute) {
   TestNetwork network(4);
   network.put_many(20);
