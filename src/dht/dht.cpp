@@ -32,7 +32,7 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
     store.put_note(kIdNote, bytes_of(runtime.random()));
   }
   if (const auto note = store.notes().find(kNewcomerNote); note != store.notes().end() && note->second != address) {
-    store.put_note(kNewcomerNote, {});
+    store.put_note(kNewcomerNote, Replicas::are_any_in(store) ? "" : address);
   }
   return {ByteReader(store.notes().find(kIdNote)->second).read<PeerId>(),
           rpc.self().incarnation,

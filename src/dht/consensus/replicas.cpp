@@ -32,6 +32,11 @@ Replicas::Replicas(Context& context, std::function<void(Replica&, const std::opt
   });
 }
 
+bool Replicas::are_any_in(const Store& store) {
+  const auto first = store.notes().lower_bound(kNotePrefix);
+  return first != store.notes().end() && first->first.starts_with(kNotePrefix);
+}
+
 void Replicas::load_notes() {
   std::vector<wire::ReplicaNote> notes;
   for (const auto& [name, value] : context_.store.notes()) {

@@ -20,6 +20,8 @@ class Replicas : public ReplicaView {
   // configuration if one was known. It must not adopt anything.
   Replicas(Context& context, std::function<void(Replica&, const std::optional<Config>& earlier)> on_change);
 
+  static bool are_any_in(const Store& store);
+
   std::map<Key, Replica>& all() { return replicas_; }
   const std::map<Key, Replica>& all() const { return replicas_; }
   Lineage& lineage() { return lineage_; }

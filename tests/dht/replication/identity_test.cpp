@@ -49,6 +49,20 @@ TEST(ReusedAddress, AFolderFromBeforeAWipeAndAMoveVotesInARestartOfAll) {
   network.expect_nothing_lost();
 }
 
+TEST(ReusedAddress, AnEmptiedFolderThatWasFirstStartedElsewhereStillTakesOverItsSeat) {
+  TestNetwork network(4);
+  network.put_many(20);
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  TestPeer& astray = network.add();
+  network.world.run_for(5s);
+  astray.kill();
+  all.back()->disk = astray.disk;
+  std::ranges::for_each(all, &TestPeer::start);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(FrozenClock, AThawedHolderGivesNoConfirmedAnswerFromItsOldEpoch) {
   constexpr ServiceId kConfirmed{1};
   TestNetwork network(5);
