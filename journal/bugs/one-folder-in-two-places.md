@@ -14,7 +14,10 @@ itself readmitted.
 the younger. The service does not restart on that code, since each start would displace the older run for a second. Two runs
 that began within a round trip of each other may both exit. The wire has one new method, 76.
 
+**A gap in that fix.** The tester of the fixes, a model, started the holder after a client on a copy of its folder, and both ran on. A client has no row, so the
+holder never hears of it. A client now gives way whatever its age. Two clients disturb nobody.
+
 **Options that lost.** Letting the newer run win, as after a restart: the original has the newer disk, and its operator did nothing.
 Writing the machine's id into the folder: it would refuse a folder that was moved, which is allowed, and clones often share that id.
 
-**Test.** `test_a_copy_of_a_running_folder_says_so_and_stops` in `tests/bugs/test_copied_folders.py`, for a holder and a client. Both failed on 9d7d5af and 7b15b5b.
+**Test.** `test_a_copy_of_a_running_folder_says_so_and_stops` in `tests/bugs/test_copied_folders.py`, for a holder and a client. Both failed on 9d7d5af and 7b15b5b, and the case of the gap on 134f4d3.

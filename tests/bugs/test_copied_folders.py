@@ -41,16 +41,21 @@ def test_a_founder_put_back_to_before_its_first_start_founds_no_second_network(s
 
 
 @takes_minutes(1)
-@pytest.mark.parametrize("kind", [[], ["--client-only"]], ids=["holder", "client"])
-def test_a_copy_of_a_running_folder_says_so_and_stops(site, kind):
+@pytest.mark.parametrize(
+    ("kind", "starts_first"),
+    [([], False), (["--client-only"], False), (["--client-only"], True)],
+    ids=["holder", "client", "client first"],
+)
+def test_a_copy_of_a_running_folder_says_so_and_stops(site, kind, starts_first):
     peers = site.found(4)
     saved = peers[1].save_numbered(range(30))
     copy = site.new_peer(*kind)
     peers[0].stop()
     shutil.copytree(peers[0].data, copy.data)
-    peers[0].start()
-    settle(peers)
-    copy.start()
+    first, second = (copy, peers[0]) if starts_first else (peers[0], copy)
+    wait_until_ready([first.start()])
+    time.sleep(2)
+    second.start()
     assert until(lambda: not copy.is_running(), 20)
     assert copy.process.returncode == 4
     assert f"is running at {peers[0].address}" in copy.log()

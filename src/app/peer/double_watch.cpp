@@ -20,8 +20,8 @@ Task<wire::Age> tell_age(transport::Incarnation incarnation, uint64_t millisecon
 
 }  // namespace
 
-DoubleWatch::DoubleWatch(Clock& clock, search::Node& node, std::function<void(Address)> on_older_run)
-    : clock_(clock), node_(node), on_older_run_(std::move(on_older_run)), started_(clock.now()) {
+DoubleWatch::DoubleWatch(Clock& clock, search::Node& node, bool is_client, std::function<void(Address)> on_older_run)
+    : clock_(clock), node_(node), is_client_(is_client), on_older_run_(std::move(on_older_run)), started_(clock.now()) {
   node.rpc().answer<wire::Empty>(kAskAge, tasks_, [this](transport::Contact, const wire::Empty&) {
     return tell_age(node_.dht().self().incarnation, age_ms());
   });
@@ -39,7 +39,7 @@ Task<> DoubleWatch::watch() {
       continue;
     }
     // Read before the other's, so that at least one of two runs that began together gives way.
-    const uint64_t own_age = age_ms();
+    const uint64_t own_age = is_client_ ? 0 : age_ms();
     const auto age = co_await node_.rpc().ask<wire::Age>({other.info.address}, kAskAge, wire::Empty(), kAnswerTime);
     if (age && transport::Incarnation{age->incarnation()} == other.info.incarnation && age->milliseconds() >= own_age) {
       on_older_run_(other.info.address);

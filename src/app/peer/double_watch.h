@@ -8,11 +8,12 @@
 namespace mosaic::app {
 
 // Both runs have one id, so each would take the other's place in every range, for ever. The younger one gives way.
-// To the network that is a restart of the older on an old disk.
+// To the network that is a restart of the older on an old disk. A client makes no claim that the other could hear,
+// so it always counts as the younger.
 class DoubleWatch {
  public:
   // Also answers the other run's question. `on_older_run` is called at most once, with that run's address.
-  DoubleWatch(Clock& clock, search::Node& node, std::function<void(Address)> on_older_run);
+  DoubleWatch(Clock& clock, search::Node& node, bool is_client, std::function<void(Address)> on_older_run);
 
  private:
   Task<> watch();
@@ -20,6 +21,7 @@ class DoubleWatch {
 
   Clock& clock_;
   search::Node& node_;
+  const bool is_client_;
   std::function<void(Address)> on_older_run_;
   const Time started_;
   TaskScope tasks_;

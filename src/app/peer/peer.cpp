@@ -268,7 +268,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
     process.stop();
   });
   std::optional<Address> older_run;
-  const DoubleWatch double_watch(runtime.clock, node, [&](Address other) {
+  const DoubleWatch double_watch(runtime.clock, node, options.dht.client_only, [&](Address other) {
     older_run = other;
     process.stop();
   });
