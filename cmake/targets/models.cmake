@@ -5,7 +5,8 @@ endfunction()
 
 add_model_test(voting_3 holds voting)
 add_model_test(voting_4 holds voting -DVOTERS=4 -DFORGETFUL=2)
-add_model_test(voting_4_unsaved holds voting -DVOTERS=4 -DFORGETFUL=2 -DUNSAVING=2)
+add_model_test(voting_3_unsaved holds voting -DUNSAVING=3)
+add_model_test(voting_4_unsaved holds voting -DVOTERS=4 -DFORGETFUL=2 -DUNSAVING=1)
 add_model_test(voting_3_of_more holds voting -DUNANIMOUS=1 -DFORGETFUL=2)
 add_model_test(leases holds leases)
 add_model_test(confirming holds confirming)
@@ -15,9 +16,10 @@ add_model_test(returning holds filling -DEPOCHS=3 -DRETURNS=1)
 
 add_model_test(without_RECOVERY_QUORUM breaks voting -DBROKEN=RECOVERY_QUORUM)
 add_model_test(without_UNANIMITY breaks voting -DUNANIMOUS=1 -DFORGETFUL=2 -DBROKEN=UNANIMITY)
-foreach(rule ONE_RESTARTED RUNS_KNOWN_BEFORE UNSAVED_ONLY_WITH_ALL ENOUGH_SAVED)
-  add_model_test(without_${rule} breaks voting -DVOTERS=4 -DFORGETFUL=2 -DUNSAVING=2 -DBROKEN=${rule})
+foreach(rule ONE_RESTARTED RUNS_KNOWN_BEFORE UNSAVED_ONLY_WITH_ALL)
+  add_model_test(without_${rule} breaks voting -DVOTERS=4 -DFORGETFUL=2 -DUNSAVING=1 -DBROKEN=${rule})
 endforeach()
+add_model_test(without_ENOUGH_SAVED breaks voting -DUNSAVING=2 -DBROKEN=ENOUGH_SAVED)
 foreach(rule STOP_RENEWING RESTARTED_GRANT_NOTHING WAIT_FOR_PROMISE LEARNING_IS_A_PROMISE STARTING_IS_A_PROMISE
              COUNT_FROM_ASKING PROMISE_FROM_THAT_ASKING RESIGNING_ENDS_THE_LEASE RESIGNED_COUNT_NOTHING
              RESIGNING_IS_FOR_ONE_EPOCH)

@@ -11,3 +11,4 @@
 **Cost.** A peer that leaves a small network in which it has no seat passes one epoch in each range, and cannot leave while a range is stuck. `RollCallReply` has a new field.
 
 **Test.** `LeavingAlone.SettlesAConsentThatItsDiskHasLost`.
+I saw it fail on the code before the fix.

@@ -25,3 +25,4 @@ that was merely off during the last restart of all. Only a step that tells the p
 
 **Tests.** `Peers/PartialRestore.*`, `Lineages.DisksFromBeforeTheLastRestartOfAllComeThroughAnother`, `Lineages.AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway`, and on real peers
 `test_a_restore_is_not_undone_by_members_that_it_missed`, whose case of two is expected to fail.
+I saw all seven cases of the first, and the third, fail on the code before the fix. The second guards what must go on working.

@@ -19,3 +19,4 @@ the new root whenever it meets it, so no second message can be missed. Of two re
 
 **Tests.** `Peers/Sleepers.*` and `ForcedRecovery.AtTwoPeersAtOnceEndsInOneNetwork`.
 I saw the first fail with the fix taken out.
+I saw the second fail when taking a root ends the invitations to higher ones too.

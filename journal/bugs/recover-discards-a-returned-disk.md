@@ -12,3 +12,4 @@ if one is merely named.
 
 **Test.** `ForcedRecovery.ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack`.
 I saw that fail with the fix taken out.
+I saw it fail when a recovery reads only the disks of members.

@@ -11,3 +11,4 @@
 **Cost.** After a restart of all, writes also wait for that fill.
 
 **Tests.** `ForcedRecovery.OfKeyZeroAfterARestartOfAllAddsItsMark` and `test_peers_that_joined_after_a_backup_and_a_recover_are_turned_away`.
+I saw the first fail on the code before the fix. `LostRange` now requires the same root where it required the same digest, since a recovery may add a mark.

@@ -21,3 +21,4 @@ range does not fit, and syncs every new write as any filling holder does. A full
 
 **Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.DeletionsReachASecondMachineWhicheverFullOneIsLeft` and `tests/bugs/test_small_newcomers.py`.
 The first now starts with 200 entries instead of 20, since an empty range does get its whole copy on a full peer.
+I saw the two C++ tests fail on the code before the fix.

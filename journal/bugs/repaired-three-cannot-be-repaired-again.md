@@ -8,3 +8,4 @@
 where only one disk may be old, so nothing is promised that unanimity would protect. The quorums are unchanged.
 
 **Tests.** `Voters.ANetworkOfThreeReplacesOneDeadPeerAfterAnother` and `Voters.OneOfThreeThatWasReplacedGetsAVoteAgainWhenItReturns`.
+I saw the first fail on the code before the fix. The second guards against keeping three voters for good.

@@ -20,3 +20,4 @@ Keeping four voters for good would serve this case, but stop every network of fo
 
 **Tests.** The model `voting -DVOTERS=4`, which breaks with `ONE_RESTARTED` or `RUNS_KNOWN_BEFORE` left out. `Quorum.OfAnEvenNumberMayHaveOneRestartedVoterThatWasKnown`, `Voters.OneOfFourMayStopWhileAnotherIsOffForHalfAMinute`,
 and `test_three_of_four_take_writes_whichever_was_off`, whose case of 60 s is expected to fail.
+I saw the test in `Voters` fail on the code before the fix.

@@ -12,3 +12,4 @@ An invitation ends after 30 s or with the run, which covers a network that goes 
 **Cost.** A peer that answered a recovery, and then hears nothing of it for 30 s, is turned away like one that did not answer. `MusterReply` has a new field.
 
 **Tests.** `ForcedRecovery.ThatWasCutOffTakesOverNothingWhenItReturns` and `test_an_unfinished_recover_does_not_take_over_a_later_one`.
+I saw the first fail on the code before the fix.

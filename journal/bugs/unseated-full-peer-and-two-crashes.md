@@ -16,5 +16,6 @@ Neither helps a disk that fails with errors.
 
 **Cost.** `Vote` has a new field. A peer that keeps such a seat surveys its ranges every few seconds, in search of a successor.
 
-**Tests.** The model `voting -DUNSAVING=2`, which breaks without any one of the rules. `Quorum.HasUnsavedVotesOnlyIfAllVoteAndThreeSave`, `Voters.APeerThatCouldNotSyncMakesUpTheMajorityOnceItCan` and
+**Tests.** The model `voting`, with one failing disk of four and with three of three. It breaks without any one of the rules. `Quorum.HasUnsavedVotesOnlyIfAllVoteAndThreeSave`, `Voters.APeerThatCouldNotSyncMakesUpTheMajorityOnceItCan` and
 `test_service_returns_after_two_crashes_once_a_full_disk_has_room_again`. `Voters.APeerThatCannotSyncHoldsUpNoRestartOfAll` used to require that the seat is lost among four and five peers. It now requires that it is kept there, and is otherwise unchanged.
+I saw `APeerThatCouldNotSyncMakesUp…` fail on the code before the fix.

@@ -29,3 +29,5 @@ recovery would then trust one disk that may be old.
 
 **Tests.** `Delivery.Oversized…` and `tests/dht/replication/sizes_test.cpp`, which runs 366 peers. The bounds of 4,096 and 2,048 need
 networks of thousands, and have no test.
+With the abort put back and the bounds on pages and rounds taken out, both tests of `Delivery`, `MemberOfAThousandRanges…` and `LargestUncutWrite…` died. The other three tests of `Sizes` each failed
+without its bound.
