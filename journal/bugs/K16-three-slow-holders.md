@@ -14,6 +14,8 @@ Taking the accused's own congestion as its admission: a holder on a lossy line p
 **Failed attempt.** At first only holders free of congestion timed the witnesses, and only with probes. A sound holder whose three team-mates were 0.8 s late had no other path in its meter, took itself for congested, and never looked.
 It now sends the witnesses heartbeats in any case. The late ones also stopped counting strikes once all their calls were late, so their stalls count as an admission too.
 
+**A regression.** It made peers with [equal upload limits](equal-upload-limits-suspend-each-other.md) suspend each other six times as often, until that was fixed too.
+
 **Cost.** During a dispute each holder sends each witness a heartbeat a second, and each voter a full datagram every 4 s, or every second while they fail.
 
 **Left on purpose.**

@@ -13,4 +13,4 @@ That holds for paths and for other peers' reports. A queue on the peer's own lin
 
 **Cost.** If one large machine is really swamped, the small ones' doors stay open. Its own close, and it is suspended as a holder.
 
-**Test.** `Signal.OneLargeMachineDoesNotMoveItAndAllMachinesDo`. Any change of timing gives a seed another course, so the seeds themselves prove nothing now.
+**Test.** `Signal.OneLargeMachineDoesNotMoveItAndAllMachinesDo`, which fails without the fix. Any change of timing gives a seed another course, so the seeds themselves prove nothing now.

@@ -10,4 +10,4 @@ Of those 12 s, 8 were only the time for which one strike is remembered.
 
 **A wrong turn.** Log lines added for the tracing changed the seeds' course, since the simulator charges for each reading of the clock and times faults by log lines. We had to print past both.
 
-**Test.** `Suspension.AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly`.
+**Test.** `Suspension.AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly`, which fails without the fix.

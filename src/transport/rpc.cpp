@@ -110,6 +110,10 @@ RetryAccount& Rpc::retries() { return parts_->retries; }
 
 const Counters& Rpc::counters() const { return parts_->channel.counters(); }
 
+uint64_t Rpc::upload_limit() const { return parts_->channel.upload_limit().rate(); }
+
+Time Rpc::last_held_back() const { return parts_->channel.upload_limit().last_held_back(); }
+
 void Rpc::limit_upload(uint64_t bytes_per_second) { parts_->channel.upload_limit().set_rate(bytes_per_second); }
 
 }  // namespace mosaic::transport

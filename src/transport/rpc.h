@@ -85,6 +85,9 @@ class Rpc {
   const Counters& counters() const;
   // Bytes a second, or 0 for no limit. Classes take their turn by priority, and control is exempt.
   void limit_upload(uint64_t bytes_per_second);
+  uint64_t upload_limit() const;
+  // When that limit last kept a search or a write waiting for long.
+  Time last_held_back() const;
 
   // `call` and `serve` for protobuf messages. One that does not parse counts as lost.
   template <typename Answer, typename Question>

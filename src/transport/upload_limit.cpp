@@ -9,6 +9,8 @@ constexpr size_t kIpAndUdpHeaderBytes = 28;
 constexpr size_t kMaxWaitingDatagrams = 1024;
 // By then its call has probably given up, and sending it would only delay those that have not.
 constexpr Duration kLongestWait = 5s;
+// Enough to make its call look late.
+constexpr Duration kLongWait = 200ms;
 
 }  // namespace
 
@@ -32,6 +34,9 @@ void UploadLimit::release_due() {
       if (paid_at_ > now) {
         timer_.set(std::chrono::ceil<Duration>(paid_at_), [this] { release_due(); });
         return;
+      }
+      if (queue.front().frame.priority <= Priority::write && now - queue.front().since > kLongWait) {
+        held_back_at_ = now;
       }
       if (now - queue.front().since < kLongestWait) {
         const uint64_t bytes = kIpAndUdpHeaderBytes + kMaxDatagramBytes - kFragmentBytes + queue.front().payload.size();

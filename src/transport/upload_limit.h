@@ -23,6 +23,9 @@ class UploadLimit {
       : clock_(clock), release_(std::move(release)), timer_(clock) {}
 
   void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  uint64_t rate() const { return bytes_per_second_; }
+  // When a datagram of a search or a write last left after a long wait.
+  Time last_held_back() const { return held_back_at_; }
   bool applies_to(const Frame& frame) const {
     return bytes_per_second_ != 0 && frame.priority != Priority::control && frame.kind != FrameKind::busy;
   }
@@ -37,6 +40,7 @@ class UploadLimit {
   Clock& clock_;
   std::function<void(const Waiting&)> release_;
   uint64_t bytes_per_second_ = 0;
+  Time held_back_at_ = Time::min();
   // When everything sent so far is paid for.
   std::chrono::time_point<Time::clock, std::chrono::nanoseconds> paid_at_;
   std::array<std::deque<Waiting>, kPriorities> waiting_;

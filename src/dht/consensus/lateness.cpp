@@ -216,7 +216,10 @@ std::optional<Duration> Lateness::on_time_for(Incarnation neighbour) const {
 
 wire::Strikes Lateness::own_strikes() const {
   wire::Strikes strikes;
-  strikes.set_busy(context_.now() < busy_until_);
+  const Time now = context_.now();
+  strikes.set_busy(now < busy_until_);
+  // Its strikes, and those against it, are counted for a while after the wait.
+  strikes.set_held_to(now < context_.rpc.last_held_back() + kMemory + kOpinionLife ? context_.rpc.upload_limit() : 0);
   for (const auto& [run, known] : neighbours_) {
     if ((!known.line.empty() || !known.batches.empty() || known.stall > 0s) && strikes.counts_size() < kMaxCountsTold) {
       wire::Strikes::Count& count = *strikes.add_counts();
@@ -357,7 +360,9 @@ bool Lateness::is_late(const Member& holder, const std::vector<Judge>& judges) {
                  kStrikesOnBatches + (kTimesTheBest * count_of(judge.said, *other.member).batches());
     };
     const auto gets_on = [&](const Judge& other) { return strikes_between(judge, other) == 0; };
-    return judge.member->role == Role::serving && std::ranges::any_of(others, is_far_quicker) &&
+    // Under an upload limit, the holder that is sent a batch last gets it late.
+    return judge.member->role == Role::serving && judge.said.held_to() == 0 &&
+           std::ranges::any_of(others, is_far_quicker) &&
            (judge.member == &holder || std::ranges::all_of(others, gets_on));
   };
   return best_pair &&
@@ -389,6 +394,11 @@ bool Lateness::is_shown_late(const Member& holder, const Config& config) const {
          now >= busy_until_;
 }
 
+bool Lateness::shares_upload_limit(const Member& holder) const {
+  const uint64_t own = context_.rpc.upload_limit();
+  return own != 0 && own < 2 * known(holder.peer.incarnation).said.held_to();
+}
+
 std::vector<size_t> Lateness::late_holders(const Config& config) const {
   const std::vector<Judge> panel = judges(config);
   std::vector<size_t> late;
@@ -398,7 +408,7 @@ std::vector<size_t> Lateness::late_holders(const Config& config) const {
       const Duration stall = common_stall(config, panel);
       return stall > 0s && !outlasts(stall, member, config);
     };
-    if ((is_late(member, panel) && !is_excused()) || is_shown_late(member, config)) {
+    if (((is_late(member, panel) && !is_excused()) || is_shown_late(member, config)) && !shares_upload_limit(member)) {
       late.push_back(holder);
     }
   }

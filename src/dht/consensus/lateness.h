@@ -132,6 +132,8 @@ class Lateness {
   // Whether the holder has long been late for this peer, and itself has strikes against voters that this peer finds on
   // time. That needs no second sound holder, and no holder on the same bad line can vouch for it.
   bool is_shown_late(const Member& holder, const Config& config) const;
+  // Whether the holder is held back by an upload limit much like this peer's, which would do no better in its place.
+  bool shares_upload_limit(const Member& holder) const;
   // The latest, or an empty one.
   Spell spell_between(const Member& one, const Member& other) const;
   // Whether the holder has been late for longer than one such stall explains, while the others have got on.

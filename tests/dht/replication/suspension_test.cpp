@@ -441,6 +441,23 @@ TEST(Suspension, AStallOfAllExcusesAnotherStallButNoLastingFault) {
   }
 }
 
+TEST(Suspension, AFullUploadLimitCountsOnlyIfTheOthersHaveMoreRoom) {
+  constexpr uint64_t kLimit = 300'000;
+  for (const bool all_are_limited : {true, false}) {
+    TestNetwork network(6);
+    TestPeer& writer = network.stranger_to(kKey);
+    const std::vector<TestPeer*> holders = network.holders(kKey);
+    for (TestPeer* peer : all_are_limited ? network.live() : std::vector{holders.front()}) {
+      peer->running->rpc.limit_upload(kLimit);
+    }
+    for (int second = 0; second < 30; ++second) {
+      keep_writing(network, writer, 1s, 100'000);
+      ASSERT_TRUE(!all_are_limited || range_at(*holders[1]).suspended.empty());
+    }
+    EXPECT_EQ(range_at(*holders[1]).serving.front() == holders.front()->dht().self(), all_are_limited);
+  }
+}
+
 TEST(SlowDisks, OneDeathStopsNoReadsOfTheOtherHolders) {
   constexpr Duration kSyncsOnceIn = 4s;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
