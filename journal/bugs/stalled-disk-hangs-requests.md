@@ -11,11 +11,15 @@ the peer's datagrams, both ways. To the protocol that is a partition, which it a
 Mapping a file with changes still waiting is bounded in the same way. The helper is a thread of its own, since the usual ones may all be in
 slow syncs, which are no stall. The warning is logged only afterwards, since the log may be on that disk.
 
-**Not taken.** Serving searches from other holders meanwhile would need the peer to be silent as a holder and alive as a client.
+**A first fix that was too weak.** Dropping every datagram made searches at that peer `busy`, against A14, as a model found in a review. The transport now drops them instead of the runtime,
+and lets the peer's own reads and their answers pass. It handles no request and sends no heartbeat, so the others still suspend it, and drop it after about 20 s.
 
 **What remains.** The thread still waits to read a page that is not cached, or to write to standard error, on a disk that hangs.
 
 **Cost.** One more indirect call for each datagram. In the tester's case the slowest answer now takes 1.1 s.
 
-**Tests.** `FrozenDisk.SilencesThePeerInTheEndAndLeavesItsThreadRunning` and `TakesInNoMoreOnceMegabytesAreWaiting`. They replace two that
-asserted that the thread waits, and both failed with the old waiting put back.
+**Tests.** `FrozenDisk.HasStalledInTheEndAndLeavesThePeersThreadRunning` and `HasStalledAsSoonAsMegabytesAreWaiting` replace two that
+asserted that the thread waits, and both failed with the old waiting put back. `test_searches_at_a_peer_with_a_stalled_disk_stay_complete` failed with the first fix.
+
+One of the old two, `TakesOnlySoMuchMemory`, showed that nothing is added to 4 MiB of waiting changes. Three tests show that now: the disk has stalled by the append that passes that size,
+`StalledDisk.HandlesNoRequest` from then on, and the peer's own clients add under 4 MiB in 20 s of large publishes. We measured 0.6 MiB. Those last two were not seen to fail.

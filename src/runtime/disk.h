@@ -74,6 +74,8 @@ class Disk {
   // A crash may bring the file back.
   virtual void remove(const std::string& name) = 0;
   virtual uint64_t free_bytes() = 0;
+  // Changes have waited for too long, or too many do. While this holds, the peer must take in no more work from others.
+  virtual bool has_stalled() const = 0;
 };
 
 }  // namespace mosaic

@@ -34,8 +34,16 @@ bool well_formed(const Frame& frame, std::string_view payload) {
   return false;
 }
 
-bool awaits_answer(const Frame& frame) {
-  return (frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt) && frame.ends_burst != 0;
+bool is_from_caller(const Frame& frame) {
+  return frame.kind == FrameKind::request || frame.kind == FrameKind::reply_receipt;
+}
+
+bool awaits_answer(const Frame& frame) { return is_from_caller(frame) && frame.ends_burst != 0; }
+
+// A peer whose disk has stalled falls silent and is replaced, which is the only end to the writes that wait for that
+// disk. Only its own searches go on, since they need no disk and promise nobody anything.
+bool passes_a_stall(const Frame& frame, bool is_outgoing) {
+  return frame.priority == Priority::search && is_from_caller(frame) == is_outgoing;
 }
 
 }  // namespace
@@ -57,6 +65,9 @@ Channel::Channel(Runtime& runtime, const NetworkSecret& secret, Address self, co
 }
 
 void Channel::send(Contact to, Frame frame, std::string_view payload) {
+  if (runtime_.disk.has_stalled() && !passes_a_stall(frame, /*is_outgoing=*/true)) {
+    return;
+  }
   if (upload_limit_.applies_to(frame)) {
     upload_limit_.add(to, frame, payload);
     return;
@@ -105,6 +116,9 @@ void Channel::receive(Address source, std::string_view datagram) {
   auto frame = reader.read<Frame>();
   if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest())) {
     ++counters_.datagrams_rejected;
+    return;
+  }
+  if (runtime_.disk.has_stalled() && !passes_a_stall(frame, /*is_outgoing=*/false)) {
     return;
   }
   if (frame.host == 0) {

@@ -137,16 +137,12 @@ class FrozenDisk : public ThinDisk {
     return wait(seen.future());
   }
 
-  bool hears_itself_within(Duration longest) {
-    Clock& clock = runtime().clock;
-    bool heard = false;
-    runtime().network.set_receiver([&](Address /*from*/, std::string_view /*datagram*/) { heard = true; });
-    for (const Time until = clock.now() + longest; !heard && clock.now() < until;) {
-      runtime().network.send(process->address(), "A");
+  bool catches_up_within(Duration longest) {
+    for (const Time until = runtime().clock.now() + longest;
+         runtime().disk.has_stalled() && runtime().clock.now() < until;) {
       timer_runs_while_frozen(10ms);
     }
-    runtime().network.set_receiver(nullptr);
-    return heard;
+    return !runtime().disk.has_stalled();
   }
 
   std::atomic<bool> frozen = true;
@@ -173,24 +169,25 @@ TEST_F(FrozenDisk, DoesNotHoldUpThePeerAndGetsItsChangesInOrder) {
   EXPECT_EQ(disk.list(), (std::vector<std::string>{"again", "log"}));
 }
 
-TEST_F(FrozenDisk, SilencesThePeerInTheEndAndLeavesItsThreadRunning) {
-  ASSERT_TRUE(hears_itself_within(1min));
+TEST_F(FrozenDisk, HasStalledInTheEndAndLeavesThePeersThreadRunning) {
+  ASSERT_FALSE(runtime().disk.has_stalled());
   freeze_for(1min);
   runtime().disk.create("log")->append_soon("waiting");
   EXPECT_TRUE(timer_runs_while_frozen(FolderDisk::kLongestBacklog + 10ms));
-  EXPECT_FALSE(hears_itself_within(300ms));
+  EXPECT_FALSE(catches_up_within(300ms));
   EXPECT_THROW(runtime().disk.map("log"), UnreadableFile);
   thawing = {};
-  EXPECT_TRUE(hears_itself_within(1min));
+  EXPECT_TRUE(catches_up_within(1min));
 }
 
-TEST_F(FrozenDisk, TakesInNoMoreOnceMegabytesAreWaiting) {
+TEST_F(FrozenDisk, HasStalledAsSoonAsMegabytesAreWaiting) {
   freeze_for(1min);
   const std::unique_ptr<AppendFile> log = runtime().disk.create("log");
   while (log->size() <= FolderDisk::kMaxBacklogBytes) {
     log->append_soon(std::string(size_t{256} * 1024, '.'));
   }
-  EXPECT_FALSE(hears_itself_within(300ms));
+  EXPECT_TRUE(runtime().disk.has_stalled());
+  EXPECT_FALSE(catches_up_within(300ms));
   EXPECT_TRUE(frozen);
 }
 

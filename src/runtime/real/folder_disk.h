@@ -36,9 +36,7 @@ class FolderDisk final : public Disk {
   Future<bool> replace(const std::string& name, std::string contents) override;
   void remove(const std::string& name) override;
   uint64_t free_bytes() override;
-
-  // While this holds, the peer must take in no more work from others.
-  bool has_stalled() const { return catching_up_.valid(); }
+  bool has_stalled() const override { return catching_up_.valid(); }
 
  private:
   class Appender;

@@ -68,33 +68,6 @@ class WorkerThreads final : public Workers {
   HelperThreads threads_;
 };
 
-// A peer whose disk has stalled falls silent and is replaced, which is the only end to the writes that wait for that
-// disk. Its own thread goes on, to tell its clients that it is busy.
-class SilentInStalls final : public Network {
- public:
-  SilentInStalls(Network& inner, const FolderDisk& disk) : inner_(inner), disk_(disk) {}
-
-  void send(Address to, std::string_view datagrams) override {
-    if (!disk_.has_stalled()) {
-      inner_.send(to, datagrams);
-    }
-  }
-  void set_receiver(Receiver receiver) override {
-    inner_.set_receiver([this, receiver = std::move(receiver)](Address from, std::string_view datagram) {
-      if (receiver && !disk_.has_stalled()) {
-        receiver(from, datagram);
-      }
-    });
-  }
-  Duration waited() const override { return inner_.waited(); }
-  void hold_sends() override { inner_.hold_sends(); }
-  void release_sends() override { inner_.release_sends(); }
-
- private:
-  Network& inner_;
-  const FolderDisk& disk_;
-};
-
 }  // namespace
 
 struct Process::Parts {
@@ -102,12 +75,11 @@ struct Process::Parts {
       : disk(loop, log, options.data),
         socket(loop, loop.io(), options.listen),
         impaired(socket, loop, random, options.impairment),
-        network(options.impairment == Impairment() ? static_cast<Network&>(socket) : impaired, disk),
         workers(loop),
         spare_threads(loop, options.cores),
         runtime{.clock = loop,
                 .random = random,
-                .network = network,
+                .network = options.impairment == Impairment() ? static_cast<Network&>(socket) : impaired,
                 .disk = disk,
                 .workers = workers,
                 .spare_cores = spare_threads,
@@ -119,7 +91,6 @@ struct Process::Parts {
   FolderDisk disk;
   UdpSocket socket;
   ImpairedNetwork impaired;
-  SilentInStalls network;
   WorkerThreads workers;
   SpareThreads spare_threads;
   Runtime runtime;

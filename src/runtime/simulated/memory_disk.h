@@ -23,6 +23,7 @@ class MemoryDisk final : public Disk {
   Future<bool> replace(const std::string& name, std::string contents) override;
   void remove(const std::string& name) override;
   uint64_t free_bytes() override;
+  bool has_stalled() const override { return has_stalled_; }
 
   // A sync or a replacement takes a time between these, after its turn at the machine's drive.
   void set_latency(Duration least, Duration most);
@@ -30,6 +31,8 @@ class MemoryDisk final : public Disk {
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   // While set, syncs and replacements fail. Bytes whose sync failed can be lost even after a later sync succeeds.
   void set_failing(bool failing) { failing_ = failing; }
+  // It only says so, and works as before.
+  void set_stalled(bool has_stalled) { has_stalled_ = has_stalled; }
   // `map` throws whenever this says so.
   void set_unreadable(std::function<bool(const std::string& name)> is_unreadable) {
     is_unreadable_ = std::move(is_unreadable);
@@ -95,6 +98,7 @@ class MemoryDisk final : public Disk {
   Duration most_latency_ = kUsualMostLatency;
   uint64_t capacity_ = kDefaultCapacity;
   bool failing_ = false;
+  bool has_stalled_ = false;
   std::function<bool(const std::string&)> is_unreadable_;
   // Set while a crashed peer's objects are destroyed, so that their destructors save nothing.
   bool frozen_ = false;

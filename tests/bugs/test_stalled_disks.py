@@ -1,0 +1,50 @@
+"""A14: a peer whose disk stalls goes on answering searches, and takes only so much memory."""
+
+import itertools
+import re
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from .faults import on_own_disks
+from .images import descriptors, one_changed
+from .marks import takes_minutes
+from .peers import found, sure
+from .timing import meanwhile, timed
+
+
+@takes_minutes(1)
+def test_searches_at_a_peer_with_a_stalled_disk_stay_complete(site):
+    peer, *_, stalled = found(on_own_disks(site.new_peers(4)))
+    first = peer.save(descriptors(1))
+    with stalled.disk.stalled():
+        with meanwhile(lambda: stalled.search(one_changed(descriptors(1))), pause=0.2) as answers:
+            took, second = timed(lambda: peer.save(descriptors(2)))
+            time.sleep(25)
+        peer.erase(first)
+        found_later = stalled.search(one_changed(descriptors(2))), stalled.search(descriptors(1))
+    assert took < 10
+    assert all(answer.status == 200 and not answer.body["partial"] and answer.ids == [first] for answer in answers)
+    assert [answer.ids for answer in found_later] == [[second], []]
+
+
+@takes_minutes(1)
+def test_publishes_at_a_peer_with_a_stalled_disk_take_only_so_much_memory(site):
+    peers = found(on_own_disks(site.new_peers(4)))
+    stalled, numbers = peers[-1], itertools.count()
+
+    def publish():
+        return stalled.publish(descriptors(next(numbers), 2000), deadline_ms=100).status
+
+    def megabytes():
+        return int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{stalled.process.pid}/status").read_text())[1]) / 1024
+
+    with stalled.disk.stalled(), ExitStack() as publishers:
+        statuses = [publishers.enter_context(meanwhile(publish)) for _ in range(8)]
+        time.sleep(12)
+        before = megabytes()
+        time.sleep(20)
+        grown = megabytes() - before
+    assert all(each[-1] == 503 for each in statuses)
+    assert grown < 4
+    sure(lambda: stalled.publish(descriptors(10**6)))
