@@ -135,7 +135,8 @@ bool DiskStore::needs_room(const dht::Batch& batch) {
 }
 
 bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
-  if (!parts_->saver.accepts_entries()) {
+  // The entries would wait in memory, and the peer's own clients can still bring some.
+  if (!parts_->saver.accepts_entries() || parts_->runtime.disk.has_stalled()) {
     return false;
   }
   const uint64_t room = parts_->room_below(mark);

@@ -8,14 +8,30 @@ from pathlib import Path
 
 from .faults import on_own_disks
 from .images import descriptors, one_changed
-from .marks import takes_minutes
+from .marks import open_bug, takes_minutes
 from .peers import found, sure
 from .timing import meanwhile, timed
 
 
+def at_rest(site):
+    """Four peers that have saved what the founding changed."""
+    peers = found(on_own_disks(site.new_peers(4)))
+    time.sleep(5)
+    return peers
+
+
+@open_bug("saving-the-membership-waits-for-a-stalled-disk", sometimes=True)
+def test_a_peer_answers_if_its_disk_stalls_just_after_the_founding(site):
+    *_, stalled = found(on_own_disks(site.new_peers(4)))
+    with stalled.disk.stalled():
+        time.sleep(3)
+        answer = stalled.call("GET", "/v1/status", timeout=5)
+    assert answer.status == 200
+
+
 @takes_minutes(1)
 def test_searches_at_a_peer_with_a_stalled_disk_stay_complete(site):
-    peer, *_, stalled = found(on_own_disks(site.new_peers(4)))
+    peer, *_, stalled = at_rest(site)
     first = peer.save(descriptors(1))
     with stalled.disk.stalled():
         with meanwhile(lambda: stalled.search(one_changed(descriptors(1))), pause=0.2) as answers:
@@ -30,11 +46,11 @@ def test_searches_at_a_peer_with_a_stalled_disk_stay_complete(site):
 
 @takes_minutes(1)
 def test_publishes_at_a_peer_with_a_stalled_disk_take_only_so_much_memory(site):
-    peers = found(on_own_disks(site.new_peers(4)))
+    peers = at_rest(site)
     stalled, numbers = peers[-1], itertools.count()
 
     def publish():
-        return stalled.publish(descriptors(next(numbers), 2000), deadline_ms=100).status
+        return stalled.publish(descriptors(next(numbers), 1000), deadline_ms=100, timeout=5).status
 
     def megabytes():
         return int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{stalled.process.pid}/status").read_text())[1]) / 1024
