@@ -14,6 +14,11 @@ so no calendar matters. The time that a request lay in the socket also counts ag
 **What no peer can do.** A late request is byte for byte a fresh one. So a client that sends no limit is not covered if its close is delayed too, as behind a proxy. A limit does not help on a
 machine whose clock stands still while it is frozen.
 
+To see that, take two runs. In both, a client publishes an image through one peer, and a removal then arrives from the proxy and stays connected. In the first run the removal was sent before the
+publish and given up, and the proxy held it. In the second it was sent after the publish, and is awaited. Every peer sees the same bytes at the same times, so the network acts alike, but it must drop one and
+carry out the other. Only something from the client tells them apart. Requiring that would refuse every `curl` command of the manual.
+`test_a_plain_write_that_a_proxy_passes_on_late_overrides_nothing` is the first run, and is expected to fail.
+
 **Cost.** A few `poll` calls for each write, and a header of 35 to 45 bytes on each answer. A client that half closes before the answer, as `nc` may, gets `busy`.
 
 **Tests.** `AbandonedWrites.*` hold up each kind of write at every step; the mutations are `abandoned-publish-sent` and `abandoned-removal-sent`. `tests/http/test_guarded_writes.py` pauses a real peer.

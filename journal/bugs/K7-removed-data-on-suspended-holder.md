@@ -8,8 +8,12 @@
 
 **Rejected.** Forwarding deletions as they come. A bulk removal would fill the very line for which the holder was suspended.
 
-**What is left.** That is about 35 postings a second from each first holder, and a trial that is lost is not sent again. The rest goes when the holder catches up, or when it is replaced, after 2 minutes if it
+**A second step.** That was about 35 postings a second, so 20 images of 300 descriptors took minutes. A holder whose heartbeats are on time has only a slow disk, and now gets up to 128 KiB of
+deletions a second from each first holder. The cost is that traffic, and its echo.
+
+**What is left.** A bad line still gets 35 a second, a trial that is lost is not sent again, and a range remembers only 1 MiB of missed batches. The rest goes when the holder catches up, or when it is replaced, after 2 minutes if it
 stays slow. It then [drops its copy](full-peer-never-empties.md), which in a network of four it used to keep. A listing's signed tombstone has a value, so its name and title also stay until then.
 
 **Test.** `OldCopies.GetDeletionsWhileTheirHolderIsTooSlowToReturn`.
-I saw that fail with the fix taken out.
+I saw that fail with the fix taken out. `OldCopies.GetThousandsOfDeletionsInSecondsIfOnlyTheirDiskIsSlow` failed before the second step.
+`RemovalRaces.NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence` is back in its first form, in which the disk stays slow.

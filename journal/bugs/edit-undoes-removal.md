@@ -23,12 +23,12 @@ epoch, so they missed an edit that only a dead first holder had, and no guard co
 **Cost.** A removal by name takes one more round trip, and a version, a tombstone and a catalogue write for each image in place of two batches for 256.
 A removal is `busy` while edits of that listing follow each other faster than its own round trip. `Statement` has the new field `origin`; a listing without it is its own origin.
 
-**What remains.** A replacement that overlaps the removal of the old image may still take over its texts. The old image is gone either way.
+**What remains.** A replacement that overlaps a removal of the old image by its id may still take over its texts, as it would if it came first. [A removal by name](replacement-keeps-removed-texts.md) ends it too.
 
 **Tests.** `OverlappingWrites.NoEditUndoesARemoval` and `.APublishKeepsNoTextThatWasRemoved` try every overlap, and both failed before. The mutation is `removal-misses-edit`.
 
 `MixedRaces` races every kind of write while first holders restart, and then compares records, catalogues and postings. The tester of listings had twice seen a few postings left after such races.
-300 seeds left none, so we have neither shown nor explained that.
+300 seeds left none, so we have neither shown nor explained that. It belongs to no one fix. Two of its six seeds failed when the finisher was made to leave the catalogue alone.
 
 With an early form of this fix, the simulator's seed 29 took another course and failed: a holder with a slow disk was taken back while still slow, and a publish took over 5 s. By reading, that is the
 remembered stall of [seed 1277](../simulator.md). Nothing here mends it.

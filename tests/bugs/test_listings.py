@@ -13,7 +13,7 @@ from local_network import wait_for
 
 from .faults import on_own_disks, slow_disks
 from .images import descriptors, features, id_of, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, found, patiently, running, sure
 from .timing import each, until
 
@@ -137,9 +137,7 @@ def test_an_image_with_6000_ended_listings_aborts_no_holder(site):
 
 
 @takes_minutes(1)
-@pytest.mark.parametrize(
-    "size", [48, pytest.param(300, marks=open_bug("K7-removed-data-on-suspended-holder", sometimes=True))]
-)
+@pytest.mark.parametrize("size", [48, 300])
 def test_removed_images_leave_a_holder_with_a_slow_disk(site, size):
     peer, *_, slow = found(on_own_disks(site.new_peers(4)))
     ids = [peer.save(descriptors(seed, size)) for seed in range(20)]

@@ -1,15 +1,17 @@
 """Writes that overlap end as some order of them would, and one that was given up overrides nothing."""
 
 import random
+import socket
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 from functools import partial
 
 from local_network import REPOSITORY
 
 from .images import descriptors, features, id_of
-from .marks import require, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import NO_ANSWER, sure
 from .pictures import picture, save
 from .timing import timed, together
@@ -109,6 +111,23 @@ def test_a_paused_peer_drops_the_writes_of_clients_that_have_hung_up(site):
     paused.resume()
     time.sleep(12)
     assert (second.has(kept), second.has(gone)) == (True, False)
+
+
+@open_bug("K1-late-write-overrides")
+def test_a_plain_write_that_a_proxy_passes_on_late_overrides_nothing(site):
+    peer, *_ = site.found(3)
+    image_id = peer.save(descriptors(1), name="kept")
+    with ExitStack() as stack:
+        proxy = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        url = f"http://127.0.0.1:{proxy.getsockname()[1]}/v1/images/{image_id}"
+        client = subprocess.run(["curl", "-s", "-m1", "-XDELETE", "-H", f"Authorization: Bearer {peer.token}", url])
+        require(client.returncode == 28, "the client gives up")
+        held = stack.enter_context(proxy.accept()[0]).recv(9999)
+        peer.save(descriptors(1), name="kept", title="Later")
+        upstream = stack.enter_context(socket.create_connection((peer.http_host, peer.http_port)))
+        upstream.sendall(held)
+        require(upstream.recv(9999).split()[1] in (b"200", b"503"), "the peer understands it")
+    assert peer.has(image_id)
 
 
 def test_a_paused_peer_drops_the_writes_of_commands_that_were_ended(site, monkeypatch):

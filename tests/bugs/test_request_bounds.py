@@ -9,6 +9,7 @@ import termios
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -113,6 +114,30 @@ def test_a_client_that_pipelines_does_not_make_an_idle_peer_busy(site):
         require(peer.status()["process"]["cpu_seconds"] - cpu_before < 15 / 2, "the peer was not idle")
     assert searches.count(503) <= len(searches) / 10
     assert publishes.count(503) <= len(publishes) / 2
+
+
+@pytest.mark.parametrize(
+    ("path", "most"),
+    [(f"/v1/images/{'0' * 32}/audit", 96), ("/v1/listings", 128), ("/v1/peers", 32), ("/v1/words", 32)],
+)
+def test_requests_past_a_routes_limit_are_refused(site, path, most):
+    peer, *_ = site.found(3)
+    # Each request then lasts long enough for all to be under way at once.
+    distant = site.distant_client(peer, 700)
+    sure(partial(distant.call, "GET", "/v1/peers"))
+    connections = [connect(distant) for _ in range(most + 5)]
+    for connection in connections:
+        connection.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
+    answers = [connection.makefile("rb").read() for connection in connections]
+    assert sum(b"as many such requests as it can" in answer for answer in answers) == 5
+    assert "as many such" not in str(distant.call("GET", path).body)
+
+
+def test_a_replacement_names_at_most_256_images(site):
+    peer, *_ = site.found(3)
+    ids = [f"{number:032x}" for number in range(1, 258)]
+    assert peer.publish(descriptors(1), name="a", replaces=",".join(ids)).status == 400
+    assert sure(lambda: peer.publish(descriptors(1), name="a", replaces=",".join(ids[:256])))["replaced"] == 0
 
 
 @takes_minutes(2)

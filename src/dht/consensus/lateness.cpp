@@ -118,6 +118,7 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   std::optional<transport::Reply> reply =
       co_await context_.rpc.call(to, method, std::move(body), {.timeout = kReplyTimeout, .resend = false});
   if (!reply || reply->from != to.incarnation) {
+    neighbour(to.incarnation).line_clear_since = context_.now();
     co_return reply;
   }
   const Duration took = context_.now() - asked_at;
@@ -125,7 +126,7 @@ Task<std::optional<transport::Reply>> Lateness::timed_call(transport::Contact to
   replier.stall = std::max(replier.stall, took > kLate ? took : 0s);
   replier.least_round_trip = std::min(replier.least_round_trip, took);
   if (method.id == method::kHeartbeat.id && took > replier.least_round_trip + stretch(kQueueOnTrial)) {
-    replier.on_time_since = context_.now();
+    replier.on_time_since = replier.line_clear_since = context_.now();
   }
   if (to.address != context_.self.address) {
     quickest_ = std::min(quickest_.value_or(took), took);
@@ -201,11 +202,16 @@ Task<> Lateness::send_trial(transport::Contact suspended, std::string trial) {
   } else {
     const Duration on_time = on_time_for(suspended.incarnation).value_or(0s);
     Neighbour& tried = neighbour(suspended.incarnation);
+    tried.line_clear_since = context_.now() - line_clear_for(suspended.incarnation);
     tried.trial_answered_at = context_.now();
     tried.least_round_trip += kLeastRoundTripGrows;
     tried.on_time_since = context_.now() - on_time;
     tried.kept_up_at = on_time >= kMemory ? context_.now() : tried.kept_up_at;
   }
+}
+
+Duration Lateness::line_clear_for(Incarnation neighbour) const {
+  return on_time_for(neighbour) ? context_.now() - known(neighbour).line_clear_since : 0s;
 }
 
 std::optional<Duration> Lateness::on_time_for(Incarnation neighbour) const {

@@ -81,6 +81,8 @@ class Lateness {
   bool all_stall(const Config& config) const;
   // For how long the neighbour has answered trials with no strike or queue. Nothing if it has lately answered none.
   std::optional<Duration> on_time_for(Incarnation neighbour) const;
+  // The same, however late the trials' answers were. Only heartbeats count, which wait for no disk.
+  Duration line_clear_for(Incarnation neighbour) const;
   Time last_answered_trial(Incarnation neighbour) const { return known(neighbour).trial_answered_at; }
   // When it had last been on time for kMemory.
   Time last_kept_up(Incarnation neighbour) const { return known(neighbour).kept_up_at; }
@@ -99,6 +101,7 @@ class Lateness {
     Time next_probe{};
     Time probe_passed_at = Time::min();
     Time on_time_since{};
+    Time line_clear_since{};
     Time trial_answered_at = Time::min();
     Time kept_up_at{};
     Time last_used{};

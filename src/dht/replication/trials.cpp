@@ -54,12 +54,13 @@ Batch take_deletions(Replica& replica, size_t member, size_t room) {
   return deletions;
 }
 
-// A member that is too slow for whole batches must still lose what users remove. That takes only the padding's room.
-void add_deletions(Replica& replica, size_t member, wire::Forward& trial) {
+// A member that is too slow for whole batches must still lose what users remove. On a bad line, that takes only the
+// padding's room.
+void add_deletions(Replica& replica, size_t member, size_t allowed, wire::Forward& trial) {
   // For the part around the entries, and for the trial's other fields.
   constexpr size_t kFraming = 40;
-  const size_t used = std::min(trial.ByteSizeLong() + kFraming, transport::kFragmentBytes);
-  const Batch deletions = take_deletions(replica, member, transport::kFragmentBytes - used);
+  const size_t room = std::max(allowed, transport::kFragmentBytes);
+  const Batch deletions = take_deletions(replica, member, room - std::min(trial.ByteSizeLong() + kFraming, room));
   if (!deletions.empty()) {
     wire::Forward::Part& part = *trial.add_parts();
     *part.mutable_at() = range_epoch(replica.config());
@@ -76,7 +77,11 @@ void send_trials(Replicas& replicas, Lateness& lateness) {
       if (const Member& out = replica.config().members[place]; out.suspended) {
         wire::Forward& trial = trials[{out.peer.address, out.peer.incarnation}];
         const size_t allowed = allowance(lateness.on_time_for(out.peer.incarnation).value_or(0s));
-        allowed > 0 ? add_missed(replica, place, allowed, trial) : add_deletions(replica, place, trial);
+        if (allowed > 0) {
+          add_missed(replica, place, allowed, trial);
+        } else {
+          add_deletions(replica, place, allowance(lateness.line_clear_for(out.peer.incarnation)), trial);
+        }
       }
     }
   }

@@ -44,6 +44,7 @@ Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const
       .label = layout::parse_label(stored->encoded_label).value_or(Label()),
       .replaces = dht::Batch::parse(stored->replaces).value_or(dht::Batch()),
       .inherited = stored->inherited,
+      .edits = stored->edits,
       .done = record.is_done(store, *stored),
       .thumbnail = record.read_thumbnail(store, *stored),
       .frees_shared_thumbnail =
@@ -216,6 +217,7 @@ Objection Objection::parse(std::string_view reason) {
                       .label = layout::parse_label(encoded.label()).value_or(Label()),
                       .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
                       .inherited = encoded.inherited(),
+                      .edits = parse_edits(encoded.edited_at()),
                       .done = encoded.done(),
                       .thumbnail = encoded.thumbnail(),
                       .frees_shared_thumbnail = encoded.frees_shared_thumbnail()};
@@ -240,6 +242,7 @@ std::string Objection::reason() const {
   encoded.set_origin(static_cast<uint64_t>(origin));
   encoded.set_replaces(replaces.bytes());
   encoded.set_inherited(static_cast<uint32_t>(inherited.to_ulong()));
+  *encoded.mutable_edited_at() = encode_edits(edits);
   encoded.set_done(done);
   encoded.set_thumbnail(thumbnail);
   encoded.set_frees_shared_thumbnail(frees_shared_thumbnail);

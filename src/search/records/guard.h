@@ -52,6 +52,7 @@ struct Objection {
   // The tombstones of those that it replaces. Unless it is done, they may not have been sent.
   dht::Batch replaces;
   Label::Texts inherited;
+  Edits edits;
   bool done = false;
   std::string thumbnail;
   // No other listing shows the shared thumbnail, so the writer should delete it.
@@ -60,7 +61,12 @@ struct Objection {
   static Objection parse(std::string_view reason);
   std::string reason() const;
   OwnListing listing() const {
-    return {.label = label, .version = version, .replaces = replaces, .inherited = inherited, .origin = origin};
+    return {.label = label,
+            .version = version,
+            .replaces = replaces,
+            .inherited = inherited,
+            .origin = origin,
+            .edits = edits};
   }
 };
 

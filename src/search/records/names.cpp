@@ -20,10 +20,6 @@ size_t count_texts(const Label& label) { return (~label.empty_texts()).count(); 
 // `successor` would have if the edit had come first. False if none that it took over from is still live.
 bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
   bool has_predecessor = false;
-  size_t sources = 0;
-  for ([[maybe_unused]] const dht::Entry& tombstone : successor.replaces) {
-    ++sources;
-  }
   for (const dht::Entry& tombstone : successor.replaces) {
     const std::optional<layout::ParsedName> name = layout::parse_name(tombstone);
     const auto found = name ? listings.find(name->id) : listings.end();
@@ -32,10 +28,8 @@ bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
     }
     has_predecessor = true;
     if (OwnListing& old = found->second; old.version > tombstone.version) {
-      // Among several, a text that this one lacks may have come from another.
-      const Label::Texts unknown = sources == 1 ? Label::Texts() : old.label.empty_texts();
-      successor.label.copy_from(old.label, successor.inherited & ~unknown);
-      successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn;
+      successor.label.copy_from(old.label, successor.inherited & old.edits.texts_after(tombstone.version));
+      successor.label.thumbnail_withdrawn |= old.label.thumbnail_withdrawn && old.edits.withdrawal > tombstone.version;
       old.label = successor.label;
     }
   }
@@ -43,7 +37,8 @@ bool catch_up(OwnListing& successor, std::map<ImageId, OwnListing>& listings) {
 }
 
 Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
-  std::map<ImageId, dht::Version> replaced_at;
+  Legacy legacy;
+  auto& replaced_at = legacy.replaced_at;
   for (const OwnListing& listing : listings | std::views::values) {
     for (const dht::Entry& tombstone : listing.replaces) {
       if (const std::optional<layout::ParsedName> name = layout::parse_name(tombstone)) {
@@ -51,7 +46,6 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
       }
     }
   }
-  Legacy legacy{.heir_replaced_at = replaced_at[heir]};
   for (auto& [id, listing] : listings) {
     if (catch_up(listing, listings) && id == heir) {
       legacy.heir_caught_up = listing.label;
@@ -61,7 +55,7 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
   for (const auto& [id, listing] : listings) {
     if (id != heir) {
       ++legacy.listings;
-      if (listing.version > replaced_at[id]) {
+      if (!legacy.is_replaced(id, listing.version)) {
         labels_by_texts.emplace(count_texts(listing.label), listing.label);
       }
     }

@@ -30,10 +30,16 @@ struct Legacy {
   Label label;
   // How many of the namesakes are live.
   size_t listings = 0;
-  // One of them has replaced the heir's own listings below this version, so their texts are out of date.
-  dht::Version heir_replaced_at = dht::Version::none;
+  // The latest tombstone that any of them, or the heir's own listing, carries for an image.
+  std::map<ImageId, dht::Version> replaced_at;
   // If the heir's own listing has taken over from one of them before: its label, with their edits since.
   std::optional<Label> heir_caught_up;
+
+  // Then that listing's texts are out of date.
+  bool is_replaced(ImageId id, dht::Version listing) const {
+    const auto found = replaced_at.find(id);
+    return found != replaced_at.end() && listing < found->second;
+  }
 };
 
 // The live listing of a replacement that has had its turn.

@@ -109,7 +109,7 @@ struct Publisher::Job {
            edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
   }
 
-  Label own_label() const { return stored.version > legacy.heir_replaced_at ? stored.label : Label(); }
+  Label own_label() const { return legacy.is_replaced(record.id, stored.version) ? Label() : stored.label; }
 
   Label label() const {
     Label before = own_label();
@@ -125,6 +125,23 @@ struct Publisher::Job {
       return stored.inherited & edit.left_out();
     }
     return (own_label().empty_texts() | (legacy.heir_caught_up ? stored.inherited : Label::Texts())) & edit.left_out();
+  }
+
+  Edits edits(dht::Version version) const {
+    if (stored.version == dht::Version::none) {
+      return {};
+    }
+    Edits edits = stored.edits;
+    const Label now = label();
+    for (size_t i = 0; i < Label::kTexts.size(); ++i) {
+      if (const auto text = Label::kTexts.at(i); !edit.left_out()[i] || now.*text != stored.label.*text) {
+        edits.texts.at(i) = version;
+      }
+    }
+    if (edit.withdraws_thumbnail || now.thumbnail_withdrawn != stored.label.thumbnail_withdrawn) {
+      edits.withdrawal = version;
+    }
+    return edits;
   }
 
   // The tombstones of an unfinished replacement, which would be lost with the listing that this one overwrites.
@@ -350,6 +367,7 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
                  .replaces = tombstones_of(*job),
                  .inherited = job->inherited(),
                  .turn = job->turn,
+                 .edits = job->edits(*version),
                  .ranges_tried = job->ranges_tried});
     const dht::WriteResult result = co_await dht_.write(
         std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
@@ -453,7 +471,7 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
       co_return namesakes.failure();
     }
     if (namesakes->claim <= *claim) {
-      job->replaced = std::move(*namesakes);
+      job->replaced = *namesakes;
       std::erase_if(job->replaced.versions, [&](const auto& namesake) {
         return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));
       });
@@ -463,6 +481,12 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
         co_return unread();
       }
       job->legacy = std::move(*legacy);
+      // A listing that it spares may have outlived one of those that it ends, and must still count as the older.
+      for (const auto& [image, tombstone] : job->legacy.replaced_at) {
+        if (image != job->record.id && namesakes->versions.contains(image)) {
+          job->replaced.versions.emplace(image, dht::Version{static_cast<uint64_t>(tombstone) - 1});
+        }
+      }
       job->turn = job->only ? Turn() : Turn{*claim, job->edit.left_out()};
       co_return version;
     }

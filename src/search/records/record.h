@@ -86,6 +86,22 @@ struct Listing {
   Label label;
 };
 
+// The versions of the amendments that last set each part of a label. None for a part that is as it was first published.
+struct Edits {
+  // By their places in Label::kTexts.
+  std::array<dht::Version, Label::kTexts.size()> texts{};
+  dht::Version withdrawal = dht::Version::none;
+
+  Label::Texts texts_after(dht::Version version) const {
+    Label::Texts later;
+    for (size_t i = 0; i < texts.size(); ++i) {
+      later[i] = texts.at(i) > version;
+    }
+    return later;
+  }
+  bool operator==(const Edits&) const = default;
+};
+
 // What rivals need to know of a replacement that spares no image.
 struct Turn {
   // Of its claim to the name. None for any other write.
@@ -107,6 +123,7 @@ struct OwnListing {
   // The version at which it was first published, before any amendment.
   dht::Version origin = dht::Version::none;
   Turn turn;
+  Edits edits;
 };
 
 // One publisher's part in a record.

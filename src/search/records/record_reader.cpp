@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/records/records.pb.h"
+#include "search/records/statement.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::search {
@@ -64,6 +65,7 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const w
       own.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
       own.set_claim(static_cast<uint64_t>(listing.turn.claim));
       own.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+      *own.mutable_edited_at() = encode_edits(listing.edits);
       own.set_done(record.is_done(store, listing));
       own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
                                               : !record.read_thumbnail(store, listing).empty());
@@ -94,7 +96,8 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
                               .replaces = std::move(*replaces),
                               .inherited = own.inherited(),
                               .origin = dht::Version{own.origin()},
-                              .turn = {dht::Version{own.claim()}, own.left_out()}});
+                              .turn = {dht::Version{own.claim()}, own.left_out()},
+                              .edits = parse_edits(own.edited_at())});
   }
   return state;
 }

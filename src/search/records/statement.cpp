@@ -1,5 +1,7 @@
 #include "search/records/statement.h"
 
+#include <utility>
+
 #include "search/records/layout.h"
 
 namespace mosaic::search {
@@ -28,6 +30,25 @@ void add_signed(dht::Batch& batch, const PublisherKey& key, dht::Entry entry, wi
 
 }  // namespace
 
+EncodedEdits encode_edits(const Edits& edits) {
+  EncodedEdits encoded;
+  if (edits != Edits()) {
+    for (const dht::Version version : edits.texts) {
+      encoded.Add(static_cast<uint64_t>(version));
+    }
+    encoded.Add(static_cast<uint64_t>(edits.withdrawal));
+  }
+  return encoded;
+}
+
+Edits parse_edits(const EncodedEdits& encoded) {
+  if (std::cmp_not_equal(encoded.size(), Label::kTexts.size() + 1)) {
+    return {};
+  }
+  const auto at = [&](int index) { return dht::Version{encoded.Get(index)}; };
+  return {.texts = {at(0), at(1), at(2)}, .withdrawal = at(3)};
+}
+
 void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& record, dht::Version version,
                  const NewListing& listing) {
   const layout::Geometry geometry = record.geometry();
@@ -45,6 +66,7 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
   statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
   statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+  *statement.mutable_edited_at() = encode_edits(listing.edits);
   statement.set_ranges_tried(listing.ranges_tried);
   const ImageId id = record.id;
   const auto slot = layout::Slot::of(key.id(), listing.label.name);

@@ -29,6 +29,7 @@ struct NewListing {
   // The texts that it only took over from those listings.
   Label::Texts inherited;
   Turn turn;
+  Edits edits;
   // Every range that its postings need has just taken a write, so the first holder's debt does not bar it.
   bool ranges_tried = false;
 };
@@ -39,6 +40,10 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
 // Covers the publisher's lower versions of the listing of that name, or without a name of all its listings.
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
                    const std::optional<std::string>& name);
+
+using EncodedEdits = google::protobuf::RepeatedField<uint64_t>;
+EncodedEdits encode_edits(const Edits& edits);
+Edits parse_edits(const EncodedEdits& encoded);
 
 // Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
 std::optional<wire::Statement> genuine_statement(const dht::Entry& entry);

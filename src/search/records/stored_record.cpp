@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/records/records.pb.h"
+#include "search/records/statement.h"
 
 namespace mosaic::search {
 
@@ -29,6 +30,7 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.inherited = statement.inherited();
     listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
     listing.unless_removed = statement.unless_removed();
+    listing.edits = parse_edits(statement.edited_at());
     listing.turn = {dht::Version{statement.claim()}, statement.left_out()};
     if (statement.has_thumbnail()) {
       listing.thumbnail = layout::Tag{statement.thumbnail()};

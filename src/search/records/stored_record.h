@@ -29,6 +29,7 @@ struct StoredListing {
   dht::Version origin{};
   bool unless_removed = false;
   Turn turn;
+  Edits edits;
 };
 
 struct StoredBody {

@@ -161,5 +161,29 @@ TEST(OldCopies, GetDeletionsWhileTheirHolderIsTooSlowToReturn) {
   EXPECT_EQ(slow.disk.entries.at({kKey, "v"}).second, "");
 }
 
+TEST(OldCopies, GetThousandsOfDeletionsInSecondsIfOnlyTheirDiskIsSlow) {
+  TestNetwork network(4);
+  const auto save_all = [&](TestPeer& writer, std::string_view value, uint64_t version) {
+    Batch batch;
+    for (int entry = 0; entry < 5000; ++entry) {
+      batch.add({kKey, std::to_string(entry), Version{version}, value});
+    }
+    return network.world.run(writer.running->dht.write(std::move(batch), {})).status == WriteResult::Status::saved;
+  };
+  TestPeer& slow = *network.holders(kKey).back();
+  TestPeer& writer = *network.holders(kKey).front();
+  ASSERT_TRUE(save_all(writer, "private", 2));
+  slow.running->store.sync_time = [] { return 2s; };
+  for (int i = 0; i < 15; ++i) {
+    ASSERT_TRUE(network.put(writer, Key{static_cast<uint64_t>(kKey) + 1}, "."));
+    network.world.run_for(500ms);
+  }
+  ASSERT_EQ(network.holders(kKey).size(), 3);
+  ASSERT_TRUE(save_all(writer, "", 4));
+  network.world.run_for(10s);
+  EXPECT_TRUE(
+      std::ranges::none_of(slow.disk.entries, [](const auto& entry) { return entry.second.second == "private"; }));
+}
+
 }  // namespace
 }  // namespace mosaic::dht::testing

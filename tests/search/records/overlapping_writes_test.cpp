@@ -206,6 +206,41 @@ TEST_F(OverlappingWrites, AReplacementTakesOverTheTextsThoughOneHolderHasAnEarli
   EXPECT_EQ(labels_of({id, rescan.id}), std::vector{old});
 }
 
+TEST_F(OverlappingWrites, ARepeatedReplacementTakesOverOnlyWhatWasEdited) {
+  size_t outlived = 0;
+  for_every_overlap([&](const Race& race) {
+    ASSERT_TRUE(network.publish(kNear, image, {.name = name, .rights = "", .withdraws_thumbnail = true}));
+    ASSERT_TRUE(network.publish(kNear, new_image(), {.name = name, .title = "final", .url = "url", .rights = "CC0"}));
+    const vision::Features rescan = new_image();
+    ASSERT_TRUE(
+        race(replacing(rescan, {.name = name, .withdraws_thumbnail = false}), editing({.name = name, .url = "edited"}))
+            .first);
+    const bool outlives = network.read(id).live();
+    outlived += outlives ? 1 : 0;
+    ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
+    const Label expected{.name = name, .title = "final", .url = outlives ? "edited" : "url", .rights = "CC0"};
+    EXPECT_EQ(labels_of({id, id_of(rescan)}), std::vector{expected});
+  });
+  EXPECT_GT(outlived, 0);
+}
+
+TEST_F(OverlappingWrites, AListingThatOutlivedItsReplacementStaysTheOlderThoughItIsSparedOnce) {
+  size_t outlived = 0;
+  for_every_overlap([&](const Race& race) {
+    const vision::Features second = new_image();
+    const Acknowledged both =
+        race(replacing(second, {.name = name, .title = "new", .rights = ""}), editing({.name = name, .url = "edited"}));
+    outlived += network.read(id).live() ? 1 : 0;
+    const std::set<ImageId> only{id_of(second)};
+    ASSERT_TRUE(both.first && world.run(at(kNear).replace(new_image(), {.name = name}, soon(kNear), only)));
+    const vision::Features last = new_image();
+    ASSERT_TRUE(network.replace(kNear, last, {.name = name}));
+    const Label expected{.name = name, .title = "new", .url = both.second ? "edited" : ""};
+    EXPECT_EQ(labels_of({id, id_of(last)}), std::vector{expected});
+  });
+  EXPECT_GT(outlived, 0);
+}
+
 TEST_F(OverlappingWrites, ARepeatedReplacementKeepsTheEditsOfBothListings) {
   for_every_overlap([&](const Race& race) {
     const vision::Features rescan = new_image();

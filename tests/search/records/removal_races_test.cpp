@@ -230,38 +230,15 @@ TEST_F(RemovalRaces, AListingBelowTheFenceIsRefused) {
   EXPECT_EQ(Objection::parse(result.refusals[0].reason).kind, Objection::Kind::below_fence);
 }
 
-class RemovalBesideASlowDisk : public RemovalRaces {
- protected:
-  // No posting may go before every holder has synced the fence.
-  void SetUp() override {
-    ASSERT_TRUE(network.publish(kOurs, image));
-    ASSERT_TRUE(network.remove(kOurs, id));
-    const uint64_t postings = network.postings_stored();
-    world.host(slow).disk().set_latency(2 * kBriefly, 2 * kBriefly);
-    ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[0], id).fence != dht::Version::none; }));
-    world.run_for(kBriefly);
-    ASSERT_EQ(network.postings_stored(), postings);
-  }
-
-  const size_t slow = holders[3];
-};
-
-TEST_F(RemovalBesideASlowDisk, NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence) {
-  world.host(slow).disk().set_latency(simulated::MemoryDisk::kUsualLeastLatency,
-                                      simulated::MemoryDisk::kUsualMostLatency);
+TEST_F(RemovalRaces, NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  const uint64_t postings = network.postings_stored();
+  world.host(holders[3]).disk().set_latency(2 * kBriefly, 2 * kBriefly);
+  ASSERT_TRUE(world.run_until([&] { return network.stored_at(holders[0], id).fence != dht::Version::none; }));
+  world.run_for(kBriefly);
+  EXPECT_EQ(network.postings_stored(), postings);
   world.run_for(RecordNetwork::kTidyTime);
-  EXPECT_EQ(network.postings_stored(), 0);
-}
-
-TEST_F(RemovalBesideASlowDisk, OnlyASuspendedHolderKeepsPostingsAndOnlyUntilItIsReplaced) {
-  world.run_for(RecordNetwork::kTidyTime);
-  const uint64_t kept = network.node(slow).store().totals().postings;
-  EXPECT_EQ(network.postings_stored(), kept);
-  for (const dht::RangeStatus& held : network.node(slow).dht().status().ranges) {
-    EXPECT_FALSE(kept > 0 && held.range.contains(index::kFirstWord) && held.answers_reads);
-  }
-  EXPECT_TRUE(network.search(image).empty());
-  world.run_for(2min);
   EXPECT_EQ(network.postings_stored(), 0);
 }
 

@@ -18,14 +18,6 @@ class Replacements : public testing::Test {
     co_return static_cast<bool>(published);
   }
 
-  Task<bool> ends_at_once(ImageId old, uint32_t image) {
-    const size_t peer = image % 5;
-    if (!co_await replace(peer, image, "a")) {
-      co_return false;
-    }
-    co_return !(co_await network.node(peer).records().read(RecordQuery::of(old), network.in(5s, peer)))->live();
-  }
-
   Task<bool> remove_named(std::string name, Duration wait) {
     co_await Sleep(world.clock(), wait);
     co_return static_cast<bool>(co_await network.node(kOurs).publisher().remove_named(name, network.in(10s, kOurs)));
@@ -105,13 +97,16 @@ TEST_F(Replacements, OfDozensAllSucceedAndNoTextIsLost) {
 
 TEST_F(Replacements, NoneIsAcknowledgedWhileTheOldImageIsListed) {
   const ImageId old = *network.publish(0, made_up_image(64), {.name = "a"});
-  // Its tombstone takes long to be saved.
-  world.fabric().set_all_links({.delay = 60ms, .jitter = kDelay});
+  network.node(network.holders_of(old).front()).dht().add_write_guard([old](const dht::Entry& entry) {
+    return entry.key == old.key ? std::optional<std::string>("no tombstone is saved") : std::nullopt;
+  });
   std::vector<Task<bool>> racers;
-  for (uint32_t image = 0; image < 64; ++image) {
-    racers.push_back(ends_at_once(old, image));
+  racers.reserve(16);
+  for (uint32_t image = 0; image < 16; ++image) {
+    racers.push_back(replace(image % 5, image, "a"));
   }
-  EXPECT_EQ(race(std::move(racers)), std::vector(64, true));
+  EXPECT_EQ(race(std::move(racers)), std::vector(16, false));
+  EXPECT_GT(live_among(0, 16).size(), 0);
 }
 
 TEST_F(Replacements, OneThatOverlapsARemovalOfItsNameKeepsNoRemovedText) {
