@@ -78,7 +78,8 @@ void name_peers(Health& health, bool may_lack_quorum) {
                                     : ", or add peers instead"));
   }
   if (!health.full.empty()) {
-    health.add(State::degraded, fmt::format("{} full or cannot write. Free disk space there, raise --max-disk, or add peers. If the disk has room, check it for errors.",
+    health.add(State::degraded, fmt::format("{} full or cannot write. Free disk space there, raise --max-disk, or add "
+                                            "peers. If the disk has room, check it for errors.",
                                             the_peers(health.full, "is", "are")));
   }
   if (!health.slow.empty()) {
