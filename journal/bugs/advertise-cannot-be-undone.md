@@ -8,3 +8,5 @@
 have found it by itself. In an older folder it counts as given on the command line.
 
 **Test.** `test_advertise_is_undone_like_any_other_option`.
+
+`test_advertise_is_undone_like_any_other_option` was later seen to fail with 9d7d5af.

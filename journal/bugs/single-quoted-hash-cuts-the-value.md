@@ -4,4 +4,5 @@
 
 **Cause and fix.** The test for a quote that a comment has cut short knew only double quotes. It now knows both.
 
-**Test.** `test_a_quote_that_a_comment_cuts_short_is_refused`.
+**Test.** `test_a_quote_that_a_comment_cuts_short_is_refused`. With 9d7d5af it hung, since the peer started and ran. Its file now has a second
+bad line, and it fails there at once.

@@ -194,6 +194,39 @@ def test_up_does_not_take_another_clusters_peers_for_its_own(tmp_path):
     assert done.returncode == 1 and "another program answers" in done.stderr
 
 
+def test_options_that_no_peer_takes_are_not_saved():
+    with running_network(3) as running:
+        done = mosaic("cluster", "up", "--dir", running.folder, "--", "--bogus", check=False)
+        assert done.returncode == 1 and "--bogus" in done.stderr
+        assert "--bogus" not in (running.folder / "cluster.json").read_text()
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_the_first_host_founds_no_second_network_when_its_command_is_given_again(tmp_path, is_emptied):
+    base = free_ports(18)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.1:{base + 6 * i}\n" for i in range(3)))
+    (tmp_path / "secret").write_text(os.urandom(16).hex())
+    first, *others = machines = [Network(tmp_path / f"machine{i}") for i in range(3)]
+    shared = ("--peers", 3, "--founding-peers", 3, "--hosts", tmp_path / "hosts", "--secret-file", tmp_path / "secret")
+    try:
+        for i, machine in enumerate(machines):
+            machine.cluster("up", *shared, "--host-index", i)
+        saved = others[0].peers[0].request("POST", "/v1/images", os.urandom(1280), "application/x-descriptors").json()
+        for peer in first.peers:
+            peer.run("leave")
+        first.cluster("down")
+        if is_emptied:
+            shutil.rmtree(first.folder)
+        done = mosaic("cluster", "up", "--dir", first.folder, *shared, "--host-index", 0, check=False)
+        if is_emptied:
+            assert first.peers[0].request("GET", f"/v1/images/{saved['id']}").status == 200
+        else:
+            assert "has left" in done.stderr
+    finally:
+        for machine in machines:
+            mosaic("cluster", "down", "--dir", machine.folder, check=False)
+
+
 def test_a_taken_port_is_named(tmp_path):
     base = free_ports(6)
     with socket.create_server(("127.0.0.1", base + 3)):

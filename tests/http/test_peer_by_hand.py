@@ -189,7 +189,8 @@ def test_a_membership_that_cannot_be_read_is_not_taken_for_damaged(operator, tmp
 def test_a_quote_that_a_comment_cuts_short_is_refused(operator, tmp_path):
     operator.init("a")
     for quote in "'\"":
-        (tmp_path / "peer.conf").write_text(f"machine = {quote}a#b{quote}\n")
+        # The second line ends a peer that lets the first pass.
+        (tmp_path / "peer.conf").write_text(f"machine = {quote}a#b{quote}\nunknown = 1\n")
         assert "is not closed" in refusal("peer", *operator.place("a"), "--config", tmp_path / "peer.conf")
 
 

@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
 #include <deque>
@@ -16,6 +17,7 @@
 
 #include "app/client/readiness.h"
 #include "app/peer/addresses.h"
+#include "app/peer/commands.h"
 #include "app/peer/invite.h"
 #include "app/peer/membership.h"
 #include "app/peer/secret_files.h"
@@ -105,6 +107,19 @@ void require_silence_at(const ClusterPeer& stopped) {
   }
 }
 
+// Saved options that no peer accepts would stop each later restart.
+void require_peer_options(const std::vector<std::string>& options) {
+  CLI::App program;
+  app::add_peer_command(program);
+  CLI::App& peer = *program.get_subcommand("peer");
+  peer.callback([] {});
+  try {
+    peer.parse(std::vector(options.rbegin(), options.rend()));
+  } catch (const CLI::ParseError& error) {
+    throw std::runtime_error(fmt::format("`mosaic peer` does not take these options: {}", error.what()));
+  }
+}
+
 }  // namespace
 
 void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::seconds timeout) {
@@ -153,6 +168,7 @@ std::vector<ClusterPeer> Cluster::running_peers() const {
 }
 
 void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
+  require_peer_options(options.peer_options);
   if (file_.peers.empty()) {
     create(options, timeout);
     return;
