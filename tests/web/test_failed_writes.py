@@ -1,5 +1,6 @@
 """What the web page does when a write fails, is slow, or arrives late."""
 
+import os
 import zlib
 
 import numpy as np
@@ -136,3 +137,35 @@ def test_a_retry_does_not_undo_a_later_change(page, network, tmp_path, change):
     page.click("Retry the 1 that failed")
     page.until(lambda: "Published 1" in page.one("#batch").text or "removed" in page.one("#batch").text)
     assert saved_titles(network, name) == ["Corrected"] * (change == "edit")
+
+
+def test_a_failed_file_stays_in_the_report_beside_a_namesake_of_its_size(page, tmp_path):
+    spoil_writes(page, "if (count === 1) return busy();")
+    page.enter_token()
+    for box, says in enumerate(("Published 0 of 1 picture.", "Published 1 of 2 pictures.")):
+        (tmp_path / str(box)).mkdir()
+        file = paint(tmp_path / f"{box}/0001.jpg", village(70 + box))
+        os.truncate(file, 1_000_000)
+        publish_by_page(page, file)
+        page.until_it_says(says)
+    page.until_it_says("Retry the 1 that failed")
+
+
+def test_continuing_does_not_undo_the_removal_of_a_file_that_was_waiting(page, network, tmp_path):
+    first, waiting = (paint(tmp_path / f"{name}.jpg", village(72 + len(name))) for name in ("first", "waiting"))
+    network.peers[0].request("POST", "/v1/images?name=waiting.jpg", waiting.read_bytes(), "image/jpeg")
+    spoil_writes(page, "if (count === 1) await released();")
+    page.enter_token()
+    page.one("#filter").send_keys("waiting.jpg")
+    publish_by_page(page, f"{first}\n{waiting}")
+    page.until(lambda: page.browser.execute_script("return 'release' in window"))
+    page.click("Stop")
+    release_write(page)
+    page.until_it_says("Continue")
+    page.until(lambda: page.all('button[aria-label="Remove waiting.jpg"]'))
+    page.one('button[aria-label="Remove waiting.jpg"]').click()
+    page.browser.switch_to.alert.accept()
+    page.until_it_says("Removed waiting.jpg.")
+    page.click("Continue")
+    page.until(lambda: "Published 2" in page.one("#batch").text or "removed" in page.one("#batch").text)
+    assert saved_titles(network, "waiting.jpg") == []

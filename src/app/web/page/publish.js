@@ -17,10 +17,11 @@ let running = null;
 // The latest files, after the earlier ones that are still not published. A reload keeps only those ones' names.
 let batch = JSON.parse(sessionStorage.getItem(UNPUBLISHED_KEY) ?? "[]").map((file) => ({ file, error: new ApiError("reloaded") }));
 
-const isSameFile = (a, b) => a.name === b.name && a.size === b.size;
+// Scans from different boxes often have one name and one size.
+const isSameFile = (a, b) => a.name === b.name && a.size === b.size && a.lastModified === b.lastModified;
 
 function keepUnpublished() {
-  const files = batch.filter((job) => !job.done).map(({ file }) => ({ name: file.name, size: file.size }));
+  const files = batch.filter((job) => !job.done).map(({ file }) => ({ name: file.name, size: file.size, lastModified: file.lastModified }));
   try {
     sessionStorage.setItem(UNPUBLISHED_KEY, JSON.stringify(files));
   } catch {
@@ -61,9 +62,9 @@ function showReport() {
   report.replaceChildren(summary, element("ul", { className: "remarks" }, remarks));
 }
 
-// An earlier try may have published the file, and what the user has done to that listing since must stay.
+// The file may be listed already, and what the user has done to that listing since choosing the file must stay.
 async function queryFor(job, signal) {
-  if (!job.changes?.length) return job.query;
+  if (job.changes.length === 0) return job.query;
   const query = { ...job.query };
   const edits = job.changes.filter((change) => change.fields);
   if (edits.length < job.changes.length) query.unless_removed = true;
@@ -90,7 +91,6 @@ async function run(jobs) {
     progress.textContent = `Publishing ${number(done + 1)} of ${number(jobs.length)}…`;
     try {
       const query = await queryFor(job, signal);
-      job.changes ??= [];
       const { page, pages } = await write("POST", "images", { query, file: job.file, signal });
       Object.assign(job, { done: true, error: null, page, pages });
       keepUnpublished();
@@ -117,7 +117,7 @@ export function chooseToPublish(files) {
 form.onsubmit = (event) => {
   event.preventDefault();
   const words = fieldsToSend(form, (text) => text || byId("publish-clear").checked);
-  const jobs = [...byId("publish-files").files].map((file) => ({ file, query: { name: file.name, ...words } }));
+  const jobs = [...byId("publish-files").files].map((file) => ({ file, changes: [], query: { name: file.name, ...words } }));
   batch = [...batch.filter((earlier) => !earlier.done && !jobs.some((job) => isSameFile(job.file, earlier.file))), ...jobs];
   form.reset();
   run(jobs);
