@@ -9,6 +9,7 @@ import ipaddress
 import json
 import math
 import os
+import re
 import socket
 import ssl
 import threading
@@ -172,6 +173,13 @@ def _bytes_of(image: Image) -> bytes:
     return Path(image).read_bytes()
 
 
+def _text_of(value: object) -> str:
+    """Bytes of a file's name that are not UTF-8 are spelled as in a URL, as the commands do."""
+    if isinstance(value, bool):
+        return str(value).lower()
+    return re.sub("[\udc80-\udcff]", lambda escaped: f"%{ord(escaped[0]) - 0xDC00:02X}", str(value))
+
+
 def _leads_to_this_machine(connection: socket.socket) -> bool:
     """Judges the connection itself, since a name may have several addresses, and others later."""
     host, port = connection.getpeername()[:2]
@@ -290,7 +298,7 @@ class Client:
 
     def _call(self, method: str, path: str, parameters: _Parameters, body: bytes = b"") -> dict[str, Any]:
         given = {name: value for name, value in parameters.items() if value is not None}
-        texts = {name: str(value).lower() if isinstance(value, bool) else value for name, value in given.items()}
+        texts = {name: _text_of(value) for name, value in given.items()}
         query = urlencode(texts, quote_via=quote)
         target = f"{path}?{query}" if query else path
         is_write = method != "GET" and path != "/v1/search"

@@ -96,7 +96,7 @@ def test_a_rescan_stays_removed_with_the_cache_of_the_last_release(site):
     (file,) = renumber(peer, [1])
     # That release wrote only the image's origin, and the file's fingerprint with the id.
     (log,) = cache().iterdir()
-    _, _, origin, _, acknowledged = log.read_text().splitlines(keepends=True)
+    _, origin, *_, acknowledged = log.read_text().splitlines(keepends=True)
     log.write_text(origin + acknowledged)
     peer.must("remove", file)
     save(file, rescan(picture(1)))

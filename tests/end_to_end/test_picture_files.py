@@ -1,9 +1,11 @@
 """Files with several pages, and files whose id has changed since version 0.4.0."""
 
+import os
 import re
 import struct
 import subprocess
 import zlib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -74,6 +76,12 @@ def former_id(peer, scan, picture):
     return peer.request("POST", f"/v1/images?name={scan.name}&title=Kept", misread, "image/tiff").json()["id"]
 
 
+def leave_an_earlier_versions_cache():
+    cache = Path(os.environ["XDG_CACHE_HOME"]) / "mosaic"
+    cache.mkdir(parents=True, exist_ok=True)
+    (cache / "published-files-2").touch()
+
+
 def test_removing_a_file_removes_its_former_id(peer, scan, former_id):
     peer.run("publish", scan, "--name", "again")
     assert len(listed(peer)) == 2
@@ -105,6 +113,24 @@ def test_a_sync_moves_a_listing_to_the_new_id(peer, scan, former_id, options):
     assert result["id"] != former_id
     assert listed(peer) == {result["id"]: "Kept"}
     assert sync(peer, scan, *options)["status"] == "unchanged"
+
+
+@pytest.mark.parametrize("synced_first", [True, False])
+def test_a_file_that_was_removed_under_its_former_id_stays_removed_when_renamed(peer, scan, former_id, synced_first):
+    peer.run("remove", former_id)
+    if synced_first:
+        assert sync(peer, scan)["status"] == "skipped"
+    else:
+        leave_an_earlier_versions_cache()
+    scan.rename(scan.with_name("renamed.tif"))
+    assert sync(peer, scan)["status"] == "skipped"
+
+
+def test_a_thumbnail_that_was_withdrawn_under_a_former_id_stays_away_after_a_rename(peer, scan, former_id):
+    peer.request("PATCH", f"/v1/images/{former_id}?name={scan.name}&thumbnail=false")
+    leave_an_earlier_versions_cache()
+    scan.rename(scan.with_name("renamed.tif"))
+    assert peer.request("GET", f"/v1/images/{sync(peer, scan)['id']}/thumbnail").status == 404
 
 
 def test_a_file_under_two_names_moves_both_listings(peer, scan, picture, former_id):

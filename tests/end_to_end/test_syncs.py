@@ -1,6 +1,7 @@
 """A sync removes only what the user named, brings back nothing that was removed, and reports what is so."""
 
 import json
+import os
 import shutil
 import unicodedata
 import zlib
@@ -130,7 +131,7 @@ def test_rescanned_pages_keep_their_own_texts(peer, client, scan, synced_first):
         sync(peer, "albums")
     ids = sync(peer, "albums", "--replace")["page_ids"]
     assert titles(peer) == dict(zip(ids, ["Plate 1", "Plate 3", "Plate 2", "Plate 4"], strict=True))
-    assert [has_thumbnail(peer, image_id) for image_id in ids] == [True, False, not synced_first, not synced_first]
+    assert [has_thumbnail(peer, image_id) for image_id in ids] == [True, False, True, True]
 
 
 def test_a_page_whose_texts_would_be_lost_is_kept(peer, client, scan):
@@ -321,3 +322,25 @@ def test_an_earlier_versions_cache_still_tells_a_rescan_from_a_namesake(peer, sc
     assert sync(peer, "a.tif")["status"] == "published"
     cache.unlink()
     assert sync(peer, scan("a.tif", 2), "--replace")["replaced"] == 1
+
+
+@pytest.mark.parametrize("given", ["scans/loans", "scans/loans/1.tif"])
+@pytest.mark.parametrize("has_row", [True, False])
+def test_a_part_of_a_collection_gets_no_row_of_a_namesake_above_it(peer, scan, tmp_path, given, has_row):
+    scan("scans/1.tif", 1), scan("scans/loans/1.tif", 2), scan("scans/loans/2.tif", 3)
+    (tmp_path / "list.csv").write_text("file,title\n1.tif,Ours\nloans/2.tif,Other\n" + "loans/1.tif,Loan\n" * has_row)
+    peer.run("publish", given, "--manifest", "list.csv", check=False)
+    assert set(titles(peer).values()) - {"Other"} == ({"Loan"} if has_row else set())
+
+
+def test_a_row_whose_texts_look_like_headings_is_a_row(peer, scan, tmp_path):
+    (tmp_path / "list.csv").write_text("file,title,rights\na.tif,Path,Copyright\n")
+    peer.run("publish", scan("a.tif", 1), "--manifest", "list.csv")
+    assert list(titles(peer).values()) == ["Path"]
+
+
+def test_python_spells_a_name_that_is_not_utf8_as_the_command_does(peer, client, scan):
+    file = scan(os.fsdecode(b"caf\xe9.tif"), 1)
+    client.publish(file)
+    assert [listing.name for listing in client.listings()] == ["caf%E9.tif"]
+    assert client.remove_named(file).removed == 1

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <numeric>
+#include <set>
 #include <thread>
 
 #include "app/client/output.h"
@@ -25,8 +27,12 @@ Json rejection(const InputFile& file, const Rejected& rejected) {
 
 Json result_of(const Batch::Work& work, BatchWorker& worker, const InputFile& file, size_t position) {
   try {
+    Json outcome = work(worker, position);
+    if (outcome.is_null()) {
+      return outcome;
+    }
     Json result{{"file", as_utf8(file.path.string())}};
-    result.update(work(worker, position));
+    result.update(outcome);
     return result;
   } catch (const Rejected& rejected) {
     return rejection(file, rejected);
@@ -45,53 +51,74 @@ void show_progress(const std::string& line) {
 }  // namespace
 
 void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& work) {
-  const auto began = SteadyClock::now();
-  std::atomic<size_t> next = 0;
   // One more than the cores, since an extractor also waits for its file.
   ExtractorPool extractors(std::min(std::thread::hardware_concurrency() + 1, kMostExtractors));
+  std::vector<Json> results(files.size());
+  std::vector<size_t> positions(files.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  while (!positions.empty() && !stopped_by_) {
+    run_pass(positions, jobs, extractors, results,
+             [&](BatchWorker& worker, size_t position) { return result_of(work, worker, files[position], position); });
+    std::erase_if(positions, [&](size_t position) { return !results[position].is_null(); });
+  }
+  for (Json& result : results) {
+    if (!result.is_null()) {
+      results_.push_back(std::move(result));
+    }
+  }
+}
+
+void Batch::run_pass(std::span<const size_t> positions, unsigned jobs, ExtractorPool& extractors,
+                     std::span<Json> results, const Work& work) {
+  const auto began = SteadyClock::now();
+  std::atomic<size_t> next = 0;
   PeerClient::Progress progress = began;
   std::mutex mutex;
-  std::map<size_t, Json> waiting;
+  std::set<size_t> waiting;
   size_t reported = 0;
 
-  const auto report_in_order = [&](size_t position, Json result) {
+  const auto report_in_order = [&](size_t turn, Json result) {
     const std::lock_guard lock(mutex);
     progress = SteadyClock::now();
-    waiting[position] = std::move(result);
+    results[positions[turn]] = std::move(result);
+    waiting.insert(turn);
     show_progress("");
-    for (; waiting.contains(reported); ++reported) {
-      add(std::move(waiting.extract(reported).mapped()));
+    for (; waiting.erase(reported) > 0; ++reported) {
+      report(results[positions[reported]]);
     }
     const size_t done = reported + waiting.size();
     const double seconds_each = std::chrono::duration<double>(SteadyClock::now() - began).count() / done;
-    show_progress(
-        fmt::format("{} of {}, about {:.0f} s to go", done, files.size(), seconds_each * (files.size() - done)));
+    show_progress(fmt::format("{} of {}, about {:.0f} s to go", done, positions.size(),
+                              seconds_each * (positions.size() - done)));
   };
   const auto take_files = [&] {
     try {
       BatchWorker worker{.peer = PeerClient(options_, &progress), .extractors = extractors};
-      for (size_t position = next++; position < files.size(); position = next++) {
-        report_in_order(position, result_of(work, worker, files[position], position));
+      for (size_t turn = next++; turn < positions.size(); turn = next++) {
+        report_in_order(turn, work(worker, positions[turn]));
       }
     } catch (const std::exception&) {
-      next = files.size();
+      next = positions.size();
       const std::lock_guard lock(mutex);
       stopped_by_ = std::current_exception();
     }
   };
 
   std::vector<std::jthread> threads;
-  while (threads.size() < std::min<size_t>(jobs, files.size())) {
+  while (threads.size() < std::min<size_t>(jobs, positions.size())) {
     threads.emplace_back(take_files);
   }
   threads.clear();
   show_progress("");
-  for (auto& [position, result] : waiting) {
-    add(std::move(result));
+  for (const size_t turn : waiting) {
+    report(results[positions[turn]]);
   }
 }
 
-void Batch::add(Json result) {
+void Batch::report(const Json& result) {
+  if (result.is_null()) {
+    return;
+  }
   if (result.contains("error")) {
     fmt::print(stderr, "{}: {}: {}\n", shown(result["status"]), shown(result["file"]), shown(result["message"]));
   } else if (!options_.json) {
@@ -99,6 +126,10 @@ void Batch::add(Json result) {
     std::fflush(stdout);
   }
   ++counts_[result["status"]];
+}
+
+void Batch::add(Json result) {
+  report(result);
   results_.push_back(std::move(result));
 }
 

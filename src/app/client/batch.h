@@ -22,7 +22,8 @@ struct BatchWorker {
 // "ignored" if it was optional and is no image, with an "error" and a "message".
 class Batch {
  public:
-  // Returns the file's result, without "file". It runs on any thread.
+  // Returns the file's result, without "file". It runs on any thread. After null, it is called again in the next pass,
+  // which begins when all files have had this one.
   using Work = std::function<Json(BatchWorker&, size_t position)>;
   using Describe = std::function<std::string(const Json& result)>;
 
@@ -40,6 +41,10 @@ class Batch {
   bool finish() const;
 
  private:
+  void run_pass(std::span<const size_t> positions, unsigned jobs, ExtractorPool& extractors, std::span<Json> results,
+                const Work& work);
+  void report(const Json& result);
+
   const PeerOptions& options_;
   Describe describe_;
   std::vector<Json> results_;

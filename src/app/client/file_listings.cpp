@@ -1,13 +1,12 @@
 #include "app/client/file_listings.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "app/client/label_change.h"
 
 namespace mosaic::app::client {
 namespace {
-
-using Replaced = PublishedFiles::Replaced;
 
 // A name that more images have says nothing about any one of them.
 constexpr size_t kMostNamesakesAsked = 16;
@@ -31,11 +30,16 @@ bool has_all_postings(PeerClient& peer, const std::string& id) {
 
 }  // namespace
 
+FileContents known_contents(const InputFile& file, const PublishedFiles& published) {
+  FileContents contents{.fingerprint = PublishedFiles::fingerprint(file.path)};
+  contents.ids = published.find(contents.fingerprint);
+  contents.is_known = !contents.ids.empty();
+  return contents;
+}
+
 FileListings::FileListings(BatchWorker& worker, const InputFile& file, const std::string& name,
-                           const PublishedFiles& published, Rules rules)
-    : fingerprint(PublishedFiles::fingerprint(file.path)),
-      ids(published.find(fingerprint)),
-      is_known(!ids.empty()),
+                           const PublishedFiles& published, Rules rules, FileContents contents)
+    : FileContents(std::move(contents)),
       worker_(worker),
       file_(file),
       name_(name),
@@ -53,34 +57,49 @@ void FileListings::read() {
 void FileListings::look() {
   const Json catalogue = worker_.peer.listings(name_);
   pages.clear();
-  state = ids;
   for (const search::ImageId id : ids) {
     const Json record = worker_.peer.own_record(id.text(), name_);
     const Json& listings = record.at("listings");
-    const Replaced replaced = published_.replaced(id.text());
     const bool shows_removal = rules_.keeps_removals && was_removed(record);
     const bool outlives_removal = shows_removal && is_still_published(record) &&
                                   (!record.value("name_removed", false) || has_moved_here(id, catalogue));
     pages.push_back({.id = id.text(),
                      .listing = listing_with(listings, "name", name_),
                      .in_catalogue = listing_with(catalogue, "id", id.text()),
-                     .is_published_under_any_name = !listings.empty() || replaced != Replaced::no,
-                     .is_withdrawn_under_any_name = std::any_of(listings.begin(), listings.end(), is_withdrawn) ||
-                                                    replaced == Replaced::without_thumbnail,
+                     .is_published_under_any_name = !listings.empty() || published_.was_replaced(id.text()),
+                     .is_withdrawn_under_any_name = has_withdrawal(record),
                      .stays_removed = shows_removal && !outlives_removal,
                      .outlives_removal = outlives_removal});
-    if (Page& page = pages.back(); is_known && page.is_listed() && record.value("needs_audit", false)) {
+    Page& page = pages.back();
+    std::copy_if(listings.begin(), listings.end(), std::back_inserter(page.other_listings),
+                 [&](const Json& one) { return one != page.listing; });
+    page.later_listings = std::find(listings.begin(), listings.end(), page.listing) - listings.begin();
+    if (is_known && page.is_listed() && record.value("needs_audit", false)) {
       page.listing["done"] = page.listing["done"] == true && has_all_postings(worker_.peer, page.id);
     }
   }
   sort_namesakes(catalogue);
-  if (rules_.keeps_removals && std::ranges::any_of(pages, &Page::is_new)) {
-    const Json removed = worker_.peer.removed_listings(name_);
+  departed.clear();
+  stand_ins.clear();
+  stood_for.clear();
+  removed_before_.clear();
+  removed_by_name_.clear();
+  listed_elsewhere_.clear();
+  if (std::ranges::any_of(pages, &Page::is_new)) {
+    const Json removed = rules_.keeps_removals ? worker_.peer.removed_listings(name_) : Json::array();
     find_removals_in_catalogue(removed);
-    if (const PublishedFiles::State* last = find_last_state(catalogue, removed)) {
-      find_rescans_of_removed_pages(*last);
+    for (const auto& [id, then] : find_last_images(catalogue, removed)) {
+      read_departed(id, then);
     }
   }
+}
+
+bool FileListings::has_withdrawal(const Json& record) const {
+  const Json& listings = record.at("listings");
+  // The cache also serves other networks, in which the image may never have been.
+  const bool is_gone = listings.empty() && (record.at("removed") == true || record.at("any_name_removed") == true);
+  return is_gone ? published_.was_withdrawn(record.at("id"))
+                 : std::any_of(listings.begin(), listings.end(), is_withdrawn);
 }
 
 // From this name, or from another and so from the network: the file may have been renamed since.
@@ -88,15 +107,14 @@ bool FileListings::was_removed(const Json& record) const {
   const Json& listings = record.at("listings");
   return listing_with(listings, "name", name_).is_null() &&
          (record.at("removed") == true || record.value("name_removed", false) ||
-          (listings.empty() && record.at("any_name_removed") == true &&
-           published_.replaced(record.at("id")) == Replaced::no));
+          (listings.empty() && record.at("any_name_removed") == true && !published_.was_replaced(record.at("id"))));
 }
 
 // Under another name, or it was until a replacement took that one. Then the file may be all that still shows it.
 bool FileListings::is_still_published(const Json& record) const {
   const std::string id = record.at("id");
   return !record.at("listings").empty() ||
-         (published_.replaced(id) != Replaced::no && !published_.was_replaced_under(id, name_) &&
+         (published_.was_replaced(id) && !published_.was_replaced_under(id, name_) &&
           (record.at("removed") == false || published_.was_replaced_after_removal(id)));
 }
 
@@ -117,16 +135,21 @@ bool FileListings::is_earlier(const std::string& id) const {
   return rules_.name_is_chosen || published_.state_with(file_.path, id) != nullptr;
 }
 
+const std::vector<FormerId>& FileListings::read_former_ids() {
+  if (!former_ids) {
+    former_ids = former_ids_of(file_, worker_.extractors);
+  }
+  return *former_ids;
+}
+
 // Null unless an earlier version gave the file this id. A document must have been read, to tell its pages apart.
 const FormerId* FileListings::as_former(const std::string& id) {
   if (features.empty() && pages.size() > 1) {
     return nullptr;
   }
-  if (!former_ids_) {
-    former_ids_ = former_ids_of(file_, worker_.extractors);
-  }
-  const auto found = std::ranges::find(*former_ids_, id, [](const FormerId& old) { return old.id.text(); });
-  return found == former_ids_->end() ? nullptr : &*found;
+  const std::vector<FormerId>& all = read_former_ids();
+  const auto found = std::ranges::find(all, id, [](const FormerId& old) { return old.id.text(); });
+  return found == all.end() ? nullptr : &*found;
 }
 
 // What is no page any more belongs to the first.
@@ -201,15 +224,18 @@ void FileListings::find_removals_in_catalogue(const Json& removed) {
     } else if (const FormerId* found = as_former(listing["id"])) {
       const bool is_whole_file = found->page == 0 && std::ranges::none_of(pages, &Page::is_listed);
       for (size_t index = 0; index < pages.size(); ++index) {
-        pages[index].stays_removed |=
-            !pages[index].is_listed() && !pages[index].outlives_removal && (is_whole_file || index == index_of(*found));
+        if (pages[index].is_new() && !pages[index].outlives_removal && (is_whole_file || index == index_of(*found))) {
+          pages[index].stays_removed = true;
+          stand_ins.push_back(ids[index]);
+          stood_for.push_back(found->id);
+        }
       }
     }
   }
 }
 
-// A cache may know only which images the path has held. Those have, or had, the file's name.
-const PublishedFiles::State* FileListings::find_last_state(const Json& catalogue, const Json& removed) const {
+// A publish may have arrived without being acknowledged. Its images have, or had, the file's name.
+const PublishedFiles::State* FileListings::find_last_listed_state(const Json& catalogue, const Json& removed) const {
   const PublishedFiles::State* last = published_.last_state(file_.path);
   for (const Json* listings : {&catalogue, &removed}) {
     for (const Json& listing : *listings) {
@@ -222,40 +248,131 @@ const PublishedFiles::State* FileListings::find_last_state(const Json& catalogue
   return last;
 }
 
-// The new pages in whose position no earlier image is listed. None if those of unknown position may account for them.
-std::vector<size_t> FileListings::pages_without_earlier_scan() const {
-  std::vector<size_t> found;
-  for (size_t page = 0; page < pages.size(); ++page) {
-    if (pages[page].is_new()) {
-      found.push_back(page);
+// All that the file may have held before, with the state in which it did, if that is known.
+std::map<search::ImageId, const PublishedFiles::State*> FileListings::find_last_images(const Json& catalogue,
+                                                                                       const Json& removed) {
+  std::map<search::ImageId, const PublishedFiles::State*> images;
+  const PublishedFiles::State* last = published_.last_state(file_.path);
+  for (const PublishedFiles::State* then :
+       {last, find_last_listed_state(catalogue, removed), published_.last_state_of_moved(file_.path)}) {
+    for (const search::ImageId id : then != nullptr ? then->ids : std::vector<search::ImageId>()) {
+      images.emplace(id, then);
     }
   }
-  size_t of_unknown_position = former.size();
-  for (const EarlierImage& image : earlier) {
-    if (image.state != nullptr && image.state->ids.size() == ids.size()) {
-      std::erase_if(found, [&](size_t page) { return image.state->ids[page].text() == image.id(); });
-    } else {
-      ++of_unknown_position;
+  if (last == nullptr && former.empty() && std::ranges::any_of(pages, &Page::is_unheard_of) &&
+      published_.predates_upgrade(file_.path)) {
+    for (const FormerId& old : read_former_ids()) {
+      images.emplace(old.id, nullptr);
     }
   }
-  return found.size() > of_unknown_position ? found : std::vector<size_t>();
+  std::vector<search::ImageId> all = ids;
+  std::ranges::copy(std::views::keys(images), std::back_inserter(all));
+  for (const search::ImageId id : all) {
+    for (const search::ImageId original : published_.stood_in_for(id)) {
+      images.emplace(original, nullptr);
+    }
+  }
+  std::erase_if(images, [&](const auto& image) {
+    return std::ranges::count(ids, image.first) > 0 || !listing_with(catalogue, "id", image.first.text()).is_null();
+  });
+  return images;
 }
 
-// Where an earlier scan of the page is still listed, what was removed was only a bad scan.
-void FileListings::find_rescans_of_removed_pages(const PublishedFiles::State& last) {
-  const auto is_removed = [&](search::ImageId id) { return was_removed(worker_.peer.own_record(id.text(), name_)); };
-  const std::vector<size_t> candidates = pages_without_earlier_scan();
-  // With another number of pages, positions say nothing.
-  if (candidates.empty() || (last.ids.size() != ids.size() && !std::ranges::all_of(last.ids, is_removed))) {
+void FileListings::read_departed(search::ImageId id, const PublishedFiles::State* then) {
+  const Json record = worker_.peer.own_record(id.text(), name_);
+  departed.push_back({.listing = {{"id", id.text()}}, .is_thumbnail_withdrawn = has_withdrawal(record), .state = then});
+  if (!record.at("listings").empty()) {
+    (record.value("name_removed", false) ? removed_by_name_ : listed_elsewhere_).insert(id.text());
+  } else if (was_removed(record) && !is_still_published(record)) {
+    removed_before_.push_back(id);
+  }
+}
+
+void FileListings::add_to(FolderSurvey& survey) const {
+  for (const Page& page : pages) {
+    survey.note_held(page.id, name_);
+  }
+  for (const EarlierImage& image : earlier) {
+    survey.note_vacated(image.id(), name_);
+  }
+}
+
+bool FileListings::needs_survey() const {
+  const auto may_have_moved = [](const Page& page) { return !page.stays_removed && page.later_listings > 0; };
+  return !earlier.empty() || !departed.empty() || std::ranges::any_of(pages, may_have_moved);
+}
+
+// Where two files hold the picture, each has a listing of its own. A file that has not changed keeps its texts.
+Json FileListings::find_source(const Page& page, const FolderSurvey& survey) const {
+  if (page.is_listed() && (is_known || survey.holders(page.id) > 1)) {
+    return nullptr;
+  }
+  const auto later = std::span(page.other_listings).first(page.later_listings);
+  auto found = std::ranges::find_if(later, [&](const Json& one) { return survey.is_vacated(page.id, one["name"]); });
+  if (found == later.end() && !page.is_listed()) {
+    found = std::ranges::find_if(later, [&](const Json& one) { return !survey.is_held(page.id, one["name"]); });
+  }
+  return found == later.end() ? Json() : *found;
+}
+
+void FileListings::find_moves(const FolderSurvey& survey) {
+  if (!rules_.is_sync) {
     return;
   }
-  for (const size_t page : candidates) {
-    const search::ImageId before = last.ids[std::min(page, last.ids.size() - 1)];
-    if (!pages[page].is_published_under_any_name && std::ranges::count(ids, before) == 0 && is_removed(before)) {
-      pages[page].stays_removed = true;
-      state[page] = before;
+  for (std::vector<EarlierImage>* images : {&earlier, &departed}) {
+    for (EarlierImage& image : *images) {
+      image.has_moved_on = survey.holders(image.id()) > 0;
     }
   }
+  const PublishedFiles::State* last = published_.last_state(file_.path);
+  for (Page& page : pages) {
+    page.source = find_source(page, survey);
+    const auto is_left_behind = [&](const Json& one) { return !survey.is_held(page.id, one["name"]); };
+    if (!page.source.is_null() &&
+        (last == nullptr || std::ranges::count(last->ids, page.id, &search::ImageId::text) == 0)) {
+      page.proof = Proof::none_will_do;
+    } else if (std::ranges::any_of(page.other_listings, is_left_behind) || published_.was_replaced(page.id)) {
+      page.proof = Proof::copy;
+    }
+  }
+}
+
+std::vector<Proof> FileListings::proofs() const {
+  std::vector<Proof> all;
+  std::ranges::transform(pages, std::back_inserter(all), &Page::proof);
+  return all;
+}
+
+void FileListings::find_heirs(std::span<EarlierImage> images) const {
+  find_heirs_by_copy(worker_.peer, features, proofs(), images);
+  find_heirs_by_position(ids, proofs(), images);
+}
+
+// No search finds a removed image, and pages may be in any order. So once the file has lost a removed one, each page
+// that was never published may be its rescan, unless it proves to be that of an image which is still listed.
+void FileListings::find_rescans_of_removed_pages() {
+  if (!rules_.keeps_removals || (removed_before_.empty() && removed_by_name_.empty()) ||
+      std::ranges::none_of(pages, &Page::is_unheard_of)) {
+    return;
+  }
+  std::vector<EarlierImage> listed = former;
+  listed.insert(listed.end(), earlier.begin(), earlier.end());
+  std::ranges::copy_if(departed, std::back_inserter(listed), [&](const EarlierImage& image) {
+    return listed_elsewhere_.contains(image.id()) || removed_by_name_.contains(image.id());
+  });
+  find_heirs_by_copy(worker_.peer, features, proofs(), listed);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const auto original = std::ranges::find(listed, index, &EarlierImage::heir);
+    if (pages[index].is_unheard_of() &&
+        (original == listed.end() ? !removed_before_.empty() : removed_by_name_.contains(original->id()))) {
+      pages[index].stays_removed = true;
+      stand_ins.push_back(ids[index]);
+      if (original != listed.end()) {
+        stood_for.push_back(*search::ImageId::parse(original->id()));
+      }
+    }
+  }
+  stood_for.insert(stood_for.end(), removed_before_.begin(), removed_before_.end());
 }
 
 bool FileListings::may_continue_a_withdrawn_namesake() const {

@@ -4,63 +4,118 @@
 
 #include <algorithm>
 
-#include "app/client/file_listings.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app::client {
 namespace {
 
-using Replaced = PublishedFiles::Replaced;
+// Some 200 MB. Further files are read again.
+constexpr size_t kMostPagesInHand = 4096;
 
 std::string text_of(const Json& listing, const char* key) { return listing.is_null() ? "" : listing.value(key, ""); }
 
+size_t remove_listing(PeerClient& peer, const Json& listing) {
+  const std::string target =
+      with_parameters("/v1/images/" + text_of(listing, "id"), {{"name", text_of(listing, "name")}});
+  const size_t removed = peer.call({.method = "DELETE", .target = target}).at("removed");
+  return peer.was_repeated() ? 1 : removed;
+}
+
+Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress& progress) {
+  Json& result = progress.result;
+  for (Json& listing : progress.vacated) {
+    if (!run.survey.is_listed(listing["id"])) {
+      listing["reason"] = "the file that now holds it has failed or is skipped";
+      result["keeps"].push_back(listing);
+      continue;
+    }
+    if (!run.options.dry_run) {
+      result["replaced"] = result.value("replaced", size_t{0}) + remove_listing(peer, listing);
+    }
+    result["removes"].push_back(listing);
+    if (result["status"] == "unchanged") {
+      result["status"] = run.options.dry_run ? "planned" : "published";
+    }
+  }
+  return result;
+}
+
 class FilePublish {
  public:
-  FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
-              PublishedFiles& published, PublishContext context)
+  FilePublish(BatchWorker& worker, const InputFile& file, const LabelChange& label, NameSource name_source,
+              PublishRun& run, FileContents contents)
       : worker_(worker),
         file_(file),
         label_(label),
-        options_(options),
-        published_(published),
-        name_source_(context.name_source),
-        is_careful_(context.is_sync && !options.force),
-        seen_(worker, file, label.name, published,
-              {.name_is_chosen = context.name_source != NameSource::file,
+        options_(run.options),
+        published_(run.published),
+        survey_(run.survey),
+        name_source_(name_source),
+        is_careful_(run.is_sync && !options_.force),
+        seen_(worker, file, label.name, published_,
+              {.name_is_chosen = name_source != NameSource::file,
                .keeps_removals = is_careful_,
-               .replaces = options.replace}) {}
+               .replaces = options_.replace,
+               .is_sync = run.is_sync},
+              std::move(contents)) {}
 
-  Json run() {
-    if (!seen_.is_known || !is_careful_) {
+  FileListings& look() {
+    if (seen_.features.empty() && (!seen_.is_known || !is_careful_)) {
       seen_.read();
     }
     seen_.look();
+    return seen_;
+  }
+
+  // REQUIRES: a look, and the survey if that needs it.
+  FileProgress publish() {
+    seen_.find_moves(survey_);
     if (seen_.features.empty() && needs_reading()) {
       // The wait for an extractor may be long, so what was seen before it is not acted on.
       seen_.read();
       seen_.look();
+      seen_.find_moves(survey_);
     }
-    if (options_.replace && !is_all_removed()) {
+    seen_.find_rescans_of_removed_pages();
+    if (!is_all_removed()) {
+      find_heirs();
+    }
+    if (options_.replace) {
       choose_what_is_replaced();
     }
+    FileProgress progress{.result = write()};
+    for (const Page& page : seen_.pages) {
+      if (!page.stays_removed) {
+        survey_.note_listed(page.id);
+      }
+    }
+    std::ranges::transform(vacated_, std::back_inserter(progress.vacated), &EarlierImage::listing);
+    return progress;
+  }
+
+ private:
+  Json write() {
     const bool changes = !is_all_removed() && !is_as_wanted();
     // No read shows a removal that is still on its way, and only a write can outrank it.
     const bool writes = changes || !is_careful_;
     Json result{{"status", !changes ? "unchanged" : options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
+    if (!options_.dry_run) {
+      remember_what_was_seen();
+    }
     if (!options_.dry_run &&
-        (writes || !seen_.is_known || !published_.had_at_this_length(file_.path, seen_.state.front().text()))) {
-      published_.begin(file_.path, seen_.fingerprint, seen_.state);
+        (writes || !seen_.is_known || published_.state_named(file_.path, label_.name) == nullptr)) {
+      published_.begin(file_.path, seen_.fingerprint, seen_.ids);
       if (writes) {
         result.update(send());
       }
-      published_.acknowledge(seen_.fingerprint, seen_.ids);
+      published_.acknowledge(file_.path, label_.name, seen_.fingerprint, seen_.ids);
     }
     if (is_all_removed()) {
-      return {{"status", "skipped"},
-              {"message", seen_.state == seen_.ids
-                              ? "it was removed or replaced; --force publishes it again"
-                              : "it was removed, and has changed since; give it alone to publish it again"},
-              {"id", seen_.pages.front().id}};
+      return {
+          {"status", "skipped"},
+          {"message", seen_.stand_ins.empty() ? "it was removed or replaced; --force publishes it again"
+                                              : "it may be a rescan of what was removed; give it alone to publish it"},
+          {"id", seen_.pages.front().id}};
     }
     result["id"] = first_page().id;
     result.update(changes ? describe_changes() : Json::object());
@@ -68,7 +123,22 @@ class FilePublish {
     return result;
   }
 
- private:
+  void remember_what_was_seen() {
+    for (const search::ImageId id : seen_.stand_ins) {
+      published_.note_stand_in(id, seen_.stood_for);
+    }
+    for (const Page& page : seen_.pages) {
+      if (!options_.force) {
+        published_.note_thumbnail(page.id, page.is_withdrawn_under_any_name);
+      }
+    }
+    for (const EarlierImage& image : seen_.earlier) {
+      if (image.is_thumbnail_withdrawn) {
+        published_.note_thumbnail(image.id(), true);
+      }
+    }
+  }
+
   bool is_all_removed() const { return std::ranges::all_of(seen_.pages, &Page::stays_removed); }
   bool is_any_removed() const { return std::ranges::any_of(seen_.pages, &Page::stays_removed); }
   const Page& first_page() const { return *std::ranges::find(seen_.pages, false, &Page::stays_removed); }
@@ -102,7 +172,9 @@ class FilePublish {
       }
     }
     for (const EarlierImage& image : seen_.earlier) {
-      texts.push_back(image.listing[key]);
+      if (!image.has_moved_on) {
+        texts.push_back(image.listing[key]);
+      }
     }
     return !texts.empty() && std::ranges::count(texts, texts.front()) == std::ssize(texts) ? texts.front() : "";
   }
@@ -116,11 +188,28 @@ class FilePublish {
 
   // Whether it matters which page takes its place.
   bool needs_heir(const EarlierImage& image) const {
-    const auto shows_thumbnail = [](const Page& page) {
-      return page.is_listed() && page.listing["has_thumbnail"] == true;
-    };
-    return is_any_removed() || has_texts_of_its_own(image) ||
-           (image.is_thumbnail_withdrawn && std::ranges::any_of(seen_.pages, shows_thumbnail));
+    const bool is_in_doubt = image.has_moved_on || std::ranges::any_of(seen_.pages, [](const Page& page) {
+                               return page.stays_removed || page.proof == Proof::copy;
+                             });
+    return options_.replace ? is_in_doubt || has_texts_of_its_own(image) || image.is_thumbnail_withdrawn
+                            : image.is_thumbnail_withdrawn && std::ranges::any_of(seen_.pages, &Page::is_new);
+  }
+
+  void find_heirs() {
+    for (std::vector<EarlierImage>* images : {&seen_.earlier, &seen_.departed}) {
+      for (EarlierImage& image : *images) {
+        if (seen_.pages.size() == 1 && (image.state == nullptr || image.state->ids.size() == 1) &&
+            seen_.pages.front().proof == Proof::position && !image.has_moved_on) {
+          image.heir = 0;
+        }
+      }
+    }
+    if (std::ranges::any_of(seen_.earlier, [&](const EarlierImage& image) { return needs_heir(image); })) {
+      seen_.find_heirs(seen_.earlier);
+    }
+    if (std::ranges::any_of(seen_.departed, &EarlierImage::is_thumbnail_withdrawn)) {
+      seen_.find_heirs(seen_.departed);
+    }
   }
 
   // Where the cache does not tell, all the images of the name may have been its pages at once.
@@ -135,9 +224,16 @@ class FilePublish {
     return published_.had_at_this_length(file_.path, image.id()) && is_compressed_without_checksum(file_.path);
   }
 
+  bool has_moved_with_its_file(const EarlierImage& image) const {
+    return image.has_moved_on &&
+           (image.state == nullptr || std::ranges::all_of(image.state->ids, [&](search::ImageId id) {
+              return survey_.holders(id.text()) > (survey_.is_held(id.text(), label_.name) ? 1 : 0);
+            }));
+  }
+
   // Why the image must stay in spite of --replace, or null.
   const char* reason_to_keep(const EarlierImage& image) const {
-    if (is_careful_ && most_pages_beside(image) > seen_.pages.size()) {
+    if (is_careful_ && most_pages_beside(image) > seen_.pages.size() && !has_moved_with_its_file(image)) {
       return image.state != nullptr
                  ? "the file has fewer pages than it had, and may be incomplete. If not, give it alone"
                  : "the file has fewer pages than its name has images, and may be incomplete. If not, give it alone";
@@ -145,30 +241,31 @@ class FilePublish {
     if (is_careful_ && may_be_damaged_since(image)) {
       return "the file shows another picture in just as many bytes, and may be damaged. If not, give it alone";
     }
+    if (image.has_moved_on) {
+      return nullptr;
+    }
     if (image.heir ? seen_.pages[*image.heir].stays_removed : is_any_removed()) {
       return "the page in its place may be one that is skipped";
     }
-    if (!image.heir && has_texts_of_its_own(image)) {
+    if (!image.heir && has_texts_of_its_own(image) &&
+        std::ranges::count(seen_.pages, Proof::position, &Page::proof) > 0) {
       return "no page is known to take its place and its texts. Remove it by its id";
     }
     return nullptr;
   }
 
   void choose_what_is_replaced() {
-    require_name_of_one_work();
-    for (EarlierImage& image : seen_.earlier) {
-      if (seen_.pages.size() == 1 && (image.state == nullptr || image.state->ids.size() == 1)) {
-        image.heir = 0;
-      }
-    }
-    if (std::ranges::any_of(seen_.earlier, [&](const EarlierImage& image) { return needs_heir(image); })) {
-      find_heirs(worker_.peer, seen_.features, seen_.earlier);
+    if (!is_all_removed()) {
+      require_name_of_one_work();
     }
     for (const EarlierImage& image : seen_.earlier) {
+      if (is_all_removed() && !image.has_moved_on) {
+        continue;
+      }
       if (const char* reason = reason_to_keep(image)) {
         kept_.emplace_back(image.listing)["reason"] = reason;
       } else {
-        replaced_.push_back(image);
+        (image.has_moved_on ? vacated_ : replaced_).push_back(image);
       }
     }
   }
@@ -177,24 +274,41 @@ class FilePublish {
   std::vector<EarlierImage> predecessors_of(const Page& page) const {
     std::vector<EarlierImage> images = seen_.former;
     images.insert(images.end(), replaced_.begin(), replaced_.end());
+    images.insert(images.end(), vacated_.begin(), vacated_.end());
     std::erase_if(images, [&](const EarlierImage& image) { return !image.heir || &seen_.pages[*image.heir] != &page; });
     return images;
   }
 
+  // The ids of those whose listings end with the page's publish.
+  std::vector<std::string> replaced_by(const Page& page) const {
+    std::vector<std::string> ids;
+    for (const EarlierImage& image : predecessors_of(page)) {
+      if (!image.has_moved_on) {
+        ids.push_back(image.id());
+      }
+    }
+    return ids;
+  }
+
   // What the page has unless the user says otherwise.
   std::string inherited_text(const Page& page, const char* key) const {
-    std::string text = text_of(page.is_listed() ? page.listing : page.in_catalogue, key);
     const std::vector<EarlierImage> predecessors = predecessors_of(page);
+    if (!page.source.is_null() && (predecessors.empty() || page.is_listed())) {
+      return page.source[key];
+    }
+    std::string text = text_of(page.is_listed() ? page.listing : page.in_catalogue, key);
     for (const EarlierImage& image : predecessors) {
       text = text.empty() ? text_of(image.listing, key) : text;
     }
-    const bool joins_others = options_.replace || std::ranges::any_of(seen_.pages, &Page::is_listed);
+    const bool joins_others =
+        page.proof == Proof::position && (options_.replace || std::ranges::any_of(seen_.pages, &Page::is_listed));
     return text.empty() && !page.is_listed() && predecessors.empty() && joins_others ? shared_text(key) : text;
   }
 
   // The peer keeps a listing's withdrawal, but cannot know that a new name, page or id continues that listing.
   bool inherits_withdrawal(const Page& page) const {
-    if (std::ranges::any_of(predecessors_of(page), &EarlierImage::is_thumbnail_withdrawn)) {
+    if (is_withdrawn(page.source) ||
+        std::ranges::any_of(predecessors_of(page), &EarlierImage::is_thumbnail_withdrawn)) {
       return true;
     }
     if (page.is_listed()) {
@@ -202,22 +316,30 @@ class FilePublish {
     }
     const auto is_withdrawn_page = [](const Page& other) { return is_withdrawn(other.listing); };
     const auto may_be_this_page = [&](const EarlierImage& image) {
-      return image.is_thumbnail_withdrawn && (!image.heir || &seen_.pages[*image.heir] == &page);
+      return image.is_thumbnail_withdrawn &&
+             (image.heir ? &seen_.pages[*image.heir] == &page : !image.has_moved_on && page.proof == Proof::position);
     };
     if (page.is_withdrawn_under_any_name || std::ranges::any_of(seen_.earlier, may_be_this_page) ||
-        (seen_.earlier.empty() && std::ranges::any_of(seen_.pages, is_withdrawn_page))) {
+        std::ranges::any_of(seen_.departed, may_be_this_page)) {
       return true;
     }
-    return seen_.may_continue_a_withdrawn_namesake();
+    return page.proof == Proof::position &&
+           ((seen_.earlier.empty() && std::ranges::any_of(seen_.pages, is_withdrawn_page)) ||
+            seen_.may_continue_a_withdrawn_namesake());
+  }
+
+  bool withdraws(const Page& page) const {
+    return options_.no_thumbnails || (!options_.force && inherits_withdrawal(page));
   }
 
   bool is_as_wanted(const Page& page) const {
     const auto is_saved = [&](const auto& field) {
       const std::string text = page.listing[field.first];
-      return (label_.*field.second).value_or(text) == text && page.in_catalogue[field.first] == text;
+      return (label_.*field.second).value_or(inherited_text(page, field.first)) == text &&
+             page.in_catalogue[field.first] == text;
     };
     return page.is_listed() && page.listing["done"] == true && !page.in_catalogue.is_null() &&
-           std::ranges::all_of(kLabelTexts, is_saved) && (!options_.no_thumbnails || is_withdrawn(page.listing));
+           std::ranges::all_of(kLabelTexts, is_saved) && (is_withdrawn(page.listing) || !withdraws(page));
   }
 
   bool is_as_wanted() const {
@@ -227,13 +349,6 @@ class FilePublish {
 
   // Returns the number replaced, where that was asked for.
   Json send() {
-    for (const EarlierImage& image : replaced_) {
-      published_.note_replaced(
-          image.id(), image.names,
-          {.name = label_.name,
-           .how = image.is_thumbnail_withdrawn ? Replaced::without_thumbnail : Replaced::with_thumbnail,
-           .follows_removal = image.was_once_removed});
-    }
     size_t replaced = 0;
     for (size_t page = 0; page < seen_.pages.size(); ++page) {
       if (!seen_.pages[page].stays_removed) {
@@ -245,7 +360,9 @@ class FilePublish {
       return image.heir ? seen_.pages[*image.heir].stays_removed : is_any_removed();
     });
     for (const EarlierImage& image : replaced_) {
-      replaced += image.heir ? 0 : remove(image);
+      replaced += image.heir ? 0 : remove_listing(worker_.peer, image.listing);
+      published_.note_replaced(image.id(), image.names,
+                               {.name = label_.name, .follows_removal = image.was_once_removed});
     }
     return options_.replace ? Json{{"replaced", replaced}} : Json::object();
   }
@@ -253,12 +370,14 @@ class FilePublish {
   // The peer then removes whatever has the name by then, which only a name that the user chose for one image allows.
   bool replaces_by_name() const {
     const bool is_chosen = name_source_ == NameSource::option || name_source_ == NameSource::listing_name_column;
-    return options_.replace && is_chosen && seen_.pages.size() == 1 && kept_.empty() && !seen_.features.empty();
+    return options_.replace && is_chosen && seen_.pages.size() == 1 && seen_.pages.front().proof == Proof::position &&
+           kept_.empty() && vacated_.empty() && !seen_.features.empty();
   }
 
   std::vector<Parameter> label_parameters(const Page& page, bool withdraws) const {
     // The peer hands on a single listing's texts itself, and so also an edit that has only just been made.
-    const bool peer_hands_on = predecessors_of(page).size() == 1;
+    const bool peer_hands_on =
+        predecessors_of(page).size() == 1 && replaced_by(page).size() == 1 && page.source.is_null();
     std::vector<Parameter> parameters{{"name", label_.name}};
     for (const auto& [key, text] : kLabelTexts) {
       const std::string inherited = inherited_text(page, key);
@@ -269,27 +388,22 @@ class FilePublish {
     return parameters;
   }
 
-  ClientRequest request_for(size_t index) const {
+  ClientRequest request_for(size_t index, bool is_bare) const {
     const Page& page = seen_.pages[index];
     if (seen_.features.empty()) {
-      return {.method = "PATCH",
-              .target = with_parameters("/v1/images/" + page.id, label_parameters(page, options_.no_thumbnails))};
+      return {.method = "PATCH", .target = with_parameters("/v1/images/" + page.id, label_parameters(page, is_bare))};
     }
     vision::Features features = seen_.features[index];
-    const bool withdraws =
-        options_.no_thumbnails || (!options_.force && !features.thumbnail.empty() && inherits_withdrawal(page));
-    if (withdraws) {
+    if (is_bare) {
       features.thumbnail.clear();
     }
-    std::vector<Parameter> parameters = label_parameters(page, withdraws);
+    std::vector<Parameter> parameters = label_parameters(page, is_bare);
     // A removal may come between the look and this write. The peer cannot tell it from an older one.
     parameters.emplace_back("unless_removed", is_careful_ && !page.outlives_removal);
     if (replaces_by_name()) {
       parameters.emplace_back("replace", true);
     } else {
-      std::vector<std::string> ids;
-      std::ranges::transform(predecessors_of(page), std::back_inserter(ids), &EarlierImage::id);
-      parameters.emplace_back("replaces", fmt::format("{}", fmt::join(ids, ",")));
+      parameters.emplace_back("replaces", fmt::format("{}", fmt::join(replaced_by(page), ",")));
     }
     return {.method = "POST",
             .target = with_parameters("/v1/images", parameters),
@@ -299,10 +413,15 @@ class FilePublish {
 
   // Returns how many listings that has removed.
   size_t save(size_t index) {
+    const bool has_no_thumbnail = !seen_.features.empty() && seen_.features[index].thumbnail.empty();
+    const bool is_bare = has_no_thumbnail ? options_.no_thumbnails : withdraws(seen_.pages[index]);
     try {
-      const size_t replaced = worker_.peer.call(request_for(index)).value("replaced", 0);
+      const size_t replaced = worker_.peer.call(request_for(index, is_bare)).value("replaced", 0);
       published_.note_saved(seen_.pages[index].id);
-      return worker_.peer.was_repeated() ? std::max(replaced, predecessors_of(seen_.pages[index]).size()) : replaced;
+      if (options_.force || is_bare) {
+        published_.note_thumbnail(seen_.pages[index].id, is_bare);
+      }
+      return worker_.peer.was_repeated() ? std::max(replaced, replaced_by(seen_.pages[index]).size()) : replaced;
     } catch (const Rejected& rejected) {
       if (rejected.code != "not_found") {
         throw;
@@ -310,12 +429,6 @@ class FilePublish {
       seen_.pages[index].stays_removed = true;
       return 0;
     }
-  }
-
-  size_t remove(const EarlierImage& image) {
-    const std::string target = with_parameters("/v1/images/" + image.id(), {{"name", label_.name}});
-    const size_t removed = worker_.peer.call({.method = "DELETE", .target = target}).at("removed");
-    return worker_.peer.was_repeated() ? 1 : removed;
   }
 
   Json describe_changes() const {
@@ -365,20 +478,44 @@ class FilePublish {
   const LabelChange& label_;
   const PublishOptions& options_;
   PublishedFiles& published_;
+  FolderSurvey& survey_;
   const NameSource name_source_;
   // The user did not ask for this very file, so nothing that was removed comes back, and no page is dropped.
   const bool is_careful_;
   FileListings seen_;
   // With --replace, each earlier image is in one of these.
   std::vector<EarlierImage> replaced_;
+  std::vector<EarlierImage> vacated_;
   std::vector<Json> kept_;
 };
 
 }  // namespace
 
-Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange& label, const PublishOptions& options,
-                  PublishedFiles& published, PublishContext context) {
-  return FilePublish(worker, file, label, options, published, context).run();
+Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange& label, NameSource name_source,
+                  PublishRun& run, std::unique_ptr<FileProgress>& progress) {
+  const std::unique_ptr<FileProgress> so_far = std::move(progress);
+  if (so_far && !so_far->result.is_null()) {
+    return end_vacated_listings(worker.peer, run, *so_far);
+  }
+  FilePublish publish(worker, file, label, name_source, run,
+                      so_far ? std::move(so_far->contents) : known_contents(file, run.published));
+  FileListings& seen = publish.look();
+  seen.add_to(run.survey);
+  if (!so_far && run.is_sync && seen.needs_survey()) {
+    run.pages_in_hand += seen.features.size();
+    if (run.pages_in_hand > kMostPagesInHand) {
+      seen.features.clear();
+    }
+    progress = std::make_unique<FileProgress>();
+    progress->contents = std::move(static_cast<FileContents&>(seen));
+    return nullptr;
+  }
+  FileProgress saved = publish.publish();
+  if (saved.vacated.empty()) {
+    return saved.result;
+  }
+  progress = std::make_unique<FileProgress>(std::move(saved));
+  return nullptr;
 }
 
 }  // namespace mosaic::app::client

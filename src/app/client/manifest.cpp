@@ -66,6 +66,7 @@ std::optional<Heading> read_heading(const std::string& text) {
   return std::nullopt;
 }
 
+// A picture may be titled "Path", and have the rights "Copyright".
 bool is_header(const CsvRow& row) {
   std::set<Column> columns;
   for (const std::string& cell : row.cells) {
@@ -73,7 +74,7 @@ bool is_header(const CsvRow& row) {
       columns.insert(heading->column);
     }
   }
-  return columns.contains(Column::file) && columns.size() > 1;
+  return columns.contains(Column::file) && columns.size() > 1 && std::ranges::none_of(row.cells, has_image_ending);
 }
 
 std::map<Column, size_t> find_columns(const CsvRow& header) {
@@ -301,6 +302,37 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
   }
 }
 
+namespace {
+
+std::string path_in(const ManifestRow& row) {
+  std::string name = row.file;
+  std::ranges::replace(name, '\\', '/');
+  return composed(fs::path(name).lexically_normal());
+}
+
+// The manifest may be that of a whole collection, of which only a part is published. Returns the folder above `inside`
+// from which more rows lead to files than from `inside` or the manifest's own, or else the manifest's.
+fs::path find_collection(const Manifest& manifest, const fs::path& manifest_folder, const fs::path& inside) {
+  const auto rows_that_fit = [&](const fs::path& folder) {
+    return std::ranges::count_if(manifest.rows, [&](const ManifestRow& row) {
+      std::error_code ignored;
+      return fs::is_regular_file(folder / path_in(row), ignored);
+    });
+  };
+  fs::path collection = manifest_folder;
+  auto most = std::max(rows_that_fit(manifest_folder), rows_that_fit(inside));
+  for (fs::path folder = plain_path(inside / ".."); most < std::ssize(manifest.rows) && folder.has_relative_path();
+       folder = plain_path(folder / "..")) {
+    if (const auto count = rows_that_fit(folder); count > most) {
+      most = count;
+      collection = folder;
+    }
+  }
+  return collection;
+}
+
+}  // namespace
+
 ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_folder,
                              std::span<const InputFile> files, std::span<const fs::path> folders) {
   using Index = std::map<std::string, std::vector<size_t>>;
@@ -321,6 +353,10 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     add(by_ending, with_its_folder(files[position]));
   }
 
+  const fs::path collection =
+      files.empty() ? manifest_folder
+                    : find_collection(manifest, manifest_folder,
+                                      folders.empty() ? plain_path(files.front().path).parent_path() : folders.front());
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
   // Whether each file's row has its very path.
   std::vector<bool> is_exact(files.size());
@@ -332,11 +368,9 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, "the row names no file");
       continue;
     }
-    std::string name = row.file;
-    std::ranges::replace(name, '\\', '/');
-    name = composed(fs::path(name).lexically_normal());
-    const fs::path path = manifest_folder / name;
+    const std::string name = path_in(row);
     std::error_code ignored;
+    const fs::path path = (fs::is_regular_file(manifest_folder / name, ignored) ? manifest_folder : collection) / name;
     const bool exists = fs::is_regular_file(path, ignored);
     const std::vector<size_t>& at_path = by_path[composed(as_utf8(plain_path(path).string()))];
     std::vector<size_t> fitting = !at_path.empty() ? at_path : !by_name[name].empty() ? by_name[name] : by_ending[name];

@@ -45,7 +45,8 @@ std::optional<size_t> position_of(const EarlierImage& image, std::span<const sea
 
 }  // namespace
 
-void find_heirs(PeerClient& peer, std::span<const vision::Features> pages, std::span<EarlierImage> earlier) {
+void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> pages, std::span<const Proof> proofs,
+                        std::span<EarlierImage> earlier) {
   const std::vector<search::ImageId> ids = ids_of(pages);
   std::vector<std::optional<std::map<std::string, double>>> copies(pages.size());
   for (EarlierImage& image : earlier) {
@@ -55,7 +56,8 @@ void find_heirs(PeerClient& peer, std::span<const vision::Features> pages, std::
     double best = 0;
     for (size_t page = 0; page < pages.size(); ++page) {
       // A page that stood beside the image is not its rescan, however alike they are.
-      if (image.state != nullptr && std::ranges::count(image.state->ids, ids[page]) > 0) {
+      if (proofs[page] == Proof::none_will_do ||
+          (image.state != nullptr && std::ranges::count(image.state->ids, ids[page]) > 0)) {
         continue;
       }
       if (!copies[page]) {
@@ -67,12 +69,16 @@ void find_heirs(PeerClient& peer, std::span<const vision::Features> pages, std::
       }
     }
   }
+}
+
+void find_heirs_by_position(std::span<const search::ImageId> ids, std::span<const Proof> proofs,
+                            std::span<EarlierImage> earlier) {
   for (EarlierImage& image : earlier) {
-    const std::optional<size_t> position = image.heir ? std::nullopt : position_of(image, ids);
+    const std::optional<size_t> position = image.heir || image.has_moved_on ? std::nullopt : position_of(image, ids);
     const auto is_rival = [&](const EarlierImage& other) {
       return other.state == image.state && other.heir == position;
     };
-    if (position && std::ranges::none_of(earlier, is_rival)) {
+    if (position && proofs[*position] == Proof::position && std::ranges::none_of(earlier, is_rival)) {
       image.heir = position;
     }
   }

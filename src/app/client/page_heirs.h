@@ -22,14 +22,30 @@ struct EarlierImage {
   std::set<std::string> names;
   // The file as it was then, or null if that is not known.
   const PublishedFiles::State* state = nullptr;
+  // Another file of the sync holds it.
+  bool has_moved_on = false;
   // The index of the page that takes its place.
   std::optional<size_t> heir;
 
   std::string id() const { return listing["id"]; }
 };
 
-// Gives each image that has no heir the page that is its best copy, or else the page in its position, if no page has
-// been added, dropped or moved. Some may stay without.
-void find_heirs(PeerClient& peer, std::span<const vision::Features> pages, std::span<EarlierImage> earlier);
+// What a page needs to be an image's heir.
+enum class Proof : uint8_t {
+  // A page that has no listing elsewhere may take the place in which it stands.
+  position,
+  // One that has must show that it is a rescan.
+  copy,
+  // One that has just come from there is a picture of its own.
+  none_will_do,
+};
+
+// Gives each image that has no heir the page that is its best copy. `proofs` has one for each page.
+void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> pages, std::span<const Proof> proofs,
+                        std::span<EarlierImage> earlier);
+// Gives each that has none, and has not moved on, the page in its position, if no page has been added, dropped or
+// moved.
+void find_heirs_by_position(std::span<const search::ImageId> ids, std::span<const Proof> proofs,
+                            std::span<EarlierImage> earlier);
 
 }  // namespace mosaic::app::client

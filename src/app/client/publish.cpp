@@ -24,8 +24,10 @@ struct Plan {
 std::string describe_what_is_left(const Json& result) {
   std::string text;
   for (const Json& id : result.value("skipped_page_ids", Json::array())) {
-    text += fmt::format("skipped: {}: its page {} was removed or replaced; --force publishes it again\n",
-                        shown(result["file"]), shown(id));
+    text += fmt::format(
+        "skipped: {}: its page {} was removed or replaced, or may be a rescan of one that was; give the file alone to "
+        "publish all its pages\n",
+        shown(result["file"]), shown(id));
   }
   for (const Json& listing : result.value("keeps", Json::array())) {
     text += fmt::format("{}: keeps {}  {}: {}\n", shown(result["file"]), shown(listing["id"]),
@@ -34,13 +36,23 @@ std::string describe_what_is_left(const Json& result) {
   return text;
 }
 
+std::string describe_removals(const Json& result) {
+  std::string lines;
+  for (const Json& listing : result.value("removes", Json::array())) {
+    lines += fmt::format("\n  {} {}  {}", result.contains("replaced") ? "replaces" : "would remove",
+                         shown(listing["id"]), describe_listing(listing));
+  }
+  return lines;
+}
+
 std::string describe(const Json& result) {
   const std::string status = result["status"];
   if (status == "unchanged") {
     return describe_what_is_left(result);
   }
   if (status == "skipped") {
-    return fmt::format("skipped: {}: {}\n", shown(result["file"]), shown(result["message"]));
+    return fmt::format("skipped: {}: {}{}\n{}", shown(result["file"]), shown(result["message"]),
+                       describe_removals(result), describe_what_is_left(result));
   }
   const bool planned = status == "planned";
   std::string line =
@@ -66,11 +78,7 @@ std::string describe(const Json& result) {
     line += fmt::format("  (keeps {} of this name that may have come from elsewhere; give --name to replace those too)",
                         counted(spared, "other image"));
   }
-  for (const Json& listing : result.value("removes", Json::array())) {
-    line += fmt::format("\n  {} {}  {}", planned ? "would remove" : "replaces", shown(listing["id"]),
-                        describe_listing(listing));
-  }
-  return line + "\n" + describe_what_is_left(result);
+  return line + describe_removals(result) + "\n" + describe_what_is_left(result);
 }
 
 LabelChange label_of(const InputFile& file, const ManifestRow* row, const PublishOptions& options) {
@@ -165,6 +173,24 @@ void require_distinct_names(Plan& plan) {
   }
 }
 
+// The name that the file last had from this path, as part of any folder, or else its own.
+std::string last_name_of(const InputFile& file, const PublishOptions& options, const PublishedFiles& published) {
+  std::string name = file.name;
+  const PublishedFiles::State* latest = nullptr;
+  std::filesystem::path ending;
+  for (auto path = std::filesystem::absolute(file.path).lexically_normal(); path.has_filename();
+       path = path.parent_path()) {
+    ending = ending.empty() ? path.filename() : path.filename() / ending;
+    const PublishedFiles::State* state =
+        published.state_named(file.path, as_utf8(options.name_prefix + ending.string()));
+    if (state != nullptr && (latest == nullptr || state->order > latest->order)) {
+      latest = state;
+      name = ending;
+    }
+  }
+  return name;
+}
+
 void show_labels(const Plan& plan, Batch& batch) {
   for (size_t position = 0; position < plan.files.size(); ++position) {
     const LabelChange& label = plan.labels[position];
@@ -179,9 +205,14 @@ void show_labels(const Plan& plan, Batch& batch) {
 }  // namespace
 
 bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
-  const std::vector<InputFile> files = find_input_files(options.paths);
+  std::vector<InputFile> files = find_input_files(options.paths);
   if (!options.label.name.empty() && files.size() > 1) {
     throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
+  }
+  const bool is_sync = files.size() != 1 || files.front().path != options.paths.front();
+  PublishedFiles published;
+  if (!is_sync) {
+    files.front().name = last_name_of(files.front(), options, published);
   }
   Batch batch(peer, describe);
   Plan plan = options.manifest.empty() ? plan_all(files, options) : plan_by_manifest(files, options, batch);
@@ -193,16 +224,15 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
     show_labels(plan, batch);
     return batch.finish();
   }
-  const bool is_sync = files.size() != 1 || files.front().path != options.paths.front();
   const NameSource usual_source =
       options.label.name.empty() && options.name_prefix.empty() ? NameSource::file : NameSource::option;
-  PublishedFiles published;
+  PublishRun run{.options = options, .is_sync = is_sync, .published = published};
+  std::vector<std::unique_ptr<FileProgress>> progress(plan.files.size());
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];
     const auto chosen = plan.name_sources.find(label.name);
-    return publish_file(
-        worker, plan.files[position], label, options, published,
-        {.is_sync = is_sync, .name_source = chosen == plan.name_sources.end() ? usual_source : chosen->second});
+    return publish_file(worker, plan.files[position], label,
+                        chosen == plan.name_sources.end() ? usual_source : chosen->second, run, progress[position]);
   });
   return batch.finish();
 }

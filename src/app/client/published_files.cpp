@@ -1,5 +1,6 @@
 #include "app/client/published_files.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -33,9 +34,33 @@ uint64_t sized_origin_of(const fs::path& file, const std::string& id) {
   return origin_of(file, fmt::format("{} in {} bytes", id, fs::file_size(file, ignored)));
 }
 
-uint64_t mark_of(const std::string& id, PublishedFiles::Replaced how) {
-  return hash64(fmt::format("replaced {} {}", static_cast<int>(how), id));
+uint64_t named_origin_of(const fs::path& file, const std::string& name) { return origin_of(file, "named " + name); }
+
+// Empty without a time of birth, since an inode's number is used again.
+std::string identity_of(const fs::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
+      status.stx_btime.tv_sec == 0) {
+    return "";
+  }
+  return fmt::format("inode {} born {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
+
+// The first survives a move of the file and writes into it, the second a move of its folder and a new file of its name.
+std::vector<uint64_t> movable_origins_of(const fs::path& file) {
+  std::vector<uint64_t> origins;
+  if (const std::string own = identity_of(file); !own.empty()) {
+    origins.push_back(hash64(own));
+  }
+  if (const std::string folder = identity_of(fs::absolute(file).parent_path()); !folder.empty()) {
+    origins.push_back(hash64(fmt::format("{} holds {}", folder, file.filename().string())));
+  }
+  return origins;
+}
+
+uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.text()); }
+uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
+uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
 
 // These two are details of the mark that they follow.
 uint64_t name_mark_of(const std::string& id, const std::string& name) {
@@ -67,6 +92,9 @@ PublishedFiles::PublishedFiles() {
   }
   for (uint32_t version = 1; version <= vision::kFeaturesVersion; ++version) {
     load(log_of(version), version == vision::kFeaturesVersion);
+    if (version < vision::kFeaturesVersion) {
+      upgraded_after_ = std::max(upgraded_after_, fs::last_write_time(log_of(version), error));
+    }
   }
   log_.open(log_of(vision::kFeaturesVersion), std::ios::app);
 }
@@ -117,29 +145,75 @@ std::vector<search::ImageId> PublishedFiles::find(uint64_t fingerprint) const {
   return found == by_fingerprint_.end() ? std::vector<search::ImageId>() : states_[found->second].ids;
 }
 
+const PublishedFiles::State* PublishedFiles::state_of(uint64_t origin) const {
+  const auto found = by_origin_.find(origin);
+  return found == by_origin_.end() ? nullptr : &states_[found->second];
+}
+
 const PublishedFiles::State* PublishedFiles::state_with(const fs::path& file, const std::string& id) const {
-  const auto found = by_origin_.find(origin_of(file, id));
-  if (found == by_origin_.end()) {
-    return nullptr;
+  const State* state = state_of(origin_of(file, id));
+  return state != nullptr && (id.empty() || std::ranges::count(state->ids, id, &search::ImageId::text) > 0) ? state
+                                                                                                            : nullptr;
+}
+
+const PublishedFiles::State* PublishedFiles::last_state_of_moved(const fs::path& file) const {
+  for (const uint64_t origin : movable_origins_of(file)) {
+    if (const State* state = state_of(origin)) {
+      return state;
+    }
   }
-  const State& state = states_[found->second];
-  return id.empty() || std::ranges::count(state.ids, id, &search::ImageId::text) > 0 ? &state : nullptr;
+  return nullptr;
+}
+
+const PublishedFiles::State* PublishedFiles::state_named(const fs::path& file, const std::string& name) const {
+  return state_of(named_origin_of(file, name));
+}
+
+bool PublishedFiles::predates_upgrade(const fs::path& file) const {
+  std::error_code error;
+  return fs::last_write_time(file, error) <= upgraded_after_ && !error;
 }
 
 bool PublishedFiles::had_at_this_length(const fs::path& file, const std::string& id) const {
   return by_origin_.contains(sized_origin_of(file, id));
 }
 
-void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> state) {
-  std::string lines = line_of(fingerprint) + line_of(origin_of(file, ""));
-  for (const search::ImageId id : state) {
+void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids) {
+  std::string lines = line_of(fingerprint);
+  for (const search::ImageId id : ids) {
     lines += line_of(origin_of(file, id.text())) + line_of(sized_origin_of(file, id.text()));
   }
-  append(lines + line_of(kNoFingerprint, state));
+  append(lines + line_of(kNoFingerprint, ids));
 }
 
-void PublishedFiles::acknowledge(uint64_t fingerprint, std::span<const search::ImageId> ids) {
-  append(line_of(fingerprint, ids));
+void PublishedFiles::acknowledge(const fs::path& file, const std::string& name, uint64_t fingerprint,
+                                 std::span<const search::ImageId> ids) {
+  std::string lines = line_of(origin_of(file, "")) + line_of(named_origin_of(file, name));
+  for (const uint64_t origin : movable_origins_of(file)) {
+    lines += line_of(origin);
+  }
+  append(lines + line_of(fingerprint, ids));
+}
+
+void PublishedFiles::note_stand_in(search::ImageId id, std::span<const search::ImageId> removed) {
+  if (!std::ranges::equal(stood_in_for(id), removed)) {
+    append(line_of(stand_in_mark_of(id), removed));
+  }
+}
+
+std::vector<search::ImageId> PublishedFiles::stood_in_for(search::ImageId id) const {
+  return find(stand_in_mark_of(id));
+}
+
+void PublishedFiles::note_thumbnail(const std::string& id, bool is_withdrawn) {
+  const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
+  if (parsed && was_withdrawn(id) != is_withdrawn) {
+    append(line_of(withdrawal_mark_of(id), std::span(&*parsed, is_withdrawn ? 1 : 0)));
+  }
+}
+
+bool PublishedFiles::was_withdrawn(const std::string& id) const {
+  return by_fingerprint_.contains(withdrawal_mark_of(id));
 }
 
 void PublishedFiles::note_replaced(const std::string& id, const std::set<std::string>& names,
@@ -151,7 +225,7 @@ void PublishedFiles::note_replaced(const std::string& id, const std::set<std::st
   if (parsed && !names.empty() && std::ranges::includes(lost, names) &&
       replaced_in_this_run_.emplace(id, replacement).second) {
     const std::span image(&*parsed, 1);
-    std::string lines = line_of(mark_of(id, replacement.how), image);
+    std::string lines = line_of(mark_of(id), image);
     for (const std::string& name : lost) {
       lines += line_of(name_mark_of(id, name), image);
     }
@@ -161,23 +235,16 @@ void PublishedFiles::note_replaced(const std::string& id, const std::set<std::st
 
 void PublishedFiles::note_saved(const std::string& id) {
   const std::lock_guard lock(mutex_);
-  if (replaced(id) != Replaced::no) {
-    append(line_of(mark_of(id, Replaced::with_thumbnail)) + line_of(mark_of(id, Replaced::without_thumbnail)));
+  if (was_replaced(id)) {
+    append(line_of(mark_of(id)));
   }
-  replaced_in_this_run_[id] = {};
+  replaced_in_this_run_[id] = std::nullopt;
 }
 
-PublishedFiles::Replaced PublishedFiles::replaced(const std::string& id) const {
+bool PublishedFiles::was_replaced(const std::string& id) const {
   const std::lock_guard lock(mutex_);
-  if (const auto found = replaced_in_this_run_.find(id); found != replaced_in_this_run_.end()) {
-    return found->second.how;
-  }
-  for (const Replaced how : {Replaced::without_thumbnail, Replaced::with_thumbnail}) {
-    if (by_fingerprint_.contains(mark_of(id, how))) {
-      return how;
-    }
-  }
-  return Replaced::no;
+  const auto found = replaced_in_this_run_.find(id);
+  return found != replaced_in_this_run_.end() ? found->second.has_value() : by_fingerprint_.contains(mark_of(id));
 }
 
 bool PublishedFiles::was_replaced_under(const std::string& id, const std::string& name) const {
@@ -189,12 +256,13 @@ bool PublishedFiles::was_replaced_under(const std::string& id, const std::string
 bool PublishedFiles::was_replaced_after_removal(const std::string& id) const {
   const std::lock_guard lock(mutex_);
   const auto found = replaced_in_this_run_.find(id);
-  return found != replaced_in_this_run_.end() ? found->second.follows_removal : has_detail(id, removal_mark_of(id));
+  return found != replaced_in_this_run_.end() ? found->second && found->second->follows_removal
+                                              : has_detail(id, removal_mark_of(id));
 }
 
 // One that stands before the image's mark belongs to an earlier replacement.
 bool PublishedFiles::has_detail(const std::string& id, uint64_t detail) const {
-  const auto mark = by_fingerprint_.find(mark_of(id, replaced(id)));
+  const auto mark = by_fingerprint_.find(mark_of(id));
   const auto found = by_fingerprint_.find(detail);
   return mark != by_fingerprint_.end() && found != by_fingerprint_.end() && found->second > mark->second;
 }

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -40,33 +41,49 @@ class PublishedFiles {
   // The latest state of the file at this path that had the image, or null.
   const State* state_with(const std::filesystem::path& file, const std::string& id) const;
   const State* last_state(const std::filesystem::path& file) const { return state_with(file, ""); }
+  // The last state of the file that is now at this path, wherever it or its folder was then. Null if the file system
+  // cannot tell.
+  const State* last_state_of_moved(const std::filesystem::path& file) const;
+  // The last state in which the file at this path had that name, or null.
+  const State* state_named(const std::filesystem::path& file, const std::string& name) const;
+  // Whether the file is no newer than the cache of a version that gave other ids.
+  bool predates_upgrade(const std::filesystem::path& file) const;
   // Whether the file at this path has had the image in just as many bytes as it has now.
   bool had_at_this_length(const std::filesystem::path& file, const std::string& id) const;
 
-  // Before anything is written for the file. It is unknown to `find` from then until `acknowledge`.
-  void begin(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> state);
-  void acknowledge(uint64_t fingerprint, std::span<const search::ImageId> ids);
+  // Before anything is written for the file, which may then fail. It is unknown to `find` until `acknowledge`, which
+  // alone makes this the path's last state.
+  void begin(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids);
+  void acknowledge(const std::filesystem::path& file, const std::string& name, uint64_t fingerprint,
+                   std::span<const search::ImageId> ids);
+
+  // An image that was skipped, since it may show one of the `removed` ones, stands for them wherever it goes.
+  void note_stand_in(search::ImageId id, std::span<const search::ImageId> removed);
+  std::vector<search::ImageId> stood_in_for(search::ImageId id) const;
+
+  // The network forgets a withdrawal with the image's last listing.
+  void note_thumbnail(const std::string& id, bool is_withdrawn);
+  bool was_withdrawn(const std::string& id) const;
 
   // The network does not tell a replaced listing from a removed one, but a replaced image may only have moved to
   // another name. These answer for this run too.
-  enum class Replaced : uint8_t { no, with_thumbnail, without_thumbnail };
   struct Replacement {
     std::string name;
-    Replaced how = Replaced::no;
     // The record shows a removal for good, even once the image is back.
     bool follows_removal = false;
   };
-  // Before a listing is replaced. It counts once that was called for all the image's `names`, and then holds until the
+  // After a listing was replaced. It counts once that was called for all the image's `names`, and then holds until the
   // image is saved again.
   void note_replaced(const std::string& id, const std::set<std::string>& names, const Replacement& replacement);
   void note_saved(const std::string& id);
-  Replaced replaced(const std::string& id) const;
-  // Of the replacement that `replaced` tells of.
+  bool was_replaced(const std::string& id) const;
+  // Of the replacement that `was_replaced` tells of.
   bool was_replaced_under(const std::string& id, const std::string& name) const;
   bool was_replaced_after_removal(const std::string& id) const;
 
  private:
   void load(const std::filesystem::path& log, bool has_current_ids);
+  const State* state_of(uint64_t origin) const;
   bool has_detail(const std::string& id, uint64_t detail) const;
   void append(const std::string& lines);
 
@@ -74,8 +91,9 @@ class PublishedFiles {
   // Positions in `states_`.
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
+  std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;
-  std::unordered_map<std::string, Replacement> replaced_in_this_run_;
+  std::unordered_map<std::string, std::optional<Replacement>> replaced_in_this_run_;
   std::unordered_map<std::string, std::set<std::string>> names_lost_in_this_run_;
   std::ofstream log_;
 };

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -28,6 +30,9 @@ std::string describe(const Json& result) {
     line += fmt::format("; searches still find it through {}, of other publishers or under other names",
                         counted(left, "listing"));
   }
+  if (const size_t others = result.value("others_of_this_name", 0); others > 0) {
+    line += fmt::format("; keeps {} of its name, which `remove --name` would take too", counted(others, "other image"));
+  }
   return line + "\n";
 }
 
@@ -50,13 +55,36 @@ void add_to(Json& sum, Json part) {
   sum.update(part);
 }
 
-Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids) {
+// Adds the names that they had to `names`.
+Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, std::set<std::string>& names) {
   Json result = nothing_removed();
   for (const search::ImageId id : ids) {
+    const Json listings = peer.own_record(id.text()).at("listings");
+    for (const Json& listing : listings) {
+      names.insert(listing["name"].get<std::string>());
+    }
     // It is sent even if nothing is listed, to end any publish that is still under way.
-    add_to(result, remove_at(peer, "/v1/images/" + id.text(), peer.own_record(id.text()).at("listings").size()));
+    add_to(result, remove_at(peer, "/v1/images/" + id.text(), listings.size()));
   }
   return result;
+}
+
+// The images that were published from the file's path, and still have one of the names, are its earlier scans. They go
+// with their folder. One file alone may only be a bad scan.
+void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<std::string>& names,
+                          const PublishedFiles* of_folder, Json& result,
+                          const std::function<void(const std::string& id)>& announce) {
+  for (const std::string& name : names) {
+    for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
+      const std::string id = listing["id"];
+      if (of_folder != nullptr && of_folder->state_with(file.path, id) != nullptr) {
+        announce(id);
+        add_to(result, remove_at(peer, with_parameters("/v1/images/" + id, {{"name", name}}), 1));
+      } else {
+        result["others_of_this_name"] = result.value("others_of_this_name", 0) + 1;
+      }
+    }
+  }
 }
 
 Rejected not_listed(const InputFile& file, size_t other_listings) {
@@ -173,11 +201,13 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
   }
 
-  // It saves one of two readings of each picture, but takes seconds to load once it knows millions.
-  const auto published = first_name > 1 ? std::make_optional<PublishedFiles>() : std::nullopt;
+  // It takes seconds to load once it knows millions.
+  const bool is_one_target = first_name == 0 || (first_name == 1 && files.front().path == options.targets.front());
+  const auto published = !is_one_target ? std::make_optional<PublishedFiles>() : std::nullopt;
   // Two files may hold one image. A second removal would find nothing, and seem to fail.
   std::mutex mutex;
   std::set<search::ImageId> begun;
+  std::set<std::string> taken_as_earlier;
   Batch batch(peer, describe);
   batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const InputFile& file = files[position];
@@ -201,11 +231,22 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     const bool is_shared = std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); }) > 0;
     begun.insert(ids.begin(), ids.end());
     lock.unlock();
-    Json result = remove_all(worker.peer, ids);
+    std::set<std::string> names;
+    Json result = remove_all(worker.peer, ids, names);
+    const bool is_in_folder = published && std::ranges::count(options.targets, file.path) == 0;
+    if (!id_in_place_of(file)) {
+      remove_earlier_scans(worker.peer, file, names, is_in_folder ? &*published : nullptr, result,
+                           [&](const std::string& id) {
+                             const std::lock_guard guard(mutex);
+                             taken_as_earlier.insert(id);
+                           });
+    }
     if (result["removed"] != 0) {
       return result;
     }
-    if (is_shared) {
+    lock.lock();
+    if (is_shared ||
+        std::ranges::any_of(ids, [&](search::ImageId id) { return taken_as_earlier.contains(id.text()); })) {
       return Json{{"status", "duplicate"}};
     }
     if (possible.unread) {

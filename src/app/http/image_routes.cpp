@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <set>
@@ -237,7 +238,9 @@ Reply get_own_listings(Call call) {
   }
   const search::OwnState& own = record->own;
   Json listings = Json::array();
-  for (const search::OwnListing& listing : own.listings) {
+  std::vector<search::OwnListing> latest_first = own.listings;
+  std::ranges::stable_sort(latest_first, std::greater(), &search::OwnListing::version);
+  for (const search::OwnListing& listing : latest_first) {
     Json& object = listings.emplace_back();
     add_label(object, listing.label);
     object["has_thumbnail"] = listing.has_thumbnail;

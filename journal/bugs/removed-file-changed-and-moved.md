@@ -1,0 +1,17 @@
+# A removed file returns if it is both changed and moved
+
+**Open in part.** It was known since [the first fix](moved-file-comes-back.md), which said that nothing could tell.
+
+**Cause.** A removal is known by the image's id, and its rescan by its path. This file has neither.
+
+**Fix, for what can be known.** The cache also knows a file by its inode and time of birth, and by those of its folder together with its own name. So a file that
+was overwritten and moved is known, and so is a new file of the old name in a renamed folder. A file system without times of birth gives neither, since inodes are used again.
+
+**What is left.** A rescan that is saved as a new file, under another name or on another disk, and any rescan once the cache is gone. The network erases a removed
+image's features, as it must, and the old file is gone. The command then sees just what it sees when one picture was deleted and an unrelated one added.
+Only a private copy of every published picture's features could tell, some 50 KB each, which would outlive the removal. That was not tried.
+
+**Cost.** Two more `statx` calls for each file that is sent, and about 70 bytes more for it in the cache.
+
+**Test.** `test_a_removed_file_stays_removed_when_it_is_both_changed_and_moved`, in `tests/end_to_end/test_moved_pictures.py`. Its first two cases failed before the fix,
+and `new file` is an expected failure.
