@@ -16,6 +16,12 @@ Until then both sides keep their data and exchange nothing, and the restored pee
 
 The same rule keeps an empty folder from following a peer that the network has turned away, if the invite names that peer and it has been through a restart of all.
 
+**Two stops that the first version caused.**
+
+- Two of four peers that came back on old or empty disks were turned away in half of the runs, found by a tester of the fixes, a model. The other two had no lease, and surveyed only some of
+  their stalled ranges. They now always include that of key 0. Test: `Lineages.TwoOfFourReturnOnOldOrEmptyDisksWhileTheOthersRun`.
+- In seed 410020 a wiped peer alone learnt a mark. The others had accepted it, but shared no range with that new id. Such a voter now takes the mark from anybody. Test: `Lineages.AMarkThatOnlyAWipedPeerLearnt…`.
+
 **No fix is possible for the rest.** If two of four members are missed, the disks are exactly those of a power cut after which two peers return on old disks. That must end with the newer data, and
 so the restore is undone. The same holds for three of five. Among more peers the rule also lets three missed voters of key 0 win, where four would be the bound. That leaves room for a voter
 that was merely off during the last restart of all. Only a step that tells the peers of the restore could do better.

@@ -7,7 +7,7 @@ import pytest
 
 from .images import descriptors
 from .marks import open_bug, takes_minutes
-from .peers import start, stop, wait_until_ready
+from .peers import kill, settle, start, stop, wait_until_ready
 from .timing import each, until
 
 
@@ -55,3 +55,31 @@ def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
     wait_until_ready(peers)
     assert peers[0].sure_tally(saved) == {"found": 30}
     assert was_told
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize("folder", ["empty", "old"])
+def test_two_of_four_rejoin_after_a_restart_of_all(site, folder):
+    peers = site.found(4)
+    first, lost = peers[0], peers[2:]
+    saved = first.save_numbered(range(20))
+    # About every second try meets the bug.
+    for attempt in range(6):
+        stop(peers)
+        for peer in lost:
+            shutil.rmtree(f"{peer.data}.backup", ignore_errors=True)
+            shutil.copytree(peer.data, f"{peer.data}.backup")
+        start(peers)
+        wait_until_ready(peers)
+        settle(peers)
+
+        kill(lost)
+        for peer in lost:
+            shutil.rmtree(peer.data)
+            if folder == "old":
+                shutil.copytree(f"{peer.data}.backup", peer.data)
+        time.sleep(8)
+        start(lost)
+        assert until(lambda n=100 + attempt: first.publish(descriptors(n), deadline_ms=2000).status == 200, 60)
+        settle(peers)
+    assert first.sure_tally(saved) == {"found": 20}

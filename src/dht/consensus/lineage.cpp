@@ -226,8 +226,8 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
   // this peer calls. But then no working network has confirmed it.
   return continues(theirs, own_) &&
-         (works_with(PeerId{other.peer()}) || (heard.is_confirmed && knows(PeerId{other.peer()})) ||
-          (heard.was_asked && (heard.is_confirmed || is_empty)));
+         (has_accepted_last_mark(theirs) || works_with(PeerId{other.peer()}) ||
+          (heard.is_confirmed && knows(PeerId{other.peer()})) || (heard.was_asked && (heard.is_confirmed || is_empty)));
 }
 
 void Lineage::hear(const Heard& heard) {

@@ -129,7 +129,8 @@ std::vector<Config> SelfCheck::choose_suspects() const {
   std::shuffle(suspects.begin(), suspects.end(), context_.runtime.random);
   std::ranges::sort(suspects, std::greater(), [this](const Replica* replica) {
     const auto was_stalled = [&](const Finding& one) { return one.is_stalled && one.range == replica->config().range; };
-    return std::pair(std::ranges::any_of(findings_, was_stalled), replica->lease_until() <= context_.now());
+    return std::tuple(replica->config().range.contains(Lineage::kAnchor), std::ranges::any_of(findings_, was_stalled),
+                      replica->lease_until() <= context_.now());
   });
   std::vector<Config> chosen;
   for (const Replica* replica : suspects | std::views::take(kRangesInALook)) {

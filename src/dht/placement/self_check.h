@@ -39,7 +39,8 @@ class SelfCheck {
   bool lacks_holders(const Replica& replica) const;
   bool seems_held_up(const Replica& replica) const;
   bool still_holds(const Finding& finding) const;
-  // Those that were stalled at the last look come first, and then those without a lease.
+  // The anchor comes first, since its survey upholds the lineage for peers that return on old or empty disks. Then come
+  // those that were stalled at the last look, and those without a lease.
   std::vector<Config> choose_suspects() const;
   Task<> look_into(std::vector<Config> suspects);
   Task<Finding> examine(Config config);

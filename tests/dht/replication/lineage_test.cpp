@@ -269,6 +269,42 @@ TEST(Lineages, DisksFromBeforeTheLastRestartOfAllComeThroughAnother) {
   }
 }
 
+TEST(Lineages, TwoOfFourReturnOnOldOrEmptyDisksWhileTheOthersRun) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    TestNetwork network(4, 1000, seed);
+    const Peers lost{&network.peers[2], &network.peers[3]};
+    const MemoryStore::Contents backup = lost[0]->disk;
+    restart_all(network);
+    network.put_many(20);
+    stop(lost);
+    lost[0]->disk = backup;
+    lost[1]->disk = {};
+    network.world.run_for(8s);
+    start(lost);
+    network.settle();
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(Lineages, AMarkThatOnlyAWipedPeerLearntBeforeAPowerCutReachesTheOthers) {
+  size_t reached = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    TestNetwork network(4, 1000, seed);
+    const Peers all = network.live();
+    const uint32_t digest = all.front()->dht().lineage().digest();
+    stop(all);
+    all.back()->disk = {};
+    start(all);
+    const auto has_mark = [&](const TestPeer* peer) {
+      return peer->dht().lineage().digest() != digest && peer->dht().lineage().digest() != 0;
+    };
+    ASSERT_TRUE(network.world.run_until([&] { return std::ranges::any_of(all, has_mark); }, 30s));
+    reached += has_mark(all.back()) && std::ranges::count_if(all, has_mark) == 1 ? 1 : 0;
+    restart_all(network);
+  }
+  EXPECT_GT(reached, 0);
+}
+
 TEST(Lineages, AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway) {
   TestNetwork network(4);
   const Peers members = network.live();
