@@ -59,3 +59,47 @@ The alert for damage has no test in the repository. Without root, all of `tests/
 | [commands](../docs/commands.md) | After `recover`, a sync puts back lost postings only without its cache. `--replace` leaves a rescan's original in another folder. |
 | [vocabulary](../docs/vocabulary.md) | Only the newest tombstones are handed over, so a late posting may stay on disk until a search meets it. |
 | [matching](../docs/matching.md) | Of TIFFs, only those with Deflate are said to have a checksum. Sparse ones are refused. 92.8% of edited forms are called copies, where 95.1% were. |
+
+## From 0f12b63 on
+
+A reviewer of the tests, a model, read every test, check, model and mutation that lost or changed a line from 0f12b63 to 65b225a, and also those that were both written and changed in between.
+It wrote none of the changes. The verdicts are from reading. All 169 mutations match the code once, and none was run for this check.
+
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| `removed_images_leave_a_holder_with_a_slow_disk` | Images have 48 or 300 descriptors, where they had 100. The limit is still 60 s. | 300 was an expected failure until [its fix](bugs/K7-removed-data-on-suspended-holder.md). | stricter |
+| `RemovalBesideASlowDisk.*` | One test, in its first form: the disk stays slow, and no posting may remain. | The two allowed that bug. | stricter |
+| `test_frozen_clock.py` | The clock leaves out 10 s, not 9, so less of the lease has run out. | shared with a new test | stricter |
+| `64_racing_replacements…`, bad lines, full stores, grey TIFFs, HEIC, 30 copies, a broken-off removal | They are no longer expected to fail. Their limits are the same. | fixes | stricter |
+| `ThoseWhoseTurnDoesNotCome…` | The racers name the images that they replace. | Plain ones now all succeed, which a new test demands. | as strict |
+| `MoreExcludedCopiesThanALookupReturns…` | The copy must be found among 300, and `partial` is due among 1,600. | The limit rose. | stricter |
+| `Spread.NoWriteIsSavedOnOneMachine…` | 200 entries, not 20, and each deletion must reach a second machine. | An empty range now [gets its copy](bugs/removals-saved-on-one-machine.md) on a full peer, so the count of 16 needs data in all. | stricter |
+| `Voters.APeerThatCannotSync…` | Among four or five it must keep its seats. Six peers are added. The restart of all must still work. | Losing the seat was a bug. | as strict |
+| `LostRange.IsRebuilt…` | It compares the lineage's root, not its digest. | A recovery of key 0 now adds a mark, as a restart of all does. | Stricter for 10 peers. **Looser** for 60, where it allows a mark. A new test demands that mark. |
+| `FrozenDisk.*` | They ask whether the disk has stalled, and no longer whether datagrams stop. | A stalled peer's [searches pass](bugs/stalled-disk-hangs-requests.md). `StalledDisk.*` has the silence. | As strict. A test on real peers bounds the memory again, which closes the gap above. |
+| `test_stalled_disks.py` | Publishes have 1,000 descriptors, not 2,000. Two tests wait 5 s after the founding. | Those of 2,000 were all refused. The wait avoids [an open bug](bugs/saving-the-membership-waits-for-a-stalled-disk.md). | The first is stricter. The wait is **looser**, and an expected failure has the case. |
+| `rescanned_pages_keep_their_own_texts` | Only the withdrawn page may lack its thumbnail. | It asserted a bug. | as strict |
+| `the_right_to_found…` | The folder whose right expires is a new one, not a copy. | A copy now has no right at all, so the expiry would go untested. | as strict |
+| a quote cut short, the cache of the last release, copied folders, `Signal`, `ConfirmationRules` | a second bad line, other lines of the cache, more cases | | as strict, or stricter |
+| `voting.pml` | It leaves out restarts that lose nothing, and adds votes that are not saved. | Such a restart only lowers counts, and no quorum is met by lower ones. | stricter |
+| `leases.pml` | A voter also renews after it has accepted an epoch that keeps the holder. | The code does. | stricter: more runs, and the same claims |
+| mutations | Patterns follow the code. None is gone, and 17 are new. | | stricter |
+| promise check, simulator | Without `--wide`, the same seeds draw the same faults and requests. | new checks | as strict |
+| the same, with `--wide` | An edit that overlaps a replacement may keep its listing. The simulator does not look up each posting of near twins. `lone_recover` takes a holder, not a newcomer. | The edit may count as the later write. Twins fill each other's lookups. A newcomer may have nothing to rebuild. | These are the bounds of new checks. No old case falls under them. |
+
+### Expected failures and known issues
+
+Only an `assert` counts as the expected failure. Those of the power cut and of slow disks everywhere would also have excused a crashed peer, and that of the rotten file a wrong id. They now raise another error for that.
+The test of slow disks still excuses any length of outage, so only the simulator's `SlowDisks` test would see its partial fix undone.
+
+The reviewer added these tests, and nobody else has checked them. Each ran once on real peers.
+
+| known issue | test |
+| --- | --- |
+| removed postings on a bad line | `test_bad_lines.py`, expected to fail |
+| a rotten file without the cache, or as BMP | `test_broken_downloads.py`, expected to fail. Without the cache it takes `--name-prefix`, since a plain sync then keeps the sound image. |
+| a picture that is rescanned and renumbered | `test_rescanned_and_moved.py`, expected to fail |
+| one slow peer of three, or two of four | `test_bad_lines.py`, which **passes**. Going on without them would break promise 1, so it demands `busy`, no wrong answer, and writes once the lines are sound. |
+
+These have no expected failure: a slow peer during an overload, a large network's return after a partition or an overload, a holder that misses a very large removal,
+three missed folders at the restore of more than four peers, and a form or another shot that is called a `copy`. The last two have one for a neighbouring case.

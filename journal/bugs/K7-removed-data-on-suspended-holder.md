@@ -17,3 +17,4 @@ stays slow. It then [drops its copy](full-peer-never-empties.md), which in a net
 **Test.** `OldCopies.GetDeletionsWhileTheirHolderIsTooSlowToReturn`.
 I saw that fail with the fix taken out. `OldCopies.GetThousandsOfDeletionsInSecondsIfOnlyTheirDiskIsSlow` failed before the second step.
 `RemovalRaces.NoPostingIsDeletedBeforeEveryHolderHasSyncedTheFence` is back in its first form, in which the disk stays slow.
+`test_removed_images_leave_a_holder_on_a_bad_line` is expected to fail.

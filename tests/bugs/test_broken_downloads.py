@@ -1,5 +1,6 @@
 """P3, R10: a broken-off download is refused, and does not take the sound picture's place."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -64,5 +65,20 @@ def test_a_rotten_file_that_is_given_alone_keeps_the_sound_picture(site):
     file = save("a.jpg", detailed(1))
     peer.must("publish", file)
     sound = rot(peer, file)
+    require(file.name in names_of(peer, sound), "the command published another image")
     peer.run("publish", file, "--replace")
     assert file.name in names_of(peer, sound)
+
+
+@open_bug("unseen-damage-replaces-the-sound-picture")
+@pytest.mark.parametrize(("ending", "loses_cache"), [("jpg", True), ("bmp", False)])
+def test_a_sync_keeps_the_sound_picture_where_the_length_tells_nothing(site, ending, loses_cache):
+    peer, *_ = site.found(3)
+    file = save(f"folder/a.{ending}", detailed(1))
+    peer.must("publish", "folder", "--name-prefix", "ours/")
+    sound = rot(peer, file)
+    require(f"ours/{file.name}" in names_of(peer, sound), "the command published another image")
+    if loses_cache:
+        shutil.rmtree(Path.home() / ".cache")
+    peer.run("publish", "folder", "--name-prefix", "ours/", "--replace")
+    assert f"ours/{file.name}" in names_of(peer, sound)

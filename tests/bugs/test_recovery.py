@@ -9,7 +9,7 @@ import numpy as np
 from .faults import cut, heal, on_own_disks, on_own_lines, shell, slow_disks
 from .images import clustered, descriptors
 from .marks import open_bug, require, takes_minutes
-from .peers import found, kill, ranges, settle, start, stop, wait_until_ready
+from .peers import found, kill, ranges, running, settle, start, stop, wait_until_ready
 from .timing import each, steadily, timed, until
 
 
@@ -109,7 +109,9 @@ def test_four_of_five_peers_serve_after_a_power_cut(site):
     time.sleep(5)
     kill(peers)
     start(peers[:4])
-    assert until(lambda: can_read(peers[0], ids), 120, pause=1)
+    serves = until(lambda: can_read(peers[0], ids), 120, pause=1)
+    require(all(peer.status() for peer in peers[:4]), "a peer has not come back")
+    assert serves
 
 
 def held_up(peer, seconds, first_seed):
@@ -168,4 +170,6 @@ def test_one_death_among_slow_disks_stops_reads_only_briefly(site):
         time.sleep(5)
         peers[4].kill()
         seconds = steadily(unreadable, 90, per_second=1)
+    require(running(peers) == peers[:4], "another peer has died")
+    require(until(lambda: peers[0].get(ids[0]).status == 200, 60), "reads do not return with sound disks")
     assert max(map(sum, zip(*seconds, strict=True))) <= 8
