@@ -1,11 +1,20 @@
 # What the fixes cost
 
-`make bench` ran at 9d7d5af and at 865b588 in turn, three times each, on a quiet machine with 32 cores. [The manual](../docs/performance.md#the-standard-benchmark) has the table.
+`make bench` ran at 9d7d5af and at 865b588 in turn, three times each, on a quiet machine with 32 cores. [The manual](../docs/performance.md#the-standard-benchmark) has the table of the latest run.
 In medians, a search's p99 rose by 8%, its CPU by 22% and its datagrams from 29 to 41. Publishes and recall stayed within the range of the old runs.
 
 The fixes were timed together, so no fix's own share is known from this. [Confirmed reads](bugs/K6-frozen-clock-serves-removed-image.md), switched off and on among 12 local peers,
 gave about the same rise in datagrams. Loopback hides their real price: among six simulated peers 20 ms apart, a search's p99 went from 48 ms to 108. The compiler's profile was not recorded anew, so changed functions are compiled without one. The benchmark sends descriptors,
 and so leaves out the new process for each picture. Each file in [bugs](bugs) says what its fix costs in availability, formats and protocol.
+
+## After the second round of fixes
+
+At aee2d8a, by the same method, a search's median p50 had gone from 2.66 ms to 4.61, its p99 from 4.56 to 7.93, its CPU from 5.2 ms to 8.3, its datagrams from 29 to 90 and its bytes
+from 29 kB to 62. Publishes and recall were level. Two fixes since 865b588 lie on every search's path: lookups are [confirmed too](bugs/K6-frozen-clock-serves-removed-image.md), and a search that lacks results
+[probes two more records](bugs/thirty-copies-hide-each-other.md). They were not timed apart. Confirmations are small, so we take the bytes to be the probes'.
+At 865b588 the three runs had a p99 of 4.23, 4.52 and 4.42 ms, and 41, 40 and 41 datagrams, beside 3.76, 4.10 and 4.23 ms for 9d7d5af.
+
+## Earlier
 
 The manual's earlier table, of 9d7d5af beside 0.4.0, is kept here.
 
