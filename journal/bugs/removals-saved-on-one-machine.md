@@ -12,6 +12,8 @@ range does not fit, and syncs every new write as any filling holder does. A full
 - The first holder counts publishes against its room, so that refused ones do not pile up at the others.
 - A store that refused a write for want of room is offered ranges again as soon as it has room. Before, it waited 30 s as a faulty one does. The first version lacked this, and
   the existing test caught it: publishes stayed `busy` after room had been made.
+- Neither a leaver nor the comparison of copies waits for it. At first both did, and a tester of the fixes, a model, found that no peer of the large machine could leave
+  (`Spread.APeerLeavesThoughTheSecondMachineCannotFinishItsCopy`).
 
 **Rejected.** Refusing edits and letting only removals pass on one machine. A removal is a write too, and `recover` could bring the image back from a former holder's disk.
 

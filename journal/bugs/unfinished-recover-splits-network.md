@@ -5,11 +5,14 @@
 **Cause.** An invitation to a new root was on disk and never ended. Of two roots the higher won, and both were random.
 
 **Fix.** A recovery asks for the highest invitation first, and draws a higher root, so the later of two always wins. It invites only in its second round, and so only peers that it has heard.
-An invitation ends after 30 s or with the run, which covers a network that goes on without a second recovery.
+An invitation ends once 30 s have passed and the peer's ranges all work, which covers a network that goes on without a second recovery.
+
+**A failed attempt.** At first it ended after 30 s or with the run. A tester of the fixes, a model, restarted a survivor during `recover`. It was turned away, and a second `recover` lost what only it held.
+`ForcedRecovery.TakesInASurvivorThatRestartsMeanwhile` covers that.
 
 **What remains.** If the others regain their quorum and write within those 30 s, and the recovering peer is back by then too, its recovery takes effect as if it had been run then.
 
-**Cost.** A peer that answered a recovery, and then hears nothing of it for 30 s, is turned away like one that did not answer. `MusterReply` has a new field.
+**Cost.** `MusterReply` has a new field.
 
 **Tests.** `ForcedRecovery.ThatWasCutOffTakesOverNothingWhenItReturns` and `test_an_unfinished_recover_does_not_take_over_a_later_one`.
 I saw the first fail on the code before the fix.

@@ -8,7 +8,20 @@ from collections import Counter
 from .faults import cut, heal
 from .images import descriptors, near_copy
 from .marks import needs_many_cores, require, takes_minutes
-from .peers import finish, found, is_settled, join, kill, ranges, running, settle, start, stop, wait_until_ready
+from .peers import (
+    finish,
+    found,
+    is_settled,
+    join,
+    kill,
+    ranges,
+    running,
+    settle,
+    start,
+    stop,
+    succeeded,
+    wait_until_ready,
+)
 from .timing import each, until
 
 
@@ -141,3 +154,22 @@ def test_a_running_client_does_not_let_a_latecomer_spoil_a_restore(site):
     until(lambda: is_settled(peers), 60)
     time.sleep(10)
     assert peers[0].tally(saved) == peers[0].tally(saved, near_copy) == {"found": 30}
+
+
+@takes_minutes(2)
+def test_a_survivor_may_restart_during_a_recovery(site):
+    peers = site.found(5)
+    first, second, *dead = peers
+    saved = first.save_numbered(range(40))
+    settle(peers)
+    kill(dead)
+    time.sleep(12)
+    recovery = first.begin("recover", "--accept-data-loss")
+    # The command takes 6 s.
+    time.sleep(4.5)
+    second.kill()
+    second.start()
+    succeeded(finish(recovery))
+    if not until(lambda: first.tally(saved) == {"found": 40}, 40):
+        first.must("recover", "--accept-data-loss")
+    assert [number for number, image in saved.items() if not first.has(image)] == []

@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 
+from .marks import takes_minutes
 from .peers import found
 from .timing import each
 
@@ -30,3 +31,16 @@ def test_no_removal_is_acknowledged_while_the_full_machines_cannot_save_it(site)
     for peer in small:
         peer.pause()
     assert Counter(each(lambda n: first.remove(saved[n], deadline_ms=1500).status, range(20), 20)) == {503: 20}
+
+
+@takes_minutes(3)
+def test_a_peer_can_leave_beside_full_machines(site):
+    peers, small = site.new_peers(["server"] * 4), site.new_peers(3, "--max-disk", "1MiB")
+    first, *_ = found(peers)
+    first.save_numbered(range(400))
+    invite = first.new_invite()
+    for peer in small:
+        peer.start("--join", invite)
+    time.sleep(50)
+    answer = peers[-1].leave(60)
+    assert answer.status == 200, answer

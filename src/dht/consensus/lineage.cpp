@@ -14,7 +14,7 @@ constexpr std::string_view kNote = "lineage";
 // With these, a statement fits a datagram.
 constexpr int kMarksKept = 256;
 constexpr int kInvitationsKept = 4;
-// A recovery that was cut off must not take over the network when it returns.
+// At least. A recovery that was cut off must not take over a network that works again when it returns.
 constexpr Duration kInvitationsLast = 30s;
 constexpr size_t kOthersKept = 16;
 constexpr Duration kRefusalRemembered = 60s;
@@ -69,7 +69,7 @@ Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
     : context_(context), replicas_(replicas), invitations_end_(context.clock()), started_(context.now()) {
   if (const auto note = context_.store.notes().find(kNote); note != context_.store.notes().end()) {
     own_.ParseFromString(note->second);
-    own_.clear_invitations();
+    end_invitations_after(kInvitationsLast);
   }
   digest_ = digest_of(own_);
   context_.rpc.check_lineage(this);
@@ -107,8 +107,27 @@ void Lineage::add(const wire::Mark& mark) {
 void Lineage::accept_invitation(uint64_t root) {
   if (root != own_.root() && !is_invited(own_, root)) {
     add_within(kInvitationsKept, *own_.mutable_invitations(), root);
-    invitations_end_.set(context_.now() + kInvitationsLast, [this] { own_.clear_invitations(); });
+    save();
+    end_invitations_after(kInvitationsLast);
   }
+}
+
+void Lineage::end_invitations_after(Duration delay) {
+  if (own_.invitations().empty()) {
+    return;
+  }
+  invitations_end_.set(context_.now() + delay, [this] {
+    const auto is_held_up = [this](const Replica& one) {
+      return !one.outdated() && one.config().seat_of(context_.self) &&
+             (!one.place() || (one.holds() && one.lease_until() <= context_.now()));
+    };
+    if (!is_confirmed_ || std::ranges::any_of(replicas_ | std::views::values, is_held_up)) {
+      end_invitations_after(kLease);
+    } else {
+      own_.clear_invitations();
+      save();
+    }
+  });
 }
 
 uint64_t Lineage::highest_invitation() const {

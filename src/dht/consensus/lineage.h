@@ -35,7 +35,8 @@ class Lineage final : public transport::LineageCheck {
   wire::Mark draw_mark();
   // REQUIRES: it is decided.
   void add(const wire::Mark& mark);
-  // This peer will take that root if it meets it within half a minute, or a higher one that it was invited to.
+  // This peer will take that root as soon as it meets it, or a higher one that it was invited to. The invitation ends
+  // once half a minute has passed and all this peer's ranges work.
   void accept_invitation(uint64_t root);
   // Zero if there is none.
   uint64_t highest_invitation() const;
@@ -83,6 +84,7 @@ class Lineage final : public transport::LineageCheck {
   void follow(const wire::Lineage& other);
   void note_stranger(const Heard& heard, const wire::Lineage& other);
   void note_unsupported(Address peer);
+  void end_invitations_after(Duration delay);
   void save();
 
   Context& context_;

@@ -235,6 +235,12 @@ size_t ConfigDraft::serving_besides(size_t member, bool count_retiring) const {
 
 bool ConfigDraft::any_filling() const { return std::ranges::count(slots_, Role::filling, &Slot::role) > 0; }
 
+bool ConfigDraft::awaits_fill() const {
+  return std::ranges::any_of(slots_, [this](const Slot& slot) {
+    return slot.role == Role::filling && !is_last_elsewhere(static_cast<size_t>(&slot - slots_.data()));
+  });
+}
+
 bool ConfigDraft::has_crowded_machine() const {
   return extra_holders_ == 0 && std::ranges::any_of(slots_, [this](const Slot& slot) {
            return !slot.retiring && present_on(slot.peer.machine, slot.peer.id) > 0;

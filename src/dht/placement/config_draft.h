@@ -94,6 +94,8 @@ class ConfigDraft {
   size_t wanted_holders() const { return kHolders + extra_holders_; }
   size_t serving_besides(size_t member, bool count_retiring) const;
   bool any_filling() const;
+  // The same, apart from the last holder outside one machine, which may have no room to finish.
+  bool awaits_fill() const;
 
   // Nothing if nothing has changed.
   std::optional<Config> finish() const;

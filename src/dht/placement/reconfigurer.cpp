@@ -345,7 +345,7 @@ bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) 
     return copies_suffice || (replica.me()->role == Role::filling && draft.holder_count() > kMinCopies);
   }
   const bool replaced = draft.serving_besides(me, false) >= draft.wanted_holders();
-  return replica.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.any_filling()));
+  return replica.me()->retiring && (replaced || (context_.leaving && copies_suffice && !draft.awaits_fill()));
 }
 
 Task<std::vector<Candidate>> Reconfigurer::find_candidates(Config config, Survey survey,

@@ -178,7 +178,11 @@ void Filler::tick() {
       continue;
     }
     const std::optional<Time> due = replica.compare_at();
-    const bool is_due = due && *due <= now && !comparing_ && replica.config().count(Role::filling) == 0;
+    const Config& config = replica.config();
+    const auto is_awaited = [&](const Member& member) {
+      return member.role == Role::filling && !context_.fills_as_last_elsewhere(config, member);
+    };
+    const bool is_due = due && *due <= now && !comparing_ && std::ranges::none_of(config.members, is_awaited);
     if (is_due || !due) {
       replica.plan_comparison(now + context_.runtime.random.jitter(kRoutineComparison));
     }

@@ -88,29 +88,53 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
 
 TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingWhenItReturns) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
-    TestNetwork network(5, 1000, seed);
+    TestNetwork network(7, 1000, seed);
     const std::vector<TestPeer*> all = network.live();
     std::ranges::for_each(all, &TestPeer::kill);
-    std::ranges::for_each(std::span(all).first(4), &TestPeer::start);
+    std::ranges::for_each(std::span(all).first(5), &TestPeer::start);
     network.world.run_for(10s);
     TestPeer& absentee = network.peers[0];
     TaskScope first_try;
     first_try.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&absentee.dht()));
-    // Its muster has waited 3 s for the dead peer, and its surveys do so now.
+    // Its muster has waited 3 s for the dead peers, and its surveys do so now.
     network.world.run_for(4s);
     network.world.fabric().isolate(absentee.host.address());
     network.world.run_for(5s);
     ASSERT_EQ(first_try.size(), 0);
 
-    // The others recover without it, or wait.
+    // The others recover without it, or the missing peers turn up after all.
     if (seed <= 6) {
       ASSERT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).empty());
+    } else {
+      std::ranges::for_each(std::span(all).last(2), &TestPeer::start);
     }
     network.world.run_for(seed <= 6 ? 2s : 40s);
     const uint64_t root = network.peers[1].dht().lineage().root();
     network.world.fabric().heal();
     network.world.run_for(20s);
     EXPECT_EQ(network.peers[1].dht().lineage().root(), root) << seed;
+  }
+}
+
+TEST(ForcedRecovery, TakesInASurvivorThatRestartsMeanwhile) {
+  for (const Duration off_for : {0s, 90s}) {
+    TestNetwork network(5);
+    network.put_many(50);
+    for (size_t dead = 2; dead < 5; ++dead) {
+      network.peers[dead].kill();
+    }
+    network.world.run_for(12s);
+    TaskScope recovery;
+    recovery.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&network.peers[0].dht()));
+    network.world.run_for(4500ms);
+    network.peers[1].kill();
+    network.world.run_for(off_for);
+    network.peers[1].start();
+    network.world.run_for(20s);
+    EXPECT_EQ(network.peers[1].dht().lineage().root(), network.peers[0].dht().lineage().root());
+    network.add();
+    network.settle();
+    network.expect_nothing_lost();
   }
 }
 

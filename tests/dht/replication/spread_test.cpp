@@ -152,6 +152,19 @@ TEST(Spread, DeletionsReachASecondMachineWhicheverFullOneIsLeft) {
   }
 }
 
+TEST(Spread, APeerLeavesThoughTheSecondMachineCannotFinishItsCopy) {
+  TestNetwork network(machines("AAAA"));
+  network.put_many(200);
+  for (const std::string& machine : machines("BC")) {
+    network.add_on(machine).running->store.full = true;
+  }
+  network.world.run_for(30s);
+  TestPeer& leaver = network.peers[3];
+  EXPECT_EQ(network.world.run(leaver.dht().leave(leaver.host.clock().now() + 60s)), std::nullopt);
+  leaver.kill();
+  network.expect_nothing_lost();
+}
+
 TEST(Spread, OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn) {
   TestNetwork network(machines("AAAAABC"));
   network.peers[5].kill();
