@@ -28,6 +28,15 @@ Task<HolderAnswer> ask_holder(ReadContext* context, PeerInfo holder, std::string
   co_return result;
 }
 
+// A holder that answers has a lease, so its route is current, however far behind gossip is.
+Task<> learn_route_from(ReadContext* context, PeerInfo holder, Key key, Time deadline) {
+  const Duration timeout = std::min(kHolderTimeout, deadline - context->clock.now());
+  if (const auto reply =
+          co_await context->rpc.call(holder.contact(), kFindRouteMethod, std::string(bytes_of(key)), {timeout})) {
+    context->directory.absorb(reply->body);
+  }
+}
+
 }  // namespace
 
 Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, ReplicaView& replicas)
@@ -64,8 +73,11 @@ Task<std::vector<HolderAnswer>> Reads::read_all(ServiceId service, Key key, std:
       asking.push_back(ask_holder(context_.get(), holder, request, deadline));
     }
     answers = co_await when_all(context_->clock, std::move(asking));
-    if (std::ranges::none_of(answers, [](const HolderAnswer& one) { return one.answer.has_value(); })) {
+    const auto has_answered = [](const HolderAnswer& one) { return one.answer.has_value(); };
+    if (const auto current = std::ranges::find_if(answers, has_answered); current == answers.end()) {
       co_await directory.refresh(key, deadline);
+    } else if (!std::ranges::all_of(answers, has_answered) && context_->clock.now() < deadline) {
+      co_await learn_route_from(context_.get(), current->holder, key, deadline);
     }
     if (directory.routes().find(key)->epoch == route->epoch) {
       break;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "dht/context.h"
+#include "dht/routing_methods.h"
 #include "tests/simulator/simulation.h"
 
 namespace mosaic::simulator {
@@ -58,6 +59,32 @@ TEST(Audit, WaitsForAFourthHolderThatIsSilentForAMomentButNotForGood) {
   const auto for_a_moment = audit(simulation, asker, image);
   ASSERT_TRUE(for_a_moment);
   EXPECT_EQ(for_a_moment->min_copies, 4);
+}
+
+// As after a partition of a large network, when gossip is minutes behind.
+TEST(Audit, LearnsOfNewHoldersFromThoseThatStayed) {
+  Simulation simulation(1, {.peers = 16});
+  simulation.require_settling();
+  Cluster& cluster = simulation.cluster;
+  Image& image = simulation.users.new_image();
+  ASSERT_EQ(simulation.world.run(simulation.users.publish(cluster.peer(0), image)), Answer::complete);
+  const std::vector<Peer*> holders = cluster.holders_of(index::kFirstWord);
+  const auto known_epoch = [](Peer* peer) {
+    return peer->node->dht().directory().route(index::kFirstWord).value_or(dht::Route()).epoch;
+  };
+  const dht::Epoch old_epoch = known_epoch(holders[0]);
+  simulation.censor.forbid({.method = dht::kNewsMethod});
+  simulation.censor.forbid({.method = dht::kFetchMethod});
+  cluster.kill_for_good(*holders[2]);
+  cluster.kill_for_good(*holders[3]);
+  simulation.run_for(90s);
+
+  const std::vector<Peer*> peers = cluster.running();
+  const auto stale = std::ranges::find(peers, old_epoch, known_epoch);
+  ASSERT_NE(stale, peers.end());
+  const auto counted = audit(simulation, **stale, image);
+  ASSERT_TRUE(counted);
+  EXPECT_EQ(counted->min_copies, 4);
 }
 
 TEST(Audit, IsBusyWhileTheThirdCopyIsAtAHolderThatStillFills) {
