@@ -13,7 +13,7 @@ from .news import listed_again, lists_exactly, retirements
 from .ranges import fewest_machines, members, seats_of, share_in_teams
 from .read_back import read_back
 from .record import REPAIRED_COPIES, Event
-from .sweep import EVENTUALLY_S, PAUSE_S, UNEXCUSED, Item, Wait, insist, sweep, until
+from .sweep import EVENTUALLY_S, PAUSE_S, Item, Wait, insist, sweep, until
 from .workload import Workload, listing_names
 
 MOST_ITEMS_NAMED = 20
@@ -236,4 +236,4 @@ class Observer:
     def _remove(self, number: int) -> Wait:
         for at in self._one_of_each_publisher():
             while (yield from insist(partial(self._client.remove, at, number))).status != 200:
-                yield UNEXCUSED
+                yield

@@ -9,7 +9,7 @@ from functools import partial
 
 from .client import Client, Endpoint
 from .record import REPAIRED_COPIES, Call
-from .sweep import UNEXCUSED, Wait, insist
+from .sweep import Wait, insist
 
 AUDITS_IN_DOUBT = 8
 AUDITS_ONCE_UNSETTLED = 40  # Enough that repeating them does not miss the one differing holder by luck.
@@ -27,7 +27,7 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
         nonlocal refusals
         refusals += 1
 
-    def ask(send: Callable[..., Call], at: Endpoint, *options: object) -> Generator[float, None, Call]:
+    def ask(send: Callable[..., Call], at: Endpoint, *options: object) -> Generator[None, None, Call]:
         return insist(partial(send, at, number, *options), count_refusal)
 
     def has_all_copies(audit: Call) -> bool:
@@ -37,7 +37,7 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
             and audit.answer["min_machines"] >= min(REPAIRED_COPIES, machines)
         )
 
-    def is_settled(auditors: Sequence[Endpoint]) -> Generator[float, None, bool]:
+    def is_settled(auditors: Sequence[Endpoint]) -> Generator[None, None, bool]:
         audits = []
         for at in auditors:
             audits.append((yield from ask(client.audit, at)))
@@ -52,7 +52,7 @@ def read_back(client: Client, endpoints: Sequence[Endpoint], machines: int, numb
     while True:
         refusals_before = refusals
         if not (yield from is_settled(auditors)):
-            yield UNEXCUSED
+            yield
         elif refusals == refusals_before:
             return
         auditors = [*endpoints] * math.ceil(AUDITS_ONCE_UNSETTLED / len(endpoints))

@@ -7,7 +7,7 @@ import pytest
 from .client import Endpoint
 from .read_back import read_back
 from .record import Call
-from .sweep import EVENTUALLY_S, REFUSALS_S, THREADS, UNEXCUSED, sweep
+from .sweep import EVENTUALLY_S, THREADS, sweep
 
 PEERS = [Endpoint(name) for name in "pqrst"]
 RESTORED = (200, {"min_copies": 4, "min_machines": 4})
@@ -58,11 +58,10 @@ def test_an_image_must_be_whole_when_the_limit_has_passed_however_late_it_was_fi
     assert not Peers(wrong_until(EVENTUALLY_S + 1, wrong)).pass_read_back(first_asked_at)
 
 
-def test_after_the_limit_a_refusal_is_repeated_for_a_moment():
-    assert Peers(wrong_until(LATE + REFUSALS_S, BUSY)).pass_read_back(LATE)
-    assert not Peers(wrong_until(LATE + REFUSALS_S + 1, BUSY)).pass_read_back(LATE)
-    assert Peers(search=wrong_until(LATE + 3, PARTIAL, COMPLETE)).pass_read_back(LATE)
-    assert not Peers(search=wrong_until(LATE + REFUSALS_S + 2, PARTIAL, COMPLETE)).pass_read_back(LATE)
+def test_after_the_limit_a_refusal_fails_at_once():
+    assert Peers().pass_read_back(LATE)
+    assert not Peers(wrong_until(LATE + 1, BUSY)).pass_read_back(LATE)
+    assert not Peers(search=wrong_until(LATE + 2, PARTIAL, COMPLETE)).pass_read_back(LATE)
 
 
 def test_after_the_limit_a_missing_copy_fails_at_once():
@@ -86,7 +85,7 @@ def test_a_setback_is_followed_up_while_the_first_tries_are_stuck():
     followed_up = threading.Event()
 
     def troubled():
-        yield UNEXCUSED
+        yield
         followed_up.set()
 
     def stuck():
