@@ -27,6 +27,9 @@ constexpr Duration kHurryAfterStall = 1s;
 // So many failures may only mean that news of an epoch is still on its way.
 constexpr int kPassingFailures = 4;
 constexpr Duration kScoutGap = 2s;
+constexpr int kQueuesBetweenTurns = 40;
+constexpr Duration kLongestBetweenTurns = 30s;
+constexpr Duration kTurnRetry = 500ms;
 
 PeerInfo first_holder(const std::optional<Route>& route) {
   return route && !route->holders.empty() ? route->holders.front() : PeerInfo{};
@@ -180,6 +183,10 @@ Task<> Writer::send_from(QueueId id) {
       break;
     }
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
+    if (id.background && !queue.waiting.front().job.lock()->options.urgent && !take_background_turn()) {
+      co_await Sleep(context_.clock(), context_.runtime.random.jitter(kTurnRetry));
+      continue;
+    }
     const bool is_extra = id.retries || (id.background && context_.rpc.is_congested());
     const bool has_lasted = failures++ >= kPassingFailures;
     const bool is_scout = context_.now() >= next_scout_;
@@ -210,6 +217,19 @@ Task<> Writer::send_from(QueueId id) {
   if (--queue.senders == 0) {
     queues_.erase(id);
   }
+}
+
+bool Writer::take_background_turn() {
+  const transport::Rpc& rpc = context_.rpc;
+  if (!rpc.is_congested()) {
+    return true;
+  }
+  const Duration queue = std::max(rpc.congestion(), rpc.latest_path_excess());
+  if (context_.now() < last_background_turn_ + std::min(kQueuesBetweenTurns * queue, kLongestBetweenTurns)) {
+    return false;
+  }
+  last_background_turn_ = context_.now();
+  return true;
 }
 
 bool Writer::dispose_of(const Parcel& parcel, bool has_failed) {

@@ -68,6 +68,8 @@ class Writer {
   void enqueue(Parcel parcel, bool is_retry);
   // Empties the queue, with one message in flight.
   Task<> send_from(QueueId id);
+  // Under congestion, background messages leave one at a time, and the longer the queues the further apart.
+  bool take_background_turn();
   // Drops a parcel that is no longer wanted, and queues again one that has a newer route or has failed. Else false.
   bool dispose_of(const Parcel& parcel, bool has_failed);
   // True if anything was saved or refused.
@@ -79,6 +81,7 @@ class Writer {
   Time hurry_until_{};
   // An outage empties the account. So that its end is noticed, one lasting retry now and then may use the lower half.
   Time next_scout_{};
+  Time last_background_turn_ = Time::min();
   TaskScope senders_;
 };
 

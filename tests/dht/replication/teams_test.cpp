@@ -506,6 +506,29 @@ TEST(Teams, OneSlowNeighbourClosesNobodysDoor) {
   }
 }
 
+TEST(Teams, BackgroundWritesTakeTurnsUnderCongestion) {
+  constexpr uint64_t kWrites = 10;
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  TestPeer& through = leader_of_first_range(network);
+  const auto count_saved = [&] {
+    std::vector<Task<WriteResult>> writes;
+    for (uint64_t key = 0; key < kWrites; ++key) {
+      Batch batch;
+      batch.add({Key{key}, "v", Version{1}, "posting"});
+      writes.push_back(through.dht().write(batch, {.deadline = through.host.clock().now() + 5s, .background = true}));
+    }
+    return std::ranges::count(network.world.run(when_all(through.host.clock(), std::move(writes))),
+                              WriteResult::Status::saved, &WriteResult::status);
+  };
+  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.run_for(8s);
+  EXPECT_EQ(count_saved(), 1);
+  network.world.fabric().set_all_links({});
+  network.world.run_for(40s);
+  EXPECT_EQ(count_saved(), kWrites);
+}
+
 TEST(Teams, BackgroundWritesArePaidForUnderCongestion) {
   constexpr uint64_t kWrites = 400;
   TestNetwork network(kPeers, kMachines);

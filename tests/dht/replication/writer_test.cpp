@@ -82,7 +82,7 @@ TEST_F(Retries, InTheBackgroundGrowRareAndNeverGiveUp) {
   const size_t early = tries;
   network.world.run_for(120s);
   EXPECT_GT(tries, early);
-  EXPECT_LT(tries - early, 80);
+  EXPECT_LT(tries - early, 30);
   full_disk().full = false;
   network.world.run_for(60s);
   EXPECT_EQ(count(saved), 1);
@@ -149,6 +149,28 @@ TEST(Writes, SendOnlyWhatIsUnsavedAgain) {
   for (const Key key : unharmed) {
     ASSERT_EQ(arrivals[key], 1);
   }
+}
+
+TEST(Writes, InABacklogAreAllSavedInTime) {
+  constexpr size_t kWrites = 400;
+  TestNetwork network(3);
+  TestPeer& client = network.add_client();
+  network.world.run_for(5s);
+  TestPeer& holder = *network.holders(Key{}).front();
+  holder.running->rpc.serve(method::kWrite, [&holder](const transport::Request& request) {
+    holder.host.clock().spend(5ms);
+    wire::WriteReply reply;
+    reply.add_outcomes()->set_status(wire::WriteReply::SAVED);
+    request.reply(reply.SerializeAsString());
+  });
+  std::vector<Task<WriteResult>> writes;
+  while (writes.size() < kWrites) {
+    Batch batch;
+    batch.add({Key{}, "v", Version{1}, std::string(90'000, '.')});
+    writes.push_back(client.dht().write(batch, {.deadline = client.host.clock().now() + 2500ms}));
+  }
+  const std::vector<WriteResult> results = network.world.run(when_all(client.host.clock(), std::move(writes)));
+  EXPECT_EQ(std::ranges::count(results, saved, &WriteResult::status), kWrites);
 }
 
 TEST(Writes, AreNotTakenForSavedOnAnEmptyReply) {

@@ -120,14 +120,21 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittl
   };
   const uint64_t before = forwards();
   size_t datagrams = 0;
-  world.fabric().set_filter([&](Address from, Address to, std::string_view /*datagram*/) {
-    datagrams += from == world.host(finisher).address() && to == world.host(of_word.front()).address() ? 1 : 0;
+  std::vector<Time> large;
+  world.fabric().set_filter([&](Address from, Address to, std::string_view datagram) {
+    if (from == world.host(finisher).address() && to == world.host(of_word.front()).address()) {
+      ++datagrams;
+      if (datagram.size() > 500) {
+        large.push_back(world.now());
+      }
+    }
     return true;
   });
   world.run_for(200s);
   world.fabric().set_filter(nullptr);
   EXPECT_LT(forwards() - before, 100 * sizeof(vision::Code));
   EXPECT_LT(datagrams, 2 * 200);
+  EXPECT_NE(std::ranges::adjacent_find(large, [](Time one, Time next) { return next - one > 8s; }), large.end());
 
   restore_word();
   EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
