@@ -7,6 +7,8 @@ namespace mosaic::transport {
 namespace {
 
 constexpr Duration kPeriod = 50ms;
+// Fewer in a row may each have met a stall.
+constexpr int64_t kWaitsOfAQueue = 4;
 // A sample counts until the next heartbeat is due.
 constexpr Duration kMemory = 1200ms;
 // Peers that have fallen quiet count as content, or the last few that speak would be a majority.
@@ -65,8 +67,12 @@ void CongestionMeter::add_own_wait(Duration waited) {
   if (now >= period_began_ + kPeriod) {
     end_period(now);
     // If nothing waited for a while in between, these are two stalls and no standing queue.
-    earlier_wait_ = now - waited > last_wait_at_ + kPeriod ? 0us : earlier_wait_;
+    if (now - waited > last_wait_at_ + kPeriod) {
+      earlier_wait_ = 0us;
+      waits_in_a_row_ = 0;
+    }
   }
+  ++waits_in_a_row_;
   last_wait_at_ = now;
   period_sum_ += waited;
   ++period_waits_;
@@ -144,7 +150,9 @@ Duration CongestionMeter::own_wait() const {
 }
 
 // What a stall has held up drains within one period.
-Duration CongestionMeter::standing_wait() const { return std::min(earlier_wait_, period_sum_ / period_waits_); }
+Duration CongestionMeter::standing_wait() const {
+  return waits_in_a_row_ < kWaitsOfAQueue ? 0us : std::min(earlier_wait_, period_sum_ / period_waits_);
+}
 
 Duration CongestionMeter::on_the_way() const {
   return path_excess_ > 0us && retries_.is_short() ? path_excess_ : std::max(path_excess_ - kDetour, 0us);

@@ -72,6 +72,7 @@ class CongestionMeter {
   Time last_wait_at_{};
   Duration period_sum_{};
   int64_t period_waits_ = 0;
+  int64_t waits_in_a_row_ = 0;
   // The mean of the last period that had any waits.
   Duration earlier_wait_{};
   // A peer has one place however much it sends, and shares it with others if there are many.

@@ -11,6 +11,8 @@ namespace {
 // The share that gets in halves for each so much congestion beyond what each kind bears. Publishes go by the other
 // peers alone: one publish at a time does little to this peer's own queue, which may well have another cause.
 constexpr Duration kSearchesBear = 50ms;
+// While no search runs here, searches are not the cause of this peer's own queue.
+constexpr Duration kLoneSearchBearsHere = 75ms;
 constexpr Duration kExcessThatHalvesSearches = 30ms;
 constexpr Duration kWritesBear = 15ms;
 constexpr Duration kExcessThatHalvesWrites = 10ms;
@@ -61,27 +63,36 @@ bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) co
          requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
 }
 
-bool Admission::is_surge() const { return static_cast<double>(searches_) > kFewSearches + (2 * usual_searches_); }
+bool Admission::is_surge(size_t by_chance) const {
+  return static_cast<double>(searches_) > static_cast<double>(by_chance) + (2 * usual_searches_);
+}
 
-Task<Ticket> Admission::admit_search() {
+Task<Ticket> Admission::admit_search(Time deadline) {
   if (fills_upload(searches_, kBytesPerSecondOfASearch)) {
     ++counters_.searches_refused;
     co_return Ticket::refused(kUploadIsFull);
   }
+  pace_.note_arrival(clock_.now(), rpc_.congestion());
   const auto has_room = [this] {
+    if (clock_.now() < search_admitted_at_ + pace_.gap(clock_.now())) {
+      return false;
+    }
     // A flood fills a line long before the congestion shows it. A late round trip alone may mean a longer path.
-    const bool suspects_flood = is_surge() || rpc_.congestion_elsewhere() > kWritesBear;
-    const Duration queue =
-        std::max({rpc_.congestion(), rpc_.queue_delay(), suspects_flood ? rpc_.latest_path_excess() : 0us});
+    const bool suspects_flood = is_surge(kFewSearches) || rpc_.congestion_elsewhere() > kWritesBear;
+    const Duration queue = std::max({rpc_.congestion(), rpc_.queue_delay(),
+                                     suspects_flood ? rpc_.latest_path_excess() : 0us, pace_.queue_met(clock_.now())});
     return searches_ < kFewSearches || (searches_ < kMaxSearches && queue * searches_ < kQueueForOneSearch);
   };
-  bool may_enter = draws_place(rpc_.congestion() - kSearchesBear, kExcessThatHalvesSearches);
+  const Duration excess = std::max(rpc_.congestion() - (searches_ == 0 ? kLoneSearchBearsHere : kSearchesBear),
+                                   rpc_.congestion_elsewhere() - kSearchesBear);
+  bool may_enter = draws_place(excess, kExcessThatHalvesSearches);
+  const Time give_up = std::min(deadline, clock_.now() + kLongestSearchWait);
   while (may_enter && !has_room()) {
     const Time now = clock_.now();
     crowded_from_ = now > std::exchange(crowded_at_, now) + kLongestSearchWait ? now : crowded_from_;
-    may_enter = now < crowded_from_ + kLongestSearchWait;
+    may_enter = now < std::min(crowded_from_ + kLongestSearchWait, give_up);
     if (may_enter) {
-      co_await Sleep(clock_, random_.jitter(kSearchRetry));
+      co_await Sleep(clock_, std::min(random_.jitter(kSearchRetry), give_up - now));
     }
   }
   if (!may_enter) {
@@ -93,7 +104,9 @@ Task<Ticket> Admission::admit_search() {
   const Duration gap = clock_.now() - std::exchange(search_admitted_at_, clock_.now());
   usual_searches_ =
       std::lerp(static_cast<double>(searches_), usual_searches_, std::exp(-seconds(gap) / seconds(kTimeToBecomeUsual)));
-  co_return Ticket::counted_in(searches_);
+  co_return Ticket::counted_in(searches_, [this, admitted_at = clock_.now()] {
+    pace_.note_end(clock_.now(), clock_.now() - admitted_at, rpc_.congestion());
+  });
 }
 
 // With too many in a slow holder's queue, all miss their deadlines and none is saved.
@@ -126,7 +139,7 @@ Task<Ticket> Admission::wait_for_room(Time deadline) {
     const auto others = static_cast<int64_t>(writes_);
     const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
     // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
-    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge() ||
+    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge(1) ||
            (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
                            (is_limited && static_cast<double>(others) >= write_limit_)));
   };

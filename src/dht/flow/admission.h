@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "dht/flow/search_pace.h"
 #include "dht/flow/ticket.h"
 #include "runtime/runtime.h"
 #include "transport/rpc.h"
@@ -25,8 +26,8 @@ class Admission {
   Admission(Runtime& runtime, transport::Rpc& rpc) : clock_(runtime.clock), random_(runtime.random), rpc_(rpc) {}
 
   // Call it before any work on a search. After a refusal the whole search must be answered `busy`. It waits only
-  // while many run here and a queue has just appeared.
-  Task<Ticket> admit_search();
+  // while many run here and a queue has just appeared, and never past the deadline.
+  Task<Ticket> admit_search(Time deadline = Time::max());
   // It may wait a few seconds for queues to shorten, so that a bulk publisher is slowed down and not sent errors.
   Task<Ticket> admit_write(Time deadline);
   // A removal is small and may be urgent, so it yields to nothing.
@@ -40,8 +41,8 @@ class Admission {
  private:
   // Lets a share through that halves with each so much excess.
   bool draws_place(Duration excess, Duration that_halves);
-  // Whether far more searches run here than did a moment ago.
-  bool is_surge() const;
+  // Whether far more searches run here than did a moment ago, beyond the few that may meet by chance.
+  bool is_surge(size_t by_chance) const;
   Task<Ticket> wait_for_room(Time deadline);
   size_t writes_in_flight() const { return writes_ + waiting_writes_ + removals_; }
   void adapt_write_limit(Time admitted_at);
@@ -54,6 +55,7 @@ class Admission {
   // How many have lately been running when one more got in.
   double usual_searches_ = 0;
   Time search_admitted_at_{};
+  SearchPace pace_;
   size_t writes_ = 0;
   // The first and the latest time of a spell in which searches have found no room.
   Time crowded_from_ = Time::min();

@@ -63,11 +63,11 @@ Task<Outcome<SearchAnswer>> Searcher::search(Query query) {
   if (std::optional<Failure> failure = check_options(query.options)) {
     co_return std::move(*failure);
   }
-  const dht::Ticket ticket = co_await admission_.admit_search();
+  const Time deadline = runtime_.clock.now() + query.options.time_limit;
+  const dht::Ticket ticket = co_await admission_.admit_search(deadline);
   if (!ticket) {
     co_return Failure{.kind = Failure::Kind::busy, .message = std::string(ticket.reason())};
   }
-  const Time deadline = runtime_.clock.now() + query.options.time_limit;
 
   std::variant<vision::Features, QueryImage> source;
   if (const ImageId* id = std::get_if<ImageId>(&query.image)) {

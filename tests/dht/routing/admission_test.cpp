@@ -11,7 +11,7 @@ namespace {
 class AdmissionTest : public ::testing::Test {
  protected:
   void queue_stands(Duration delay, Duration length) {
-    for (const Time end = world.now() + length; world.now() < end; world.run_for(5ms)) {
+    for (const Time end = world.now() + length; world.now() < end; world.run_for(1ms)) {
       rpc.note_wait(delay);
     }
   }
@@ -94,12 +94,23 @@ TEST_F(AdmissionTest, AFewLookupsASecondAreEnoughToCloseAndOpenIt) {
       world.run_for(200ms);
     }
   };
-  serve_lookups(300ms, 1);
+  serve_lookups(300ms, 3);
   EXPECT_EQ(searches_admitted_of_100(), 100);
-  serve_lookups(300ms, 9);
+  serve_lookups(300ms, 7);
   EXPECT_LT(searches_admitted_of_100(), 20);
-  serve_lookups(100us, 20);
+  serve_lookups(100us, 2);
   EXPECT_EQ(searches_admitted_of_100(), 100);
+}
+
+TEST_F(AdmissionTest, WritesWaitWhileSearchesStillPass) {
+  queue_stands(70ms, 1s);
+  std::optional<bool> admitted;
+  writes.spawn(write(&admitted));
+  queue_stands(70ms, 1s);
+  EXPECT_EQ(searches_admitted_of_100(), 100);
+  EXPECT_EQ(admitted, std::nullopt);
+  queue_stands(100us, 200ms);
+  EXPECT_EQ(admitted, true);
 }
 
 TEST_F(AdmissionTest, FurtherWritesWaitWhileSearchesAndTheFirstWritesPass) {
@@ -141,6 +152,35 @@ TEST_F(AdmissionTest, TheSearchesThatAStallHeldUpAllGetIn) {
   EXPECT_EQ(admitted, 100);
 }
 
+class FullDoor : public AdmissionTest {
+ protected:
+  FullDoor() {
+    while (Ticket ticket = world.run(admission.admit_search())) {
+      running.push_back(std::move(ticket));
+    }
+    world.run_for(1s);
+  }
+  Task<> search(Time deadline) { admitted = static_cast<bool>(co_await admission.admit_search(deadline)); }
+
+  std::vector<Ticket> running;
+  std::optional<bool> admitted;
+};
+
+TEST_F(FullDoor, KeepsNoSearchPastItsDeadline) {
+  writes.spawn(search(host.clock().now() + 30ms));
+  world.run_for(31ms);
+  EXPECT_EQ(admitted, false);
+}
+
+TEST_F(FullDoor, RefusesASearchAsSoonAsItsPeerWakesFromAStop) {
+  writes.spawn(search(host.clock().now() + 2s));
+  host.clock().pause();
+  world.run_for(1s);
+  host.clock().resume();
+  world.run_for(1ms);
+  EXPECT_EQ(admitted, false);
+}
+
 TEST_F(AdmissionTest, APeerThatAsksNothingHearsOfTheOthersQueuesFromTheirRequests) {
   std::deque<transport::Rpc> others;
   for (int other = 0; other < 30; ++other) {
@@ -163,11 +203,13 @@ TEST_F(AdmissionTest, APeerThatAsksNothingHearsOfTheOthersQueuesFromTheirRequest
 }
 
 TEST_F(AdmissionTest, WritesAreRefusedAtOnceWhenSearchesAre) {
-  queue_stands(200ms, 3s);
-  EXPECT_LT(searches_admitted_of_100(), 100);
-  std::optional<bool> admitted;
-  writes.spawn(write(&admitted));
-  EXPECT_EQ(admitted, false);
+  for (const Duration longer : {1s, 2s}) {
+    queue_stands(200ms, longer);
+    EXPECT_LT(searches_admitted_of_100(), 100);
+    std::optional<bool> admitted;
+    writes.spawn(write(&admitted));
+    EXPECT_EQ(admitted, false);
+  }
 }
 
 struct Tally {

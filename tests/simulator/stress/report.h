@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <string>
+#include <vector>
 
 namespace mosaic::simulator {
 
@@ -17,17 +18,21 @@ class Report {
     add(name, value, fmt::format("at most {:.4g}", limit), value <= limit);
   }
 
-  bool passed() const { return passed_; }
+  bool passed() const { return missed_.empty(); }
+  // The names of the figures that missed their limits.
+  const std::vector<std::string>& missed() const { return missed_; }
   const std::string& text() const { return text_; }
 
  private:
   void add(std::string_view name, double value, std::string_view limit, bool met) {
     text_ += fmt::format("  {:<52}{:>10.2f}  {}{}\n", name, value, limit, met ? "" : "  MISSED");
-    passed_ &= met;
+    if (!met) {
+      missed_.emplace_back(name);
+    }
   }
 
   std::string text_;
-  bool passed_ = true;
+  std::vector<std::string> missed_;
 };
 
 }  // namespace mosaic::simulator

@@ -263,14 +263,20 @@ void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& repor
   require_recovery(trial, afterwards, calm, report);
 }
 
-void partition(double share, Trial& trial, Report& report) {
+// Returns the peers on that share of the machines.
+std::vector<Address> cut_off(double share, Trial& trial) {
   const auto machines = std::max<size_t>(1, std::lround(share * static_cast<double>(trial.options().machines)));
   std::array<std::vector<Address>, 2> sides;
   for (const Peer& peer : trial.cluster.peers()) {
     sides.at(trial.cluster.machine_of(peer.number) < machines ? 0 : 1).push_back(peer.host.address());
   }
-  const Spell calm = trial.run_calm();
   trial.world.fabric().partition(sides[0], sides[1]);
+  return sides[0];
+}
+
+void partition(double share, Trial& trial, Report& report) {
+  const Spell calm = trial.run_calm();
+  cut_off(share, trial);
   const Spell apart = trial.run(trial.options().length.value_or(kFaultTime));
   trial.world.fabric().heal();
   const Spell afterwards = trial.run(kTimeAfterwards);
@@ -281,6 +287,65 @@ void partition(double share, Trial& trial, Report& report) {
   report.note("% of publishes acknowledged within 5 s", trial.service(kPublish, {apart}).percent_within(kPublishTime));
   note_repairs(trial, {apart.from, afterwards.to}, report);
   require_recovery(trial, afterwards, calm, report);
+}
+
+struct Audits {
+  Duration longest{};
+  size_t too_few_copies = 0;
+  // When the last one began that was refused.
+  Time last_busy{};
+};
+
+Task<> audit_at(Peer* peer, search::ImageId id, Time asked, Audits* audits) {
+  const Time began = peer->host.clock().now();
+  const search::Outcome<index::Audit> audit = co_await peer->node->audit(id, began + search::Publisher::kTimeLimit);
+  audits->longest = std::max(audits->longest, peer->host.clock().now() - began);
+  if (!audit && audit.failure().kind == search::Failure::Kind::busy) {
+    audits->last_busy = std::max(audits->last_busy, asked);
+  } else if (!audit || audit->min_copies < dht::kMinCopies) {
+    ++audits->too_few_copies;
+  }
+}
+
+size_t ranges_short_of_copies(Trial& trial) {
+  std::set<dht::Range> ranges;
+  for (Peer* peer : trial.cluster.running()) {
+    for (const dht::RangeStatus& range : peer->node->dht().status().ranges) {
+      if (range.answers_reads && range.serving.size() < dht::kHolders) {
+        ranges.insert(range.range);
+      }
+    }
+  }
+  return ranges.size();
+}
+
+// The peers that are cut off audit an image each second, from the cut until long after the heal.
+void audited_partition(Trial& trial, Report& report) {
+  const std::vector<Address> small_side = cut_off(0.1, trial);
+  Audits audits;
+  Time last_short{};
+  const auto run_audits = [&](Duration length) {
+    const Time began = trial.world.now();
+    while (trial.world.now() < began + length) {
+      Peer& peer = *trial.cluster.peer_at(small_side.at(trial.world.random().below(small_side.size())));
+      peer.host.clock().post([&peer, &audits, id = trial.traffic.any_image(), asked = trial.world.now()] {
+        peer.requests.spawn(audit_at(&peer, id, asked, &audits));
+      });
+      trial.run(1s);
+      last_short = ranges_short_of_copies(trial) > 0 ? trial.world.now() : last_short;
+    }
+    return Spell{began, trial.world.now()};
+  };
+  const Spell apart = run_audits(trial.options().length.value_or(25s));
+  trial.world.fabric().heal();
+  const Spell afterwards = run_audits(75s);
+  trial.finish();
+  report.at_most("longest audit, s", seconds_of(audits.longest), seconds_of(search::Publisher::kTimeLimit + 100ms));
+  report.at_most("audits that found too few copies", static_cast<double>(audits.too_few_copies), 0);
+  report.at_most("seconds until no audit is busy", seconds_of(audits.last_busy - afterwards.from), 30);
+  report.at_most("seconds until every range has its copies", seconds_of(last_short - afterwards.from), 60);
+  report.note("seconds until service is back", seconds_until_service(trial, afterwards));
+  note_repairs(trial, {apart.from, afterwards.to}, report);
 }
 
 double busiest_over_mean(Trial& trial, double dht::Load::* part) {
@@ -408,6 +473,7 @@ std::vector<Row> make_rows() {
                            {"one_full_machine", one_full_machine},
                            {"partition_tenth", std::bind_front(partition, 0.1)},
                            {"partition_half", std::bind_front(partition, 0.5)},
+                           {"audited_partition", audited_partition},
                            {"two_machines_lost", two_machines_lost},
                            {"lost_and_capped", std::bind_front(lost_and_capped, capped),
                             [](TrialOptions& options) { options.whole_machines = true; }},

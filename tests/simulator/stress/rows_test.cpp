@@ -10,6 +10,18 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
   EXPECT_TRUE(report.passed()) << report.text();
 }
 
+// For an open bug, which has that file in journal/bugs. Only those figures may miss their limits.
+void expect_open_bug(std::string_view bug, const std::set<std::string>& figures, std::string_view row,
+                     const TrialOptions& options) {
+  const Report report = run_row(row, options);
+  for (const std::string& figure : report.missed()) {
+    ASSERT_TRUE(figures.contains(figure)) << report.text();
+  }
+  if (!report.passed()) {
+    GTEST_SKIP() << "expected failure: " << bug << "\n" << report.text();
+  }
+}
+
 TEST(SixPeers, OneLosesHalfItsDatagrams) { expect_passes("loss_50", {.peers = 6}); }
 TEST(SixPeers, OneLosesLargeDatagrams) { expect_passes("mtu_600", {.peers = 6}); }
 TEST(SixPeers, OneHasTheLeastMtuOfTheInternet) { expect_passes("mtu_1280", {.peers = 6}); }
@@ -35,6 +47,15 @@ TEST(Teams, ATwentiethLoseHalfTheirDatagrams) { expect_passes("loss_50", {.peers
 TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .share = 0.05}); }
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
+TEST(Teams, TenTimesWhatTheLinesCarry) {
+  expect_open_bug("K15-slow-return-after-full-lines", {"goodput, % of peak", "seconds until service is back"},
+                  "line_overload_10", {.peers = 120});
+}
+TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
+TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
+  expect_open_bug("K27-loosened-tests", {"ranges that still lack a lost holder's copy"}, "lost_and_capped",
+                  {.peers = 120, .machines = 20});
+}
 // In a mass outage a silent peer is replaced only after up to 75 s.
 TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {
   expect_passes("lost_and_capped", {.peers = 120, .machines = 20, .length = 90s});

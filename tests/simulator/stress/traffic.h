@@ -34,6 +34,9 @@ class Traffic {
   // For each second, over the whole network.
   void set_rates(Rates rates);
 
+  // An image whose publish was acknowledged.
+  search::ImageId any_image() { return queries_.at(random_.below(queries_.size())).original; }
+
   const std::deque<Request>& requests() const { return requests_; }
   const std::vector<std::string>& wrong_answers() const { return wrong_answers_; }
 
