@@ -22,7 +22,8 @@ and lets the peer's own reads and their answers pass. It handles no request and 
 asserted that the thread waits, and both failed with the old waiting put back. `test_searches_at_a_peer_with_a_stalled_disk_stay_complete` failed with the first fix.
 
 One of the old two, `TakesOnlySoMuchMemory`, showed that nothing is added to 4 MiB of waiting changes. Three tests show that now: the disk has stalled by the append that passes that size,
-`StalledDisk.HandlesNoRequest` from then on, and the peer's own clients add under 4 MiB in 20 s of large publishes. The second was not seen to fail.
+`StalledDisk.HandlesNoRequest` from then on, and the peer's own clients add under 4 MiB in 20 s of large publishes.
+With the transport's two checks taken out, all cases of `StalledDisk` failed but the one in which a search must pass.
 
 **A bug of the first fix.** The third failed with 64 MiB: the silent peer still took itself for a first holder, and stored its own clients' writes in memory. The store now takes no entries in a stall, and the test measures 1.3 MiB.
 A range that meets that refusal counts as unfit there, as on a failing disk, so it may move even after a short stall. That was not tried.

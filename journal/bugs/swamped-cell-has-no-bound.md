@@ -12,4 +12,4 @@
 
 **Cost.** Such a search was complete and slow, and is now `partial`. Searches pass over the stripes that a common code soon gets, so few should meet it.
 
-**Test.** `StoreLookup.ACodeBesideAVeryCommonOneIsCutShortAndSaysSo`. It needs the new field, and so was not run without the fix.
+**Test.** `StoreLookup.ACodeBesideAVeryCommonOneIsCutShortAndSaysSo`. It failed with the bound taken out and the new field kept.
