@@ -1,6 +1,7 @@
 """A14: a peer whose disk stalls goes on answering searches, and takes only so much memory."""
 
 import itertools
+import json
 import re
 import time
 from contextlib import ExitStack
@@ -8,19 +9,11 @@ from pathlib import Path
 
 from .faults import on_own_disks
 from .images import descriptors, one_changed
-from .marks import open_bug, takes_minutes
-from .peers import found, sure
-from .timing import meanwhile, timed
+from .marks import require, takes_minutes
+from .peers import Peer, found, sure
+from .timing import each, meanwhile, timed, until
 
 
-def at_rest(site):
-    """Four peers that have saved what the founding changed."""
-    peers = found(on_own_disks(site.new_peers(4)))
-    time.sleep(5)
-    return peers
-
-
-@open_bug("saving-the-membership-waits-for-a-stalled-disk", sometimes=True)
 def test_a_peer_answers_if_its_disk_stalls_just_after_the_founding(site):
     *_, stalled = found(on_own_disks(site.new_peers(4)))
     with stalled.disk.stalled():
@@ -29,9 +22,29 @@ def test_a_peer_answers_if_its_disk_stalls_just_after_the_founding(site):
     assert answer.status == 200
 
 
+def test_a_peer_answers_if_its_disk_stalls_as_it_joins(site):
+    """It saves that it has joined once the others answer, and they wait for the stall."""
+    others = site.found(3)
+    (stalled,) = on_own_disks(site.new_peers(1))
+    stalled.invite = others[0].new_invite()
+
+    def is_saved():
+        return json.loads((stalled.data / "membership.json").read_text())["joined"]
+
+    each(Peer.pause, others)
+    require(until(stalled.start().status, 30) and not is_saved(), "the peer is not waiting to join")
+    with stalled.disk.stalled():
+        each(Peer.resume, others)
+        require(until(lambda: stalled.status().get("peers") != 1, 30), "the peer has met nobody")
+        time.sleep(2)
+        answer = stalled.call("GET", "/v1/status", timeout=5)
+    assert answer.status == 200
+    assert until(is_saved, 30)
+
+
 @takes_minutes(1)
 def test_searches_at_a_peer_with_a_stalled_disk_stay_complete(site):
-    peer, *_, stalled = at_rest(site)
+    peer, *_, stalled = found(on_own_disks(site.new_peers(4)))
     first = peer.save(descriptors(1))
     with stalled.disk.stalled():
         with meanwhile(lambda: stalled.search(one_changed(descriptors(1))), pause=0.2) as answers:
@@ -46,7 +59,7 @@ def test_searches_at_a_peer_with_a_stalled_disk_stay_complete(site):
 
 @takes_minutes(1)
 def test_publishes_at_a_peer_with_a_stalled_disk_take_only_so_much_memory(site):
-    peers = at_rest(site)
+    peers = found(on_own_disks(site.new_peers(4)))
     stalled, numbers = peers[-1], itertools.count()
 
     def publish():

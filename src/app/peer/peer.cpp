@@ -137,39 +137,84 @@ size_t use_right_to_found(Membership& membership, const std::filesystem::path& d
   return right.peers;
 }
 
-// Keeps the membership on disk up to date. A full disk must not stop a peer that could serve reads and removals.
+// Keeps the membership on disk up to date. A full disk must not stop a peer that could serve reads and removals, and
+// one that has stalled must not hold up the peer's thread.
 class MembershipSaver {
  public:
+  // Saves before it returns, so it is for a peer that does not run yet.
   MembershipSaver(Runtime& runtime, Membership& membership, std::filesystem::path data)
-      : runtime_(runtime), membership_(membership), data_(std::move(data)), retry_(runtime.clock) {}
-
-  void save() {
-    constexpr Duration kRetryDelay = 2s;
-    try {
-      membership_.save(data_);
-      failing_ = false;
-    } catch (const std::runtime_error& error) {
-      if (!std::exchange(failing_, true)) {
-        runtime_.log.warn(
-            fmt::format("{}. Until that works, a restart needs this start's options again", error.what()));
-      }
-      retry_.set(runtime_.clock.now() + kRetryDelay, [this] { save(); });
-    }
+      : runtime_(runtime), membership_(membership), data_(std::move(data)) {
+    note_outcome(try_to_save(membership_, data_));
+    save_soon();
   }
 
   // Once the network exists, `mosaic init` refuses this folder.
   void note_if_joined(search::Node& node) {
     if (node.dht().directory().has_routes() && !std::exchange(membership_.joined, true)) {
-      save();
+      save_soon();
+    }
+  }
+
+  // For a peer that has stopped running.
+  void finish() {
+    if (!is_saved()) {
+      note_outcome(try_to_save(membership_, data_));
     }
   }
 
  private:
+  struct Outcome {
+    // The only part that changes while the peer runs.
+    bool joined = false;
+    std::optional<std::string> error;
+  };
+
+  static Outcome try_to_save(const Membership& membership, const std::filesystem::path& data) {
+    try {
+      membership.save(data);
+      return {.joined = membership.joined};
+    } catch (const std::runtime_error& error) {
+      return {.error = error.what()};
+    }
+  }
+
+  bool is_saved() const { return !last_.error && last_.joined == membership_.joined; }
+
+  void note_outcome(Outcome outcome) {
+    if (outcome.error && !last_.error) {
+      runtime_.log.warn(
+          fmt::format("{}. Until that works, a restart needs this start's options again", *outcome.error));
+    }
+    last_ = std::move(outcome);
+  }
+
+  void save_soon() {
+    if (!std::exchange(is_saving_, true)) {
+      scope_.spawn(save_on_a_worker());
+    }
+  }
+
+  Task<> save_on_a_worker() {
+    constexpr Duration kRetryDelay = 2s;
+    while (!is_saved()) {
+      if (last_.error) {
+        co_await Sleep(runtime_.clock, kRetryDelay);
+      }
+      const auto outcome = std::make_shared<Outcome>();
+      Future<> done = runtime_.workers.run(
+          [outcome, membership = membership_, data = data_] { *outcome = try_to_save(membership, data); });
+      co_await std::move(done);
+      note_outcome(*outcome);
+    }
+    is_saving_ = false;
+  }
+
   Runtime& runtime_;
   Membership& membership_;
   std::filesystem::path data_;
-  Timer retry_;
-  bool failing_ = false;
+  Outcome last_;
+  bool is_saving_ = false;
+  TaskScope scope_;
 };
 
 Task<> watch_joining(Runtime* runtime, search::Node* node, MembershipSaver* saver) {
@@ -251,7 +296,6 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
     warn_of_no_right_to_found(runtime.log);
   }
   MembershipSaver saver(runtime, membership, settings.data);
-  saver.save();
   if (settings.rejoin) {
     set_has_left(settings.data, false);
   }
@@ -299,6 +343,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   }
   process.run();
   saver.note_if_joined(node);
+  saver.finish();
   if (older_run) {
     throw RunsElsewhere(
         fmt::format("a copy of {} is running at {}, and one folder is one peer. Stop that one first, or start this "
