@@ -13,12 +13,13 @@ it retired. The handover needs room for a second copy, took what the removed rec
 
 1. Once its successors have a tombstone, the writer also sends it to each frozen list on its way, past the guard. That frees the posting's space, and spares its copy. If this write fails, all is as before.
 2. A first holder begins no split unless it has room for twice its likely share of the copy. With over eight times as many peers as the word has holders it does not look, since a split then mostly relieves it.
+   That alone [kept a long list from ever splitting](full-network-never-splits-after-peers-join.md), so the other peers' room now counts too.
 
 The first alone would not do: in the test's store, two thirds of the list and their copy are still more than fits.
 
 **Not taken.** Calling a handover off would have to take back what was published to the successors. Deleting each part once it is copied would make the successors the only source before the word has retired, which `recover` and the lookups do not expect.
 
-**What remains.** The first holder knows only its own room. Where another holder is much smaller and cannot be replaced, or publishes outrun the copying, a split can still stick, until so much is removed that the rest of the list fits twice.
+**What remains.** A first holder that has room asks nobody else. Where another holder is much smaller and cannot be replaced, or publishes outrun the copying, a split can still stick, until so much is removed that the rest of the list fits twice.
 
 **Cost.** The lists of a small network that is nearly full grow on unsplit, hot ones too. A removal during a handover takes one more write.
 

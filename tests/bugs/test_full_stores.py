@@ -2,8 +2,11 @@
 
 import time
 
+import pytest
+
 from .images import clustered
 from .marks import require, takes_minutes
+from .peers import join, statuses
 from .test_disks import fill
 from .timing import each, meanwhile, until
 
@@ -20,6 +23,29 @@ def test_removals_make_room_in_peers_that_filled_during_a_split(site):
     is_freed = until(lambda: peer.status()["stored"]["room_bytes"] > 0, 60, pause=2)
     saved = sum(peer.publish(clustered(10**6 + n), deadline_ms=2000).status == 200 for n in range(10))
     assert is_freed and saved == 10, (saved, peer.status()["stored"])
+
+
+@takes_minutes(3)
+@pytest.mark.parametrize(
+    "newcomers", [["20MB"] * 8, ["20MB", "20MB", "60MB", "200MB", "200MB"]], ids=["even", "uneven"]
+)
+@pytest.mark.parametrize("is_full", [True, False], ids=["joined_when_full", "joined_when_empty"])
+def test_a_list_that_fills_its_holders_splits_into_the_peers_that_join(site, is_full, newcomers):
+    """B9, B16. --split-at only makes it certain that the list gets so long. A quick load with no option does too."""
+    peer, *_ = site.found(4, "--max-disk", "20MB", "--split-at", 85000)
+    count = len(fill(site.peers, 8, 4)) if is_full else 0
+    require(count > 200 or not is_full, "the stores were not filled")
+    join(peer, [site.new_peer("--max-disk", size, "--split-at", 85000) for size in newcomers])
+    if not is_full:
+        count = len(each(lambda n: time.sleep(0.05) or peer.save(clustered(n)), range(320), 1))
+
+    def is_saved(number):
+        return until(lambda: peer.publish(clustered(10**6 + number), deadline_ms=2000).status == 200, 60)
+
+    # Four peers hold about 320 images, and a list that is alone on its holders has 500.
+    while count < 600 and all(each(is_saved, range(count, count + 4))):
+        count += 4
+    assert count >= 600, [(status["stored"], status["vocabulary"]["words"]) for status in statuses(site.peers)]
 
 
 def test_a_store_keeps_within_max_disk_after_a_flipped_bit_in_a_tree(site):

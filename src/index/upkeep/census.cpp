@@ -79,6 +79,7 @@ wire::WordLoad Census::describe(Word word) {
 wire::WordList Census::list_words(size_t count) {
   wire::WordList list;
   list.set_stored_postings(store_.totals().postings);
+  list.set_bytes_until_full(store_.bytes_until_full());
   if (count == 0) {
     return list;
   }
@@ -125,14 +126,33 @@ Task<std::vector<vision::Code>> Census::sample_of(Word word, uint16_t count, Tim
   co_return codes;
 }
 
-Task<double> Census::mean_postings() {
+Task<std::vector<std::optional<wire::WordList>>> Census::poll(std::vector<dht::PeerInfo> peers, Duration timeout) {
   std::vector<Task<std::optional<wire::WordList>>> asking;
-  for (const dht::PeerInfo& peer : dht_.directory().random_peers(kPeersPolled)) {
-    asking.push_back(rpc_.ask<wire::WordList>(peer.contact(), kListWordsMethod, wire::ListWords(), kPollTimeout));
+  asking.reserve(peers.size());
+  for (const dht::PeerInfo& peer : peers) {
+    asking.push_back(rpc_.ask<wire::WordList>(peer.contact(), kListWordsMethod, wire::ListWords(), timeout));
   }
+  co_return co_await when_all(clock_, std::move(asking));
+}
+
+Task<std::map<dht::PeerId, uint64_t>> Census::room_at_peers(size_t count) {
+  const std::vector<dht::PeerInfo> peers = dht_.directory().peers_near(dht::Key{}, count);
+  const std::vector<std::optional<wire::WordList>> lists = co_await poll(peers, kListTimeout);
+  std::map<dht::PeerId, uint64_t> room;
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (const std::optional<wire::WordList>& list = lists[index]) {
+      room[peers[index].id] = list->bytes_until_full();
+    }
+  }
+  co_return room;
+}
+
+Task<double> Census::mean_postings() {
+  const std::vector<std::optional<wire::WordList>> lists =
+      co_await poll(dht_.directory().random_peers(kPeersPolled), kPollTimeout);
   double postings = 0;
   double answers = 0;
-  for (const std::optional<wire::WordList>& list : co_await when_all(clock_, std::move(asking))) {
+  for (const std::optional<wire::WordList>& list : lists) {
     postings += list ? static_cast<double>(list->stored_postings()) : 0;
     answers += list ? 1 : 0;
   }

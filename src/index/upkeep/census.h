@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "dht/dht.h"
@@ -27,12 +28,16 @@ class Census {
   Task<std::vector<vision::Code>> sample_of(Word word, uint16_t count, Time deadline);
   // What a few random peers store at this moment, on average. Zero if none answered.
   Task<double> mean_postings();
+  // The bytes that each of up to `count` peers could still store. Those that do not answer are left out.
+  Task<std::map<dht::PeerId, uint64_t>> room_at_peers(size_t count);
   // See Index::report_words.
   Task<WordsReport> report(size_t count, Time deadline);
 
  private:
   wire::WordLoad describe(Word word);
   wire::WordList list_words(size_t count);
+  // Each peer's totals, without its words.
+  Task<std::vector<std::optional<wire::WordList>>> poll(std::vector<dht::PeerInfo> peers, Duration timeout);
 
   Clock& clock_;
   transport::Rpc& rpc_;

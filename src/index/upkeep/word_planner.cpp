@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "dht/config.h"
 #include "dht/directory/directory.h"
 #include "storage/run.h"
 
@@ -30,6 +31,7 @@ constexpr int kSurveysPerPatience = 3;
 constexpr uint64_t kSuccessorsOfASplit = 8;
 // Times its size: successors fall unevenly, and publishes go on meanwhile.
 constexpr uint64_t kRoomForACopy = 2;
+constexpr Duration kRoomPollLife = 2s;
 
 bool holds_several_images(storage::DiskStore& store, Word word) {
   std::optional<dht::Key> first;
@@ -70,16 +72,35 @@ bool WordPlanner::is_live(Word word) const {
          tools_.vocabulary.unchecked_retirement_of(word) == nullptr;
 }
 
-bool WordPlanner::has_room_to_copy(Word word, uint64_t postings) const {
+Task<bool> WordPlanner::has_room_to_copy(Word word, uint64_t postings) {
   for (const Word running : tools_.handovers.running_words()) {
     postings += tools_.store.list_length(running);
   }
   const uint64_t holders = tools_.dht.holder_count(word);
   const uint64_t peers = std::max<uint64_t>({tools_.dht.directory().peer_count(), holders, 1});
-  // Where it is likely to get no successor, the split only relieves it.
-  return peers > kSuccessorsOfASplit * holders ||
-         kRoomForACopy * postings * storage::kStoredRowBytes[storage::RowKind::posting] * holders / peers <=
-             tools_.store.bytes_until_full();
+  const uint64_t bytes = postings * storage::kStoredRowBytes[storage::RowKind::posting];
+  // Where this peer is likely to get no successor, the split only relieves it.
+  if (peers > kSuccessorsOfASplit * holders ||
+      kRoomForACopy * bytes * holders / peers <= tools_.store.bytes_until_full()) {
+    co_return true;
+  }
+  // A list that fills its holders would fill any others that it moved to, so only a split can use the rest.
+  co_return co_await network_has_room(word, bytes);
+}
+
+Task<bool> WordPlanner::network_has_room(Word word, uint64_t bytes) {
+  if (runtime_.clock.now() >= room_is_known_until_) {
+    polled_room_ = co_await tools_.census.room_at_peers(tools_.dht.directory().peer_count());
+    room_is_known_until_ = runtime_.clock.now() + kRoomPollLife;
+  }
+  const std::vector<dht::PeerInfo> holders = tools_.dht.directory().route(word).value_or(dht::Route{}).holders;
+  uint64_t usable = 0;
+  for (const auto& [peer, room] : polled_room_) {
+    // The others need no margin: if they fill up too, the whole network is full. No peer takes two copies.
+    const bool holds_list = std::ranges::count(holders, peer, &dht::PeerInfo::id) > 0;
+    usable += std::min(bytes, holds_list ? room / kRoomForACopy : room);
+  }
+  co_return usable >= dht::kMinCopies* bytes;
 }
 
 Task<> WordPlanner::tend_lists() {
@@ -161,7 +182,12 @@ Task<> WordPlanner::relieve_team() {
 
 Task<> WordPlanner::divide(storage::ListSummary list) {
   // Stripes go by image, so one image with many identical codes would be striped again for ever.
-  if (!has_room_to_copy(list.word, list.length) || !holds_several_images(tools_.store, list.word)) {
+  if (!holds_several_images(tools_.store, list.word)) {
+    co_return;
+  }
+  // Asking for room takes time, in which the word may end or move.
+  const bool has_room = co_await has_room_to_copy(list.word, list.length);
+  if (!has_room || !is_live(list.word) || !tools_.dht.leads(list.word)) {
     co_return;
   }
   const size_t fanout = fanout_for(list.length, limits());
@@ -175,8 +201,10 @@ Task<> WordPlanner::divide(storage::ListSummary list) {
   const std::optional<WordLoad> beyond =
       neighbour ? co_await tools_.census.load_of(*neighbour, deadline) : std::nullopt;
   // A neighbour that is due to split itself might choose another partner at the same moment.
-  const bool joining = beyond && beyond->postings < limits().most.postings &&
-                       has_room_to_copy(list.word, list.length + static_cast<uint64_t>(beyond->postings));
+  bool joining = beyond && beyond->postings < limits().most.postings;
+  if (joining) {
+    joining = co_await has_room_to_copy(list.word, list.length + static_cast<uint64_t>(beyond->postings));
+  }
   storage::ListSummary whole = list;
   const size_t own_codes = sample.size();
   if (joining) {
@@ -225,7 +253,10 @@ Task<> WordPlanner::divide_hot_words() {
   }
   for (auto& [word, heat] : hot_) {
     const uint64_t length = tools_.store.list_length(word);
-    if (length < limits.least_hot_postings || !is_live(word) || !has_room_to_copy(word, length)) {
+    if (length < limits.least_hot_postings || !is_live(word)) {
+      continue;
+    }
+    if (!co_await has_room_to_copy(word, length)) {
       continue;
     }
     tools_.traffic.start_sample(word);

@@ -57,9 +57,11 @@ class WordPlanner {
   Task<> tend_families();
   Task<std::vector<Word>> members_to_merge_now(const Plan* division);
   bool is_live(Word word) const;
-  // Whether this peer could store its share of a second copy of so many postings, beside those that it is copying. A
-  // handover cannot be called off, and one that lacks room takes whatever removals give back.
-  bool has_room_to_copy(Word word, uint64_t postings) const;
+  // Whether there is room for a second copy of so many postings, beside those that this peer is copying. A handover
+  // cannot be called off, and one that lacks room takes whatever removals give back.
+  Task<bool> has_room_to_copy(Word word, uint64_t postings);
+  // Whether the peers together could store `bytes` of the word's successors, as often as a write needs.
+  Task<bool> network_has_room(Word word, uint64_t bytes);
 
   Runtime& runtime_;
   Tools tools_;
@@ -71,6 +73,8 @@ class WordPlanner {
     uint64_t postings = 0;
     bool was_overloaded = false;
   } weighed_;
+  std::map<dht::PeerId, uint64_t> polled_room_;
+  Time room_is_known_until_{};
   std::map<Word, Heat> hot_;
   Time looked_at_{};
   // By the divided word.
