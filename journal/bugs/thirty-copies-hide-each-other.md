@@ -14,6 +14,7 @@ Each that proves a copy earns eight more a reading, and each withheld one two. W
 **Not taken.** Letting `kNeverClose` follow the background would give such hits votes, and so change the order of candidates in every search. The probes only add reads, after all others.
 
 **What remains.** Copies that are farther than half the background still hide each other, as they may where thousands of them make up the background itself.
+That is reasoned, and was not shown. Among 100 other images on four real peers, all 30 were found with scores of 0.62 and 0.58. With more noise, three alone were no copies either.
 
 **Cost.** Up to two more records and one more round trip, for a picture with a common texture. A query of random descriptors still reads no record.
 
