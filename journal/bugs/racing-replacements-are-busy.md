@@ -11,7 +11,7 @@ are spaced. The manual's "all succeed" had no such bound.
 changes the withdrawal, or brings more to the same image. It then waits until the winner is done, and answers with `replaced` 0. The others take a turn, and stand in for the rest in theirs.
 
 The winner must have a later claim than the loser's first. Otherwise a write that its client had given up could swallow a later one. For that, a claim is now saved in its own epoch, since
-a first holder that has been replaced hands out low versions. The loser writes no tombstone for its intent, which could end a rival's listing of the same image.
+a first holder that has been replaced hands out low versions. The loser writes no tombstone at its own version, which could end a rival's listing of the same image, but [one below every version](loser-of-a-race-is-not-replaced.md).
 
 **What is left.** A replacement with `replaces=` spares other images, so it stands in for nobody. Dozens of those on one name still take turns, and name their rivals when they are `busy`.
 

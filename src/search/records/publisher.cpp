@@ -92,7 +92,7 @@ struct Publisher::Job {
   Turn turn;
   bool has_rivals = false;
   bool ranges_tried = false;
-  // A rival has done all that it would have, so it sends nothing.
+  // A rival has done all that it would have, so it sends no listing.
   bool is_superseded = false;
 
   // Whether all would be as it is now if this replacement had taken its turn just before the winner.
@@ -313,11 +313,17 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
     co_return version.failure();
   }
 
+  const Time deadline = job->limit.deadline;
   if (job->is_superseded) {
+    // The winner may not have seen its intent. A tombstone below every version marks the image as replaced, and cannot
+    // end a rival's listing of it.
+    Namesakes own{.versions = {{job->record.id, dht::Version::none}}};
+    if (!co_await names_.end(job->edit.name, std::move(own), deadline)) {
+      co_return not_saved("the listing's name");
+    }
     co_return Published{.id = job->record.id, .label = job->label()};
   }
 
-  const Time deadline = job->limit.deadline;
   Published published{.id = job->record.id, .label = job->label(), .replaced = job->legacy.listings};
   const auto slot = layout::Slot::of(id(), job->edit.name);
   dht::Batch catalogue_entry;

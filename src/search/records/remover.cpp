@@ -1,5 +1,6 @@
 #include "search/records/remover.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "search/records/guard.h"
@@ -13,6 +14,30 @@ namespace {
 using Status = dht::WriteResult::Status;
 
 constexpr size_t kImagesAtOnce = 256;
+
+// Whether the name is listed among these images, and only with texts that came from no other listing. If none is
+// listed, the texts may have moved on to yet another.
+Task<bool> has_begun_afresh(Clock* clock, RecordReader* records, PublisherId publisher, std::string name,
+                            Namesakes namesakes, Time deadline) {
+  std::vector<Task<std::optional<Record>>> reads;
+  for (const ImageId id : namesakes.versions | std::views::keys | std::views::take(kImagesAtOnce)) {
+    reads.push_back(records->read(RecordQuery::of_own(id, publisher, name), deadline));
+  }
+  const std::vector<std::optional<Record>> found = co_await when_all(*clock, std::move(reads));
+  bool is_listed = false;
+  for (const std::optional<Record>& record : found) {
+    if (!record) {
+      co_return false;
+    }
+    for (const OwnListing& listing : record->own.listings) {
+      if (listing.label.name == name && (listing.inherited & ~listing.label.empty_texts()).any()) {
+        co_return false;
+      }
+      is_listed |= listing.label.name == name;
+    }
+  }
+  co_return is_listed;
+}
 
 }  // namespace
 
@@ -37,11 +62,21 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     if (!namesakes) {
       co_return namesakes.failure();
     }
-    // An image that is published again and again must not hold up the removal.
-    std::erase_if(namesakes->versions,
-                  [&](const auto& namesake) { return looks > 2 && removals.contains(namesake.first); });
     if (namesakes->versions.empty()) {
       break;
+    }
+    // Images that are published again and again hold up the removal only while they hand texts to each other. They are
+    // then removed together, since the texts may move faster than the looks.
+    const auto was_removed = [&](const auto& namesake) { return removals.contains(namesake.first); };
+    if (looks > 2 && std::ranges::all_of(namesakes->versions, was_removed)) {
+      if (removals.size() <= kImagesAtOnce) {
+        for (const ImageId id : removals | std::views::keys) {
+          namesakes->versions.emplace(id, dht::Version::none);
+        }
+      }
+      if (co_await has_begun_afresh(&clock_, &records_, key_.id(), name, *namesakes, limit.deadline)) {
+        break;
+      }
     }
     if (std::optional<Failure> failure = co_await remove_from_all(std::move(*namesakes), name, limit, &removals)) {
       co_return *failure;

@@ -11,6 +11,12 @@ class Replacements : public testing::Test {
  protected:
   Replacements() { world.fabric().set_all_links({.delay = kDelay, .jitter = kDelay}); }
 
+  void slow_down(size_t peer) {
+    world.fabric().set_links([far = world.host(peer).address()](Address from, Address /*to*/) {
+      return simulated::Link{.delay = from == far ? 10 * kDelay : kDelay, .jitter = kDelay};
+    });
+  }
+
   Task<bool> replace(size_t peer, uint32_t image, std::string name, Duration wait = {}, Duration limit = 10s) {
     co_await Sleep(world.clock(), wait);
     const Outcome<Published> published =
@@ -21,6 +27,20 @@ class Replacements : public testing::Test {
   Task<bool> remove_named(std::string name, Duration wait) {
     co_await Sleep(world.clock(), wait);
     co_return static_cast<bool>(co_await network.node(kOurs).publisher().remove_named(name, network.in(10s, kOurs)));
+  }
+
+  Task<bool> take_turns(uint32_t first, uint32_t images, std::string name, const bool* is_over) {
+    bool succeeded = true;
+    for (uint32_t turn = 1; !*is_over; ++turn) {
+      succeeded &= co_await replace(1, first + (turn % images), name);
+    }
+    co_return succeeded;
+  }
+
+  Task<bool> remove_and_tell(std::string name, Duration wait, bool* is_over) {
+    const bool succeeded = co_await remove_named(name, wait);
+    *is_over = true;
+    co_return succeeded;
   }
 
   std::vector<bool> race(std::vector<Task<bool>> racers) {
@@ -53,6 +73,24 @@ TEST_F(Replacements, OfTwoThatOverlapByAnyAmountOneRemains) {
   world.run_for(RecordNetwork::kTidyTime);
   EXPECT_EQ(live_among(0, 80).size(), 40);
   EXPECT_EQ(network.list(kOurs).size(), 40);
+}
+
+TEST_F(Replacements, ALoserWhoseIntentCameLateCountsAsReplaced) {
+  slow_down(kOurs);
+  for (uint32_t step = 0; step < 30; ++step) {
+    const std::string name = std::to_string(step);
+    std::vector<Task<bool>> racers;
+    racers.push_back(replace(kOurs, 2 * step, name));
+    racers.push_back(replace(1, (2 * step) + 1, name, 2 * step * kDelay));
+    ASSERT_EQ(race(std::move(racers)), std::vector(2, true));
+    const std::vector<ImageId> live = live_among(2 * step, 2);
+    ASSERT_EQ(live.size(), 1);
+    const vision::Features loser = made_up_image((2 * step) + (live[0] == id_of(made_up_image(2 * step)) ? 1 : 0));
+    EXPECT_FALSE(network.publish(1, loser, {.name = name, .unless_removed = true})) << step;
+    EXPECT_TRUE(network.publish(1, loser, {.name = name})) << step;
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_EQ(network.list(kOurs).size(), 60);
 }
 
 TEST_F(Replacements, OfManyThatAlsoShareImagesOneRemains) {
@@ -126,6 +164,23 @@ TEST_F(Replacements, OneThatOverlapsARemovalOfItsNameKeepsNoRemovedText) {
   }
   EXPECT_GT(survivors, 0);
   EXPECT_LT(survivors, kSteps);
+}
+
+TEST_F(Replacements, ImagesThatTakeTurnsKeepNoRemovedTextAndLetTheRemovalEnd) {
+  slow_down(kOurs);
+  for (uint32_t step = 0; step < 60; ++step) {
+    const std::string name = std::to_string(step);
+    const uint32_t images = 1 + (step % 3);
+    ASSERT_TRUE(network.publish(0, made_up_image(3 * step), {.name = name, .title = "Removed"}));
+    bool is_over = false;
+    std::vector<Task<bool>> racers;
+    racers.push_back(take_turns(3 * step, images, name, &is_over));
+    racers.push_back(remove_and_tell(name, step * kDelay, &is_over));
+    EXPECT_TRUE(race(std::move(racers)).back()) << step;
+    for (const ImageId id : live_among(3 * step, images)) {
+      EXPECT_EQ(network.read(id).listings.at(0).label.title, "") << step;
+    }
+  }
 }
 
 // One that spares other images stands in for no rival, so each of these needs a turn.
