@@ -62,8 +62,8 @@ The alert for damage has no test in the repository. Without root, all of `tests/
 
 ## From 0f12b63 on
 
-A reviewer of the tests, a model, read every test, check, model and mutation that lost or changed a line from 0f12b63 to 65b225a, and also those that were both written and changed in between.
-It wrote none of the changes. The verdicts are from reading. All 169 mutations match the code once, and none was run for this check.
+A reviewer of the tests, a model, read every test, check, model and mutation that lost or changed a line from 0f12b63 to 23a5e57, and also those that were both written and changed in between.
+It wrote none of the changes. The review ends at that commit. The verdicts are from reading. All 169 mutations match the code once, and none was run for this check.
 
 | test | what changed | why | verdict |
 | --- | --- | --- | --- |
@@ -77,10 +77,14 @@ It wrote none of the changes. The verdicts are from reading. All 169 mutations m
 | `Voters.APeerThatCannotSync…` | Among four or five it must keep its seats. Six peers are added. The restart of all must still work. | Losing the seat was a bug. | as strict |
 | `LostRange.IsRebuilt…` | It compares the lineage's root, not its digest. | A recovery of key 0 now adds a mark, as a restart of all does. | Stricter for 10 peers. **Looser** for 60, where it allows a mark. A new test demands that mark. |
 | `FrozenDisk.*` | They ask whether the disk has stalled, and no longer whether datagrams stop. | A stalled peer's [searches pass](bugs/stalled-disk-hangs-requests.md). `StalledDisk.*` has the silence. | As strict. A test on real peers bounds the memory again, which closes the gap above. |
-| `test_stalled_disks.py` | Publishes have 1,000 descriptors, not 2,000. Two tests wait 5 s after the founding. | Those of 2,000 were all refused. The wait avoids [an open bug](bugs/saving-the-membership-waits-for-a-stalled-disk.md). | The first is stricter. The wait is **looser**, and an expected failure has the case. |
+| `test_stalled_disks.py` | Publishes have 1,000 descriptors, not 2,000. A wait of 5 s after the founding came and went. | Those of 2,000 were all refused. The wait avoided [a bug](bugs/saving-the-membership-waits-for-a-stalled-disk.md) that is fixed. | stricter |
 | `rescanned_pages_keep_their_own_texts` | Only the withdrawn page may lack its thumbnail. | It asserted a bug. | as strict |
 | `the_right_to_found…` | The folder whose right expires is a new one, not a copy. | A copy now has no right at all, so the expiry would go untested. | as strict |
 | a quote cut short, the cache of the last release, copied folders, `Signal`, `ConfirmationRules` | a second bad line, other lines of the cache, more cases | | as strict, or stricter |
+| `ForcedRecovery.ThatWasCutOff…` | Seven peers, not five. Where the others only waited 40 s, the missing peers now turn up. | An invitation [lasts while ranges are stuck](bugs/unfinished-recover-splits-network.md), or a survivor that restarts is shut out. | **Looser.** The reviewer put back five peers beside seven. A recovery that was cut off may now take effect where the others only waited, so a new test demands one network and no loss there. All pass. |
+| the door, background retries and turns, silent holders, the read-back | Their [old forms](bugs/K27-loosened-tests.md) are back. The door's counts and its step of 1 ms are those before cca8ba5. | | stricter |
+| a backlog of 400 writes, writes to a silent peer, `lost_and_capped` in 60 s | Their old forms are back as expected failures. | The system does not meet them. | Stricter than before, but **not met**. Only the named figures are excused, by any amount. |
+| a peer of 1,000 sheds a fifth at 50 ms; `Congestion` and `QueueGauge` | They stay deleted. | Their rules and classes are gone. | **Looser.** What stands in for the first has 120 peers, and is an expected failure. Nothing tests a founding's extra time by its size. |
 | `voting.pml` | It leaves out restarts that lose nothing, and adds votes that are not saved. | Such a restart only lowers counts, and no quorum is met by lower ones. | stricter |
 | `leases.pml` | A voter also renews after it has accepted an epoch that keeps the holder. | The code does. | stricter: more runs, and the same claims |
 | mutations | Patterns follow the code. None is gone, and 17 are new. | | stricter |
@@ -89,17 +93,18 @@ It wrote none of the changes. The verdicts are from reading. All 169 mutations m
 
 ### Expected failures and known issues
 
-Only an `assert` counts as the expected failure. Those of the power cut and of slow disks everywhere would also have excused a crashed peer, and that of the rotten file a wrong id. They now raise another error for that.
+Only an `assert` counts as the expected failure. Those of the power cut and of slow disks everywhere would also have excused a crashed peer, that of the rotten file a wrong id, that of four peers a lost image, and that of the restore searches that stay `busy`. They now raise another error for that.
 The test of slow disks still excuses any length of outage, so only the simulator's `SlowDisks` test would see its partial fix undone.
 
-The reviewer added these tests, and nobody else has checked them. Each ran once on real peers.
+The reviewer added these tests, and nobody else has checked them. Each ran on real peers.
 
 | known issue | test |
 | --- | --- |
 | removed postings on a bad line | `test_bad_lines.py`, expected to fail |
 | a rotten file without the cache, or as BMP | `test_broken_downloads.py`, expected to fail. Without the cache it takes `--name-prefix`, since a plain sync then keeps the sound image. |
 | a picture that is rescanned and renumbered | `test_rescanned_and_moved.py`, expected to fail |
+| removals while all but two peers are full | `test_full_stores.py`, which may fail. It passed 5 runs of 5, so it has not been seen to show the bug. |
 | one slow peer of three, or two of four | `test_bad_lines.py`, which **passes**. Going on without them would break promise 1, so it demands `busy`, no wrong answer, and writes once the lines are sound. |
 
-These have no expected failure: a slow peer during an overload, a large network's return after a partition or an overload, a holder that misses a very large removal,
-three missed folders at the restore of more than four peers, and a form or another shot that is called a `copy`. The last two have one for a neighbouring case.
+These have no expected failure: a slow peer during an overload, a large network's copies after a partition, a removed picture's rescan without the cache, a holder that misses a very large removal,
+a network of four that has lost a peer for good, three missed folders at the restore of more than four peers, and a form or another shot that is called a `copy`. All but the first have one for a neighbouring case.

@@ -27,3 +27,4 @@ With five or six equal peers the others cannot take three copies, so the list st
 
 **Test.** `test_a_list_that_fills_its_holders_splits_into_the_peers_that_join`. Of the two cases in which peers join when full, the one with equal peers failed without the fix.
 The other passed, since its newcomers are large enough.
+`test_removals_make_room_if_all_but_two_peers_are_full` repeats the last row, and is allowed to fail. It passed 5 runs of 5.

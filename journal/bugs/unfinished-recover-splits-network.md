@@ -11,6 +11,7 @@ An invitation ends once 30 s have passed and the peer's ranges all work, which c
 `ForcedRecovery.TakesInASurvivorThatRestartsMeanwhile` covers that.
 
 **What remains.** If the others regain their quorum and write within those 30 s, and the recovering peer is back by then too, its recovery takes effect as if it had been run then.
+If their ranges stay stuck, it takes effect whenever that peer is back (`ThatWasCutOffLosesNothingIfTheOthersHaveOnlyWaited`).
 
 **Cost.** `MusterReply` has a new field.
 

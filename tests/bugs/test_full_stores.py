@@ -5,8 +5,8 @@ import time
 import pytest
 
 from .images import clustered
-from .marks import require, takes_minutes
-from .peers import join, statuses
+from .marks import open_bug, require, takes_minutes
+from .peers import found, join, running, statuses
 from .test_disks import fill
 from .timing import each, meanwhile, until
 
@@ -23,6 +23,19 @@ def test_removals_make_room_in_peers_that_filled_during_a_split(site):
     is_freed = until(lambda: peer.status()["stored"]["room_bytes"] > 0, 60, pause=2)
     saved = sum(peer.publish(clustered(10**6 + n), deadline_ms=2000).status == 200 for n in range(10))
     assert is_freed and saved == 10, (saved, peer.status()["stored"])
+
+
+@open_bug("full-network-never-splits-after-peers-join", sometimes=True)
+@takes_minutes(2)
+def test_removals_make_room_if_all_but_two_peers_are_full(site):
+    sizes = ["20MB"] * 3 + ["200MB"] * 2
+    peer, *_ = peers = found([site.new_peer("--max-disk", size, "--split-at", 85000) for size in sizes])
+    ids = fill(peers, 16, 4)
+    require(len(ids) > 100, "the stores were not filled")
+    each(peer.erase, ids[::3], 32)
+    is_saved = until(lambda: peer.publish(clustered(10**6), deadline_ms=2000).status == 200, 45)
+    require(running(peers) == peers, "a peer has died")
+    assert is_saved
 
 
 @takes_minutes(3)

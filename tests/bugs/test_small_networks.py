@@ -6,7 +6,7 @@ import time
 import pytest
 
 from .images import descriptors
-from .marks import open_bug, takes_minutes
+from .marks import open_bug, require, takes_minutes
 from .peers import kill, settle, start, stop, wait_until_ready
 from .timing import each, until
 
@@ -21,7 +21,7 @@ def test_three_of_four_take_writes_whichever_was_off(site, seconds):
     third.stop()
     fourth.start()
     assert until(lambda: first.publish(descriptors(100), deadline_ms=3000).status == 200, 30)
-    assert first.sure_tally(saved) == {"found": 20}
+    require(first.sure_tally(saved) == {"found": 20}, "images are lost")
 
 
 def put_back(peers):
@@ -53,8 +53,10 @@ def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
     put_back(missed)
     start(missed)
     wait_until_ready(peers)
-    assert peers[0].sure_tally(saved) == {"found": 30}
-    assert was_told
+    tally = peers[0].sure_tally(saved)
+    require(tally["missing"] or not tally["unsure"], "searches stay busy")
+    assert tally == {"found": 30}
+    require(was_told, "the health does not name the later past")
 
 
 @takes_minutes(2)

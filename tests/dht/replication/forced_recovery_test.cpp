@@ -86,33 +86,66 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
   network.put_many(20);
 }
 
-TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingWhenItReturns) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    TestNetwork network(7, 1000, seed);
-    const std::vector<TestPeer*> all = network.live();
-    std::ranges::for_each(all, &TestPeer::kill);
-    std::ranges::for_each(std::span(all).first(5), &TestPeer::start);
-    network.world.run_for(10s);
-    TestPeer& absentee = network.peers[0];
-    TaskScope first_try;
-    first_try.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&absentee.dht()));
-    // Its muster has waited 3 s for the dead peers, and its surveys do so now.
-    network.world.run_for(4s);
-    network.world.fabric().isolate(absentee.host.address());
-    network.world.run_for(5s);
-    ASSERT_EQ(first_try.size(), 0);
+// All peers stop, only so many come back, and the first is cut off in the middle of its recovery.
+void cut_off_a_recovery(TestNetwork& network, size_t returning) {
+  const std::vector<TestPeer*> all = network.live();
+  std::ranges::for_each(all, &TestPeer::kill);
+  std::ranges::for_each(std::span(all).first(returning), &TestPeer::start);
+  network.world.run_for(10s);
+  TestPeer& absentee = network.peers[0];
+  TaskScope first_try;
+  first_try.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&absentee.dht()));
+  // Its muster has waited 3 s for the dead peers, and its surveys do so now.
+  network.world.run_for(4s);
+  network.world.fabric().isolate(absentee.host.address());
+  network.world.run_for(5s);
+  ASSERT_EQ(first_try.size(), 0);
+}
 
-    // The others recover without it, or the missing peers turn up after all.
-    if (seed <= 6) {
+void expect_root_outlasts_the_heal(TestNetwork& network) {
+  const uint64_t root = network.peers[1].dht().lineage().root();
+  network.world.fabric().heal();
+  network.world.run_for(20s);
+  EXPECT_EQ(network.peers[1].dht().lineage().root(), root);
+}
+
+TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingWhenItReturns) {
+  for (const auto& [size, returning] : std::vector<std::pair<size_t, size_t>>{{5, 4}, {7, 5}}) {
+    for (uint64_t seed = 1; seed <= 6; ++seed) {
+      SCOPED_TRACE(::testing::Message() << size << " peers, seed " << seed);
+      TestNetwork network(size, 1000, seed);
+      cut_off_a_recovery(network, returning);
       ASSERT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).empty());
-    } else {
-      std::ranges::for_each(std::span(all).last(2), &TestPeer::start);
+      network.world.run_for(2s);
+      expect_root_outlasts_the_heal(network);
     }
-    network.world.run_for(seed <= 6 ? 2s : 40s);
-    const uint64_t root = network.peers[1].dht().lineage().root();
+  }
+}
+
+TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingOnceTheMissingPeersHaveTurnedUp) {
+  for (const uint64_t seed : {7, 8}) {
+    TestNetwork network(7, 1000, seed);
+    cut_off_a_recovery(network, 5);
+    network.peers[5].start();
+    network.peers[6].start();
+    network.world.run_for(40s);
+    expect_root_outlasts_the_heal(network);
+  }
+}
+
+TEST(ForcedRecovery, ThatWasCutOffLosesNothingIfTheOthersHaveOnlyWaited) {
+  for (const uint64_t seed : {7, 8}) {
+    TestNetwork network(5, 1000, seed);
+    network.put_many(50);
+    cut_off_a_recovery(network, 4);
+    network.world.run_for(40s);
     network.world.fabric().heal();
-    network.world.run_for(20s);
-    EXPECT_EQ(network.peers[1].dht().lineage().root(), root) << seed;
+    network.settle(120s);
+    for (const TestPeer* peer : network.live()) {
+      EXPECT_EQ(peer->dht().lineage().root(), network.peers[0].dht().lineage().root()) << seed;
+    }
+    network.put_many(20);
+    network.expect_nothing_lost();
   }
 }
 
