@@ -26,5 +26,5 @@ One of the old two, `TakesOnlySoMuchMemory`, showed that nothing is added to 4 M
 With the transport's two checks taken out, all cases of `StalledDisk` failed but the one in which a search must pass.
 
 **A bug of the first fix.** The third failed with 64 MiB: the silent peer still took itself for a first holder, and stored its own clients' writes in memory. The store now takes no entries in a stall, and the test measures 1.3 MiB.
-A range that meets that refusal counts as unfit there, as on a failing disk, so it may move even after a short stall. That was not tried.
+That refusal [at first counted as a failing disk](ended-stall-blocks-writes.md).
 A first form of the test passed, since its images had too many descriptors and were all refused. It now requires `busy`.

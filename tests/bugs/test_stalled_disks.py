@@ -10,8 +10,8 @@ from pathlib import Path
 from .faults import on_own_disks
 from .images import descriptors, one_changed
 from .marks import require, takes_minutes
-from .peers import Peer, found, sure
-from .timing import each, meanwhile, timed, until
+from .peers import Peer, found, ranges, sure
+from .timing import each, meanwhile, steadily, timed, until
 
 
 def test_a_peer_answers_if_its_disk_stalls_just_after_the_founding(site):
@@ -77,3 +77,25 @@ def test_publishes_at_a_peer_with_a_stalled_disk_take_only_so_much_memory(site):
     assert all(each[-1] == 503 for each in statuses)
     assert grown < 4
     sure(lambda: stalled.publish(descriptors(10**6)))
+
+
+@takes_minutes(1)
+def test_three_peers_take_writes_soon_after_a_stall_that_refused_some(site):
+    """A suspended holder returns within 12 s. A write must reach the stalled peer's store, which is likely."""
+    peers = found(on_own_disks(site.new_peers(3)))
+    time.sleep(6)
+    first_holders = [view["serving"][0] for view in ranges(peers)]
+    other, _, stalled = sorted(peers, key=lambda peer: first_holders.count(peer.address))
+    numbers = itertools.count()
+
+    def publish(peer):
+        return peer.publish(descriptors(next(numbers), 60), deadline_ms=1000).status
+
+    with meanwhile(lambda: publish(other), 0.15):
+        time.sleep(2)
+        with stalled.disk.stalled():
+            time.sleep(5)
+            steadily(lambda _: publish(stalled), 40, per_second=10)
+            time.sleep(1)
+    took, _ = timed(lambda: each(lambda _: other.save(descriptors(next(numbers), 60)), range(8)))
+    assert took < 18, f"writes were busy for {took:.0f} s after the stall"

@@ -175,7 +175,8 @@ bool Replicas::store(Replica& replica, const Batch& entries) {
   const bool is_needed = replica.holds() && !replica.leads() && replica.config().cannot_spare(*replica.me());
   const bool is_stored =
       entries.empty() || (is_needed ? context_.store.apply_from_reserve(entries) : context_.store.apply(entries));
-  if (!is_stored) {
+  // A stall says nothing of the disk once it is over, and until then the peer's silence keeps ranges away.
+  if (!is_stored && !context_.runtime.disk.has_stalled()) {
     (context_.store.bytes_until_full() == 0 ? context_.store_was_full_at : context_.store_failed_at) = context_.now();
     replica.set_unfit(true);
   }
