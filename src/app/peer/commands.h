@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
@@ -8,6 +11,8 @@ namespace mosaic::app {
 
 void add_init_command(CLI::App& program);
 void add_peer_command(CLI::App& program);
+// Throws std::runtime_error unless `mosaic peer` would take these.
+void require_peer_options(const std::vector<std::string>& options);
 // `mosaic key show`, `export` and `import`.
 void add_key_commands(CLI::App& program);
 

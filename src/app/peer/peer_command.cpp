@@ -216,22 +216,38 @@ void add_tuning_options(CLI::App& command, PeerSettings& settings) {
       ->group(group);
 }
 
+// Returns --config. The options point into `settings`.
+const CLI::Option* add_options(CLI::App& command, PeerSettings& settings) {
+  const CLI::Option* config = command.add_option("--config", "A file of `option = value` lines; the command line wins")
+                                  ->type_name("FILE")
+                                  ->check(CLI::ExistingFile.description(""));
+  command.add_flag("--reset-options", settings.reset_options,
+                   "Forget the options of earlier starts, which otherwise stay");
+  command.add_flag("--rejoin", settings.rejoin, "Start although this peer has left its network");
+  command.add_flag("--new-publisher", settings.new_publisher, "Give up a lost publisher key, and with it its listings");
+  add_place_options(command, settings);
+  add_limit_options(command, settings);
+  add_tuning_options(command, settings);
+  return config;
+}
+
 }  // namespace
+
+void require_peer_options(const std::vector<std::string>& options) {
+  PeerSettings settings;
+  CLI::App command;
+  add_options(command, settings);
+  try {
+    command.parse(std::vector(options.rbegin(), options.rend()));
+  } catch (const CLI::ParseError& error) {
+    throw std::runtime_error(fmt::format("`mosaic peer` does not take these options: {}", error.what()));
+  }
+}
 
 void add_peer_command(CLI::App& program) {
   const auto settings = std::make_shared<PeerSettings>();
   CLI::App* command = program.add_subcommand("peer", "Run one peer in the foreground, until SIGTERM");
-  const CLI::Option* config = command->add_option("--config", "A file of `option = value` lines; the command line wins")
-                                  ->type_name("FILE")
-                                  ->check(CLI::ExistingFile.description(""));
-  command->add_flag("--reset-options", settings->reset_options,
-                    "Forget the options of earlier starts, which otherwise stay");
-  command->add_flag("--rejoin", settings->rejoin, "Start although this peer has left its network");
-  command->add_flag("--new-publisher", settings->new_publisher,
-                    "Give up a lost publisher key, and with it its listings");
-  add_place_options(*command, *settings);
-  add_limit_options(*command, *settings);
-  add_tuning_options(*command, *settings);
+  const CLI::Option* config = add_options(*command, *settings);
   command->callback([settings, command, config] {
     const std::set<std::string> from_config_file =
         config->empty() ? std::set<std::string>() : apply_config_file(*command, config->as<std::string>());

@@ -6,7 +6,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <csignal>
 #include <deque>
@@ -107,19 +106,6 @@ void require_silence_at(const ClusterPeer& stopped) {
   }
 }
 
-// Saved options that no peer accepts would stop each later restart.
-void require_peer_options(const std::vector<std::string>& options) {
-  CLI::App program;
-  app::add_peer_command(program);
-  CLI::App& peer = *program.get_subcommand("peer");
-  peer.callback([] {});
-  try {
-    peer.parse(std::vector(options.rbegin(), options.rend()));
-  } catch (const CLI::ParseError& error) {
-    throw std::runtime_error(fmt::format("`mosaic peer` does not take these options: {}", error.what()));
-  }
-}
-
 }  // namespace
 
 void wait_until_ready(const std::vector<ClusterPeer>& peers, std::chrono::seconds timeout) {
@@ -168,7 +154,8 @@ std::vector<ClusterPeer> Cluster::running_peers() const {
 }
 
 void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
-  require_peer_options(options.peer_options);
+  // Saved options that no peer accepts would stop each later restart.
+  app::require_peer_options(options.peer_options);
   if (file_.peers.empty()) {
     create(options, timeout);
     return;
