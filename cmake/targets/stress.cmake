@@ -11,5 +11,6 @@ add_executable(stress_tests tests/simulator/stress/rows_test.cpp)
 target_link_libraries(stress_tests PRIVATE mosaic_stress GTest::gtest_main)
 
 enable_testing()
-add_test(NAME stress_small COMMAND stress_tests --gtest_filter=-Teams.*)
-add_test(NAME stress_teams COMMAND stress_tests --gtest_filter=Teams.*)
+# Each row takes up to minutes on one core, so they run side by side.
+include(GoogleTest)
+gtest_discover_tests(stress_tests TEST_PREFIX stress_ DISCOVERY_MODE PRE_TEST)
