@@ -344,3 +344,5 @@ def test_python_spells_a_name_that_is_not_utf8_as_the_command_does(peer, client,
     client.publish(file)
     assert [listing.name for listing in client.listings()] == ["caf%E9.tif"]
     assert client.remove_named(file).removed == 1
+    client.publish(file, name=b"caf\xe9.tif")
+    assert [listing.name for listing in client.listings()] == ["caf%E9.tif"]

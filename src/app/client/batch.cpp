@@ -20,7 +20,7 @@ constexpr unsigned kMostExtractors = 16;
 
 Json rejection(const InputFile& file, const Rejected& rejected) {
   return {{"file", as_utf8(file.path.string())},
-          {"status", file.optional && rejected.code == "unsupported_type" ? "ignored" : "failed"},
+          {"status", is_ignored(file, rejected) ? "ignored" : "failed"},
           {"error", rejected.code},
           {"message", rejected.what()}};
 }

@@ -18,6 +18,10 @@ struct BatchWorker {
   ExtractorPool& extractors;
 };
 
+inline bool is_ignored(const InputFile& file, const Rejected& rejected) {
+  return file.optional && rejected.code == "unsupported_type";
+}
+
 // Each file's result is an object with its "file" and a "status". A file that was rejected has the status "failed", or
 // "ignored" if it was optional and is no image, with an "error" and a "message".
 class Batch {

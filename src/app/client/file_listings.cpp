@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "app/client/label_change.h"
+#include "app/client/output.h"
+#include "app/http/text.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -56,6 +58,7 @@ void FileListings::read() {
 
 void FileListings::look() {
   const Json catalogue = worker_.peer.listings(name_);
+  const PublishedFiles::State* last = published_.last_state(file_.path);
   pages.clear();
   for (const search::ImageId id : ids) {
     const Json record = worker_.peer.own_record(id.text(), name_);
@@ -71,6 +74,7 @@ void FileListings::look() {
                      .stays_removed = shows_removal && !outlives_removal,
                      .outlives_removal = outlives_removal});
     Page& page = pages.back();
+    page.has_arrived = last == nullptr || std::ranges::count(last->ids, id) == 0 || published_.has_left(page.id, name_);
     std::copy_if(listings.begin(), listings.end(), std::back_inserter(page.other_listings),
                  [&](const Json& one) { return one != page.listing; });
     page.later_listings = std::find(listings.begin(), listings.end(), page.listing) - listings.begin();
@@ -291,6 +295,9 @@ void FileListings::read_departed(search::ImageId id, const PublishedFiles::State
 void FileListings::add_to(FolderSurvey& survey) const {
   for (const Page& page : pages) {
     survey.note_held(page.id, name_);
+    if (page.has_arrived) {
+      survey.note_arrived(page.id);
+    }
   }
   for (const EarlierImage& image : earlier) {
     survey.note_vacated(image.id(), name_);
@@ -298,19 +305,43 @@ void FileListings::add_to(FolderSurvey& survey) const {
 }
 
 bool FileListings::needs_survey() const {
-  const auto may_have_moved = [](const Page& page) { return !page.stays_removed && page.later_listings > 0; };
+  const auto may_have_moved = [](const Page& page) {
+    return page.has_arrived ? !page.other_listings.empty() : !page.stays_removed && page.later_listings > 0;
+  };
   return !earlier.empty() || !departed.empty() || std::ranges::any_of(pages, may_have_moved);
 }
 
-// Where two files hold the picture, each has a listing of its own. A file that has not changed keeps its texts.
+// Whether the image was published under that name from the same folder as this file, from a path that is now empty.
+bool FileListings::is_name_of_vanished_file(const std::string& id, const std::string& name) const {
+  const std::string own = as_utf8(file_.name);
+  const std::string path = file_.path;
+  if (!name_.ends_with(own) || !path.ends_with(file_.name)) {
+    return false;
+  }
+  const std::string prefix = name_.substr(0, name_.size() - own.size());
+  if (!name.starts_with(prefix)) {
+    return false;
+  }
+  const std::filesystem::path old = path.substr(0, path.size() - file_.name.size()) + name.substr(prefix.size());
+  std::error_code error;
+  return published_.state_with(old, id) != nullptr && !std::filesystem::exists(old, error) && !error;
+}
+
+// Where two files hold the picture, each has a listing of its own. A file that has kept its picture keeps its texts.
 Json FileListings::find_source(const Page& page, const FolderSurvey& survey) const {
-  if (page.is_listed() && (is_known || survey.holders(page.id) > 1)) {
+  if (page.is_listed() && (!page.has_arrived || survey.holders(page.id) > 1)) {
     return nullptr;
   }
   const auto later = std::span(page.other_listings).first(page.later_listings);
   auto found = std::ranges::find_if(later, [&](const Json& one) { return survey.is_vacated(page.id, one["name"]); });
-  if (found == later.end() && !page.is_listed()) {
-    found = std::ranges::find_if(later, [&](const Json& one) { return !survey.is_held(page.id, one["name"]); });
+  if (found == later.end()) {
+    // Documents may share a page, such as a cover sheet.
+    const PublishedFiles::State* latest = published_.latest_state_with(page.id);
+    const bool may_be_same_file = !page.is_listed() && (!page.has_arrived || latest == nullptr || latest->ids == ids);
+    found = std::ranges::find_if(later, [&](const Json& one) {
+      const std::string name = one["name"];
+      return std::ranges::count(page.names_left, name) > 0 || (may_be_same_file && !survey.is_held(page.id, name));
+    });
   }
   return found == later.end() ? Json() : *found;
 }
@@ -319,18 +350,29 @@ void FileListings::find_moves(const FolderSurvey& survey) {
   if (!rules_.is_sync) {
     return;
   }
-  for (std::vector<EarlierImage>* images : {&earlier, &departed}) {
-    for (EarlierImage& image : *images) {
-      image.has_moved_on = survey.holders(image.id()) > 0;
-    }
+  for (EarlierImage& image : earlier) {
+    const std::string id = image.id();
+    const bool is_held = survey.holders(id) > 0;
+    image.has_moved_on = is_held && (survey.has_arrived(id) || published_.has_left(id, name_));
+    image.may_have_moved_on =
+        image.has_moved_on ||
+        (!is_held && (survey.has_failed_file() || published_.had_at_one_of(file_.path, id, survey.skipped_lengths())));
   }
-  const PublishedFiles::State* last = published_.last_state(file_.path);
+  for (EarlierImage& image : departed) {
+    image.may_have_moved_on = image.has_moved_on = survey.holders(image.id()) > 0;
+  }
   for (Page& page : pages) {
+    page.names_left.clear();
+    for (const Json& listing : page.other_listings) {
+      const std::string name = listing["name"];
+      if (page.has_arrived && (survey.is_vacated(page.id, name) || is_name_of_vanished_file(page.id, name))) {
+        page.names_left.push_back(name);
+      }
+    }
     page.source = find_source(page, survey);
     const auto is_left_behind = [&](const Json& one) { return !survey.is_held(page.id, one["name"]); };
-    if (!page.source.is_null() &&
-        (last == nullptr || std::ranges::count(last->ids, page.id, &search::ImageId::text) == 0)) {
-      page.proof = Proof::none_will_do;
+    if (!page.source.is_null() && page.has_arrived) {
+      page.proof = Proof::copy_of_what_is_gone;
     } else if (std::ranges::any_of(page.other_listings, is_left_behind) || published_.was_replaced(page.id)) {
       page.proof = Proof::copy;
     }

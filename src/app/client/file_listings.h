@@ -28,6 +28,10 @@ struct Page {
   size_t later_listings = 0;
   // The one of those from which it has moved here, and whose texts it brings along, or null.
   Json source;
+  // The names of those whose files, in this folder, have given it up to this one.
+  std::vector<std::string> names_left;
+  // The file did not hold it at the last sync, or that is not known.
+  bool has_arrived = false;
   Proof proof = Proof::position;
   // It has a listing of ours, or had one until this command replaced it.
   bool is_published_under_any_name = false;
@@ -115,6 +119,7 @@ class FileListings : public FileContents {
   const PublishedFiles::State* find_last_listed_state(const Json& catalogue, const Json& removed) const;
   std::map<search::ImageId, const PublishedFiles::State*> find_last_images(const Json& catalogue, const Json& removed);
   void read_departed(search::ImageId id, const PublishedFiles::State* then);
+  bool is_name_of_vanished_file(const std::string& id, const std::string& name) const;
   Json find_source(const Page& page, const FolderSurvey& survey) const;
   std::vector<Proof> proofs() const;
 

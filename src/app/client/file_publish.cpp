@@ -59,11 +59,18 @@ class FilePublish {
                .is_sync = run.is_sync},
               std::move(contents)) {}
 
-  FileListings& look() {
-    if (seen_.features.empty() && (!seen_.is_known || !is_careful_)) {
-      seen_.read();
+  FileListings& look(bool is_surveyed) {
+    try {
+      if (seen_.features.empty() && (!seen_.is_known || !is_careful_)) {
+        seen_.read();
+      }
+      seen_.look();
+    } catch (const Rejected& rejected) {
+      if (!is_surveyed && !is_ignored(file_, rejected)) {
+        survey_.note_failed_file();
+      }
+      throw;
     }
-    seen_.look();
     return seen_;
   }
 
@@ -102,13 +109,18 @@ class FilePublish {
     if (!options_.dry_run) {
       remember_what_was_seen();
     }
-    if (!options_.dry_run &&
-        (writes || !seen_.is_known || published_.state_named(file_.path, label_.name) == nullptr)) {
+    if (!options_.dry_run && (writes || !seen_.is_known || std::ranges::any_of(seen_.pages, &Page::has_arrived) ||
+                              published_.state_named(file_.path, label_.name) == nullptr)) {
       published_.begin(file_.path, seen_.fingerprint, seen_.ids);
       if (writes) {
         result.update(send());
       }
       published_.acknowledge(file_.path, label_.name, seen_.fingerprint, seen_.ids);
+    }
+    for (const Page& page : seen_.pages) {
+      if (!options_.dry_run) {
+        published_.note_left(page.id, label_.name, false);
+      }
     }
     if (is_all_removed()) {
       return {
@@ -128,6 +140,9 @@ class FilePublish {
       published_.note_stand_in(id, seen_.stood_for);
     }
     for (const Page& page : seen_.pages) {
+      for (const std::string& name : page.names_left) {
+        published_.note_left(page.id, name, true);
+      }
       if (!options_.force) {
         published_.note_thumbnail(page.id, page.is_withdrawn_under_any_name);
       }
@@ -172,7 +187,7 @@ class FilePublish {
       }
     }
     for (const EarlierImage& image : seen_.earlier) {
-      if (!image.has_moved_on) {
+      if (!image.may_have_moved_on) {
         texts.push_back(image.listing[key]);
       }
     }
@@ -188,8 +203,8 @@ class FilePublish {
 
   // Whether it matters which page takes its place.
   bool needs_heir(const EarlierImage& image) const {
-    const bool is_in_doubt = image.has_moved_on || std::ranges::any_of(seen_.pages, [](const Page& page) {
-                               return page.stays_removed || page.proof == Proof::copy;
+    const bool is_in_doubt = image.may_have_moved_on || std::ranges::any_of(seen_.pages, [](const Page& page) {
+                               return page.stays_removed || page.proof != Proof::position;
                              });
     return options_.replace ? is_in_doubt || has_texts_of_its_own(image) || image.is_thumbnail_withdrawn
                             : image.is_thumbnail_withdrawn && std::ranges::any_of(seen_.pages, &Page::is_new);
@@ -199,7 +214,7 @@ class FilePublish {
     for (std::vector<EarlierImage>* images : {&seen_.earlier, &seen_.departed}) {
       for (EarlierImage& image : *images) {
         if (seen_.pages.size() == 1 && (image.state == nullptr || image.state->ids.size() == 1) &&
-            seen_.pages.front().proof == Proof::position && !image.has_moved_on) {
+            seen_.pages.front().proof == Proof::position && !image.may_have_moved_on) {
           image.heir = 0;
         }
       }
@@ -243,6 +258,9 @@ class FilePublish {
     }
     if (image.has_moved_on) {
       return nullptr;
+    }
+    if (image.may_have_moved_on && !image.heir) {
+      return "it may have moved to a file that has failed or is skipped. If not, give this file alone";
     }
     if (image.heir ? seen_.pages[*image.heir].stays_removed : is_any_removed()) {
       return "the page in its place may be one that is skipped";
@@ -293,15 +311,13 @@ class FilePublish {
   // What the page has unless the user says otherwise.
   std::string inherited_text(const Page& page, const char* key) const {
     const std::vector<EarlierImage> predecessors = predecessors_of(page);
-    if (!page.source.is_null() && (predecessors.empty() || page.is_listed())) {
-      return page.source[key];
-    }
-    std::string text = text_of(page.is_listed() ? page.listing : page.in_catalogue, key);
+    const bool brings_texts = !page.source.is_null() && (predecessors.empty() || page.has_arrived);
+    std::string text = text_of(brings_texts ? page.source : page.is_listed() ? page.listing : page.in_catalogue, key);
     for (const EarlierImage& image : predecessors) {
       text = text.empty() ? text_of(image.listing, key) : text;
     }
-    const bool joins_others =
-        page.proof == Proof::position && (options_.replace || std::ranges::any_of(seen_.pages, &Page::is_listed));
+    const bool joins_others = !brings_texts && page.proof == Proof::position &&
+                              (options_.replace || std::ranges::any_of(seen_.pages, &Page::is_listed));
     return text.empty() && !page.is_listed() && predecessors.empty() && joins_others ? shared_text(key) : text;
   }
 
@@ -499,7 +515,7 @@ Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange&
   }
   FilePublish publish(worker, file, label, name_source, run,
                       so_far ? std::move(so_far->contents) : known_contents(file, run.published));
-  FileListings& seen = publish.look();
+  FileListings& seen = publish.look(so_far != nullptr);
   seen.add_to(run.survey);
   if (!so_far && run.is_sync && seen.needs_survey()) {
     run.pages_in_hand += seen.features.size();

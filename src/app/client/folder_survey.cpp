@@ -17,6 +17,16 @@ void FolderSurvey::note_listed(const std::string& id) {
   listed_.insert(id);
 }
 
+void FolderSurvey::note_arrived(const std::string& id) {
+  const std::lock_guard lock(mutex_);
+  arrived_.insert(id);
+}
+
+bool FolderSurvey::has_arrived(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  return arrived_.contains(id);
+}
+
 size_t FolderSurvey::holders(const std::string& id) const {
   const std::lock_guard lock(mutex_);
   const auto found = names_of_holders_.find(id);

@@ -1,6 +1,8 @@
 // Which pictures the files of one sync hold. Only that tells a picture that has moved from one that was rescanned.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <map>
 #include <mutex>
 #include <set>
@@ -13,11 +15,20 @@ namespace mosaic::app::client {
 class FolderSurvey {
  public:
   void note_held(const std::string& id, const std::string& name);
+  // In a file that did not hold it at the last sync.
+  void note_arrived(const std::string& id);
   // The image still has that name, but the file no longer holds it.
   void note_vacated(const std::string& id, const std::string& name);
   // Under the name of a file that holds it.
   void note_listed(const std::string& id);
+  // Such a file may hold any picture.
+  void note_failed_file() { has_failed_file_ = true; }
+  // One that is not read, since it is not to be published. REQUIRES: no other thread uses the survey yet.
+  void note_skipped_file(uintmax_t length) { skipped_lengths_.insert(length); }
 
+  bool has_failed_file() const { return has_failed_file_; }
+  const std::set<uintmax_t>& skipped_lengths() const { return skipped_lengths_; }
+  bool has_arrived(const std::string& id) const;
   size_t holders(const std::string& id) const;
   bool is_held(const std::string& id, const std::string& name) const;
   bool is_vacated(const std::string& id, const std::string& name) const;
@@ -28,6 +39,9 @@ class FolderSurvey {
   std::map<std::string, std::set<std::string>> names_of_holders_;
   std::set<std::pair<std::string, std::string>> vacated_;
   std::set<std::string> listed_;
+  std::set<std::string> arrived_;
+  std::atomic<bool> has_failed_file_ = false;
+  std::set<uintmax_t> skipped_lengths_;
 };
 
 }  // namespace mosaic::app::client

@@ -311,7 +311,8 @@ std::string path_in(const ManifestRow& row) {
 }
 
 // The manifest may be that of a whole collection, of which only a part is published. Returns the folder above `inside`
-// from which more rows lead to files than from `inside` or the manifest's own, or else the manifest's.
+// from which more rows lead to files than from `inside` or the manifest's own, or else the manifest's. Rows that are
+// only a file's name do not show that, since any folder may have a namesake.
 fs::path find_collection(const Manifest& manifest, const fs::path& manifest_folder, const fs::path& inside) {
   const auto rows_that_fit = [&](const fs::path& folder) {
     return std::ranges::count_if(manifest.rows, [&](const ManifestRow& row) {
@@ -319,11 +320,18 @@ fs::path find_collection(const Manifest& manifest, const fs::path& manifest_fold
       return fs::is_regular_file(folder / path_in(row), ignored);
     });
   };
+  const auto has_a_path_from = [&](const fs::path& folder) {
+    return std::ranges::any_of(manifest.rows, [&](const ManifestRow& row) {
+      std::error_code ignored;
+      const fs::path path = path_in(row);
+      return path.is_relative() && path.has_parent_path() && fs::is_regular_file(folder / path, ignored);
+    });
+  };
   fs::path collection = manifest_folder;
   auto most = std::max(rows_that_fit(manifest_folder), rows_that_fit(inside));
   for (fs::path folder = plain_path(inside / ".."); most < std::ssize(manifest.rows) && folder.has_relative_path();
        folder = plain_path(folder / "..")) {
-    if (const auto count = rows_that_fit(folder); count > most) {
+    if (const auto count = rows_that_fit(folder); count > most && has_a_path_from(folder)) {
       most = count;
       collection = folder;
     }

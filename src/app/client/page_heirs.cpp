@@ -56,7 +56,7 @@ void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> page
     double best = 0;
     for (size_t page = 0; page < pages.size(); ++page) {
       // A page that stood beside the image is not its rescan, however alike they are.
-      if (proofs[page] == Proof::none_will_do ||
+      if ((proofs[page] == Proof::copy_of_what_is_gone && image.may_have_moved_on) ||
           (image.state != nullptr && std::ranges::count(image.state->ids, ids[page]) > 0)) {
         continue;
       }
@@ -74,7 +74,8 @@ void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> page
 void find_heirs_by_position(std::span<const search::ImageId> ids, std::span<const Proof> proofs,
                             std::span<EarlierImage> earlier) {
   for (EarlierImage& image : earlier) {
-    const std::optional<size_t> position = image.heir || image.has_moved_on ? std::nullopt : position_of(image, ids);
+    const std::optional<size_t> position =
+        image.heir || image.may_have_moved_on ? std::nullopt : position_of(image, ids);
     const auto is_rival = [&](const EarlierImage& other) {
       return other.state == image.state && other.heir == position;
     };

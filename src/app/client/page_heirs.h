@@ -22,8 +22,10 @@ struct EarlierImage {
   std::set<std::string> names;
   // The file as it was then, or null if that is not known.
   const PublishedFiles::State* state = nullptr;
-  // Another file of the sync holds it.
+  // It has gone from this file to another of the sync.
   bool has_moved_on = false;
+  // It has, or may have gone to a file that was not read. Then only a copy of it takes its place.
+  bool may_have_moved_on = false;
   // The index of the page that takes its place.
   std::optional<size_t> heir;
 
@@ -36,14 +38,14 @@ enum class Proof : uint8_t {
   position,
   // One that has must show that it is a rescan.
   copy,
-  // One that has just come from there is a picture of its own.
-  none_will_do,
+  // One that has just come from there is a picture of its own, unless it is a copy of an image that no file holds.
+  copy_of_what_is_gone,
 };
 
 // Gives each image that has no heir the page that is its best copy. `proofs` has one for each page.
 void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> pages, std::span<const Proof> proofs,
                         std::span<EarlierImage> earlier);
-// Gives each that has none, and has not moved on, the page in its position, if no page has been added, dropped or
+// Gives each that has none, and cannot have moved on, the page in its position, if no page has been added, dropped or
 // moved.
 void find_heirs_by_position(std::span<const search::ImageId> ids, std::span<const Proof> proofs,
                             std::span<EarlierImage> earlier);

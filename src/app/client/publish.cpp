@@ -19,6 +19,8 @@ struct Plan {
   std::vector<LabelChange> labels;
   // For the names that a manifest chose, and those that several files have.
   std::map<std::string, NameSource> name_sources;
+  // Those that have no row.
+  std::vector<std::filesystem::path> skipped;
 };
 
 std::string describe_what_is_left(const Json& result) {
@@ -129,6 +131,7 @@ Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& op
             manifest.has_short_name_heading ? NameSource::name_column : NameSource::listing_name_column;
       }
     } else if (!file.optional) {
+      plan.skipped.push_back(file.path);
       batch.add({{"file", as_utf8(file.path.string())},
                  {"status", "skipped"},
                  {"message", "the manifest has no row for it"}});
@@ -227,6 +230,10 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   const NameSource usual_source =
       options.label.name.empty() && options.name_prefix.empty() ? NameSource::file : NameSource::option;
   PublishRun run{.options = options, .is_sync = is_sync, .published = published};
+  for (const std::filesystem::path& file : plan.skipped) {
+    std::error_code ignored;
+    run.survey.note_skipped_file(std::filesystem::file_size(file, ignored));
+  }
   std::vector<std::unique_ptr<FileProgress>> progress(plan.files.size());
   batch.run(plan.files, options.jobs, [&](BatchWorker& worker, size_t position) {
     const LabelChange& label = plan.labels[position];

@@ -23,15 +23,23 @@ namespace fs = std::filesystem;
 constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
 constexpr uint64_t kNoFingerprint = 0;
 
-uint64_t origin_of(const fs::path& file, const std::string& id) {
+// The file and its folder may be gone.
+std::string place_of(const fs::path& file) {
   std::error_code ignored;
-  return hash64(
-      fmt::format("{} {}", (fs::canonical(fs::absolute(file).parent_path(), ignored) / file.filename()).string(), id));
+  return fs::weakly_canonical(fs::absolute(file).parent_path(), ignored) / file.filename();
+}
+
+uint64_t origin_of(const fs::path& file, const std::string& id) {
+  return hash64(fmt::format("{} {}", place_of(file), id));
+}
+
+uint64_t sized_origin_of(const std::string& place, const std::string& id, uintmax_t length) {
+  return hash64(fmt::format("{} {} in {} bytes", place, id, length));
 }
 
 uint64_t sized_origin_of(const fs::path& file, const std::string& id) {
   std::error_code ignored;
-  return origin_of(file, fmt::format("{} in {} bytes", id, fs::file_size(file, ignored)));
+  return sized_origin_of(place_of(file), id, fs::file_size(file, ignored));
 }
 
 uint64_t named_origin_of(const fs::path& file, const std::string& name) { return origin_of(file, "named " + name); }
@@ -61,6 +69,10 @@ std::vector<uint64_t> movable_origins_of(const fs::path& file) {
 uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.text()); }
 uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
 uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
+
+uint64_t departure_mark_of(const std::string& id, const std::string& name) {
+  return hash64(fmt::format("has left {} {}", id, name));
+}
 
 // These two are details of the mark that they follow.
 uint64_t name_mark_of(const std::string& id, const std::string& name) {
@@ -126,6 +138,11 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
       if (has_current_ids && key != kNoFingerprint) {
         by_fingerprint_[key] = states_.size();
       }
+      if (key == kNoFingerprint) {
+        for (const search::ImageId id : ids) {
+          by_image_[hash64(id.text())] = states_.size();
+        }
+      }
       states_.push_back({std::move(ids), states_.size()});
     }
     origins.clear();
@@ -156,6 +173,11 @@ const PublishedFiles::State* PublishedFiles::state_with(const fs::path& file, co
                                                                                                             : nullptr;
 }
 
+const PublishedFiles::State* PublishedFiles::latest_state_with(const std::string& id) const {
+  const auto found = by_image_.find(hash64(id));
+  return found == by_image_.end() ? nullptr : &states_[found->second];
+}
+
 const PublishedFiles::State* PublishedFiles::last_state_of_moved(const fs::path& file) const {
   for (const uint64_t origin : movable_origins_of(file)) {
     if (const State* state = state_of(origin)) {
@@ -176,6 +198,13 @@ bool PublishedFiles::predates_upgrade(const fs::path& file) const {
 
 bool PublishedFiles::had_at_this_length(const fs::path& file, const std::string& id) const {
   return by_origin_.contains(sized_origin_of(file, id));
+}
+
+bool PublishedFiles::had_at_one_of(const fs::path& file, const std::string& id,
+                                   const std::set<uintmax_t>& lengths) const {
+  return std::ranges::any_of(lengths, [&, place = place_of(file)](uintmax_t length) {
+    return by_origin_.contains(sized_origin_of(place, id, length));
+  });
 }
 
 void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids) {
@@ -205,11 +234,23 @@ std::vector<search::ImageId> PublishedFiles::stood_in_for(search::ImageId id) co
   return find(stand_in_mark_of(id));
 }
 
-void PublishedFiles::note_thumbnail(const std::string& id, bool is_withdrawn) {
+void PublishedFiles::set_mark(uint64_t mark, const std::string& id, bool is_set) {
   const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
-  if (parsed && was_withdrawn(id) != is_withdrawn) {
-    append(line_of(withdrawal_mark_of(id), std::span(&*parsed, is_withdrawn ? 1 : 0)));
+  if (parsed && by_fingerprint_.contains(mark) != is_set) {
+    append(line_of(mark, std::span(&*parsed, is_set ? 1 : 0)));
   }
+}
+
+void PublishedFiles::note_left(const std::string& id, const std::string& name, bool has_left) {
+  set_mark(departure_mark_of(id, name), id, has_left);
+}
+
+bool PublishedFiles::has_left(const std::string& id, const std::string& name) const {
+  return by_fingerprint_.contains(departure_mark_of(id, name));
+}
+
+void PublishedFiles::note_thumbnail(const std::string& id, bool is_withdrawn) {
+  set_mark(withdrawal_mark_of(id), id, is_withdrawn);
 }
 
 bool PublishedFiles::was_withdrawn(const std::string& id) const {

@@ -41,6 +41,8 @@ class PublishedFiles {
   // The latest state of the file at this path that had the image, or null.
   const State* state_with(const std::filesystem::path& file, const std::string& id) const;
   const State* last_state(const std::filesystem::path& file) const { return state_with(file, ""); }
+  // The latest state of any file that had the image, or null.
+  const State* latest_state_with(const std::string& id) const;
   // The last state of the file that is now at this path, wherever it or its folder was then. Null if the file system
   // cannot tell.
   const State* last_state_of_moved(const std::filesystem::path& file) const;
@@ -50,6 +52,8 @@ class PublishedFiles {
   bool predates_upgrade(const std::filesystem::path& file) const;
   // Whether the file at this path has had the image in just as many bytes as it has now.
   bool had_at_this_length(const std::filesystem::path& file, const std::string& id) const;
+  bool had_at_one_of(const std::filesystem::path& file, const std::string& id,
+                     const std::set<uintmax_t>& lengths) const;
 
   // Before anything is written for the file, which may then fail. It is unknown to `find` until `acknowledge`, which
   // alone makes this the path's last state.
@@ -60,6 +64,10 @@ class PublishedFiles {
   // An image that was skipped, since it may show one of the `removed` ones, stands for them wherever it goes.
   void note_stand_in(search::ImageId id, std::span<const search::ImageId> removed);
   std::vector<search::ImageId> stood_in_for(search::ImageId id) const;
+
+  // The network does not tell a name that a picture has left from that of a second file with the same picture.
+  void note_left(const std::string& id, const std::string& name, bool has_left);
+  bool has_left(const std::string& id, const std::string& name) const;
 
   // The network forgets a withdrawal with the image's last listing.
   void note_thumbnail(const std::string& id, bool is_withdrawn);
@@ -83,6 +91,7 @@ class PublishedFiles {
 
  private:
   void load(const std::filesystem::path& log, bool has_current_ids);
+  void set_mark(uint64_t mark, const std::string& id, bool is_set);
   const State* state_of(uint64_t origin) const;
   bool has_detail(const std::string& id, uint64_t detail) const;
   void append(const std::string& lines);
@@ -91,6 +100,7 @@ class PublishedFiles {
   // Positions in `states_`.
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
+  std::unordered_map<uint64_t, size_t> by_image_;
   std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;
   std::unordered_map<std::string, std::optional<Replacement>> replaced_in_this_run_;

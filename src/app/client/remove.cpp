@@ -69,19 +69,48 @@ Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, std::set
   return result;
 }
 
-// The images that were published from the file's path, and still have one of the names, are its earlier scans. They go
-// with their folder. One file alone may only be a bad scan.
+// An image that has been published from another path since is that file's.
+bool is_earlier_scan(const std::string& id, const InputFile& file, const PublishedFiles& published) {
+  const PublishedFiles::State* here = published.state_with(file.path, id);
+  const PublishedFiles::State* latest = published.latest_state_with(id);
+  return here != nullptr && (latest == nullptr || latest->order <= here->order);
+}
+
+// The images that were last published from the file's path are its earlier scans. They go with their folder, from the
+// `names` and from those that the file had before. One file alone may only be a bad scan.
 void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<std::string>& names,
                           const PublishedFiles* of_folder, Json& result,
                           const std::function<void(const std::string& id)>& announce) {
+  const auto take = [&](const std::string& id, const std::string& name) {
+    announce(id);
+    add_to(result, remove_at(peer, with_parameters("/v1/images/" + id, {{"name", name}}), 1));
+  };
   for (const std::string& name : names) {
     for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
       const std::string id = listing["id"];
-      if (of_folder != nullptr && of_folder->state_with(file.path, id) != nullptr) {
-        announce(id);
-        add_to(result, remove_at(peer, with_parameters("/v1/images/" + id, {{"name", name}}), 1));
+      if (of_folder != nullptr && is_earlier_scan(id, file, *of_folder)) {
+        take(id, name);
       } else {
         result["others_of_this_name"] = result.value("others_of_this_name", 0) + 1;
+      }
+    }
+  }
+  if (of_folder == nullptr) {
+    return;
+  }
+  std::set<std::string> scans;
+  for (const std::string& name : names) {
+    for (const Json& listing : name.empty() ? Json::array() : peer.removed_listings(name)) {
+      if (const std::string id = listing["id"]; is_earlier_scan(id, file, *of_folder)) {
+        scans.insert(id);
+      }
+    }
+  }
+  for (const std::string& id : scans) {
+    const Json record = peer.own_record(id);
+    for (const Json& listing : record.at("listings")) {
+      if (const std::string name = listing["name"]; of_folder->has_left(id, name)) {
+        take(id, name);
       }
     }
   }
