@@ -62,8 +62,8 @@ The alert for damage has no test in the repository. Without root, all of `tests/
 
 ## From 0f12b63 on
 
-A reviewer of the tests, a model, read every test, check, model and mutation that lost or changed a line from 0f12b63 to 23a5e57, and also those that were both written and changed in between.
-It wrote none of the changes. The review ends at that commit. The verdicts are from reading. All 169 mutations match the code once, and none was run for this check.
+A reviewer of the tests, a model, read every test, check, model and mutation that lost or changed a line from 0f12b63 to 7cd1ae6, and also those that were both written and changed in between.
+It wrote none of the changes. The review ends at that commit. The verdicts are from reading. All 171 mutations match the code once, and none was run for this check.
 
 | test | what changed | why | verdict |
 | --- | --- | --- | --- |
@@ -87,7 +87,8 @@ It wrote none of the changes. The review ends at that commit. The verdicts are f
 | a peer of 1,000 sheds a fifth at 50 ms; `Congestion` and `QueueGauge` | They stay deleted. | Their rules and classes are gone. | **Looser.** What stands in for the first has 120 peers, and is an expected failure. Nothing tests a founding's extra time by its size. |
 | `voting.pml` | It leaves out restarts that lose nothing, and adds votes that are not saved. | Such a restart only lowers counts, and no quorum is met by lower ones. | stricter |
 | `leases.pml` | A voter also renews after it has accepted an epoch that keeps the holder. | The code does. | stricter: more runs, and the same claims |
-| mutations | Patterns follow the code. None is gone, and 17 are new. | | stricter |
+| mutations | Patterns follow the code. None is gone, and 19 are new. | | stricter |
+| `stress_tests` | Each row is a test of its own for ctest. | They run side by side. | as strict |
 | promise check, simulator | Without `--wide`, the same seeds draw the same faults and requests. | new checks | as strict |
 | the same, with `--wide` | An edit that overlaps a replacement may keep its listing. The simulator does not look up each posting of near twins. `lone_recover` takes a holder, not a newcomer. | The edit may count as the later write. Twins fill each other's lookups. A newcomer may have nothing to rebuild. | These are the bounds of new checks. No old case falls under them. |
 
