@@ -10,6 +10,8 @@ An invitation ends once 30 s have passed and the peer's ranges all work, which c
 **A failed attempt.** At first it ended after 30 s or with the run. A tester of the fixes, a model, restarted a survivor during `recover`. It was turned away, and a second `recover` lost what only it held.
 `ForcedRecovery.TakesInASurvivorThatRestartsMeanwhile` covers that.
 
+**A second gap** is in [survivor-away-for-the-invitation](survivor-away-for-the-invitation.md).
+
 **What remains.** If the others regain their quorum and write within those 30 s, and the recovering peer is back by then too, its recovery takes effect as if it had been run then.
 If their ranges stay stuck, it takes effect whenever that peer is back (`ThatWasCutOffLosesNothingIfTheOthersHaveOnlyWaited`).
 

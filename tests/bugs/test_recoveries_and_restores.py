@@ -5,9 +5,11 @@ import shutil
 import time
 from collections import Counter
 
-from .faults import cut, heal
+import pytest
+
+from .faults import cut, heal, on_own_disks
 from .images import descriptors, near_copy
-from .marks import needs_many_cores, require, takes_minutes
+from .marks import needs_many_cores, open_bug, require, takes_minutes
 from .peers import (
     finish,
     found,
@@ -173,3 +175,110 @@ def test_a_survivor_may_restart_during_a_recovery(site):
     if not until(lambda: first.tally(saved) == {"found": 40}, 40):
         first.must("recover", "--accept-data-loss")
     assert [number for number, image in saved.items() if not first.has(image)] == []
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+@pytest.mark.parametrize("seconds", [1.5, 4.5])  # The invitation goes out after 3 s, so the last is the control.
+def test_a_survivor_may_be_away_for_a_while_during_a_recovery(site, seconds, fault):
+    peers = site.found(5)
+    first, second, *dead = peers
+    saved = first.save_numbered(range(40))
+    settle(peers)
+    kill(dead)
+    time.sleep(12)
+    recovery = first.begin("recover", "--accept-data-loss")
+    time.sleep(seconds)
+    second.kill() if fault == "restart" else second.pause()
+    time.sleep(7)
+    second.start() if fault == "restart" else second.resume()
+    succeeded(finish(recovery))
+    if not until(lambda: first.tally(saved) == {"found": 40}, 40):
+        first.must("recover", "--accept-data-loss")
+    assert [number for number, image in saved.items() if not first.has(image)] == []
+
+
+@takes_minutes(2)
+def test_a_recovery_fails_and_loses_nothing_if_a_survivor_stays_away(site):
+    peers = site.found(5)
+    first, second, *dead = peers
+    saved = first.save_numbered(range(40))
+    settle(peers)
+    kill(dead)
+    time.sleep(12)
+    recovery = first.begin("recover", "--accept-data-loss")
+    time.sleep(1.5)
+    second.kill()
+    done = finish(recovery)
+    assert done.returncode != 0 and "nothing was rebuilt" in done.stderr
+    second.start()
+    time.sleep(10)
+    first.must("recover", "--accept-data-loss")
+    assert until(lambda: first.tally(saved) == {"found": 40}, 40)
+
+
+@takes_minutes(2)
+def test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full(site):
+    first, _, *dead = peers = site.new_peers(5)
+    on_own_disks([first])
+    found(peers)
+    saved = first.save_numbered(range(40))
+    settle(peers)
+    with first.disk.full():
+        # Uses up the room that its log has reserved.
+        for batch in range(1000, 1400, 20):
+            each(lambda n: first.publish(descriptors(n, 300), deadline_ms=1000), range(batch, batch + 20), 20)
+            if "space" in first.log():
+                break
+        require("space" in first.log(), "no write has failed")
+        kill(dead)
+        time.sleep(12)
+        done = first.run("recover", "--accept-data-loss")
+        assert done.returncode != 0 and "nothing was rebuilt" in done.stderr
+        first.stop()
+    first.start()
+    time.sleep(10)
+    first.must("recover", "--accept-data-loss")
+    assert until(lambda: first.tally(saved) == {"found": 40}, 40)
+
+
+@open_bug("restart-revives-an-unfinished-recover", sometimes=True)
+@takes_minutes(3)
+def test_a_restart_does_not_revive_an_unfinished_recover(site):
+    peers = site.found(7)
+    *invited, absentee = peers[:3]
+    missing = peers[3:]
+    saved = peers[0].save_numbered(range(30))
+    kill(missing)
+    time.sleep(12)
+    first_try = absentee.begin("recover", "--accept-data-loss")
+    # The invitations go out after 3 s, and the command takes 6.
+    time.sleep(4.5)
+    for peer in invited:
+        cut(absentee, peer)
+    finish(first_try)
+    absentee.stop()
+    heal()
+    time.sleep(35)
+    require(invited[0].health() == "unavailable", "the first try has worked")
+
+    # The missing machines have been repaired, so the operator does without the recovery.
+    stop(invited)
+    start(invited + missing)
+    first = invited[0]
+    saved |= first.save_numbered(range(30, 90))
+    removed = {number: saved.pop(number) for number in range(30)}
+    each(first.erase, removed.values())
+    time.sleep(5)
+    absentee.start()
+    time.sleep(20)
+
+    def statuses(ids):
+        return Counter(each(lambda image_id: first.get(image_id, deadline_ms=1000).status, ids.values(), 32))
+
+    until(lambda: 503 not in statuses(saved), 30)
+    seen = statuses(saved), statuses(removed)
+    assert seen == ({200: 60}, {404: 30}), (seen, [peer.health() for peer in peers])
+    # Even if the three happen to hold every range, they must still be one network with the others.
+    (latest,) = missing[0].save_numbered([100]).values()
+    assert first.has(latest)

@@ -107,7 +107,11 @@ Task<std::vector<Range>> ForcedRecovery::run() {
     co_return rebuilt;
   }
   const uint64_t former_root = replicas_.lineage().root();
-  const Muster::Findings findings = co_await muster_.call();
+  const std::optional<Muster::Findings> mustered = co_await muster_.call();
+  if (!mustered) {
+    co_return rebuilt;
+  }
+  const Muster::Findings& findings = *mustered;
   std::vector<Muster::Known> ranges;
   for (const Range part : findings.unserved) {
     divide(part, findings, ranges);

@@ -1,5 +1,7 @@
 #include "dht/placement/muster.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -10,6 +12,8 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kTimeout = 3s;
+// Enough for a restart, and well within the life of the others' invitations.
+constexpr Duration kInvitationTimeout = 15s;
 constexpr size_t kAskedAtOnce = 512;
 // It leaves room for thousands of recoveries that each outbid the last.
 constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 52;
@@ -49,6 +53,7 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
 struct Muster::Round {
   wire::Muster question;
   std::map<PeerId, PeerInfo> present;
+  std::set<PeerId> invited;
   uint64_t highest_invitation = 0;
   std::set<Range> served;
   std::map<Range, Known> known;
@@ -57,9 +62,20 @@ struct Muster::Round {
 Muster::Muster(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kMuster, [this](const transport::Request& request) {
     if (wire::Muster question; !context_.options.client_only && question.ParseFromString(request.body)) {
-      request.reply(answer(question).SerializeAsString());
+      std::string reply = answer(question).SerializeAsString();
+      if (question.invitation() == 0) {
+        request.reply(std::move(reply));
+      } else {
+        tasks_.spawn(reply_once_durable(request, std::move(reply)));
+      }
     }
   });
+}
+
+Task<> Muster::reply_once_durable(transport::Request request, std::string reply) {
+  if (co_await context_.store.sync()) {
+    request.reply(std::move(reply));
+  }
 }
 
 wire::MusterReply Muster::answer(const wire::Muster& question) {
@@ -108,8 +124,9 @@ std::vector<transport::Contact> Muster::everybody() const {
 
 Task<> Muster::ask(transport::Contact contact, Round* round) {
   wire::Muster question = round->question;
-  while (const auto reply =
-             co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, kTimeout)) {
+  const bool invites = question.invitation() != 0;
+  const Duration timeout = invites ? kInvitationTimeout : kTimeout;
+  while (const auto reply = co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, timeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
     round->highest_invitation = std::max(round->highest_invitation, reply->highest_invitation());
@@ -119,6 +136,9 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
     keep_newest(reply->decided(), false, round->known);
     keep_newest(reply->outdated(), true, round->known);
     if (reply->resume() == 0) {
+      if (invites) {
+        round->invited.insert(peer.id);
+      }
       break;
     }
     question.set_from(reply->resume());
@@ -129,7 +149,7 @@ Task<> Muster::ask_all(std::vector<transport::Contact> contacts, Round* round) {
   co_await in_turns(context_.clock(), contacts.size(), kAskedAtOnce, [&](size_t i) { return ask(contacts[i], round); });
 }
 
-Task<Muster::Findings> Muster::call() {
+Task<std::optional<Muster::Findings>> Muster::call() {
   Round round;
   co_await ask_all(everybody(), &round);
 
@@ -149,7 +169,15 @@ Task<Muster::Findings> Muster::call() {
   std::vector<transport::Contact> answering;
   std::ranges::transform(round.present | std::views::values, std::back_inserter(answering), &PeerInfo::contact);
   co_await ask_all(std::move(answering), &round);
-  std::ranges::copy(round.present | std::views::values, std::back_inserter(findings.present));
+  for (const PeerInfo& peer : round.present | std::views::values) {
+    if (!round.invited.contains(peer.id)) {
+      context_.runtime.log.warn(fmt::format(
+          "recover rebuilds nothing: {} answered at first, and then fell silent or could not write to its disk",
+          peer.address.text()));
+      co_return std::nullopt;
+    }
+    findings.present.push_back(peer);
+  }
   findings.known = std::move(round.known);
   co_return findings;
 }

@@ -18,7 +18,7 @@ class Muster {
     bool outdated = false;
   };
   struct Findings {
-    // In ring order. Each has been invited to `root`, unless the whole ring is served.
+    // In ring order. Each has an invitation to `root` on its disk, unless the whole ring is served.
     std::vector<PeerInfo> present;
     // Higher than any to which they had been invited before.
     uint64_t root = 0;
@@ -32,18 +32,21 @@ class Muster {
 
   Muster(Context& context, Replicas& replicas);
 
-  Task<Findings> call();
+  // Nothing if a peer answered and then did not confirm its invitation, since going on would shut out its disk.
+  Task<std::optional<Findings>> call();
 
  private:
   struct Round;
 
   wire::MusterReply answer(const wire::Muster& question);
+  Task<> reply_once_durable(transport::Request request, std::string reply);
   std::vector<transport::Contact> everybody() const;
   Task<> ask_all(std::vector<transport::Contact> contacts, Round* round);
   Task<> ask(transport::Contact contact, Round* round);
 
   Context& context_;
   Replicas& replicas_;
+  TaskScope tasks_;
 };
 
 }  // namespace mosaic::dht

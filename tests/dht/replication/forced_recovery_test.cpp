@@ -171,6 +171,28 @@ TEST(ForcedRecovery, TakesInASurvivorThatRestartsMeanwhile) {
   }
 }
 
+TEST(ForcedRecovery, ChangesNothingIfASurvivorMissesItsInvitation) {
+  TestNetwork network(5);
+  network.put_many(50);
+  for (size_t dead = 2; dead < 5; ++dead) {
+    network.peers[dead].kill();
+  }
+  network.world.run_for(12s);
+  Dht& first = network.peers[0].dht();
+  const uint64_t root = first.lineage().root();
+  Timer crash(network.world.clock());
+  crash.set(network.world.clock().now() + 1500ms, [&] { network.peers[1].kill(); });
+  ASSERT_TRUE(network.world.run(first.force_recovery()).empty());
+  EXPECT_EQ(first.lineage().root(), root);
+
+  network.peers[1].start();
+  network.world.run_for(10s);
+  EXPECT_EQ(network.world.run(first.force_recovery()).size(), 16);
+  network.add();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(ForcedRecovery, OfKeyZeroAfterARestartOfAllAddsItsMark) {
   TestNetwork network(40);
   const RangeStatus anchor = network.holders(Lineage::kAnchor).front()->dht().status().ranges.front();
