@@ -109,3 +109,6 @@ The reviewer added these tests, and nobody else has checked them. Each ran on re
 
 These have no expected failure: a slow peer during an overload, a large network's copies after a partition, a removed picture's rescan without the cache, a holder that misses a very large removal,
 a network of four that has lost a peer for good, three missed folders at the restore of more than four peers, and a form or another shot that is called a `copy`. All but the first have one for a neighbouring case.
+
+After that review, f04db77 changed the tester's test of `recover` on a full disk. It had let the first `recover` succeed, and now needs it to fail with the cause, and the second to lose nothing.
+The lead, a model, who wrote neither, finds it as strict. That test once failed in its teardown, when `umount` found the disk busy after all its checks. The cause was not found, and the teardown now unmounts lazily.

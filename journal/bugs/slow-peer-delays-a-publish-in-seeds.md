@@ -11,3 +11,6 @@ Of those 12 s, 8 were only the time for which one strike is remembered.
 **A wrong turn.** Log lines added for the tracing changed the seeds' course, since the simulator charges for each reading of the clock and times faults by log lines. We had to print past both.
 
 **Test.** `Suspension.AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly`, which fails without the fix.
+
+**Open: searches beside a peer that loses large packets.** At 0f5ffee, `--seed 430082 --wide` had partial searches at healthy peers 11 s after one machine began to lose packets of over 831 bytes.
+It was not traced. A seed's run changes with each fix, so it has no test.

@@ -47,7 +47,7 @@ def on_own_disks(peers):
     """Gives a `disk` to each of these peers, which have not started yet."""
     for peer in peers:
         peer.disk = Disk(peer.site.folder / f"{peer}-disk")
-        peer.site.callback(shell, f"umount {peer.disk.folder}")
+        peer.site.callback(shell, f"umount --lazy {peer.disk.folder}")
         peer.data = peer.disk.folder / "data"
     return peers
 
