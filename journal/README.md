@@ -22,7 +22,7 @@ built, and each fits the sources of its day.
 
 | subject | files |
 | --- | --- |
-| bugs | [one file for each](bugs), with its cause, its fix and what failed on the way; [what the fixes cost](cost-of-the-fixes.md); [the tests that changed with them](changed-tests.md); [wider checks](wider-checks.md); [thirty doubts about the promises](doubts-about-the-promises.md) |
+| bugs | [one file for each](bugs), with its cause, its fix and what failed on the way; [what the fixes cost](cost-of-the-fixes.md); [the tests that changed with them](changed-tests.md); [wider checks](wider-checks.md); [the long checks after the fixes](long-checks-after-the-fixes.md); [thirty doubts about the promises](doubts-about-the-promises.md) |
 | start here | [the first working version](first-working-version.md), [the figures of 0.4.0](figures-of-0.4.0.md) |
 | transport | [one datagram RPC](transport.md), [detours round broken paths](detours.md), [cheap messages](cheap-messages.md), [an idle peer's upkeep](upkeep.md) |
 | replication | [write to all, read from one](replication.md), [what a write waits for](wide-writes.md), [hubs](hubs.md), [one layer retries writes](write-retries.md), [repair](repair.md), [leaving](leaving.md) |
