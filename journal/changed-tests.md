@@ -36,7 +36,7 @@ No fault test had a limit, a timing or a seed loosened.
 
 ## `tests/bugs` against the scripts
 
-These were weaker than their scripts. The same model tightened them, so nobody else has checked that. Each passed once afterwards.
+These were weaker than their scripts. The same model tightened them, and [a later reviewer](#from-7cd1ae6-on) has checked that. Each passed once afterwards.
 
 | test | gap |
 | --- | --- |
@@ -50,15 +50,29 @@ The alert for damage has no test in the repository. Without root, all of `tests/
 
 ## Promises that became weaker
 
+This compares today's README and manual with those of 9d7d5af. Some rows are limits that 9d7d5af had too, and did not state. The README's known issues come on top of them.
+
 | page | now |
 | --- | --- |
-| [HTTP](../docs/http.md) | Racing replacements no longer all succeed. The second image of a key is refused. Features, arrays and concurrent reads have new limits. |
-| [suspension](../docs/suspension.md) | Going down to three voters takes 45 s, not 20, and a second death then stops writes until an operator acts. |
-| [placement](../docs/placement.md) | If all machines but one are full, publishes are `busy`, and removals and edits of texts are saved on that one alone. |
-| [guarantees](../docs/guarantees.md) | Only one old disk is allowed while a peer from a network of 3 is away. A restore needs every former member's folder put back or emptied. After a restart of all, every write waits for the range of key 0. |
-| [commands](../docs/commands.md) | After `recover`, a sync puts back lost postings only without its cache. `--replace` leaves a rescan's original in another folder. |
+| [performance](../docs/performance.md) | In the standard benchmark a search takes 4.6 ms, not 2.7, with twice the bytes and three times the datagrams. All other figures, and the README's, are from before the fixes. |
+| [routing](../docs/routing.md) | A read needs a majority of the range's voters, and one more round trip. A flood on a line costs up to 6 s of service, not 4, and the door may swing until it ends. |
+| [running a peer](../docs/running-a-peer.md) | Confirmations of reads are exempt from `--max-upload`. After a `recover` of half of the ring, absent peers and all clients need an empty folder, and so does a survivor that its peer never heard of. |
+| [guarantees](../docs/guarantees.md) | Only one old disk is allowed while a peer from a network of 3 is away. After a restart of all, every write waits for the range of key 0. A write's limit does not pass on a frozen machine. |
+| [monitoring](../docs/monitoring.md) | A restore needs every member's folder put back or emptied, and latecomers emptied. One to three newer folders can undo it. |
+| [suspension](../docs/suspension.md) | Going down to three voters takes 45 s, not 20, and a second death then stops writes until an operator acts. A peer that has restarted skips its trial only after 3 s. A slow holder is replaced only if another peer can take its place. |
+| [placement](../docs/placement.md) | If all machines but one are full, publishes are `busy`. The only holder outside a machine stays even if it is slow, and writes wait for it. |
+| [README](../README.md) | Among four peers, two slow ones hold up every publish. |
+| [writes](../docs/writes.md) | Publishes resume within about 10 s of an outage, not a few. |
+| [storage](../docs/storage.md) | A split waits for room for its copy. Under a limit of 512 MiB, writes cost more. |
+| [HTTP](../docs/http.md) | Dozens of racing replacements may be `busy` if they bring an image that is listed already, or use the new `replaces=`. The second image of a key is refused, and so is `replace=true` for a document without `page`. Features, arrays, headers, deadlines, slow transfers and concurrent reads have new limits. |
+| [commands](../docs/commands.md) | `--replace` leaves a rescan's original in another folder. A file fails if it may have rotted, if a sync cannot tell whose texts are whose, or if a picture was removed from its name and the cache is gone. Each used to pass. Without the cache, twins may not keep their own texts. Hard links, and two names for one file, can undo a removal. `--force` beside `--replace` no longer brings back a thumbnail. |
+| commands, [Python](../docs/python.md), [web page](../docs/web-page.md) | A write that gets no answer is reported only after 12 s or more. Python's `replace=True` needs a `name`, and refuses documents. |
+| [searching](../docs/searching.md) | An answer stays `partial` if over 1,530 excluded images share a part with the query. |
 | [vocabulary](../docs/vocabulary.md) | Only the newest tombstones are handed over, so a late posting may stay on disk until a search meets it. |
-| [matching](../docs/matching.md) | Of TIFFs, only those with Deflate are said to have a checksum. Sparse ones are refused. 92.8% of edited forms are called copies, where 95.1% were. |
+| [matching](../docs/matching.md) | Of TIFFs, only those with Deflate are said to have a checksum. Sparse TIFFs, some HEIC and AVIF variants, and arithmetic JPEGs without an end marker are refused. Some TIFFs and BMPs get another id. 92.8% of edited forms are called copies, where 95.1% were. A photograph of 12 megapixels takes 145 ms, not 85, though on a busier machine. |
+| [security](../docs/security.md) | A listing's default name shows its subfolders. A kernel without seccomp filters reads no picture files. |
+
+Three have been restored since the first review. Racing replacements with new images all succeed, removals beside full machines are saved on two, and a sync after `recover` puts back lost postings with its cache too.
 
 ## From 0f12b63 on
 
@@ -97,7 +111,7 @@ It wrote none of the changes. The review ends at that commit. The verdicts are f
 Only an `assert` counts as the expected failure. Those of the power cut and of slow disks everywhere would also have excused a crashed peer, that of the rotten file a wrong id, that of four peers a lost image, and that of the restore searches that stay `busy`. They now raise another error for that.
 The test of slow disks still excuses any length of outage, so only the simulator's `SlowDisks` test would see its partial fix undone.
 
-The reviewer added these tests, and nobody else has checked them. Each ran on real peers.
+The reviewer added these tests, which [the next one](#from-7cd1ae6-on) has checked. Each ran on real peers.
 
 | known issue | test |
 | --- | --- |
@@ -107,8 +121,78 @@ The reviewer added these tests, and nobody else has checked them. Each ran on re
 | removals while all but two peers are full | `test_full_stores.py`, which may fail. It passed 5 runs of 5, so it has not been seen to show the bug. |
 | one slow peer of three, or two of four | `test_bad_lines.py`, which **passes**. Going on without them would break promise 1, so it demands `busy`, no wrong answer, and writes once the lines are sound. |
 
-These have no expected failure: a slow peer during an overload, a large network's copies after a partition, a removed picture's rescan without the cache, a holder that misses a very large removal,
-a network of four that has lost a peer for good, three missed folders at the restore of more than four peers, and a form or another shot that is called a `copy`. All but the first have one for a neighbouring case.
-
 After that review, f04db77 changed the tester's test of `recover` on a full disk. It had let the first `recover` succeed, and now needs it to fail with the cause, and the second to lose nothing.
 The lead, a model, who wrote neither, finds it as strict. That test once failed in its teardown, when `umount` found the disk busy after all its checks. The cause was not found, and the teardown now unmounts lazily.
+
+## From 7cd1ae6 on
+
+A third reviewer, a model, read every test, check and mutation that lost or changed a line from 7cd1ae6 to d7cea14. It wrote none of the changes. No model changed.
+The verdicts are from reading. All 193 mutations match the code once, and none was run for this check.
+
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| simulator, the episode `leave` | If one of three voters that are left of more dies, it runs `recover`. The network had to heal by itself. | Six seeds failed there, and [no fix keeps the promise on old disks](bugs/second-of-four-stops.md). | **Looser** on service, like the manual. As strict on loss. The state is counted, and a case on real peers is an expected failure. |
+| seeds under a sanitizer | A seed is stuck after 3,000 s of CPU, not 300. | Each takes up to ten times longer there. | **Looser** there alone. The plain build keeps 300 s for the same seeds. |
+| `ForcedRecovery.ThatWasCutOff…`, `.TakesInASurvivor…` | The fault comes as the root is taken, not after 4 or 4.5 s. | The old moments now lie before the invitation. | As strict. `CutOffRecovery` cuts at three steps, and real peers keep the 4.5 s. |
+| `…OnceTheMissingPeersHaveTurnedUp` | The heal follows four writes, not 40 idle seconds. | A write is what ends the risk. | Stricter in time, but **looser** for a network that stays idle. |
+| `PartialRestore` | The missed peers are voters of key 0. Five cases miss three. | | Stricter. The five are expected failures that check nothing else, not even that a second restore works. |
+| `RestoreBesideLatecomers`, those five, the mutation `three-of-seven-undo-a-restore` | They passed for a while. The tests are now expected failures, and the mutation is gone. | [That fix was undone](bugs/missed-member-undoes-a-restore.md). | **Not met**, as at 7cd1ae6 |
+| rot in `test_broken_downloads.py` and `test_muddled_syncs.py` | Damage to a TIFF, BMP or JPEG 2000 keeps the file's time. | The guard that needed no time [was undone](bugs/force-advice-brings-back-a-pages-thumbnail.md). | **Looser** than while it stood. The old forms stay as expected failures. |
+| a rotten JPEG, in a sync or alone | The command must fail, and `--force` must work. | a fix | stricter |
+| `test_rescanned_and_moved.py` | The sync must refuse, twice, and change no title. The expected failure wanted it to succeed. | The fix is a refusal. | stricter on texts, **looser** on service, like the manual |
+| `test_syncs.py`, `test_collections.py`, `test_moved_pictures.py` | Each test has its own network. | With a new cache, the names that earlier tests had removed were refused. | As strict in what they assert. The refusal is a weaker promise, and has its own test. |
+| `a_sync_does_not_take_the_last_listing…` | The skipped file is a removed twin. | It relied on a wrong skip. | as strict |
+| `removed_images_leave_a_holder_on_a_bad_line` | It may pass. The postings must go once the line is sound. The sound holders get the same 60 s, where they had to be first. | It passed in one run of four. | The mark is **looser**, since a fix would go unnoticed. The test is stricter. |
+| `removals_make_room_if_all_but_two…` | Ten publishes, not one, in the same 45 s. It has no mark. | a fix | stricter |
+| documents that share a page, a cluster's options and config file, the coin | More is asserted. The coin is searched by a copy of a published one, which must come first. | | stricter |
+| the expected failures of K15, K20 and K27 | Each miss has a ceiling. | | stricter |
+| `OldCopyOnASlowDisk`, `TidyingOverALongerPath`, the rows of overload, callers of `force_recovery` | Helpers moved, and interfaces changed. Limits are the same. | | as strict |
+| `RemovalRaces` | Its late records say that they know of the removal. | A new guard would refuse them before the fence is tested. | As strict on the fence. A new race tests the guard. |
+| `a_list_that_fills_its_holders_splits…` | A miss is an expected failure, if the status shows that the split waits for its own range. | [an open bug](bugs/split-waits-for-its-own-full-range.md) | **Looser.** Any other miss still fails. |
+| `Restore.ARecoveryAtALatecomer…` | The restored peers start just after the muster, not before it. | Those that run by then [now follow](bugs/recover-at-a-latecomer-gives-up-old-disks.md). | **Looser**: in the old order, a `recover` at a latecomer is no longer refused, and undoes the restore. The manual warns of that. |
+| `AMarkThatTwoFullDisks…` | All 16 writes must be saved, not one. | a fix | stricter |
+| mutations | Tests run one by one, the quickest first, with 300 s each where a shard had 120. A mutation that does not build fails the run. `invitations-never-end` follows its new rule. | | as strict |
+
+Two checks are green by the luck of their seed, though nobody changed one. `--seed 14 --uneven` [failed, and now draws other faults](bugs/full-disks-forget-a-mark.md).
+`TwelvePeers.TenTimesWhatTheLinesCarry` [misses its limit on 6 seeds of 24](bugs/batches-of-searches-turn-publishes-away.md), and two changes were reshaped until seed 1 passed again, one for this row and [one for its neighbour](bugs/longer-path-closes-the-door-for-minutes.md).
+
+The first reviewer's tightenings are all stricter. But five tests of the top result would still have passed if every answer were `partial`. They now repeat such a search up to ten times, and then fail. Each passed once.
+The second reviewer's own tests are sound. That of two full peers was too weak to show its bug, and its fixer has tightened it. That of two slow peers accepts any number of `partial` answers while the lines are bad, as promise 4 does.
+
+### The testers' last scripts
+
+Their functions were compared with those in the repository by a program, and each difference was read. Those not listed are the same, or have lost a control or gained a check.
+
+| script | in the repository | verdict |
+| --- | --- | --- |
+| [a rescan that is then renumbered](bugs/rescanned-and-renumbered.md) | It wants a refusal that loses nothing, where the script wanted the title to move. | **looser** on service, like the manual |
+| [renames over a longer path](bugs/longer-path-and-removals-refuse-publishes.md) | It had only a simulated test, with 20 images. | The reviewer added the script, without its controls. It passed once, and was not run without the fix. |
+| [a removed title](bugs/removed-title-survives-replacements-and-edits.md) | Only simulated, in 100 tries, of which over 10 must be acknowledged. | As strict on the cause. Nothing runs it on real peers. |
+| [two images that take turns](bugs/removal-by-name-never-ends.md) | 4 removals, not 12, as an expected failure that may pass. | **looser** in how often it shows the bug |
+| [the upload limit](bugs/confirmations-pass-max-upload.md) | It reads the peer's own counters, where the script counted packets. | as strict, if those counters are right |
+| [a copy given alone](bugs/copy-given-alone-marks-the-original-as-moved.md) | The upgrade is a renamed cache, where the script ran 9d7d5af. | **looser** for that case |
+| [grown paths](bugs/longer-paths-still-refuse-publishes.md) | It watches for 40 s, not 80 or more, and a fifth must pass. | An expected failure that may pass. Once fixed, it is **looser**. |
+| [options of a cluster](bugs/cluster-up-saves-a-bad-option.md) | They must be refused, and nothing saved. | stricter |
+
+Two expected failures in `test_histories_of_files.py` would also have excused a lost title or listing. The reviewer made that another error, and ran both. Nobody else has checked its changes.
+
+### Known issues without an expected failure
+
+Every expected failure names a file of [the bugs](bugs). These parts of the README's known issues have none:
+
+- a large network's copies after a partition, which [was never reproduced](bugs/K14-audits-after-a-partition.md)
+- a network of four that has lost a peer for good. A passing test has its way out.
+
+These are open, and at d7cea14 the README did not list them:
+
+| bug | test |
+| --- | --- |
+| [a removal by name stays `busy`](bugs/removal-by-name-never-ends.md) | expected failure |
+| [a lost tenth is not replaced in 60 s, and the transport has no window](bugs/K27-loosened-tests.md) | three expected failures |
+| [a second retry after a full disk](bugs/second-retry-after-a-full-disk.md) | none |
+| [`recover` across broken paths leaves ranges stuck](bugs/recover-just-after-a-start-skips-live-peers.md), seen once | none |
+
+`test_a_list_that_fills_its_holders_splits_into_the_peers_that_join` keeps its limits, but a miss that has the signs of [one open bug](bugs/split-waits-for-its-own-full-range.md) is now an expected failure.
+
+The lead has since added the first three to the README. Four finds of the last testers came after that commit. Two are in [the catalogue's file](bugs/catalogue-lists-a-removed-image.md), and two made the lead [undo a fix](bugs/confirmations-pass-max-upload.md).
+Their tests are the testers' scripts, without the controls of three. That revert also put back the earlier, expected failure of the upload limit. Nobody else has checked these.

@@ -15,3 +15,5 @@ Waiting longer does not tell the two apart, since E may be late by any time. Onl
 **What was mended.** The health [said `degraded`](degraded-while-all-is-busy.md) in this state. It now says `unavailable`, names the missing peer and points to `recover`, which reads all four disks and loses nothing unless they are old.
 
 **Test.** `Stalls.APowerCutThatOnePeerDoesNotSurviveIsReportedAndARecoveryLosesNothing`.
+
+**Cost.** None, since nothing was changed.

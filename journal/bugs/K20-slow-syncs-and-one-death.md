@@ -13,4 +13,7 @@ That covers the same voters, and one more or fewer. `tests/models/succeeding.pml
 [had stalled](stalled-disk-hangs-requests.md). A change that misses one of the disk's openings waits 8 s, and after 5.5 s the peer takes its disk for hung and falls silent on purpose.
 We did not try to keep such a peer answering reads. An exchange of one voter for another also still pauses a range's reads for its vote.
 
-**Tests.** `SlowDisks.OneDeathStopsNoReadsOfTheOtherHolders`, which fails without the fix, two of `ConfirmationRules`, and two mutations. `test_one_death_among_slow_disks_stops_reads_only_briefly` is still expected to fail sometimes.
+**Tests.** `SlowDisks.OneDeathStopsNoReadsOfTheOtherHolders`, which fails without the fix, two of `ConfirmationRules`, and two mutations. `test_one_death_among_slow_disks_stops_reads_only_briefly` is still expected to fail sometimes,
+but over 40 s fails it for real.
+
+**Cost.** None known.

@@ -20,5 +20,7 @@ marked "failed" did so on the system as it stood, and the system was changed. Th
 | the read-back (68adec7) | nothing is repeated after 120 s | **Restored.** A refusal is no longer excused for 10 s past the limit. In a long check whose first pass takes over 120 s, one `busy` now fails the run |
 | a removal beside a slow disk (b80405f) | the disk stays slow, and no posting is left | **Restored** with the fix of [its cause](K7-removed-data-on-suspended-holder.md) |
 
+Each expected failure has a ceiling that is asserted outside it: at least 160 answered and at most 380 drops (174 and 348 measured), at most 100 datagrams to the silent peer (92), and at most 50 ranges short of a copy (43).
+
 **Cost.** After a long outage, unfinished publishes are taken up within 9 s instead of 3, and a first holder with four of them refuses publishes meanwhile. Under congestion, they and the erasing of removed postings
 go more slowly.

@@ -7,4 +7,6 @@
 **Fix.** It finishes from the body that it has, with that body's version and keypoints, so its postings are those that the body's own coordinator would have written. Using the summary's
 version would let two different postings share one. A body below the fence is not used. Records that are torn already are finished at the next sweep.
 
+**Cost.** None known. No format or protocol changes.
+
 **Test.** `Tidying.FinishesAPublishOfWhoseRetryAFullDiskKeptOnlyTheSummary`, which failed before.

@@ -8,4 +8,6 @@
 
 **Rejected.** Saving at a clean stop, which does nothing for a crash or a power cut.
 
+**Cost.** While the file names too few live peers, it may be written twice a second. Not measured.
+
 **Test.** `Directory.AClientFindsANetworkThatMovedJustBeforeItStopped`, which fails without the fix.

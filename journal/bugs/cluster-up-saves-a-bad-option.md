@@ -12,3 +12,8 @@ runs `init`. On an emptied one it does, but with the other hosts running, its fi
 
 **The first fix wrote to freed memory.** It built the whole `peer` command and replaced its callback, which owned the settings that the options point into. Every test passed
 in the release build. The lead, a model, saw it under the thread sanitizer, in eight runs of `cluster up` with options. The check now parses into settings of its own.
+
+**The check was too narrow.** The tester of the record, a model, then saved `--machine a`, which clashes with what the cluster itself gives, and a `--config` file with a typo.
+The user's options had been parsed alone. Each peer's whole command is now parsed, with its file and its address. The test has those cases too, and failed without this.
+
+**Cost.** None known.

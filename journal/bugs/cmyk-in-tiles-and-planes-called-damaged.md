@@ -14,4 +14,6 @@
 
 **A wrong guess.** We had listed the Lab and YCbCr files of ImageMagick 6's `-interlace plane` as misread. The Lab file that we tried holds noise: ImageMagick reads it back so itself, with a correlation of 0.02 to its source. The tags of both say that the channels lie side by side.
 
+**Cost.** None known. No id changes, and no file that was read before is refused.
+
 **Tests.** `Viewer.CmykInTilesAndPlanesMayHave16BitsAndAlpha` and a case of `ARefusalNamesTheKindOfFile`, which failed without the fix.

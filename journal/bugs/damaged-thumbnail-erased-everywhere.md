@@ -7,5 +7,7 @@ had tested the lead before the guards, and sent the objection. The coordinator b
 
 **Fix.** A reason is sent only if the peer still leads after the guards. Otherwise the key is unsaved, and goes to the next first holder.
 
+**Cost.** A write that meets damage must be tried again at the next first holder. That delay was not measured.
+
 **Test.** `Crashes.AGuardThatMeetsDamageRefusesNothing`.
 I saw that fail with the fix taken out.

@@ -11,4 +11,6 @@ In a large network it first checks that it reaches most peers, as a holder [with
 
 **Left.** A client that started after the power cut says `unavailable`, but cannot name a missing peer that held no copy, since it has never heard of it.
 
+**Cost.** Restarted members that are not readmitted send surveys too, at the pace of [that rule](broken-path-makes-all-unavailable.md). Their traffic was not measured.
+
 **Tests.** `Stalls.APowerCutThatOnePeerDoesNotSurviveIsReportedAndARecoveryLosesNothing` and `Stalls.AQuorumThatALargeNetworkLostInAPowerCutIsReportedEverywhere`, which fail without the fix.

@@ -12,4 +12,6 @@ joined, and nor did anyone else with that invite. The same went for any emptied 
 **A wrong first version** left out a founder that still has its right to found, so that a leftover peer of an earlier network with the same secret could not capture it.
 But then a founder on a rolled-back disk would wait for newcomers and found a second network. Joining what already runs is the safer mistake, and is what 9d7d5af did.
 
+**Cost.** An empty folder with nobody to ask joins any working network with its secret that calls it, even an earlier one. If its invite names others, it waits 5 s first.
+
 **Test.** `test_an_emptied_peer_whose_invite_leads_to_nobody_is_found_by_the_others` in `tests/bugs/test_copied_folders.py`. Both cases failed on 7b15b5b, and pass on 9d7d5af.

@@ -6,6 +6,10 @@
 
 **Fix.** A new folder takes its first lineage together with the invitations. If it joined before those were given, it follows the peer that it joined through into a recovery, as long as it has never had a seat.
 
+Since [`recover` waits for the survivors](restart-revives-an-unfinished-recover.md), only the second rule is left.
+
+**Cost.** None known.
+
 **Rejected.** Letting such a folder follow any recovered peer that it calls. One that recovered alone could then draw newcomers and clients away from the live network.
 
 **Tests.** `test_empty_folders_join_just_after_recover`, which its finder saw fail.

@@ -8,4 +8,6 @@
 
 **Fix.** A refusal in a stall marks neither the store as failing nor the holder as unfit. The write is refused as before. Both marks only steer placement, and the peer's silence does that while the stall lasts.
 
+**Cost.** None known. No format or protocol changes.
+
 **Test.** `test_three_peers_take_writes_soon_after_a_stall_that_refused_some` failed 3 of 3 runs without the fix, at 28 to 40 s, and passed 7 of 7 with it.

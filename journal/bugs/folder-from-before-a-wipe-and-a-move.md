@@ -9,5 +9,7 @@ The second tester of the operator's tools, a model, suspected a like case, which
 
 **What remains.** A folder that was off until it had lost all its seats, and returns at another member's address, counts as that member's empty disk. So does a new folder.
 
+**Cost.** More folders count as new, and so may stand in for a member: see what remains. The note that says so existed already. No cost in speed is known.
+
 **Tests.** `ReusedAddress.AFolderFromBeforeAWipeAndAMove…` and `ReusedAddress.AnEmptiedFolderThatWasFirstStartedElsewhere…`.
 I saw both fail on the code before the fix.

@@ -8,5 +8,7 @@ configurations in one message, and over 541 do not fit. It had saved its roster,
 **Fix.** It sends them in pages, one after the other. [An oversized message](waking-peer-aborts-others.md) no longer aborts anybody either.
 A founder that is stuck in this way finishes its founding once it is upgraded.
 
+**Cost.** At the founding, a member of very many ranges takes a call and a sync for each page, and all its pages again if one fails. Not measured. The messages keep their form.
+
 **Test.** `Sizes.MemberOfAThousandRanges…`.
 I saw that fail with the fix taken out.

@@ -22,9 +22,8 @@ With three peers that is still twice the list at each. `WordList` has a new fiel
 | 16, 20, 24, 28, 32 | 441 | saved |
 | 20, 20, 20, 200, 200 | 376 and 406; 355 without this fix | `busy` for 45 s in the first run, saved in the second; saved without this fix |
 
-**What remains.** In that first run the split had ended, but two of the three small peers still had no room, and each range needs one of them. We did not find out why they had none.
+**What remains.** That first run had [a cause of its own](old-copy-keeps-a-full-network-busy.md).
 With five or six equal peers the others cannot take three copies, so the list stays whole, and they keep 6 to 8 MB of room.
 
 **Test.** `test_a_list_that_fills_its_holders_splits_into_the_peers_that_join`. Of the two cases in which peers join when full, the one with equal peers failed without the fix.
 The other passed, since its newcomers are large enough.
-`test_removals_make_room_if_all_but_two_peers_are_full` repeats the last row, and is allowed to fail. It passed 5 runs of 5.

@@ -8,6 +8,7 @@
 A copy that the history lists is never dropped, nor that of a range with fewer than three serving.
 
 **Rejected.** Dropping it at once. A peer that only just fails to fit would then be filled and emptied without a pause.
+Where a holder is full too, the wait is now [5 s](old-copy-keeps-a-full-network-busy.md).
 
 **Cost.** A witness that is made a holder again after over a minute copies the whole range.
 

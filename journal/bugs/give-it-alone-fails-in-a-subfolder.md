@@ -14,3 +14,5 @@ that it has seen, since the network forgets one with the image's last listing.
 **What is left.** Without the cache, a lone file has its own name. A withdrawal that no sync saw before the picture was removed is forgotten.
 
 **Tests.** `test_a_file_that_is_given_alone_keeps_the_name_that_its_folder_gave_it` and `test_a_withdrawn_thumbnail_stays_away`, in `tests/end_to_end/test_moved_pictures.py`. They failed before the fix.
+
+**Cost.** More lines in the cache. It changes only the commands, and no format of the peers. Its time was not measured.

@@ -15,4 +15,6 @@ A tiled file with an unspecified channel before its alpha, which the first fix h
 
 **What remains.** Planes of under 8 bits still go to libtiff's RGBA reader, and were not tried. Tiled CMYK in planes, of 16 bits or with an extra channel, was [refused as damaged](cmyk-in-tiles-and-planes-called-damaged.md).
 
+**Cost.** The new ids, and the refusal of floats of 16 bits in planes. The speed of the new reader was not measured.
+
 **Tests.** `tests/bugs/test_tiff_planes.py`, `Viewer.GreyInPlanesMayBeAnyKindOfNumber` and `AlphaMayFollowAnotherPlaneAndBeMultipliedIn`. The tester saw the first fail, and we saw the other two fail with the extractor from before the fix.

@@ -9,4 +9,6 @@ Counting around Beast's `async_read_some`, as the report suggested, would not do
 
 **The same kind.** An upload could hold its share of the budget for bodies with a byte every few seconds. It must now keep the pace that would take 30 minutes, which is 1.2 Mbit/s for the largest.
 
+**Cost.** A request with over 256 lines of headers is newly refused, as is an upload that falls behind that pace. Speed was not measured.
+
 **Tests.** `Server.HeadersAreBoundedHoweverTheyArrive` and `ImpatientServer.AnUploadThatTricklesLosesItsRoom`, which failed before.

@@ -6,5 +6,7 @@
 
 **Fix.** The roll call, which a leaver must finish before it goes, carries its own row.
 
+**Cost.** A new field in `RollCall`, `farewell`, which only a leaver fills.
+
 **Test.** `LeavingAlone.IsHeardOfWithoutGossip`.
 I saw that fail with the fix taken out.

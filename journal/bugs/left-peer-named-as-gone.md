@@ -8,4 +8,6 @@
 
 **Rejected.** Excusing an id whenever a peer has left from its address. That would hide the death of a newcomer that took over a leaver's address.
 
+**Cost.** That pass over the directory, whose time was not measured. No format or protocol changes.
+
 **Test.** `CopyCounter.OnlyTheLastPeerAtAnAddressCanBeLost`, which fails without the fix.

@@ -13,3 +13,4 @@ A lookup that is crowded even then makes the answer `partial`, however few such 
 A lookup may have one more byte, which a peer of 9d7d5af does not answer.
 
 **Tests.** `ALogoInManyExcludedImagesHidesNoPartFromACompleteAnswer` failed without the fix. `MoreExcludedCopiesThanALookupReturnsMakeTheAnswerPartial` wanted `partial` among 300 copies. It now wants the hidden copy there, and `partial` among 1,600.
+Both failed with the slices taken out, and again with a lookup that is full at 1,530 not counted. See `tests/mutations/search_limits.toml`.

@@ -9,5 +9,7 @@ The transport [no longer aborts](waking-peer-aborts-others.md) either.
 
 **What remains.** Ended names are kept for good, and each read of that record walks them. Only a holder of the token can add them.
 
+**Cost.** Marks of over 64 KiB take several writes, one after the other. Not measured. No format changes.
+
 **Test.** `Tidying.SettlesMoreEndedListingsThanOneMessageHasRoomForAfterARestart`, which aborted before. We also let three of five real peers abort with the old program, and restarted all five with the new one.
 None aborted, and a publish succeeded.

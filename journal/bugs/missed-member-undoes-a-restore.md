@@ -1,4 +1,4 @@
-# A member that a restore had missed undid it (fixed for one member, open for several)
+# A member that a restore had missed undid it (fixed for one or two where that is possible, open for three)
 
 **Found by** reading, while fixing [the return of a later peer](restore-then-later-peer-returns.md). All folders but one are put back. The one starts along with the others, or was never stopped.
 They take its longer lineage, its epochs and its data, and the mistake that the restore was to undo is back.
@@ -6,7 +6,7 @@ They take its longer lineage, its epochs and its data, and the mistake that the 
 **A wrong argument.** We first wrote that to each restored peer this looks exactly like its own return on an old disk. That is true of each peer alone, but not of the network. Only two voters of
 a range may be on old disks, so in a real return most of them have the longer lineage.
 
-**Fix.** A longer lineage is taken only once it is *upheld*: some peer has had a lease under it, or three voters of the range of key 0 have answered each other under it (two, of three or four voters).
+**Fix.** A longer lineage is taken only once it is *upheld*: some peer has had a lease under it, or three voters of the range of key 0 have answered each other under it (two of three or four voters, and one if they are `unanimous`).
 Until then both sides keep their data and exchange nothing, and the restored peers say why. With seven peers or more they go on without the missed one, which is then turned away. A smaller network needs every vote, and waits.
 
 - The evidence must be newer than the follower's own start. A peer that was never stopped is confirmed and may still hold a lease when a quick restore ends, so neither of those would do.
@@ -22,13 +22,32 @@ The same rule keeps an empty folder from following a peer that the network has t
   their stalled ranges. They now always include that of key 0. Test: `Lineages.TwoOfFourReturnOnOldOrEmptyDisksWhileTheOthersRun`.
 - In seed 410020 a wiped peer alone learnt a mark. The others had accepted it, but shared no range with that new id. Such a voter now takes the mark from anybody. Test: `Lineages.AMarkThatOnlyAWipedPeerLearnt…`.
 
-**No fix is possible for the rest.** If two of four members are missed, the disks are exactly those of a power cut after which two peers return on old disks. That must end with the newer data, and
-so the restore is undone. The same holds for three of five. Among more peers the rule also lets three missed voters of key 0 win, where four would be the bound. That leaves room for a voter
-that was merely off during the last restart of all. Only a step that tells the peers of the restore could do better.
+**A higher bound was tried, and undone.** Three missed peers outvote any number of restored ones, and so does one missed member with two latecomers. So we asked for four of six or seven voters.
+But three are just what is left when `recover` is needed, and it then [left out the survivors on the other mark](recover-skips-survivors-on-another-mark.md). That loss needed no mistake by the operator.
+Two old disks, beside a voter that had missed the restart before, also needed all seven peers after a power cut. The new rules of `recover` would end the first harm, but not the second.
 
-**Cost.** Three old disks of four used to heal by themselves after a power cut. That is beyond the limit, and now waits for the operator. A peer that was off during a restart of all follows up to a second later.
-`LineageStatement` has a new field.
+**No fix is possible below these bounds,** which the [guarantees](../../docs/guarantees.md#what-stops-the-service) force. Each row's missed peers, with the first restored voters to start, have exactly the disks and runs of a fault that must end with the newer data. Nobody can know
+whether the other peers will start on old disks, so those voters must follow. The range then works, and to it each later one is a peer that was off.
+
+| voters of key 0 | peers on newer folders that must win | the fault that looks the same |
+| --- | --- | --- |
+| 3 that are `unanimous` | 1 | a power cut and two old disks |
+| 3 | 2 | a power cut and one old disk |
+| 4 | 2 | a power cut and two old disks |
+| 5 | 3 | the same |
+| 6 | 4, or 3 that never stopped | the same, or three crashes after which one peer returns on an old disk |
+| 7 | 4 | a power cut, two old disks and one peer that stays off |
+
+The voters are those of the *newer* past. The manual once went by the size of the restored network, and promised that one missed peer is always turned away. A tester of the fixes, a model,
+showed the first row on a network of four that had lost a peer since the backup. The manual now has that case.
+
+Above seven peers the argument rests on each range's having to work by itself. A count of the whole network before the first peer follows could do better there, at the price of that promise, and was not tried.
+Otherwise only a step that tells the peers of the restore would help.
+
+**Cost.** Three old disks of four used to heal by themselves after a power cut. That is beyond the limit, and now waits for the operator.
+A peer that was off during a restart of all follows up to a second later. `LineageStatement` has a new field.
 
 **Tests.** `Peers/PartialRestore.*`, `Lineages.DisksFromBeforeTheLastRestartOfAllComeThroughAnother`, `Lineages.AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway`, and on real peers
-`test_a_restore_is_not_undone_by_members_that_it_missed`, whose case of two is expected to fail.
+`test_a_restore_is_not_undone_by_members_that_it_missed`, whose case of two is expected to fail. So is the death in `test_one_missed_member_does_not_undo_a_restore`.
 I saw all seven cases of the first, and the third, fail on the code before the fix. The second guards what must go on working.
+The five cases of three missed peers, and both of `Latecomers/RestoreBesideLatecomers.*`, are expected failures, and passed with the bound of four. `Lineages.TwoOldDisksOfSeven…` and `.ThreeOfSixThatKeptRunning…` guard the table's last two rows.

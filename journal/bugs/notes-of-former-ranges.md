@@ -14,4 +14,7 @@ until gossip has brought the routes, which a restart of all cannot wait for. Tha
 On a second look that rule is unsafe too. Routes are not on disk, and an epoch that changes only voters has no route. So after a restart of all, a former voter without its note
 cannot be told from one that was recruited and never heard of it, which must vote. Each epoch that it once voted in therefore needs some bytes for as long as a peer may sleep, and that has no limit.
 
-**Test.** `Notes.OfFormerRangesStopAtOneForEachRangeOfTheRing` checks the bound: joins and leaves add no notes beyond one for each range.
+**Cost.** Those bytes, on disk and in memory. Nothing was changed.
+
+**Test.** `Notes.OfFormerRangesStopAtOneForEachRangeOfTheRing` checks the bound: joins and leaves add no notes beyond one for each range. It also has the expected failure, that a peer has notes only of its present ranges.
+It had 31 notes for 22 of them, in a ring of 32.

@@ -17,3 +17,5 @@ published again. This is from reading, and was not run.
 
 **Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_picture_that_was_put_back_survives_renumbering` and
 `test_a_folder_that_was_put_back_is_synced_under_a_new_prefix`. It failed before the fix.
+
+**Cost.** More notes in the cache. It changes only the commands, and no format of the peers. Its time was not measured.

@@ -21,3 +21,5 @@ holder never hears of it. A client now gives way whatever its age. Two clients d
 Writing the machine's id into the folder: it would refuse a folder that was moved, which is allowed, and clones often share that id.
 
 **Test.** `test_a_copy_of_a_running_folder_says_so_and_stops` in `tests/bugs/test_copied_folders.py`, for a holder and a client. Both failed on 9d7d5af and 7b15b5b, and the case of the gap on 134f4d3.
+
+**Cost.** One more call when a peer hears of another run with its id. It was not measured.

@@ -6,4 +6,6 @@
 
 **"Continue" published a file that had been removed** while it waited. Edits and removals were noted only for files that had been tried. They now count from when the file is chosen.
 
+**Cost.** A failed file that is changed and then chosen again counts as another, so its earlier failure stays in the report.
+
 **Tests.** The last two of `tests/web/test_failed_writes.py`. Both failed before the fix.

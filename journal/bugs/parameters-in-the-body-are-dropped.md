@@ -6,4 +6,6 @@
 
 **Fix.** They refuse any body but `{}`, `null` or blank space, with 400.
 
+**Cost.** A client that sends any other body to such a route now gets 400, where its request used to be carried out.
+
 **Test.** `test_parameters_in_a_body_that_is_not_read_are_refused`, which failed before.

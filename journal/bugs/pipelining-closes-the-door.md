@@ -6,4 +6,6 @@
 
 **Fix.** The wait counts from the previous answer on that connection at the earliest.
 
+**Cost.** None known.
+
 **Test.** `Server.APipelinedRequestHasNotWaitedForThePeer`, which failed before.

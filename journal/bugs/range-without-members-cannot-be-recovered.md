@@ -10,5 +10,7 @@ rebuilds them all. A part with no surviving disk begins empty, on the peers near
 
 Routes are read before the configurations are asked for. The other way round, a range that was repairing itself meanwhile would look as if only dead peers knew its newest epoch.
 
+**Cost.** That of the muster, which calls every peer. A range with no surviving disk comes back empty, so its data must be published again.
+
 **Tests.** `Peers/LostRange.*` and `ForcedRecovery.LeavesRangesAloneThatRepairThemselves`.
 I saw both cases of the first fail when a recovery looks only at its own peer's ranges, and the second when it takes every unserved range for stuck.

@@ -6,6 +6,8 @@
 
 **Fix.** That of [survivor-away-for-the-invitation](survivor-away-for-the-invitation.md): nothing is rebuilt unless every survivor, the recovering one included, has synced its invitation.
 
-**What remains.** The new root itself is not awaited. If the disk fills in the seconds between, the invitation is what brings the peer back. No test covers that.
+The new root itself is [awaited too](restart-revives-an-unfinished-recover.md).
+
+**Cost.** A survivor with a full disk blocks a recovery of half of the ring.
 
 **Tests.** `test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full`. The tester's version, which lost images in 3 of 3 runs, needed the first `recover` to succeed. This one needs it to fail, and the one after making room to lose nothing.

@@ -6,4 +6,6 @@
 
 **Fix.** Such ranges are always surveyed.
 
+**Cost.** `recover` also surveys such ranges when they are sound. Not measured.
+
 **Tests.** `ForcedRecovery.RebuildsRangesThatStillHaveLeasesButCanDecideNothing`, which I saw fail without the fix, and `tests/bugs/test_lineages.py`.

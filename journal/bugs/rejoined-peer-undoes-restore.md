@@ -14,5 +14,7 @@ in a range with the follower. A peer that calls one with a later past, and does 
 **What remains.** Three latecomers or more that vote for key 0 uphold their own past. An emptied member that calls them follows them, and a small restored network then waits, naming it.
 If they were never stopped and have a majority somewhere, they are a live network, and restored peers that call one of them follow it.
 
-**Tests.** `test_a_peer_that_rejoined_after_the_backup_does_not_spoil_a_restore`, `test_an_emptied_member_does_not_spoil_a_restore` and `test_a_running_client_does_not_let_a_latecomer_spoil_a_restore`.
+**Cost.** That of [upholding](missed-member-undoes-a-restore.md).
+
+**Tests.** `Latecomers/RestoreBesideLatecomers.*` has three latecomers, and is expected to fail. On real peers, `test_a_peer_that_rejoined_after_the_backup_does_not_spoil_a_restore`, `test_an_emptied_member_does_not_spoil_a_restore` and `test_a_running_client_does_not_let_a_latecomer_spoil_a_restore`.
 They are the tester's, who saw each fail.

@@ -21,7 +21,9 @@ rescan and a move. Three rounds of special cases had tried to make up for that w
 picture in another collection would win over the listing that is about to go. Letting a picture return to a name that the user removed, if its other name is
 vacated: two files with one picture cannot be told from that, so it is skipped, and keeps its old name.
 
-**What cannot be told.** A picture that is both rescanned and moved between two syncs, or that is out of the folder during one, has no listing that is known to be its own.
+**What cannot be told.** A picture that is out of the folder during a sync has no listing that is known to be its own. If another has taken its path, the sync sees just what it sees
+when a placeholder gives way to the real picture, which must keep the texts. One case of `test_a_picture_takes_its_texts_to_a_folder_that_is_synced_separately` is expected to fail. One that is both rescanned and moved
+[makes the sync fail](rescanned-and-renumbered.md).
 
 **Cost.** A file that is put off is looked up twice, which is two more reads from the peer. Beyond 4,096 such pages it is also decoded twice. Its line is printed
 after the others. A sync under a new prefix, or after a rename, now copies the texts, where it left them empty. A first publish and an unchanged file cost no more requests.

@@ -7,5 +7,7 @@
 **Fix.** Three voters that are not unanimous gain a fourth only when four members answer. Until then the newcomer takes the silent one's vote. That peer last ran in a network of three,
 where only one disk may be old, so nothing is promised that unanimity would protect. The quorums are unchanged.
 
+**Cost.** The silent peer loses its vote as soon as the newcomer gets one, and must be given one again if it returns. No format or protocol changes.
+
 **Tests.** `Voters.ANetworkOfThreeReplacesOneDeadPeerAfterAnother` and `Voters.OneOfThreeThatWasReplacedGetsAVoteAgainWhenItReturns`.
 I saw the first fail on the code before the fix. The second guards against keeping three voters for good.

@@ -8,7 +8,7 @@
 
 **Fix.** The removal looks again after its tombstones, until it finds no new image. A replacement that read a live listing has saved its intent by then.
 
-**A first attempt** went on for as long as any version was new, and so never ended beside a client that kept publishing one image. An image is now removed a third time only [while images hand on texts](removed-texts-survive-between-two-images.md), or none is listed.
+**A first attempt** went on for as long as any version was new, and so never ended beside a client that kept publishing one image. An image is now removed a third time only [while images hand on texts](removed-texts-survive-between-two-images.md), or a listing is on the move.
 
 **Cost.** Two more reads of the catalogue for each removal by name. Beside an endless stream of new images under that name, it can be `busy`.
 

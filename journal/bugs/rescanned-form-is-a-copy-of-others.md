@@ -40,4 +40,38 @@ picture with a label on the query would look just like a form.
 **What remains.** One pair in 22 on a form and one in 25 on a stand is still a copy, so a large collection on one form will show some for most queries. A small object on a stand differs no more than a label on a photograph does.
 The forms are drawn, in five typefaces and with no handwriting. Shots of scenes were not run again; a further sum cannot make them copies, but may cost true shots of a flat thing. No command removes anything on a verdict any more.
 
-**Tests.** `SlipsWithAnotherEntryInEachFieldAreTwo` failed without the fix. The stand has only the measurement above.
+**Tests.** `SlipsWithAnotherEntryInEachFieldAreTwo` failed without the fix. The stand has only the measurement above. `tests/bugs/test_lookalikes.py` has an expected failure for each of a form, a stand and a shot.
+Each also requires the true copy to come first.
+
+## A further attempt, not kept
+
+**Idea.** Every sign so far treats a pair of codes as one distance, and pays no heed to a feature's size. But an edit spoils small features first, while other entries spoil the large ones, which
+span a label and its entry. And a code is 16 cells, which show where in its patch each picture has ink. Stored features hold both already.
+
+We tried about 45 such signs, among them islands of unmatched keypoints on a blank ground, unlike codes at one place, and the misfit that a bend cannot explain. Three were worth their code: larger inliers match worse,
+larger keypoints are more often unmatched, and each picture has detail in cells where the other has none. The [patch](../experiments/coarse_signs_of_forms.diff) has them, and two further sums.
+
+**Method.** Photographs, receipts, pages and scenes were split in two before we looked. The forms are drawn, in three styles: that of `make_forms.py`; cards with a few entries in script beside their labels; and tables and
+running text with blanks. The last two generators were not kept. The first fit saw the first style, and the second fit the first two. The table has only pictures that neither saw, but most were run after both.
+
+| held out, pairs called `copy` | pairs | as it is | first fit | second fit |
+| --- | --- | --- | --- | --- |
+| another filling, first style | 4,516 | 116 | 63 | 55 |
+| another filling, second style | 4,480 | 156 | **154** | 59 |
+| another filling, third style | 4,536 | 685 | | **597** |
+| another object on the stand | 3,340 | 96 | 95 | 73 |
+| another shot of the scene | 3,320 | 16 | 12 | 12 |
+| another receipt | 25,585 | 0 | 0 | 0 |
+| true: edited photographs | 6,700 | 6,529 | 6,526 | 6,519 |
+| true: edited receipts and pages | 1,496 | 1,114 | | 1,101 |
+| true: edited forms | 1,694 | 1,506 | | 1,484 |
+| true: forms with a label or watermark | 1,006 | 688 | | 667 |
+| true: edited or marked stands | 675 | 600 | | 596 |
+
+**Why not.** Each fit halved the false copies of the styles that it had seen, and did little for the next: 1%, and then 13%. A user's forms are such a next style. On the third, 79 of 300 unedited forms would still have a false copy, against 87.
+For that, one true copy of a photograph in 650 and one of a form in 70 would be `similar`, and a verdict took a sixth longer or more.
+
+For stands and shots the new signs did no better than a refit of the old ones, in cross-validation. That refit took 188 of 442 false stands away, for 26 of 2,037 true ones and 5 of 2,726 photographs. It too knows one generator only.
+For shots we had no real photographs of flat things, which would bear its cost.
+
+**What we learnt.** The 4.5% above holds for one style of form, and another gives 15%. A next attempt needs real filled forms of many kinds, and should hold out whole kinds, not seeds.

@@ -9,4 +9,6 @@ every peer miss them, for good.
 
 **Rejected.** Carrying out such retirements. The restored network may have split the same word in another way by then.
 
+**Cost.** That folder cannot be used in the restored network, and must be emptied. The rest is the cost of [the lineage](restore-then-later-peer-returns.md).
+
 **Tests.** The lineage is checked below gossip, so `Latecomers/Restore.*` covers it. The testers' scripts run it with words.

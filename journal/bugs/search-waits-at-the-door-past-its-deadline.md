@@ -4,6 +4,9 @@
 
 **Cause.** Searches wait for room for the first 0.2 s of a crowded spell, and a gap of 0.2 s between two looks began a new spell. Every stop was such a gap. The search's deadline also began only after the door.
 
-**Fix.** The deadline begins before the door. The wait ends at it, and 0.2 s after the search's own arrival at the latest. So a search that has waited has up to 0.2 s less time.
+**Fix.** The deadline begins before the door. The wait ends at it, and 0.2 s after the search's own arrival at the latest.
 
-**Tests.** `FullDoor.KeepsNoSearchPastItsDeadline` and `FullDoor.RefusesASearchAsSoonAsItsPeerWakesFromAStop`.
+**Cost.** A search that has waited has up to 0.2 s less time.
+
+**Tests.** `FullDoor.KeepsNoSearchPastItsDeadline` and `FullDoor.RefusesASearchAsSoonAsItsPeerWakesFromAStop` each failed with its bound taken out. Neither sees where a search's deadline begins,
+so `Searching.TheWaitAtAFullDoorCountsAgainstTheTimeLimit` was added. It failed with the deadline begun after the door, and with the door not told of it. `tests/mutations/search_limits.toml` has all four.

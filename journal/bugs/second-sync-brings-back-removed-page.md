@@ -11,3 +11,5 @@ other pages' old scans were enough for that.
 
 **Test.** `tests/bugs/test_renumbered_and_rescanned.py`: `test_a_removed_page_stays_removed_when_the_sync_is_repeated`. It failed before the
 fix.
+
+**Cost.** It changes only the commands, and no format of the peers. Its time was not measured.

@@ -12,5 +12,6 @@ Of those 12 s, 8 were only the time for which one strike is remembered.
 
 **Test.** `Suspension.AStallOfAllDelaysTheVerdictOnALateHolderByAFewSecondsOnly`, which fails without the fix.
 
-**Open: searches beside a peer that loses large packets.** At 0f5ffee, `--seed 430082 --wide` had partial searches at healthy peers 11 s after one machine began to lose packets of over 831 bytes.
-It was not traced. A seed's run changes with each fix, so it has no test.
+**Cost.** None known.
+
+Seed 430082, with partial searches, had [another cause](bad-line-gets-sound-holders-suspended.md).

@@ -14,8 +14,7 @@ It also went by the peer's own stalled ranges, and a peer with a full disk repor
 
 **Cost.** One survivor that cannot sync its disk blocks `recover` until it has room or is stopped.
 
-**What remains.** `Dht::force_recovery` returns no ranges both when it gives up and when none is stuck, and only the log names the silent peer. The route fails if this peer's health is `unavailable`.
-Otherwise the command says that it rebuilt 0 ranges. A result that carries the cause would be exact.
+The route still [guessed whether a recovery had failed](recover-reports-success-after-failing.md).
 
 **Tests.** `ForcedRecovery.ChangesNothingIfASurvivorMissesItsInvitation`, `test_a_survivor_may_be_away_for_a_while_during_a_recovery` and
 `test_a_recovery_fails_and_loses_nothing_if_a_survivor_stays_away`. The tester saw the second fail in 4 of 4 runs before the fix. No test cuts the power between an invitation and its sync.

@@ -13,3 +13,5 @@
 **Cost.** Such a search was complete and slow, and is now `partial`. Searches pass over the stripes that a common code soon gets, so few should meet it.
 
 **Test.** `StoreLookup.ACodeBesideAVeryCommonOneIsCutShortAndSaysSo`. It failed with the bound taken out and the new field kept.
+It ended at the store, so no test followed the mark to the answer. It now asks on a spare core too, and `ASwampedCell.MakesAnAnswerPartialOnceALookupCannotReadItAll` asks whole peers.
+One of them failed with the mark dropped at each of its five steps: the spare core, the wire, the gathering of several lists, the search's count, and the search for twins. See `tests/mutations/search_limits.toml`.

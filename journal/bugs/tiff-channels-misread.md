@@ -21,5 +21,7 @@ CMYK with alpha, in tiles and planes, is refused as damaged and not as rare.
 
 **Format.** These files get new ids, in [features version 3](tiff-pyramid-loses-orientation.md).
 
+**Cost.** The new ids, so folders with such files must be published once more, and one new refusal: RGB in tiles and planes whose alpha follows an unspecified channel. Speed was not measured.
+
 **Tests.** `Viewer.ASelectionHidesNothingInTilesAndPlanes`, `WhiteMayBeZeroInAnyKindOfNumber`, `LabMayHaveAlphaAndPlanes`, `GreyAndAlphaMayBeInPlanes`,
 `APyramidInJpeg2000HasItsColours`, `ABmpOf16BitsMayHaveAlpha` and `ARefusalNamesTheKindOfFile`, which all failed when read as version 2.

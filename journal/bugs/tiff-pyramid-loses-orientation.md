@@ -12,5 +12,7 @@ are dropped and not read, so the picture keeps its id.
 
 **Format.** Such files get new ids, so the features version is 3. The extractor still reads a file as version 1 or 2 did, for the commands to find former ids.
 
+**Cost.** The new ids, so folders with such files must be published once more. Pages of a real document that halve in that way count as one. Speed was not measured.
+
 **Tests.** `Viewer.APyramidHasTheOrientationAndProfileOfItsPage` and `APyramidWhoseLevelsAreMarkedAsPagesIsOnePage`, which failed when read as version 2.
 `OrdinaryFilesKeepTheIdsOfEarlierVersions` guards the other ids.

@@ -12,8 +12,7 @@ An invitation ends once 30 s have passed and the peer's ranges all work, which c
 
 **A second gap** is in [survivor-away-for-the-invitation](survivor-away-for-the-invitation.md).
 
-**What remains.** If the others regain their quorum and write within those 30 s, and the recovering peer is back by then too, its recovery takes effect as if it had been run then.
-If their ranges stay stuck, it takes effect whenever that peer is back (`ThatWasCutOffLosesNothingIfTheOthersHaveOnlyWaited`).
+**A third** was that a peer worked while it was invited. [Its fix](restart-revives-an-unfinished-recover.md) replaced the 30 s.
 
 **Cost.** `MusterReply` has a new field.
 

@@ -1,6 +1,6 @@
 # Damage that no decoder saw replaced the sound picture
 
-It is the rest of K9, and is **fixed for HEIC and AVIF and for syncs, but not for a file that is given alone**.
+It is the rest of K9, and is **fixed wherever the cache can tell damage from an edit**.
 
 **Found by** the project's own [trial of JPEGs](jpeg-with-random-bytes-is-accepted.md), and by a tester of the fixes, a model, [for the other formats](zero-filled-heic-replaces-the-sound-one.md).
 
@@ -15,6 +15,11 @@ libde265 only warns of that and libheif does not ask. For AV1 libheif prefers da
 2. An animated WebP with zeros in place of a later frame is refused. libwebp passed over them as chunks of an unknown kind.
 3. Damage in place leaves a file's length as it was, and compressing another picture next to never does. The cache notes each length, and a sync keeps
    the earlier image of a compressed file that shows another picture in just as many bytes. This needs no decoder, so it covers JPEG, WebP, GIF and JPEG XL too.
+4. At first that guard left out a file that was given alone, published the rotten picture beside the sound one, and exited with 0. Now the file fails before
+   anything is written, alone too, and only `--force` overrides that.
+5. Rescans of a TIFF, BMP or JPEG 2000 often have one length, so these need a second sign. A disk that rots leaves the time of modification as it was.
+   A third sign was [tried and undone](force-advice-brings-back-a-pages-thumbnail.md), since it refused retouched scans: 127 bits, each from the hash of every 127th word of the file.
+   A plain XOR of the words came before that. Repeated rows cancel in it, and `test_a_withdrawn_thumbnail_returns_only_by_force` showed two pictures of tiles being taken for rot.
 
 These many were accepted as another picture, of 30 copies of 15 photographs each:
 
@@ -25,15 +30,22 @@ These many were accepted as another picture, of 30 copies of 15 photographs each
 | 512 random bytes | 25 | 0 | 24 | 0 |
 
 57 sound files gave the same features as before. They came from x265, libaom, rav1e and SVT-AV1, and had grids, tiles, alpha, several pages and 10 bits.
-**No camera's file was tried,** since none was at hand. Both signs break the standards, but an AV1 encoder that ends its tiles wrongly would now be refused.
+[Some 500 files of other makers](valid-heif-called-damaged.md) were tried later. Both signs break the standards, but an AV1 encoder that ends its tiles wrongly would now be refused.
 
 **Why not all.** Flip one of the bits that give a JPEG coefficient's value, and the result is byte for byte what an encoder would write for a slightly different picture. The same holds for the bits that HEVC and AV1 store plainly.
-No reader can refuse such a file without refusing a sound one. Only its history tells them apart, and not always: turning a photograph by its orientation tag keeps the length too. So a file that is given alone still replaces its earlier image, as the way to say that it is sound.
-The guard also lacks what the cache lacks, and leaves out TIFF, BMP and JPEG 2000, whose rescans often have one length. A cache of 9d7d5af learns the lengths at its next sync.
+No reader can refuse such a file without refusing a sound one. Only its history tells them apart, and not always: turning a photograph by its orientation tag keeps the length too.
 
-**Not taken.** An unchanged time of modification would show rot in any format, but a broken-off copy has a new one, and some archives give all files the same.
+**What is left.**
+- Without the cache, under a name that the user chose. The network keeps nothing of the file, so the command sees just what it sees after a rescan. Refusing would
+  stop every replacement from a second machine, or from a job that keeps no cache. A cache of 9d7d5af has no lengths, so the first sync after the upgrade is unguarded.
+- A TIFF, BMP or JPEG 2000 that was written anew with other bytes, however few. For an uncompressed file, that is byte for byte a retouched one.
 
-**Cost.** A HEIC or AVIF is decoded twice. At 700 pixels that was lost in the noise of about 130 ms, and large ones were not measured. Building needs `libde265-dev` and `libaom-dev`. The cache has one more line for each image.
+**Not taken.** Refusing when most blocks of the file, or most descriptors, are as they were. It would catch the second case, and also every retouched scan,
+and every document with one rescanned page.
 
-**Tests.** `Viewer.AHeicOrAvifWithOtherBytesInsideIsRefused`, `AnAnimatedWebpWhoseLaterFramesAreZerosIsRefused` and `test_a_sync_keeps_the_sound_picture_of_a_file_that_has_rotted` failed without the fixes.
-`test_a_rotten_file_that_is_given_alone_keeps_the_sound_picture` is expected to fail.
+**Cost.** A HEIC or AVIF is decoded twice. At 700 pixels that was lost in the noise of about 130 ms, and large ones were not measured. Building needs `libde265-dev` and `libaom-dev`.
+The cache has two more lines for each image.
+A JPEG that was turned by its orientation tag needs `--force` to replace its earlier image. So does a TIFF's rescan where all files are given one time.
+
+**Tests.** `Viewer.AHeicOrAvifWithOtherBytesInsideIsRefused`, `AnAnimatedWebpWhoseLaterFramesAreZerosIsRefused` and the tests of rot in `tests/bugs/test_broken_downloads.py` failed without the fixes.
+Six cases of `test_a_sync_keeps_the_sound_picture_where_the_length_tells_nothing` are expected to fail, for those that are left.

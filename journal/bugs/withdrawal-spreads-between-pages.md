@@ -8,3 +8,5 @@
 
 **Tests.** `test_a_withdrawal_does_not_spread_to_other_pages` failed before the fix. `test_rescanned_pages_keep_their_own_texts[True]` used to assert the spread, and now
 asserts that only the one thumbnail is gone.
+
+**Cost.** More searches in a sync of a document with a withdrawn page. It changes only the commands, and no format of the peers. Its time was not measured.

@@ -18,4 +18,6 @@ It was reported as cut off, so we first compared the file's length with its head
 
 **Other encoders.** Of the test files of pillow-heif, some of them from cameras, we tried 38. The 11 that were accepted before still are, and each is refused with its last fifth zeroed.
 
+**Cost.** A sound file whose encoder pads a coded picture with 64 zeros or more would be refused. We know of none. The time to find the pieces was not measured.
+
 **Tests.** `tests/bugs/test_broken_downloads.py` and `Viewer.APictureThatEndsInZerosIsRefused`. Both failed before the fix.

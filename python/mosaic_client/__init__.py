@@ -177,6 +177,8 @@ def _text_of(value: object) -> str:
     """Bytes of a file's name that are not UTF-8 are spelled as in a URL, as the commands do."""
     if isinstance(value, bool):
         return str(value).lower()
+    if isinstance(value, float | np.floating) and np.isnan(value):
+        raise MosaicError("bad_request", 'a value is NaN, as for an empty cell; give None to leave it out, or ""')
     if isinstance(value, bytes):
         value = value.decode(errors="surrogateescape")
     return re.sub("[\udc80-\udcff]", lambda escaped: f"%{ord(escaped[0]) - 0xDC00:02X}", str(value))

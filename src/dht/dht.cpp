@@ -21,25 +21,40 @@ namespace mosaic::dht {
 namespace {
 
 constexpr std::string_view kIdNote = "peer-id";
-constexpr std::string_view kNewcomerNote = "new-at";
 // By then the seats of whoever had the address before have been taken over or given away.
 constexpr Duration kNewFor = 10min;
+constexpr Duration kInvitationPoll = 100ms;
+
+// One note holds both, or damage could leave a new folder its id and make it look established.
+struct Identity {
+  static Identity of(const Store& store) {
+    ByteReader note(store.notes().find(kIdNote)->second);
+    return {note.read<PeerId>(), std::string(note.rest())};
+  }
+  void save(Store& store) const { store.put_note(kIdNote, std::string(bytes_of(id)) + new_at); }
+  bool is_established() const { return new_at.empty(); }
+
+  PeerId id;
+  // The address at which the folder is new.
+  std::string new_at;
+};
 
 PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
   const std::string address = rpc.self().address.text();
   if (!store.notes().contains(kIdNote)) {
-    store.put_note(kNewcomerNote, address);
-    store.put_note(kIdNote, bytes_of(runtime.random()));
+    Identity{PeerId{runtime.random()}, address}.save(store);
   }
-  if (const auto note = store.notes().find(kNewcomerNote); note != store.notes().end() && note->second != address) {
-    store.put_note(kNewcomerNote, Replicas::are_any_in(store) ? "" : address);
+  Identity identity = Identity::of(store);
+  if (!identity.is_established() && identity.new_at != address) {
+    identity.new_at = Replicas::are_any_in(store) ? "" : address;
+    identity.save(store);
   }
-  return {ByteReader(store.notes().find(kIdNote)->second).read<PeerId>(),
+  return {identity.id,
           rpc.self().incarnation,
           rpc.self().address,
           static_cast<uint32_t>(hash64(options.machine)),
           static_cast<uint32_t>(hash64(options.region)),
-          !store.notes().contains(kNewcomerNote)};
+          identity.is_established()};
 }
 
 std::string role_name(const Member& member) {
@@ -118,10 +133,10 @@ struct Dht::Parts {
       const std::optional<size_t> seat = replica.config().seat_of(context.self);
       return seat && replica.config().members[*seat].peer.id != context.self.id;
     };
-    while (context.store.notes().contains(kNewcomerNote)) {
+    while (!Identity::of(context.store).is_established()) {
       co_await Sleep(context.clock(), kNewFor, kSlackOfChores);
       if (replicas.lineage().is_confirmed() && std::ranges::none_of(replicas.all() | std::views::values, stands_in)) {
-        context.store.put_note(kNewcomerNote, {});
+        Identity{context.self.id, {}}.save(context.store);
       }
     }
   }
@@ -129,7 +144,7 @@ struct Dht::Parts {
   void epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
     if (earlier && was_displaced(*earlier, replica.config())) {
       context.self.is_established = false;
-      context.store.put_note(kNewcomerNote, context.self.address.text());
+      Identity{context.self.id, context.self.address.text()}.save(context.store);
     }
     loads.epoch_changed(replica, earlier);
     lateness.epoch_changed(replica.me());
@@ -151,6 +166,7 @@ struct Dht::Parts {
       loads.tick();
       lateness.tick();
       self_check.tick();
+      recovery.tick();
       leases.beat();
       send_trials(replicas, lateness);
       filler.tick();
@@ -158,6 +174,22 @@ struct Dht::Parts {
       reconfigurer.review_soon();
       co_await leases.next_beat();
     }
+  }
+
+  Task<WriteResult> write(Batch batch, WriteOptions how) {
+    return how.through_hubs ? hubs.write(std::move(batch), std::move(how))
+                            : writer.write(std::move(batch), std::move(how), {});
+  }
+
+  // What others save for it under the present root would be missing under the next.
+  Task<WriteResult> write_once_not_invited(Batch batch, WriteOptions how) {
+    while (replicas.lineage().is_invited()) {
+      if (context.now() >= how.deadline) {
+        co_return WriteResult{};
+      }
+      co_await Sleep(context.clock(), std::min<Duration>(kInvitationPoll, how.deadline - context.now()));
+    }
+    co_return co_await write(std::move(batch), std::move(how));
   }
 
   bool has_caught_up(const Replica& replica) const {
@@ -220,8 +252,8 @@ Dht::Dht(Runtime& runtime, transport::Rpc& rpc, Store& store, Options options)
 Dht::~Dht() = default;
 
 Task<WriteResult> Dht::write(Batch batch, WriteOptions options) {
-  return options.through_hubs ? parts_->hubs.write(std::move(batch), std::move(options))
-                              : parts_->writer.write(std::move(batch), std::move(options), {});
+  return lineage().is_invited() ? parts_->write_once_not_invited(std::move(batch), std::move(options))
+                                : parts_->write(std::move(batch), std::move(options));
 }
 
 Task<std::optional<Version>> Dht::take_version(Key key, Time deadline) {
@@ -303,7 +335,7 @@ Status Dht::status() const {
     status.ranges.push_back({config.range, config.epoch, replica.place() ? role_name(*replica.me()) : "restarted",
                              config.peers(Role::serving), config.peers(Role::filling), config.peers(Role::witness),
                              suspended, parts_->loads.of(replica), parts_->replicas.can_answer(first),
-                             replica.outdated()});
+                             replica.outdated(), config.unanimous});
   }
   parts_->was_ready |= caught_up && parts_->directory.covers_ring() && parts_->replicas.lineage().is_confirmed();
   status.ready = parts_->was_ready;
@@ -316,6 +348,6 @@ Task<std::optional<std::string>> Dht::leave(Time deadline) {
   return dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
 }
 
-Task<std::vector<Range>> Dht::force_recovery() { return parts_->recovery.run(); }
+Task<Recovery> Dht::force_recovery() { return parts_->recovery.run(); }
 
 }  // namespace mosaic::dht

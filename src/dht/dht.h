@@ -82,6 +82,12 @@ struct WriteResult {
   Version version = Version::none;
 };
 
+struct Recovery {
+  std::vector<Range> rebuilt;
+  // For the operator. Without it, every stuck range is among `rebuilt`, and all who answered have followed.
+  std::optional<std::string> failure;
+};
+
 // Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.
 using WriteGuard = std::function<std::optional<std::string>(const Entry&)>;
 
@@ -106,6 +112,8 @@ struct RangeStatus {
   bool answers_reads = false;
   // This is only a part of the range that the epoch had. That has split since, and the part's news has yet to come.
   bool outdated = false;
+  // See Config::unanimous.
+  bool unanimous = false;
 };
 
 // A holder of one of this peer's ranges, or this peer itself, that is not doing its part.
@@ -202,9 +210,9 @@ class Dht {
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
   Task<std::optional<std::string>> leave(Time deadline);
   // The operator's override: rebuilds every range that has lost its quorum or its data, from the disks that still
-  // answer. If that is half of the ring or more, the peers that answer go on as a lineage of their own. Returns the
-  // ranges rebuilt. It does nothing at a client.
-  Task<std::vector<Range>> force_recovery();
+  // answer. If that is half of the ring or more, the peers that answer go on as a lineage of their own. It fails
+  // at a client.
+  Task<Recovery> force_recovery();
 
  private:
   struct Parts;

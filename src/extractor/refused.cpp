@@ -38,7 +38,8 @@ Refused Refused::from_library(std::string_view words) {
   if (mention({"memory", "allocat"})) {
     return out_of_memory();
   }
-  if (mention({"nsupported", "not supported", "not implemented", "not configured", "dimensions on decode"})) {
+  if (mention({"nsupported", "not supported", "not implemented", "not configured", "dimensions on decode",
+               "undefined bits per pixel"})) {
     return rare("a rare variant of its format");
   }
   return damaged();

@@ -124,7 +124,8 @@ void Caller::wait(Call& call) {
 }
 
 void Caller::on_silence(Call& call) {
-  if (runtime_.clock.now() >= call.deadline) {
+  const Time now = runtime_.clock.now();
+  if (now >= call.deadline) {
     ++channel_.counters().timeouts;
     finish(call.id, std::nullopt);
     return;
@@ -138,6 +139,7 @@ void Caller::on_silence(Call& call) {
     }
     call.asked_again = true;
     call.awaits_rescue = !call.is_kept_waiting;
+    call.resent_at = now;
     channel_.routes().note_resend(call.to.address);
     if (call.reply.started()) {
       send_receipt(call, kEveryBurst);
@@ -148,9 +150,15 @@ void Caller::on_silence(Call& call) {
   send_due(call);
 }
 
-void Caller::note_progress(Call& call) {
-  if (std::exchange(call.awaits_rescue, false) && !meter_.is_congested()) {
+void Caller::note_progress(Call& call, bool was_only_late) {
+  if (!std::exchange(call.awaits_rescue, false)) {
+    return;
+  }
+  if (!meter_.is_congested()) {
     retries_.note_rescue();
+  } else if (was_only_late && meter_.may_be_a_longer_path()) {
+    // An empty account is how an overflowing queue is told from a longer path, so only losses may empty it.
+    retries_.earn(1);
   }
 }
 
@@ -211,7 +219,8 @@ void Caller::on_hello(Call& call, Contact from, const Frame& hello) {
 void Caller::on_receipt(Call& call, const Frame& receipt, std::string_view arrived) {
   const bool is_news = call.request.take_receipt(receipt, arrived);
   if (is_news) {
-    note_progress(call);
+    // A fragment that completes the request gets no receipt.
+    note_progress(call, !call.request.has_due());
   }
   call.is_kept_waiting = !call.request.has_due();
   if (call.is_kept_waiting) {
@@ -228,7 +237,8 @@ void Caller::on_reply_fragment(Call& call, const Frame& frame, std::string_view 
   const bool first = !call.reply.started();
   const bool is_news = call.reply.add(frame, payload);
   if (is_news) {
-    note_progress(call);
+    // It left before the resend arrived.
+    note_progress(call, round_trip_of(frame, call.resent_at) > 0us);
   }
   call.is_kept_waiting = false;
   if (call.reply.complete()) {

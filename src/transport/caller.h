@@ -46,6 +46,7 @@ class Caller {
     bool asked_again = false;
     // It has got no further since a resend that assumed a loss.
     bool awaits_rescue = false;
+    Time resent_at{};
     Timer timer;
   };
 
@@ -54,7 +55,7 @@ class Caller {
   void send_due(Call& call);
   void wait(Call& call);
   void on_silence(Call& call);
-  void note_progress(Call& call);
+  void note_progress(Call& call, bool was_only_late);
   void on_busy(Call& call, const Frame& busy);
   void on_hello(Call& call, Contact from, const Frame& hello);
   void on_receipt(Call& call, const Frame& receipt, std::string_view arrived);

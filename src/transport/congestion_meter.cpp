@@ -170,4 +170,8 @@ bool CongestionMeter::is_congested() const {
   return !is_stale() && std::max(standing_wait() + path_excess_ - kCongested, congestion()) >= kCongested;
 }
 
+bool CongestionMeter::may_be_a_longer_path() const {
+  return std::max(standing_wait() + std::max(path_queue_, path_excess_ - kDetour), elsewhere_) < kCongested;
+}
+
 }  // namespace mosaic::transport

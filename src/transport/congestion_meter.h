@@ -34,6 +34,8 @@ class CongestionMeter {
   Duration elsewhere() const { return is_stale() ? 0us : elsewhere_; }
   Duration congestion() const;
   bool is_congested() const;
+  // Whether that would explain all the signs, whatever the retry account holds. REQUIRES: is_congested().
+  bool may_be_a_longer_path() const;
   // How much longer than usual the middling path's very last round trip took. It may be a queue, or anything else.
   Duration latest_excess() const;
 

@@ -31,7 +31,7 @@ def test_publishes_wait_while_only_two_peers_have_sound_lines(site, size):
     assert sound.sure_tally(saved, near_copy) == {"found": 20}
 
 
-@open_bug("K7-removed-data-on-suspended-holder")
+@open_bug("K7-removed-data-on-suspended-holder", sometimes=True)
 @takes_minutes(1)
 def test_removed_images_leave_a_holder_on_a_bad_line(site):
     peers = site.new_peers(4)
@@ -46,9 +46,10 @@ def test_removed_images_leave_a_holder_on_a_bad_line(site):
     with lines.spoiled_line(3, LARGE_DATAGRAMS):
         for image_id in ids:
             sound[0].erase(image_id)
-        is_empty = until(lambda: postings(slow) == 0, 60)
+        is_empty = until(lambda: not any(map(postings, peers)), 60)
         require(not any(map(postings, sound)), "a holder on a sound line keeps postings")
         require(
             not any(slow.search(descriptors(seed, 300), deadline_ms=300).ids for seed in range(20)), "one is served"
         )
+    require(until(lambda: postings(slow) == 0, 60), "the holder keeps postings even on a sound line")
     assert is_empty

@@ -6,12 +6,11 @@ from collections import Counter
 from contextlib import ExitStack
 
 from .images import descriptors, near_copy
-from .marks import open_bug, takes_minutes
+from .marks import takes_minutes
 from .timing import meanwhile, timed, together
 
 
 @takes_minutes(1)
-@open_bug("batches-of-searches-turn-publishes-away", sometimes=True)
 def test_publishes_pass_beside_steady_batches_of_four_searches(site):
     """Four searches run all the time, and the network is all but idle."""
     peer, *_ = site.found(4, "--impair-delay-ms", 75)

@@ -14,7 +14,7 @@ from PIL import Image, ImageDraw, ImageFilter, ImageFont
 from local_network import PROGRAM, wait_for
 
 from .images import clustered, descriptors, features, one_changed
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import calm_down, sure
 from .pictures import colour, detailed, encoded, save
 from .timing import each, timed, until
@@ -29,8 +29,15 @@ def save_all(peers, images, threads=8):
 
 
 def lacks_on_top(search, image_id):
-    answer = sure(search)
-    return not answer["partial"] and [result["id"] for result in answer["results"][:1]] != [image_id]
+    """A partial answer that lacks it proves nothing either way, so the search is then repeated."""
+    for _ in range(10):
+        answer = sure(search)
+        if [result["id"] for result in answer["results"][:1]] == [image_id]:
+            return False
+        if not answer["partial"]:
+            break
+        time.sleep(1)
+    return True
 
 
 def features_of(file, *options):
@@ -283,29 +290,3 @@ def test_a_region_may_end_a_rounding_error_beyond_the_edge(site):
     peer, *_ = site.found(3)
     answer = peer.search(encoded(detailed(1)), region="0.5,0,0.501,1")
     assert answer.status == 200 or "malformed" not in answer.body["message"]
-
-
-def coin_on_stand(seed):
-    chance, image = random.Random(1), Image.new("RGB", (900, 600), (205, 205, 205))
-    pen = ImageDraw.Draw(image)
-    font = partial(ImageFont.truetype, "/usr/share/fonts/truetype/dejavu/DejaVuSans.ttf")
-    for patch in range(24):
-        x, y = 30 + patch % 6 * 45, 400 + patch // 6 * 45
-        pen.rectangle((x, y, x + 38, y + 38), colour(chance), "black", 3)
-    pen.text((30, 20), "CITY MUSEUM, COIN CABINET", "black", font(44))
-    pen.text((350, 470), "Photographic studio, scale in cm", "black", font(28))
-    disc = Image.new("L", (70, 70))
-    ImageDraw.Draw(disc).ellipse((0, 0, 70, 70), 255)
-    image.paste(
-        Image.blend(detailed(seed).resize(disc.size), Image.new("RGB", disc.size, "peru"), 0.6), (445, 215), disc
-    )
-    return image
-
-
-@open_bug("rescanned-form-is-a-copy-of-others")
-def test_a_small_coin_is_no_copy_of_others_on_the_same_stand(site):
-    peer, *_ = site.found(4)
-    for seed in range(5):
-        peer.save(encoded(coin_on_stand(seed), quality=90))
-    results = sure(lambda: peer.search(encoded(coin_on_stand(5), quality=90)))["results"]
-    assert all(result["match"] == "similar" for result in results)

@@ -1,4 +1,4 @@
-"""One peer's longer round trips hold up neither the clean-up of removals nor other peers' publishes."""
+"""Longer round trips are no overload. They slow the clean-up of removals, but must turn nothing away."""
 
 import heapq
 import itertools
@@ -8,10 +8,12 @@ import socket
 import time
 from collections import Counter
 
-from .images import descriptors
-from .marks import open_bug, takes_minutes
-from .peers import command, settle, succeeded, wait_until_ready
-from .timing import each, meanwhile, steadily
+import pytest
+
+from .images import descriptors, near_copy
+from .marks import open_bug, require, takes_minutes
+from .peers import command, settle, succeeded, sure, wait_until_ready
+from .timing import each, meanwhile, steadily, together
 
 OFFSET = 1000
 
@@ -40,27 +42,103 @@ class Relay:
             self.lines[sender].sendto(data, ("127.0.0.1", to))
 
 
-@takes_minutes(2)
-@open_bug("longer-path-and-removals-refuse-publishes", sometimes=True)
-def test_publishes_pass_after_removals_while_one_peers_path_is_longer(site):
+def found_through_relay(site, before=0, *, all_paths=False):
+    """Four peers, and a function that sets the delay of the first one's path, or of all paths."""
     far, near, *_ = peers = site.new_peers(4)
     relay = Relay(site, peers)
 
-    def longer(*ends):
-        return 0.1 if far.port in ends else 0
+    def set_delay(seconds):
+        relay.delay = lambda *ends: seconds if all_paths or far.port in ends else 0
 
+    set_delay(before)
     init = command("init", "--data", far.data, "--listen", far.address, *far.options, "--peers", 4, "--json")
     for peer in peers:
         peer.invite = json.loads(succeeded(init).stdout)["invite"]
         peer.start()
     wait_until_ready(peers)
+    return peers, set_delay
+
+
+@takes_minutes(2)
+def test_publishes_pass_after_removals_while_one_peers_path_is_longer(site):
+    peers, set_delay = found_through_relay(site)
+    near = peers[1]
     ids = list(near.save_numbered(range(100)).values())
     settle(peers)
     time.sleep(3)
-    relay.delay = longer
+    set_delay(0.1)
     time.sleep(2)
     each(near.erase, ids, 16)
     answers = steadily(lambda n: near.publish(descriptors(1000 + n, 10)), 120, per_second=2)
     refused = {n // 2: answer.body["message"][:50] for n, answer in enumerate(answers) if answer.status != 200}
     print(Counter(answer.status for answer in answers), list(refused), set(refused.values()))
     assert not refused
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(0, 0.11), (0.11, 0.11), (0, 0.06)],
+    ids=["longer", "control_long_from_the_start", "control_a_little_longer"],
+)
+def test_a_peer_whose_path_has_become_longer_refuses_nothing(site, before, after):
+    (far, near, *_), set_delay = found_through_relay(site, before)
+    near.save_numbered(range(10))
+    time.sleep(5)
+    set_delay(after)
+    time.sleep(2)
+    publishes, searches = together(
+        lambda: steadily(lambda n: far.publish(descriptors(1000 + n, 10)).status, 140, per_second=2),
+        lambda: steadily(lambda n: far.search(near_copy(n % 10)).status, 70, per_second=1),
+    )
+    print("publishes", Counter(publishes), "searches", Counter(searches))
+    assert set(publishes + searches) == {200}
+
+
+STILL_REFUSED = open_bug("longer-paths-still-refuse-publishes", sometimes=True)
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize(
+    ("all_paths", "before", "after"),
+    [
+        pytest.param(False, 0, 0.135, id="one_longer", marks=STILL_REFUSED),
+        pytest.param(True, 0, 0.12, id="all_longer", marks=STILL_REFUSED),
+        pytest.param(False, 0.135, 0.135, id="control_one_long_from_the_start"),
+        pytest.param(True, 0.12, 0.12, id="control_all_long_from_the_start"),
+    ],
+)
+def test_peers_that_all_publish_refuse_nothing_after_paths_have_grown(site, all_paths, before, after):
+    peers, set_delay = found_through_relay(site, before, all_paths=all_paths)
+    peers[1].save_numbered(range(10))
+    time.sleep(5)
+    set_delay(after)
+    time.sleep(2)
+
+    def publish(place):
+        return steadily(lambda n: peers[place].publish(descriptors(1000 * (place + 1) + n, 10)), 80, per_second=2)
+
+    by_peer = [Counter(answer.status for answer in answers) for answers in each(publish, range(4))]
+    print(by_peer)
+    statuses = sum(by_peer, Counter())
+    require(set(statuses) <= {200, 503} and statuses[200] >= statuses.total() / 5, by_peer)
+    assert not statuses[503]
+
+
+@takes_minutes(2)
+def test_publishes_pass_beside_renames_while_one_peers_path_is_longer(site):
+    peers, set_delay = found_through_relay(site)
+    near = peers[1]
+    near.save_numbered(range(300))
+    settle(peers)
+    time.sleep(3)
+    set_delay(0.11)
+    time.sleep(2)
+
+    def rename(n):
+        sure(lambda: near.remove_named(f"n{n}"))
+        return near.publish(descriptors(n), name=f"m{n}")
+
+    answers = steadily(rename, 300, per_second=10)
+    answers += steadily(lambda n: near.publish(descriptors(1000 + n, 10)), 40, per_second=2)
+    assert not Counter(answer.body["message"][:50] for answer in answers if answer.status != 200)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from .marks import open_bug, require
+from .marks import require
 from .pictures import picture, rescan, save
 
 
@@ -173,11 +173,10 @@ def test_a_twin_keeps_its_texts_when_it_is_replaced_in_a_later_sync(site):
     assert listed(peer) == [("1.jpg", "Work 1"), ("2.jpg", "Work 2")]
 
 
-@open_bug("renumbered-documents-that-share-a-page")
 def test_renumbered_documents_that_share_a_page_keep_their_titles(site):
     peer, *_ = site.found(3)
     for number in (1, 2):
         sync(peer, save(f"scans/{number}.tif", picture(9), picture(number)), "--title", f"Work {number}")
     Path("scans/2.tif").rename("scans/3.tif"), Path("scans/1.tif").rename("scans/2.tif")
     sync(peer, "scans", "--replace")
-    assert [title for name, title in listed(peer) if name == "2.tif"] == ["Work 1"] * 2
+    assert listed(peer)[2:] == [("2.tif", "Work 1")] * 2 + [("3.tif", "Work 2")] * 2

@@ -9,7 +9,7 @@ import pytest
 
 from .faults import cut, heal, on_own_disks
 from .images import descriptors, near_copy
-from .marks import needs_many_cores, open_bug, require, takes_minutes
+from .marks import needs_many_cores, require, takes_minutes
 from .peers import (
     finish,
     found,
@@ -179,7 +179,7 @@ def test_a_survivor_may_restart_during_a_recovery(site):
 
 @takes_minutes(2)
 @pytest.mark.parametrize("fault", ["restart", "pause"])
-@pytest.mark.parametrize("seconds", [1.5, 4.5])  # The invitation goes out after 3 s, so the last is the control.
+@pytest.mark.parametrize("seconds", [1.5, 4.5])  # Before the second round of calls, and before the invitation.
 def test_a_survivor_may_be_away_for_a_while_during_a_recovery(site, seconds, fault):
     peers = site.found(5)
     first, second, *dead = peers
@@ -242,7 +242,6 @@ def test_a_recovery_fails_and_loses_nothing_while_a_survivors_disk_is_full(site)
     assert until(lambda: first.tally(saved) == {"found": 40}, 40)
 
 
-@open_bug("restart-revives-an-unfinished-recover", sometimes=True)
 @takes_minutes(3)
 def test_a_restart_does_not_revive_an_unfinished_recover(site):
     peers = site.found(7)
@@ -252,7 +251,7 @@ def test_a_restart_does_not_revive_an_unfinished_recover(site):
     kill(missing)
     time.sleep(12)
     first_try = absentee.begin("recover", "--accept-data-loss")
-    # The invitations go out after 3 s, and the command takes 6.
+    # It has heard them twice after 3 s, and the command takes 6.
     time.sleep(4.5)
     for peer in invited:
         cut(absentee, peer)
@@ -282,3 +281,59 @@ def test_a_restart_does_not_revive_an_unfinished_recover(site):
     # Even if the three happen to hold every range, they must still be one network with the others.
     (latest,) = missing[0].save_numbered([100]).values()
     assert first.has(latest)
+
+
+@takes_minutes(2)
+def test_a_restart_does_not_revive_an_invitation(site):
+    recoverer, follower, invited, *missing = site.found(7)
+    saved = invited.save_numbered(range(30))
+    for peer in missing:
+        peer.pause()
+    time.sleep(12)
+    recovery = recoverer.begin("recover", "--accept-data-loss")
+    # The invitations go out after 6 s, and the new root once all have replied.
+    time.sleep(4.5)
+    follower.pause()
+    time.sleep(4.5)
+    invited.kill()
+    follower.resume()
+    done = finish(recovery)
+    require("the network goes on with the 3 peers" in recoverer.log(), "the recovery has not taken its root")
+    stop([recoverer, follower])
+
+    for peer in missing:
+        peer.resume()
+    invited.start()
+    saved |= invited.save_numbered(range(30, 60))
+    start([recoverer, follower])
+    time.sleep(10)
+    saved |= missing[0].save_numbered(range(60, 70))
+    assert invited.sure_tally(saved) == {"found": 70}
+    assert done.returncode != 0 and "unfinished" in done.stderr and invited.address in done.stderr
+
+
+@takes_minutes(3)
+@pytest.mark.parametrize("seconds", [0, 10])  # The last is the control.
+def test_a_recovery_soon_after_a_start_asks_every_running_peer(site, seconds):
+    returner, survivor, *dead = peers = site.found(5)
+    saved = returner.save_numbered(range(40))
+    settle(peers)
+    returner.stop()
+    newer = site.join(survivor, 2)
+    time.sleep(40)
+    settle([survivor, *dead, *newer])
+    saved |= survivor.save_numbered(range(100, 160))
+    # A power cut that three machines do not survive.
+    kill([survivor, *dead, *newer])
+    start([survivor, *newer])
+    time.sleep(10)
+
+    # As in `systemctl start mosaic; mosaic recover …`, on a line with a round trip of 50 ms.
+    returner.start("--impair-delay-ms", 50)
+    until(returner.status, 5, 0.02)
+    time.sleep(seconds)
+    if returner.run("recover", "--accept-data-loss").returncode != 0:
+        time.sleep(10)
+        returner.must("recover", "--accept-data-loss")
+    until(lambda: not returner.tally(saved)["unsure"], 30)
+    assert returner.tally(saved) == {"found": 100}, [peer.status()["health"] for peer in newer]

@@ -172,4 +172,6 @@ def test_one_death_among_slow_disks_stops_reads_only_briefly(site):
         seconds = steadily(unreadable, 90, per_second=1)
     require(running(peers) == peers[:4], "another peer has died")
     require(until(lambda: peers[0].get(ids[0]).status == 200, 60), "reads do not return with sound disks")
-    assert max(map(sum, zip(*seconds, strict=True))) <= 8
+    worst = max(map(sum, zip(*seconds, strict=True)))
+    require(worst <= 40, f"an image was unreadable for {worst} s, which is more than the known issue")
+    assert worst <= 8

@@ -24,6 +24,23 @@ def test_three_of_four_take_writes_whichever_was_off(site, seconds):
     require(first.sure_tally(saved) == {"found": 20}, "images are lost")
 
 
+@takes_minutes(3)
+def test_a_recovery_loses_nothing_after_two_of_four_have_died_in_turn(site):
+    first, second, third, fourth = site.found(4)
+    fourth.kill()
+    time.sleep(60)
+    saved = first.save_numbered(range(20))
+    third.kill()
+    assert until(lambda: "has lost its quorum" in first.run("status").stdout, 60, pause=1)
+    newcomer = site.new_peer()
+    newcomer.invite = first.new_invite()
+    newcomer.start()
+    time.sleep(10)
+    second.must("recover", "--accept-data-loss")
+    assert until(lambda: newcomer.publish(descriptors(100), deadline_ms=3000).status == 200, 60)
+    assert newcomer.sure_tally(saved) == {"found": 20}
+
+
 def put_back(peers):
     for peer in peers:
         shutil.rmtree(peer.data)

@@ -24,8 +24,12 @@ def merge(word, successor):
     return struct.pack("<4BQQ", 1, 1, 4, 1, word, successor)
 
 
+def stripe(word, fanout):
+    return struct.pack("<4BQI", 1, 2, 4, fanout, word, 0)
+
+
 def stripe_in_two(word):
-    return struct.pack("<4BQI", 1, 2, 4, 2, word, 0)
+    return stripe(word, 2)
 
 
 def first_successor(word, fanout, centres=b""):

@@ -20,6 +20,13 @@ def network():
 
 
 @pytest.fixture
+def new_network():
+    """For tests that sync under names which others use too, since a name remembers its removals."""
+    with running_network(5) as running:
+        yield running
+
+
+@pytest.fixture
 def new_descriptors(request):
     """Makes descriptors that no other test has."""
     generator = np.random.default_rng(list(request.node.nodeid.encode()))

@@ -194,11 +194,34 @@ def test_up_does_not_take_another_clusters_peers_for_its_own(tmp_path):
     assert done.returncode == 1 and "another program answers" in done.stderr
 
 
-def test_options_that_no_peer_takes_are_not_saved():
+def test_options_that_no_peer_takes_are_not_saved(tmp_path):
+    (tmp_path / "typo.conf").write_text("max-dsik = 1GB\n")
+    named_for = {
+        ("--bogus",): "--bogus",
+        ("--machine", "a"): "--machine",
+        ("--token-file", tmp_path / "token"): "--token-file",
+        ("--advertise", "nonsense"): "--advertise",
+        ("--config", tmp_path / "typo.conf"): "max-dsik",
+    }
     with running_network(3) as running:
-        done = mosaic("cluster", "up", "--dir", running.folder, "--", "--bogus", check=False)
-        assert done.returncode == 1 and "--bogus" in done.stderr
-        assert "--bogus" not in (running.folder / "cluster.json").read_text()
+        saved = (running.folder / "cluster.json").read_text()
+        for options, cause in named_for.items():
+            done = mosaic("cluster", "up", "--dir", running.folder, "--", *options, check=False)
+            assert done.returncode == 1 and cause in done.stderr, options
+            assert (running.folder / "cluster.json").read_text() == saved
+
+
+@pytest.mark.parametrize("options", [("--config", "../peer.conf"), ("--config=../peer.conf",)])
+def test_a_cluster_with_a_config_file_restarts_from_another_folder(tmp_path, monkeypatch, options):
+    (tmp_path / "peer.conf").write_text("no-adapt = true\n")
+    with running_network(3) as running:
+        (tmp_path / "work").mkdir()
+        monkeypatch.chdir(tmp_path / "work")
+        running.cluster("up", "--", *options)
+        running.cluster("down")
+        monkeypatch.chdir(running.folder)
+        (tmp_path / "work").rmdir()
+        assert mosaic("cluster", "up", "--dir", running.folder, check=False).returncode == 0
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])

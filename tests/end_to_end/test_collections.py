@@ -14,11 +14,13 @@ from local_network import mosaic, wait_for
 
 
 @pytest.fixture
+def network(new_network):
+    return new_network
+
+
+@pytest.fixture
 def peer(network):
-    """A peer of a network in which nothing is listed."""
-    yield network.peers[0]
-    if listings := network.peers[0].ask("list")["listings"]:
-        network.peers[0].run("remove", *{listing["id"] for listing in listings})
+    return network.peers[0]
 
 
 @pytest.fixture

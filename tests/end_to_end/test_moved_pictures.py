@@ -69,11 +69,10 @@ def test_a_rescan_takes_the_texts_of_an_earlier_scan_that_was_set_aside(peer, sc
 
 
 def test_a_sync_does_not_take_the_last_listing_of_a_picture_that_it_skips(peer, scan):
-    for pictures in ([1, 2, 3], [2, 3]):
-        number(scan, *pictures)
-        *_, last = ids_by_file(peer, "scans", "--replace").values()
-    peer.run("remove", "--name", "3.tif")
-    number(scan, 4, 2, 3)
+    number(scan, 3, 3)
+    *_, last = ids_by_file(peer, "scans").values()
+    peer.run("remove", "--name", "2.tif")
+    Path("scans/2.tif").rename("scans/3.tif"), scan("scans/1.tif", 4)
     assert f"keeps {last}" in peer.run("publish", "scans", "--replace").stdout
     assert last in titles(peer)
 

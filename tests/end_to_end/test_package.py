@@ -17,6 +17,7 @@ def test_the_unpacked_package_publishes_and_finds_a_picture(tmp_path, monkeypatc
     subprocess.run(["cpack", "-B", tmp_path], cwd=build, check=True)
     (package,) = tmp_path.glob("mosaic_*.deb")
     assert b"libvips42" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"])
+    assert b"python3-numpy" in subprocess.check_output(["dpkg-deb", "--field", package, "Recommends"])
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path], check=True)
     assert (
         "Apache" in (tmp_path / "usr/share/doc/mosaic/copyright").read_text()

@@ -48,6 +48,7 @@ def test_refusals_carry_their_code(network, client, new_descriptors):
         (lambda: client.publish(np.full((5, 128), np.nan)), "bad_request"),
         (lambda: client.search(b"no picture"), "unsupported_type"),
         (lambda: client.get("0" * 32), "not_found"),
+        (lambda: client.publish(new_descriptors(), title=float("nan")), "bad_request"),
         (lambda: Client(network.peers[0].url).publish(new_descriptors()), "unauthorized"),
     ]:
         with pytest.raises(MosaicError) as refused:

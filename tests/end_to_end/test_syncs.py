@@ -16,10 +16,8 @@ from mosaic_client import Client, MosaicError
 
 
 @pytest.fixture
-def peer(network):
-    yield network.peers[0]
-    if ids := {listing["id"] for listing in network.peers[0].ask("list")["listings"]}:
-        network.peers[0].run("remove", *ids)
+def peer(new_network):
+    return new_network.peers[0]
 
 
 @pytest.fixture

@@ -23,6 +23,7 @@ namespace {
 
 using Kind = vision::Refusal::Kind;
 using vips::VImage;
+using namespace std::string_literals;
 
 std::string pixels_of(const VImage& picture) {
   size_t size = 0;
@@ -666,6 +667,43 @@ TEST_F(Viewer, AHeicOrAvifWithOtherBytesInsideIsRefused) {
       std::string file = whole;
       std::generate_n(&file[file.size() * tenths / 10], 64, [&] { return tenths % 2 == 0 ? 0 : draw(); });
       expect_refusal(extractor_.extract(file), Kind::unreadable, "damaged");
+    }
+  }
+}
+
+TEST_F(Viewer, AValidHeicOrAvifThatCannotBeReadIsCalledRare) {
+  const auto box = [](std::string_view type, const std::string& body) {
+    const size_t size = body.size() + 8;
+    return std::string{'\0', '\0', static_cast<char>(size >> 8), static_cast<char>(size)}.append(type) + body;
+  };
+  for (const char* format : {".heic[strip]", ".avif[effort=0,strip]"}) {
+    SCOPED_TRACE(format);
+    const std::string whole = saved_as(painting_, format);
+    const auto body_of = [&](std::string_view type) {
+      const size_t at = whole.find(type);
+      return whole.substr(at + 4, (static_cast<uint8_t>(whole[at - 2]) << 8) + static_cast<uint8_t>(whole[at - 1]) - 8);
+    };
+    // A header at the file's end moves none of the coded data.
+    const std::string headless = std::string(whole).replace(whole.find("meta"), 4, "free");
+    expect_shows(headless + box("meta", body_of("meta")), painting_);
+    expect_refusal(extractor_.extract(headless + "\0\0\0\0meta"s + body_of("meta")), Kind::unreadable, "rare variant");
+
+    // Item 9 is the primary picture. It is derived from item 1, and has that one's size, the second property.
+    std::string items = body_of("iinf") + box("infe", "\2\0\0\0\0\x09\0\0iden\0"s);
+    std::string links = body_of("ipma") + "\0\x09\1\2"s;
+    ++items[5];
+    ++links[7];
+    const std::string derived =
+        headless + box("meta", "\0\0\0\0"s + box("hdlr", body_of("hdlr")) + box("pitm", "\0\0\0\0\0\x09"s) +
+                                   box("iloc", body_of("iloc")) + box("iinf", items) +
+                                   box("iref", "\0\0\0\0"s + box("dimg", "\0\x09\0\1\0\1"s)) +
+                                   box("iprp", box("ipco", body_of("ipco")) + box("ipma", links)));
+    expect_refusal(extractor_.extract(derived), Kind::unreadable, "rare variant");
+
+    const std::string start = whole.substr(0, whole.find("iinf"));
+    for (const std::string& broken : {start, start + std::string(whole.size() - start.size(), '\0'),
+                                      std::string(whole).replace(start.size(), 40, 40, '\0')}) {
+      expect_refusal(extractor_.extract(broken), Kind::unreadable, "damaged");
     }
   }
 }

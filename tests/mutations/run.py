@@ -10,6 +10,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,7 +20,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "build-mutations"
 TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests", "storage_tests"]
-SECONDS_FOR_SHARD = 120
+SECONDS_FOR_TEST = 300
 TIMED_OUT = " (timed out)"
 
 
@@ -39,6 +40,23 @@ class Mutation:
                 raise LookupError(f"{self.name}: {edit['file']} has {count} occurrences of {edit['find']!r}")
             texts[path] = text.replace(edit["find"], edit["replace"])
         return texts
+
+
+@dataclass
+class Test:
+    program: str
+    name: str
+    seconds: float = 0  # How long it took without a mutation.
+
+    def failure(self) -> str | None:
+        started = time.monotonic()
+        limit = ["timeout", "--verbose", str(SECONDS_FOR_TEST)]
+        output = output_if_failed([*limit, self.program, f"--gtest_filter={self.name}", "--gtest_break_on_failure"])
+        self.seconds = self.seconds or time.monotonic() - started
+        if output is None:
+            return None
+        # On a busy machine a sound test can run out of time too.
+        return self.name + TIMED_OUT if "timeout: sending signal" in output else self.name
 
 
 def load_mutations() -> list[Mutation]:
@@ -75,28 +93,24 @@ def build(target: str, jobs: int) -> str:
     return f"build/bin/{target}"
 
 
-def failing_test_in_shard(program: str, shard: int, shards: int) -> str | None:
-    sharding = [f"GTEST_SHARD_INDEX={shard}", f"GTEST_TOTAL_SHARDS={shards}"]
-    output = output_if_failed(
-        ["env", *sharding, "timeout", "--verbose", str(SECONDS_FOR_SHARD), program, "--gtest_break_on_failure"]
-    )
-    if output is None:
-        return None
-    # A test that stops the program is the last one to have started.
-    test = str([program, *re.findall(r"\[ RUN +\] (\S+)", output)][-1])
-    # On a busy machine a sound test can run out of time too.
-    return test + TIMED_OUT if "timeout: sending signal" in output else test
+def list_tests(jobs: int) -> list[Test]:
+    tests = []
+    for target in TEST_PROGRAMS:
+        program = build(target, jobs)
+        listing = subprocess.check_output([program, "--gtest_list_tests"], cwd=SCRATCH, text=True)
+        for suite, cases in re.findall(r"^(\S+\.)(?: .*)?\n((?:  .*\n)+)", listing, re.MULTILINE):
+            tests += [Test(program, suite + case.split()[0]) for case in cases.splitlines()]
+    return tests
 
 
-def failing_test(jobs: int) -> str | None:
-    for name in TEST_PROGRAMS:
-        program = build(name, jobs)
-        with ThreadPoolExecutor(jobs) as pool:
-            failures = pool.map(failing_test_in_shard, [program] * jobs, range(jobs), [jobs] * jobs)
-        # A failed assertion is better evidence than a hang.
-        if failure := min(filter(None, failures), key=lambda test: test.endswith(TIMED_OUT), default=None):
-            return failure
-    return None
+def failing_test(tests: list[Test], jobs: int) -> str | None:
+    """Runs the quickest first. They are those of a single rule, and notice most mutations."""
+    for target in TEST_PROGRAMS:
+        build(target, jobs)
+    with ThreadPoolExecutor(jobs) as pool:
+        failure = next(filter(None, pool.map(Test.failure, sorted(tests, key=lambda test: test.seconds))), None)
+        pool.shutdown(cancel_futures=True)
+    return failure
 
 
 def failing_seed(seeds: int, jobs: int) -> str | None:
@@ -105,18 +119,21 @@ def failing_seed(seeds: int, jobs: int) -> str | None:
     return ", ".join(re.findall(r"(seed \d+) FAILED: (.*?)(?: at [\d.]+ s|\n)", output)[0]) if output else None
 
 
-def find_failure(arguments: argparse.Namespace) -> str | None:
-    test = None if arguments.only == "seeds" else failing_test(arguments.jobs)
+def find_failure(tests: list[Test], arguments: argparse.Namespace) -> str | None:
+    test = None if arguments.only == "seeds" else failing_test(tests, arguments.jobs)
     return test or (None if arguments.only == "tests" else failing_seed(arguments.seeds, arguments.jobs))
 
 
-def try_mutation(mutation: Mutation, arguments: argparse.Namespace) -> bool:
+def try_mutation(mutation: Mutation, tests: list[Test], arguments: argparse.Namespace) -> bool:
     mutated = mutation.mutated_files(SCRATCH)
     originals = {path: path.read_text() for path in mutated}
     try:
         for path, text in mutated.items():
             path.write_text(text)
-        failure = find_failure(arguments)
+        failure = find_failure(tests, arguments)
+    except RuntimeError as error:
+        print(f"{mutation.name:32} {error}", flush=True)
+        return False
     finally:
         for path, text in originals.items():
             path.write_text(text)
@@ -147,10 +164,11 @@ def main() -> int:
         print("\n".join(stale) or f"all {len(mutations)} mutations apply")
         return 1 if stale else 0
     copy_source()
-    if failure := find_failure(arguments):
+    tests = list_tests(arguments.jobs)
+    if failure := find_failure(tests, arguments):
         print(f"{failure} fails without any mutation")
         return 1
-    results = [try_mutation(mutation, arguments) for mutation in mutations]
+    results = [try_mutation(mutation, tests, arguments) for mutation in mutations]
     return 0 if all(results) else 1
 
 

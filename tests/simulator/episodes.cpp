@@ -28,7 +28,7 @@ struct Load {
 };
 
 void recover_at(Simulation& simulation, Peer& peer) {
-  const size_t rebuilt = simulation.world.run(peer.node->dht().force_recovery()).size();
+  const size_t rebuilt = simulation.world.run(peer.node->dht().force_recovery()).rebuilt.size();
   simulation.cluster.note(fmt::format("recover at {} has rebuilt {} ranges", peer.name(), rebuilt));
 }
 
@@ -94,6 +94,12 @@ std::vector<Peer*> Episodes::partners() {
   return peers;
 }
 
+bool Episodes::has_leftover_voters() {
+  const std::vector<Peer*> peers = cluster_.members();
+  return peers.size() == kSmallestNetwork && simulation_.largest_size > kSmallestNetwork &&
+         std::ranges::any_of(peers.front()->node->dht().status().ranges, &dht::RangeStatus::unanimous);
+}
+
 void Episodes::kill(std::span<Peer* const> victims) {
   simulation_.faults.add(Fault::death, victims.size());
   for (Peer* peer : victims) {
@@ -112,6 +118,7 @@ void Episodes::leave_beside_deaths() {
   const Load load(simulation_, wide_);
   const std::vector<Peer*> peers = partners();
   const size_t deaths = std::min(kMostCrashes, (peers.size() - 1) / 2);
+  const bool needs_recovery = has_leftover_voters();
   kill(std::span(peers).first(deaths));
   simulation_.run_for(random_.between({}, 5s));
   Peer& leaver = *peers[deaths];
@@ -120,6 +127,11 @@ void Episodes::leave_beside_deaths() {
   join(deaths + 1);
   // It has left by then, or given up.
   simulation_.run_until([&] { return !leaver.up(); }, Cluster::kTimeToLeave);
+  if (needs_recovery) {
+    simulation_.faults.add(Fault::death_of_leftover_voter);
+    recover_at(simulation_, simulation_.any_running_peer());
+    backups_.clear();
+  }
 }
 
 void Episodes::recover_beside_deaths() {

@@ -30,6 +30,8 @@ class Episodes {
   size_t lose_holders_but_one_that_is_behind();
   size_t lose_largest_machine();
 
+  // Whether three peers are left of more, and some range takes all their votes. One death then needs a `recover`.
+  bool has_leftover_voters();
   // All members in a random order, the holders of one range first.
   std::vector<Peer*> partners();
   void kill(std::span<Peer* const> victims);

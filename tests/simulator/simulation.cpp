@@ -78,6 +78,7 @@ void Simulation::require_settling() {
       checker.report("recovery", *reason);
     }
   }
+  largest_size = std::max(largest_size, cluster.members().size());
   cluster.note(failed() ? "the network has not settled" : "the network has settled");
 }
 

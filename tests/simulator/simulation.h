@@ -34,6 +34,8 @@ class Simulation {
   Users users;
   Censor censor;
   FaultCounts faults;
+  // The most members with which the network has settled.
+  size_t largest_size = 0;
 
  private:
   void watch_epochs();

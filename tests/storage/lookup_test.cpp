@@ -200,6 +200,9 @@ TEST(StoreLookup, ACodeBesideAVeryCommonOneIsCutShortAndSaysSo) {
     const Nearest nearest = rig.store->look_up({.word = kWord, .code = beside});
     EXPECT_EQ(nearest.hit_count, 4);
     cut_short += nearest.is_cut_short ? 1 : 0;
+    std::vector<Nearest> aside;
+    rig.world.run(rig.store->look_up_aside({{.word = kWord, .code = beside}}, &aside));
+    EXPECT_EQ(aside.at(0).is_cut_short, nearest.is_cut_short);
   }
   EXPECT_GT(cut_short, 0);
 }

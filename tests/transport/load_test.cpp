@@ -180,6 +180,8 @@ TEST_F(Load, ABacklogOfWritesWaitsAtTheCallerAndNoneIsDropped) {
   }
   world.run_for(2500ms);
   const uint64_t dropped = server->counters().requests_dropped[static_cast<size_t>(Priority::write)];
+  EXPECT_GE(answered, 160);
+  EXPECT_LE(dropped, 380);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, kCalls), "answered");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped, 0), "dropped");
 }
@@ -191,6 +193,7 @@ TEST_F(Load, WritesToAPeerThatIgnoresResendsWaitAtTheCaller) {
     world.run_for(100ms);
   }
   const uint64_t sent = client.counters().sent[static_cast<size_t>(Priority::write)].messages;
+  EXPECT_LE(client.counters().sent[static_cast<size_t>(Priority::write)].datagrams, 100);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent, 10), "sent");
 }
 

@@ -80,6 +80,71 @@ TEST_F(Retries, RepliesThatFastClocksHeldForLongAreNoSignOfAQueue) {
   }
 }
 
+// Three neighbours that keep each write for as long as a round trip of their own takes, as first holders do.
+class LongerPath : public Pair {
+ protected:
+  static constexpr Method kHeld{.id = 2, .priority = Priority::write};
+  static constexpr Method kHeartbeat{.id = 3, .priority = Priority::control};
+
+  LongerPath() {
+    for (int count = 0; count < 3; ++count) {
+      simulated::Host& host = world.add_host();
+      Rpc& neighbour = neighbours.emplace_back(host.runtime(), kSecret, host.address());
+      neighbour.serve(kHeartbeat, [](const Request& request) { request.reply(""); });
+      neighbour.serve(kHeld, [this](Request request) {
+        replies.emplace_back(world.clock()).set(world.now() + hold, [reply = std::move(request.reply)] { reply(""); });
+      });
+    }
+  }
+
+  // Each gets five writes and a heartbeat a second. Returns the highest congestion.
+  Duration work_for(Duration length) {
+    Duration highest{};
+    for (int step = 0; step < length / 200ms; ++step, world.run_for(200ms)) {
+      for (Rpc& neighbour : neighbours) {
+        calls.push_back(
+            client.start(neighbour.self(), kHeld, write, {.timeout = 5s}, [](const std::optional<Reply>&) {}));
+        if (step % 5 == 0) {
+          calls.push_back(
+              client.start(neighbour.self(), kHeartbeat, "", {.resend = false}, [](const std::optional<Reply>&) {}));
+        }
+      }
+      highest = std::max(highest, client.congestion());
+    }
+    return highest;
+  }
+
+  const std::string write = noise(500);
+  Duration hold{};
+  std::deque<Rpc> neighbours;
+  std::deque<Timer> replies;
+  std::vector<Rpc::Call> calls;
+};
+
+TEST_F(LongerPath, ResendsOfWhatWasOnlyLateAreNoSignOfAQueue) {
+  // After the first the reply overtakes the resend's receipt, and after the second it follows it.
+  for (const Duration held : {220ms, 500ms}) {
+    world.fabric().set_all_links({});
+    hold = 0ms;
+    work_for(5s);
+    world.fabric().set_all_links({.delay = 110ms});
+    hold = held;
+    const uint64_t resent = client.counters().datagrams_resent;
+    EXPECT_LT(work_for(60s), 3ms) << held;
+    EXPECT_GT(client.counters().datagrams_resent - resent, 2 * RetryAccount::kMostSaved) << held;
+    EXPECT_FALSE(client.is_congested()) << held;
+  }
+}
+
+TEST_F(LongerPath, ThatAlsoLosesMuchIsAQueueThatOverflows) {
+  work_for(5s);
+  world.fabric().set_all_links({.delay = 110ms});
+  world.fabric().set_filter([this](Address, Address, std::string_view datagram) {
+    return datagram.size() < write.size() || world.random().chance(0.5);
+  });
+  EXPECT_GT(work_for(20s), 100ms);
+}
+
 class Signal : public ::testing::Test {
  protected:
   // Once a second, as heartbeats are. `of` gives each peer's queue delay and round trip.

@@ -121,7 +121,8 @@ void Batch::report(const Json& result) {
   }
   if (result.contains("error")) {
     fmt::print(stderr, "{}: {}: {}\n", shown(result["status"]), shown(result["file"]), shown(result["message"]));
-  } else if (!options_.json) {
+  }
+  if (!options_.json && (!result.contains("error") || result.contains("keeps"))) {
     fmt::print("{}", describe_(result));
     std::fflush(stdout);
   }

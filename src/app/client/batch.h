@@ -23,7 +23,8 @@ inline bool is_ignored(const InputFile& file, const Rejected& rejected) {
 }
 
 // Each file's result is an object with its "file" and a "status". A file that was rejected has the status "failed", or
-// "ignored" if it was optional and is no image, with an "error" and a "message".
+// "ignored" if it was optional and is no image, with an "error" and a "message". One that failed in part also has
+// "keeps", and is described like a good one.
 class Batch {
  public:
   // Returns the file's result, without "file". It runs on any thread. After null, it is called again in the next pass,

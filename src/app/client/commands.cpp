@@ -57,8 +57,9 @@ class Commands {
         ->capture_default_str()
         ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
-    command.add_flag("--force", options.force,
-                     "Publish unchanged files too, and files and thumbnails that you removed");
+    command.add_flag(
+        "--force", options.force,
+        "Publish unchanged files too, those that you removed and, without --replace, withdrawn thumbnails");
     command.add_flag("--dry-run", options.dry_run, "Only show what would be published and removed");
     command.add_flag("--no-thumbnails", options.no_thumbnails,
                      "Send no small copy of the picture, and withdraw earlier ones");

@@ -4,20 +4,12 @@
 #include <ranges>
 
 #include "app/client/label_change.h"
-#include "app/client/output.h"
-#include "app/http/text.h"
 
 namespace mosaic::app::client {
 namespace {
 
 // A name that more images have says nothing about any one of them.
 constexpr size_t kMostNamesakesAsked = 16;
-
-// Among listings, the one whose `key` has that value, or null.
-Json listing_with(const Json& listings, const char* key, const std::string& value) {
-  const auto found = std::find_if(listings.begin(), listings.end(), [&](const Json& one) { return one[key] == value; });
-  return found == listings.end() ? Json() : *found;
-}
 
 bool has_all_postings(PeerClient& peer, const std::string& id) {
   try {
@@ -46,7 +38,7 @@ FileListings::FileListings(BatchWorker& worker, const InputFile& file, const std
       file_(file),
       name_(name),
       published_(published),
-      rules_(rules) {}
+      rules_(std::move(rules)) {}
 
 void FileListings::read() {
   features = read_pages(file_, worker_.extractors);
@@ -74,7 +66,10 @@ void FileListings::look() {
                      .stays_removed = shows_removal && !outlives_removal,
                      .outlives_removal = outlives_removal});
     Page& page = pages.back();
-    page.has_arrived = last == nullptr || std::ranges::count(last->ids, id) == 0 || published_.has_left(page.id, name_);
+    page.has_lost_last_name = has_lost_its_last_name(id, record);
+    page.stays_removed = page.stays_removed || (rules_.keeps_removals && page.has_lost_last_name && !page.is_listed());
+    page.has_arrived = page.is_new() || last == nullptr || std::ranges::count(last->ids, id) == 0 ||
+                       published_.has_left(page.id, name_);
     std::copy_if(listings.begin(), listings.end(), std::back_inserter(page.other_listings),
                  [&](const Json& one) { return one != page.listing; });
     page.later_listings = std::find(listings.begin(), listings.end(), page.listing) - listings.begin();
@@ -87,6 +82,7 @@ void FileListings::look() {
   stand_ins.clear();
   stood_for.clear();
   removed_before_.clear();
+  forgotten_removals_.clear();
   removed_by_name_.clear();
   listed_elsewhere_.clear();
   if (std::ranges::any_of(pages, &Page::is_new)) {
@@ -95,6 +91,7 @@ void FileListings::look() {
     for (const auto& [id, then] : find_last_images(catalogue, removed)) {
       read_departed(id, then);
     }
+    find_forgotten_removal(catalogue, removed);
   }
 }
 
@@ -122,21 +119,45 @@ bool FileListings::is_still_published(const Json& record) const {
           (record.at("removed") == false || published_.was_replaced_after_removal(id)));
 }
 
-// Whether the file has held something else since the image lost this name. If not, the user took the name away.
+// Whether this very file had the image under a name that has been removed since, whatever other listings it has.
+bool FileListings::has_lost_its_last_name(search::ImageId id, const Json& record) const {
+  const Json& listings = record.at("listings");
+  if (listings.empty() || record.at("any_name_removed") == false) {
+    return false;
+  }
+  const PublishedFiles::State* last = published_.last_state_of_moved(file_.path);
+  const bool is_listed = !listing_with(listings, "name", name_).is_null();
+  return last != nullptr && std::ranges::count(last->ids, id) > 0 &&
+         (is_listed || !record.value("name_removed", false)) &&
+         (std::none_of(listings.begin(), listings.end(),
+                       [&](const Json& one) { return published_.was_last_named(file_.path, one["name"]); }) ||
+          (!is_listed && has_lost_name_in_this_folder(id, listings)));
+}
+
+// Whether the image was elsewhere when it lost this name. If not, the user took the name away.
 bool FileListings::has_moved_here(search::ImageId id, const Json& catalogue) const {
   const PublishedFiles::State* last = published_.last_state(file_.path);
+  const auto last_seen = [&](const std::string& image) -> size_t {
+    const PublishedFiles::State* listed = published_.state_listed_as(image, name_);
+    const PublishedFiles::State* held = published_.state_with(file_.path, image);
+    return std::max(listed != nullptr ? listed->order + 1 : 0, held != nullptr ? held->order + 1 : 0);
+  };
   const auto is_successor = [&](const Json& listing) {
     const std::string other = listing["id"];
-    return std::ranges::count(ids, other, &search::ImageId::text) == 0 && is_earlier(other);
+    return std::ranges::count(ids, other, &search::ImageId::text) == 0 && is_earlier(other) &&
+           last_seen(other) >= last_seen(id.text());
   };
-  return (last != nullptr && std::ranges::count(last->ids, id) == 0) ||
-         std::count_if(catalogue.begin(), catalogue.end(), is_successor) >= std::ssize(ids);
+  const auto missing = std::ranges::count_if(
+      ids, [&](search::ImageId page) { return listing_with(catalogue, "id", page.text()).is_null(); });
+  return (last != nullptr && std::ranges::count(last->ids, id) == 0) || published_.has_left(id.text(), name_) ||
+         std::count_if(catalogue.begin(), catalogue.end(), is_successor) >= std::max<ptrdiff_t>(missing, 1);
 }
 
 // Another folder may hold an unrelated file of the same name, however alike the two look. An image is an earlier
-// state of this file only if it was published from the same path, or if the user chose the name.
+// state of this file only if it last got the name from the same path, or if the user chose the name.
 bool FileListings::is_earlier(const std::string& id) const {
-  return rules_.name_is_chosen || published_.state_with(file_.path, id) != nullptr;
+  return rules_.name_is_chosen || (published_.state_with(file_.path, id) != nullptr &&
+                                   !published_.is_listed_from_elsewhere(file_.path, id, name_));
 }
 
 const std::vector<FormerId>& FileListings::read_former_ids() {
@@ -286,95 +307,28 @@ void FileListings::read_departed(search::ImageId id, const PublishedFiles::State
   const Json record = worker_.peer.own_record(id.text(), name_);
   departed.push_back({.listing = {{"id", id.text()}}, .is_thumbnail_withdrawn = has_withdrawal(record), .state = then});
   if (!record.at("listings").empty()) {
-    (record.value("name_removed", false) ? removed_by_name_ : listed_elsewhere_).insert(id.text());
+    const bool has_lost_name =
+        record.value("name_removed", false) ||
+        (listing_with(record.at("listings"), "name", name_).is_null() && has_lost_its_last_name(id, record));
+    (has_lost_name ? removed_by_name_ : listed_elsewhere_).insert(id.text());
   } else if (was_removed(record) && !is_still_published(record)) {
     removed_before_.push_back(id);
   }
 }
 
-void FileListings::add_to(FolderSurvey& survey) const {
-  for (const Page& page : pages) {
-    survey.note_held(page.id, name_);
-    if (page.has_arrived) {
-      survey.note_arrived(page.id);
-    }
-  }
-  for (const EarlierImage& image : earlier) {
-    survey.note_vacated(image.id(), name_);
-  }
-}
-
-bool FileListings::needs_survey() const {
-  const auto may_have_moved = [](const Page& page) {
-    return page.has_arrived ? !page.other_listings.empty() : !page.stays_removed && page.later_listings > 0;
-  };
-  return !earlier.empty() || !departed.empty() || std::ranges::any_of(pages, may_have_moved);
-}
-
-// Whether the image was published under that name from the same folder as this file, from a path that is now empty.
-bool FileListings::is_name_of_vanished_file(const std::string& id, const std::string& name) const {
-  const std::string own = as_utf8(file_.name);
-  const std::string path = file_.path;
-  if (!name_.ends_with(own) || !path.ends_with(file_.name)) {
-    return false;
-  }
-  const std::string prefix = name_.substr(0, name_.size() - own.size());
-  if (!name.starts_with(prefix)) {
-    return false;
-  }
-  const std::filesystem::path old = path.substr(0, path.size() - file_.name.size()) + name.substr(prefix.size());
-  std::error_code error;
-  return published_.state_with(old, id) != nullptr && !std::filesystem::exists(old, error) && !error;
-}
-
-// Where two files hold the picture, each has a listing of its own. A file that has kept its picture keeps its texts.
-Json FileListings::find_source(const Page& page, const FolderSurvey& survey) const {
-  if (page.is_listed() && (!page.has_arrived || survey.holders(page.id) > 1)) {
-    return nullptr;
-  }
-  const auto later = std::span(page.other_listings).first(page.later_listings);
-  auto found = std::ranges::find_if(later, [&](const Json& one) { return survey.is_vacated(page.id, one["name"]); });
-  if (found == later.end()) {
-    // Documents may share a page, such as a cover sheet.
-    const PublishedFiles::State* latest = published_.latest_state_with(page.id);
-    const bool may_be_same_file = !page.is_listed() && (!page.has_arrived || latest == nullptr || latest->ids == ids);
-    found = std::ranges::find_if(later, [&](const Json& one) {
-      const std::string name = one["name"];
-      return std::ranges::count(page.names_left, name) > 0 || (may_be_same_file && !survey.is_held(page.id, name));
-    });
-  }
-  return found == later.end() ? Json() : *found;
-}
-
-void FileListings::find_moves(const FolderSurvey& survey) {
-  if (!rules_.is_sync) {
+// Without the cache, any image that was removed from the name may be what this file held.
+void FileListings::find_forgotten_removal(const Json& catalogue, const Json& removed) {
+  if (published_.last_state(file_.path) != nullptr || std::ranges::none_of(pages, &Page::is_unheard_of)) {
     return;
   }
-  for (EarlierImage& image : earlier) {
-    const std::string id = image.id();
-    const bool is_held = survey.holders(id) > 0;
-    image.has_moved_on = is_held && (survey.has_arrived(id) || published_.has_left(id, name_));
-    image.may_have_moved_on =
-        image.has_moved_on ||
-        (!is_held && (survey.has_failed_file() || published_.had_at_one_of(file_.path, id, survey.skipped_lengths())));
-  }
-  for (EarlierImage& image : departed) {
-    image.may_have_moved_on = image.has_moved_on = survey.holders(image.id()) > 0;
-  }
-  for (Page& page : pages) {
-    page.names_left.clear();
-    for (const Json& listing : page.other_listings) {
-      const std::string name = listing["name"];
-      if (page.has_arrived && (survey.is_vacated(page.id, name) || is_name_of_vanished_file(page.id, name))) {
-        page.names_left.push_back(name);
+  for (const Json& listing : removed) {
+    const std::string id = listing["id"];
+    if (!published_.has_heard_of(id) && std::ranges::count(pages, id, &Page::id) == 0) {
+      // The name's other removals look like replacements, which leave it to another image.
+      const Json record = worker_.peer.own_record(id);
+      if (record.at("listings").empty() && (catalogue.empty() || record.at("removed") == true)) {
+        forgotten_removals_.push_back(id);
       }
-    }
-    page.source = find_source(page, survey);
-    const auto is_left_behind = [&](const Json& one) { return !survey.is_held(page.id, one["name"]); };
-    if (!page.source.is_null() && page.has_arrived) {
-      page.proof = Proof::copy_of_what_is_gone;
-    } else if (std::ranges::any_of(page.other_listings, is_left_behind) || published_.was_replaced(page.id)) {
-      page.proof = Proof::copy;
     }
   }
 }
@@ -392,10 +346,13 @@ void FileListings::find_heirs(std::span<EarlierImage> images) const {
 
 // No search finds a removed image, and pages may be in any order. So once the file has lost a removed one, each page
 // that was never published may be its rescan, unless it proves to be that of an image which is still listed.
-void FileListings::find_rescans_of_removed_pages() {
-  if (!rules_.keeps_removals || (removed_before_.empty() && removed_by_name_.empty()) ||
+std::string FileListings::find_rescans_of_removed_pages(const FolderSurvey& survey) {
+  const auto forgotten =
+      std::ranges::find_if(forgotten_removals_, [&](const std::string& id) { return survey.holders(id) == 0; });
+  if (!rules_.keeps_removals ||
+      (removed_before_.empty() && removed_by_name_.empty() && forgotten == forgotten_removals_.end()) ||
       std::ranges::none_of(pages, &Page::is_unheard_of)) {
-    return;
+    return "";
   }
   std::vector<EarlierImage> listed = former;
   listed.insert(listed.end(), earlier.begin(), earlier.end());
@@ -412,14 +369,19 @@ void FileListings::find_rescans_of_removed_pages() {
       if (original != listed.end()) {
         stood_for.push_back(*search::ImageId::parse(original->id()));
       }
+    } else if (pages[index].is_unheard_of() && original == listed.end() && forgotten != forgotten_removals_.end()) {
+      return *forgotten;
     }
   }
   stood_for.insert(stood_for.end(), removed_before_.begin(), removed_before_.end());
+  return "";
 }
 
 bool FileListings::may_continue_a_withdrawn_namesake() const {
-  return published_.last_state(file_.path) == nullptr && unrelated.size() <= kMostNamesakesAsked &&
-         std::ranges::any_of(unrelated, [&](const std::string& id) { return is_withdrawn(listing_in_record(id)); });
+  const bool may_be_any = published_.last_state(file_.path) == nullptr && unrelated.size() <= kMostNamesakesAsked;
+  return std::ranges::any_of(unrelated, [&](const std::string& id) {
+    return (may_be_any || published_.state_with(file_.path, id) != nullptr) && is_withdrawn(listing_in_record(id));
+  });
 }
 
 }  // namespace mosaic::app::client

@@ -1,6 +1,7 @@
 // What one file holds, and what the network and the cache say of its pages and of the other images of its name.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -17,6 +18,17 @@ namespace mosaic::app::client {
 // Of a listing in a record, or null.
 inline bool is_withdrawn(const Json& listing) { return !listing.is_null() && listing["thumbnail_withdrawn"] == true; }
 
+// Of a listing, or null.
+inline std::string text_of(const Json& listing, const char* key) {
+  return listing.is_null() ? "" : listing.value(key, "");
+}
+
+// Among listings, the one whose `key` has that value, or null.
+Json listing_with(const auto& listings, const char* key, const std::string& value) {
+  const auto found = std::find_if(listings.begin(), listings.end(), [&](const Json& one) { return one[key] == value; });
+  return found == listings.end() ? Json() : *found;
+}
+
 // What the network says of one image of the file. The record decides, since the catalogue is written after it.
 struct Page {
   std::string id;
@@ -28,10 +40,12 @@ struct Page {
   size_t later_listings = 0;
   // The one of those from which it has moved here, and whose texts it brings along, or null.
   Json source;
-  // The names of those whose files, in this folder, have given it up to this one.
+  // The names of those whose files have given it up to this one.
   std::vector<std::string> names_left;
-  // The file did not hold it at the last sync, or that is not known.
+  // The file did not hold it under this name at the last sync, or that is not known.
   bool has_arrived = false;
+  // Other files hold it too, and it has its `source` from the document that it has moved with.
+  bool follows_its_document = false;
   Proof proof = Proof::position;
   // It has a listing of ours, or had one until this command replaced it.
   bool is_published_under_any_name = false;
@@ -39,6 +53,8 @@ struct Page {
   bool stays_removed = false;
   // Its record shows a removal, but the image was put back since, or has only changed names.
   bool outlives_removal = false;
+  // The last name that the cache has for the file was removed.
+  bool has_lost_last_name = false;
 
   bool is_listed() const { return !listing.is_null(); }
   bool is_new() const { return !is_listed() && !stays_removed; }
@@ -70,8 +86,10 @@ class FileListings : public FileContents {
     bool keeps_removals = false;
     // Then the earlier images' records are read even if no page is new.
     bool replaces = false;
-    // Otherwise no picture is taken to have moved here.
+    // Otherwise only the cache tells what other files hold.
     bool is_sync = false;
+    // The keys of those that the user has left out.
+    std::vector<const char*> inherited_texts;
   };
 
   FileListings(BatchWorker& worker, const InputFile& file, const std::string& name, const PublishedFiles& published,
@@ -85,11 +103,17 @@ class FileListings : public FileContents {
   void add_to(FolderSurvey& survey) const;
   // Whether what is to be done depends on what the other files hold.
   bool needs_survey() const;
+  // For a file that is put off, so that others learn of a rescan which is not published yet.
+  void add_copies_to(FolderSurvey& survey) const;
   void find_moves(const FolderSurvey& survey);
+  // Notes which earlier images may have been both rescanned and moved, or have given way to a picture that was.
+  // REQUIRES: `find_moves`, and the file has been read if a page is new or may replace an image.
+  void find_confusable_images(const FolderSurvey& survey);
+  // Returns the id of a removed image of which only the user can tell whether this is its rescan, or an empty one.
   // REQUIRES: `find_moves`, and the file has been read if a page is new.
-  void find_rescans_of_removed_pages();
+  [[nodiscard]] std::string find_rescans_of_removed_pages(const FolderSurvey& survey);
   void find_heirs(std::span<EarlierImage> images) const;
-  // If the cache does not know the path, any namesake may be an earlier scan.
+  // A namesake may be an earlier scan if this path has held it, or if the cache does not know the path.
   bool may_continue_a_withdrawn_namesake() const;
 
   std::vector<Page> pages;
@@ -104,9 +128,16 @@ class FileListings : public FileContents {
   std::vector<search::ImageId> stood_for;
 
  private:
+  // What stands before the part that the file's path and name share.
+  struct Naming {
+    std::string folder;
+    std::string prefix;
+  };
+
   bool has_withdrawal(const Json& record) const;
   bool was_removed(const Json& record) const;
   bool is_still_published(const Json& record) const;
+  bool has_lost_its_last_name(search::ImageId id, const Json& record) const;
   bool has_moved_here(search::ImageId id, const Json& catalogue) const;
   bool is_earlier(const std::string& id) const;
   const std::vector<FormerId>& read_former_ids();
@@ -119,8 +150,21 @@ class FileListings : public FileContents {
   const PublishedFiles::State* find_last_listed_state(const Json& catalogue, const Json& removed) const;
   std::map<search::ImageId, const PublishedFiles::State*> find_last_images(const Json& catalogue, const Json& removed);
   void read_departed(search::ImageId id, const PublishedFiles::State* then);
-  bool is_name_of_vanished_file(const std::string& id, const std::string& name) const;
+  void find_forgotten_removal(const Json& catalogue, const Json& removed);
+  std::optional<Naming> find_naming() const;
+  std::optional<std::filesystem::path> path_named(const std::string& name) const;
+  bool has_lost_name_in_this_folder(search::ImageId id, const Json& listings) const;
+  std::vector<search::ImageId> ids_at(const std::filesystem::path& path) const;
+  bool holds(const std::filesystem::path& path, const std::string& id) const;
+  bool has_left(const Page& page, const std::string& name, const FolderSurvey& survey) const;
+  bool is_gone_from(const std::string& id, const std::string& name, const FolderSurvey& survey) const;
   Json find_source(const Page& page, const FolderSurvey& survey) const;
+  void follow_document(const FolderSurvey& survey);
+  bool differ_in_texts(const Json& listing, const Json& other) const;
+  bool may_hand_on_texts() const;
+  std::string name_of_file_with_copy_of(const EarlierImage& image, const FolderSurvey& survey) const;
+  std::string name_left_by_original_of_a_page(const FolderSurvey& survey) const;
+  void require_own_texts_of_shared_pages(const FolderSurvey& survey) const;
   std::vector<Proof> proofs() const;
 
   BatchWorker& worker_;
@@ -132,6 +176,9 @@ class FileListings : public FileContents {
   std::vector<search::ImageId> removed_before_;
   std::set<std::string> removed_by_name_;
   std::set<std::string> listed_elsewhere_;
+  std::vector<std::string> forgotten_removals_;
+  // By fingerprint, since every page may ask about the same file.
+  mutable std::map<uint64_t, std::vector<search::ImageId>> held_by_others_;
 };
 
 }  // namespace mosaic::app::client

@@ -12,7 +12,15 @@ namespace {
 // Some 200 MB. Further files are read again.
 constexpr size_t kMostPagesInHand = 4096;
 
-std::string text_of(const Json& listing, const char* key) { return listing.is_null() ? "" : listing.value(key, ""); }
+std::vector<const char*> texts_left_out(const LabelChange& label) {
+  std::vector<const char*> keys;
+  for (const auto& [key, text] : kLabelTexts) {
+    if (!(label.*text)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
 
 size_t remove_listing(PeerClient& peer, const Json& listing) {
   const std::string target =
@@ -24,7 +32,7 @@ size_t remove_listing(PeerClient& peer, const Json& listing) {
 Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress& progress) {
   Json& result = progress.result;
   for (Json& listing : progress.vacated) {
-    if (!run.survey.is_listed(listing["id"])) {
+    if (run.survey.holders(listing["id"]) > 0 && !run.survey.is_listed(listing["id"])) {
       listing["reason"] = "the file that now holds it has failed or is skipped";
       result["keeps"].push_back(listing);
       continue;
@@ -52,11 +60,13 @@ class FilePublish {
         survey_(run.survey),
         name_source_(name_source),
         is_careful_(run.is_sync && !options_.force),
+        restores_thumbnails_(options_.force && !options_.replace),
         seen_(worker, file, label.name, published_,
               {.name_is_chosen = name_source != NameSource::file,
                .keeps_removals = is_careful_,
                .replaces = options_.replace,
-               .is_sync = run.is_sync},
+               .is_sync = run.is_sync,
+               .inherited_texts = texts_left_out(label)},
               std::move(contents)) {}
 
   FileListings& look(bool is_surveyed) {
@@ -83,7 +93,10 @@ class FilePublish {
       seen_.look();
       seen_.find_moves(survey_);
     }
-    seen_.find_rescans_of_removed_pages();
+    if (const std::string removed = seen_.find_rescans_of_removed_pages(survey_); !removed.empty()) {
+      refuse_possible_rescan_of(removed);
+    }
+    seen_.find_confusable_images(survey_);
     if (!is_all_removed()) {
       find_heirs();
     }
@@ -91,6 +104,7 @@ class FilePublish {
       choose_what_is_replaced();
     }
     FileProgress progress{.result = write()};
+    progress.result.update(describe_confusion());
     for (const Page& page : seen_.pages) {
       if (!page.stays_removed) {
         survey_.note_listed(page.id);
@@ -101,6 +115,16 @@ class FilePublish {
   }
 
  private:
+  [[noreturn]] void refuse_possible_rescan_of(const std::string& removed) {
+    if (!options_.dry_run) {
+      published_.note_refused(file_.path, label_.name, seen_.ids);
+    }
+    throw Rejected("bad_request",
+                   fmt::format("{} was removed from this name, and the cache does not tell whether this is its "
+                               "rescan. Give the file alone to publish it, or to `mosaic remove` to keep it out",
+                               removed));
+  }
+
   Json write() {
     const bool changes = !is_all_removed() && !is_as_wanted();
     // No read shows a removal that is still on its way, and only a write can outrank it.
@@ -109,13 +133,12 @@ class FilePublish {
     if (!options_.dry_run) {
       remember_what_was_seen();
     }
-    if (!options_.dry_run && (writes || !seen_.is_known || std::ranges::any_of(seen_.pages, &Page::has_arrived) ||
-                              published_.state_named(file_.path, label_.name) == nullptr)) {
+    if (!options_.dry_run && (writes || !is_remembered())) {
       published_.begin(file_.path, seen_.fingerprint, seen_.ids);
       if (writes) {
         result.update(send());
       }
-      published_.acknowledge(file_.path, label_.name, seen_.fingerprint, seen_.ids);
+      published_.acknowledge(file_.path, label_.name, seen_.fingerprint, seen_.ids, earlier_scans());
     }
     for (const Page& page : seen_.pages) {
       if (!options_.dry_run) {
@@ -135,6 +158,23 @@ class FilePublish {
     return result;
   }
 
+  bool is_remembered() const {
+    return seen_.is_known && std::ranges::none_of(seen_.pages, &Page::has_arrived) &&
+           (is_any_removed() || std::ranges::none_of(seen_.pages, &Page::has_lost_last_name)) &&
+           published_.state_named(file_.path, label_.name) != nullptr &&
+           !published_.is_listed_from_elsewhere(file_.path, seen_.pages.front().id, label_.name);
+  }
+
+  std::vector<std::string> earlier_scans() const {
+    std::vector<std::string> ids;
+    for (const EarlierImage& image : seen_.earlier) {
+      if (image.state != nullptr && !image.may_have_moved_on) {
+        ids.push_back(image.id());
+      }
+    }
+    return ids;
+  }
+
   void remember_what_was_seen() {
     for (const search::ImageId id : seen_.stand_ins) {
       published_.note_stand_in(id, seen_.stood_for);
@@ -143,7 +183,7 @@ class FilePublish {
       for (const std::string& name : page.names_left) {
         published_.note_left(page.id, name, true);
       }
-      if (!options_.force) {
+      if (!restores_thumbnails_) {
         published_.note_thumbnail(page.id, page.is_withdrawn_under_any_name);
       }
     }
@@ -234,9 +274,20 @@ class FilePublish {
                                         std::ranges::count(seen_.earlier, nullptr, &EarlierImage::state);
   }
 
-  // Damage that no decoder can see leaves a file's length as it was. Compressing another picture next to never does.
-  bool may_be_damaged_since(const EarlierImage& image) const {
-    return published_.had_at_this_length(file_.path, image.id()) && is_compressed_without_checksum(file_.path);
+  // A picture that has moved here is sound, and one that has moved on is not lost. Damage makes no older picture.
+  void require_sound_file() const {
+    if (options_.force || std::ranges::count(seen_.pages, Proof::position, &Page::proof) == 0) {
+      return;
+    }
+    for (const EarlierImage& image : seen_.earlier) {
+      if (!image.has_moved_on && published_.may_have_rotted_since(file_.path, image.id()) &&
+          !published_.are_older_than(seen_.ids, image.id())) {
+        throw Rejected("bad_request",
+                       fmt::format("it shows another picture in just as many bytes, and may be damaged, so {} stays. "
+                                   "If it is sound{}, give it alone with --replace --force",
+                                   image.id(), is_any_removed() ? ", and its removed pages may return" : ""));
+      }
+    }
   }
 
   bool has_moved_with_its_file(const EarlierImage& image) const {
@@ -253,11 +304,11 @@ class FilePublish {
                  ? "the file has fewer pages than it had, and may be incomplete. If not, give it alone"
                  : "the file has fewer pages than its name has images, and may be incomplete. If not, give it alone";
     }
-    if (is_careful_ && may_be_damaged_since(image)) {
-      return "the file shows another picture in just as many bytes, and may be damaged. If not, give it alone";
-    }
     if (image.has_moved_on) {
       return nullptr;
+    }
+    if (!image.confusable_with.empty()) {
+      return "pictures may have been both rescanned and moved";
     }
     if (image.may_have_moved_on && !image.heir) {
       return "it may have moved to a file that has failed or is skipped. If not, give this file alone";
@@ -267,7 +318,9 @@ class FilePublish {
     }
     if (!image.heir && has_texts_of_its_own(image) &&
         std::ranges::count(seen_.pages, Proof::position, &Page::proof) > 0) {
-      return "no page is known to take its place and its texts. Remove it by its id";
+      return image.names.size() > 1
+                 ? "no page is known to take its place and its texts. Give the file alone, with all its texts"
+                 : "no page is known to take its place and its texts. Remove it by its id";
     }
     return nullptr;
   }
@@ -275,6 +328,7 @@ class FilePublish {
   void choose_what_is_replaced() {
     if (!is_all_removed()) {
       require_name_of_one_work();
+      require_sound_file();
     }
     for (const EarlierImage& image : seen_.earlier) {
       if (is_all_removed() && !image.has_moved_on) {
@@ -317,6 +371,7 @@ class FilePublish {
       text = text.empty() ? text_of(image.listing, key) : text;
     }
     const bool joins_others = !brings_texts && page.proof == Proof::position &&
+                              std::ranges::none_of(seen_.pages, &Page::follows_its_document) &&
                               (options_.replace || std::ranges::any_of(seen_.pages, &Page::is_listed));
     return text.empty() && !page.is_listed() && predecessors.empty() && joins_others ? shared_text(key) : text;
   }
@@ -345,7 +400,7 @@ class FilePublish {
   }
 
   bool withdraws(const Page& page) const {
-    return options_.no_thumbnails || (!options_.force && inherits_withdrawal(page));
+    return options_.no_thumbnails || (!restores_thumbnails_ && inherits_withdrawal(page));
   }
 
   bool is_as_wanted(const Page& page) const {
@@ -366,9 +421,12 @@ class FilePublish {
   // Returns the number replaced, where that was asked for.
   Json send() {
     size_t replaced = 0;
-    for (size_t page = 0; page < seen_.pages.size(); ++page) {
-      if (!seen_.pages[page].stays_removed) {
-        replaced += save(page);
+    // Once the others are saved, nothing shows where a page that follows them is from.
+    for (const bool follows : {true, false}) {
+      for (size_t page = 0; page < seen_.pages.size(); ++page) {
+        if (!seen_.pages[page].stays_removed && seen_.pages[page].follows_its_document == follows) {
+          replaced += save(page);
+        }
       }
     }
     // A page may have been removed meanwhile.
@@ -400,7 +458,7 @@ class FilePublish {
       const bool is_needed = !(label_.*text) && !peer_hands_on && inherited != text_of(page.listing, key);
       parameters.emplace_back(key, is_needed ? inherited : label_.*text);
     }
-    parameters.emplace_back("thumbnail", std::string(withdraws ? "false" : options_.force ? "true" : ""));
+    parameters.emplace_back("thumbnail", std::string(withdraws ? "false" : restores_thumbnails_ ? "true" : ""));
     return parameters;
   }
 
@@ -427,14 +485,37 @@ class FilePublish {
             .body = vision::serialize_features(features)};
   }
 
+  // Any one listing with a thumbnail serves it.
+  void withdraw_from_old_names(const Page& page) {
+    for (const Json& listing : page.other_listings) {
+      const std::string name = listing["name"];
+      if (is_withdrawn(listing) ||
+          (std::ranges::count(page.names_left, name) == 0 && !published_.has_left(page.id, name))) {
+        continue;
+      }
+      try {
+        worker_.peer.call({.method = "PATCH",
+                           .target = with_parameters("/v1/images/" + page.id,
+                                                     {{"name", name}, {"thumbnail", std::string("false")}})});
+      } catch (const Rejected& rejected) {
+        if (rejected.code != "not_found") {
+          throw;
+        }
+      }
+    }
+  }
+
   // Returns how many listings that has removed.
   size_t save(size_t index) {
     const bool has_no_thumbnail = !seen_.features.empty() && seen_.features[index].thumbnail.empty();
     const bool is_bare = has_no_thumbnail ? options_.no_thumbnails : withdraws(seen_.pages[index]);
+    if (options_.no_thumbnails) {
+      withdraw_from_old_names(seen_.pages[index]);
+    }
     try {
       const size_t replaced = worker_.peer.call(request_for(index, is_bare)).value("replaced", 0);
       published_.note_saved(seen_.pages[index].id);
-      if (options_.force || is_bare) {
+      if (restores_thumbnails_ || is_bare) {
         published_.note_thumbnail(seen_.pages[index].id, is_bare);
       }
       return worker_.peer.was_repeated() ? std::max(replaced, replaced_by(seen_.pages[index]).size()) : replaced;
@@ -479,6 +560,24 @@ class FilePublish {
     return result;
   }
 
+  Json describe_confusion() const {
+    const auto image =
+        std::ranges::find_if(seen_.earlier, [](const auto& one) { return !one.confusable_with.empty(); });
+    if (!options_.replace || is_all_removed() || image == seen_.earlier.end()) {
+      return Json::object();
+    }
+    // A removal by id takes the image's other names too.
+    const char* advice = image->names.size() > 1 ? "give this one alone with --replace, its --title, --url and --rights"
+                                                 : "remove it by its id";
+    return {{"status", "failed"},
+            {"error", "bad_request"},
+            {"message", fmt::format("a picture may have been rescanned and moved between this file and \"{}\", so {} "
+                                    "stays, and hands on neither texts nor a withdrawn thumbnail. Give the files their "
+                                    "own, and {}. If it is this file's earlier scan, just give the file alone with "
+                                    "--replace",
+                                    image->confusable_with, image->id(), advice)}};
+  }
+
   Json describe_what_is_left() const {
     Json result = kept_.empty() ? Json::object() : Json{{"keeps", kept_}};
     for (const Page& page : seen_.pages) {
@@ -498,6 +597,8 @@ class FilePublish {
   const NameSource name_source_;
   // The user did not ask for this very file, so nothing that was removed comes back, and no page is dropped.
   const bool is_careful_;
+  // With --replace, --force may only be meant to say that the file is sound.
+  const bool restores_thumbnails_;
   FileListings seen_;
   // With --replace, each earlier image is in one of these.
   std::vector<EarlierImage> replaced_;
@@ -518,6 +619,7 @@ Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange&
   FileListings& seen = publish.look(so_far != nullptr);
   seen.add_to(run.survey);
   if (!so_far && run.is_sync && seen.needs_survey()) {
+    seen.add_copies_to(run.survey);
     run.pages_in_hand += seen.features.size();
     if (run.pages_in_hand > kMostPagesInHand) {
       seen.features.clear();

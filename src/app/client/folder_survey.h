@@ -9,6 +9,9 @@
 #include <string>
 #include <utility>
 
+#include "app/client/peer_client.h"
+#include "app/client/published_files.h"
+
 namespace mosaic::app::client {
 
 // Thread-safe. Files are known by their listings' names. An answer is final once every file has been noted.
@@ -21,15 +24,31 @@ class FolderSurvey {
   void note_vacated(const std::string& id, const std::string& name);
   // Under the name of a file that holds it.
   void note_listed(const std::string& id);
+  // The file has a new page that is a copy of the image.
+  void note_copy(const std::string& id, const std::string& name);
+  // An image that has left its file has texts, or a withdrawal, that another could take over.
+  void note_texts_at_stake() { has_texts_at_stake_ = true; }
+  // The listing of a page that has others too, before this sync can overwrite it. Only the first call counts.
+  struct SharedListing {
+    Json listing;
+    // The file for which it was last written, or null if that is not known.
+    const PublishedFiles::State* state = nullptr;
+  };
+  void note_shared(const std::string& id, const std::string& name, SharedListing shared);
   // Such a file may hold any picture.
   void note_failed_file() { has_failed_file_ = true; }
   // One that is not read, since it is not to be published. REQUIRES: no other thread uses the survey yet.
   void note_skipped_file(uintmax_t length) { skipped_lengths_.insert(length); }
 
   bool has_failed_file() const { return has_failed_file_; }
+  bool has_texts_at_stake() const { return has_texts_at_stake_; }
   const std::set<uintmax_t>& skipped_lengths() const { return skipped_lengths_; }
   bool has_arrived(const std::string& id) const;
+  std::set<std::string> names_of_holders(const std::string& id) const;
   size_t holders(const std::string& id) const;
+  std::set<std::string> names_of_copies(const std::string& id) const;
+  // Null unless it was noted.
+  const SharedListing* shared_listing(const std::string& id, const std::string& name) const;
   bool is_held(const std::string& id, const std::string& name) const;
   bool is_vacated(const std::string& id, const std::string& name) const;
   bool is_listed(const std::string& id) const;
@@ -37,10 +56,13 @@ class FolderSurvey {
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::set<std::string>> names_of_holders_;
+  std::map<std::string, std::set<std::string>> names_of_copies_;
+  std::map<std::pair<std::string, std::string>, SharedListing> shared_;
   std::set<std::pair<std::string, std::string>> vacated_;
   std::set<std::string> listed_;
   std::set<std::string> arrived_;
   std::atomic<bool> has_failed_file_ = false;
+  std::atomic<bool> has_texts_at_stake_ = false;
   std::set<uintmax_t> skipped_lengths_;
 };
 

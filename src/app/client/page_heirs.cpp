@@ -11,13 +11,8 @@ namespace {
 
 constexpr size_t kCopiesSought = 50;
 
-// The scores of the images of which the page is a copy.
-std::map<std::string, double> find_copies(PeerClient& peer, vision::Features page) {
-  page.thumbnail.clear();
-  const Json answer = peer.call({.method = "POST",
-                                 .target = with_parameters("/v1/search", {{"k", std::to_string(kCopiesSought)}}),
-                                 .content_type = std::string(vision::kFeaturesMediaType),
-                                 .body = vision::serialize_features(page)});
+std::map<std::string, double> copies_found_by(PeerClient& peer, const ClientRequest& search) {
+  const Json answer = peer.call(search);
   if (answer.at("partial") == true) {
     throw Rejected("busy", "only part of the network answered which page replaces which; try again");
   }
@@ -28,6 +23,10 @@ std::map<std::string, double> find_copies(PeerClient& peer, vision::Features pag
     }
   }
   return scores;
+}
+
+std::string search_target(const std::string& id) {
+  return with_parameters("/v1/search", {{"id", id}, {"k", std::to_string(kCopiesSought)}});
 }
 
 std::optional<size_t> position_of(const EarlierImage& image, std::span<const search::ImageId> now) {
@@ -44,6 +43,25 @@ std::optional<size_t> position_of(const EarlierImage& image, std::span<const sea
 }
 
 }  // namespace
+
+std::map<std::string, double> find_copies(PeerClient& peer, vision::Features page) {
+  page.thumbnail.clear();
+  return copies_found_by(peer, {.method = "POST",
+                                .target = search_target(""),
+                                .content_type = std::string(vision::kFeaturesMediaType),
+                                .body = vision::serialize_features(page)});
+}
+
+std::map<std::string, double> find_copies(PeerClient& peer, const EarlierImage& image) {
+  try {
+    return copies_found_by(peer, {.method = "POST", .target = search_target(image.id())});
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    return {};
+  }
+}
 
 void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> pages, std::span<const Proof> proofs,
                         std::span<EarlierImage> earlier) {

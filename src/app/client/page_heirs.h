@@ -1,6 +1,7 @@
 // Which page of a changed document takes the place of which earlier image, and so gets its texts.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -26,6 +27,8 @@ struct EarlierImage {
   bool has_moved_on = false;
   // It has, or may have gone to a file that was not read. Then only a copy of it takes its place.
   bool may_have_moved_on = false;
+  // The name of another file that it, or a page of this file, resembles where the two do not resemble each other.
+  std::string confusable_with;
   // The index of the page that takes its place.
   std::optional<size_t> heir;
 
@@ -41,6 +44,10 @@ enum class Proof : uint8_t {
   // One that has just come from there is a picture of its own, unless it is a copy of an image that no file holds.
   copy_of_what_is_gone,
 };
+
+// The ids and scores of its copies.
+std::map<std::string, double> find_copies(PeerClient& peer, vision::Features page);
+std::map<std::string, double> find_copies(PeerClient& peer, const EarlierImage& image);
 
 // Gives each image that has no heir the page that is its best copy. `proofs` has one for each page.
 void find_heirs_by_copy(PeerClient& peer, std::span<const vision::Features> pages, std::span<const Proof> proofs,

@@ -5,14 +5,17 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <iomanip>
 #include <sstream>
 
+#include "app/client/input_files.h"
 #include "app/user_folders.h"
 #include "runtime/hash.h"
 #include "vision/extraction.h"
 
 // Each line of the log is "KEY COUNT ID...". With ids, the key is a fingerprint, a mark, or kNoFingerprint. Without, it
-// is an origin that belongs to the next line with ids, or a key that is to be forgotten.
+// is an origin that belongs to the next line with ids, or a key that is to be forgotten. An origin that moves with its
+// file is followed by the quoted path at which it then was.
 
 namespace mosaic::app::client {
 namespace {
@@ -37,21 +40,35 @@ uint64_t sized_origin_of(const std::string& place, const std::string& id, uintma
   return hash64(fmt::format("{} {} in {} bytes", place, id, length));
 }
 
-uint64_t sized_origin_of(const fs::path& file, const std::string& id) {
-  std::error_code ignored;
-  return sized_origin_of(place_of(file), id, fs::file_size(file, ignored));
-}
-
 uint64_t named_origin_of(const fs::path& file, const std::string& name) { return origin_of(file, "named " + name); }
 
-// Empty without a time of birth, since an inode's number is used again.
+// Empty without a time of birth, since an inode's number is used again. A symbolic link has its own.
 std::string identity_of(const fs::path& path) {
   struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
-      status.stx_btime.tv_sec == 0) {
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0 || status.stx_btime.tv_sec == 0) {
     return "";
   }
   return fmt::format("inode {} born {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+// What damage leaves as it was, in any folder: a file is often first read again when it has been moved. Other pictures
+// have the same length unless they are compressed, and those that were copied together may have one time too. So such a
+// file is known by its name or its inode.
+std::vector<uint64_t> outward_origins_of(const fs::path& file, const std::string& id) {
+  std::error_code ignored;
+  const uintmax_t length = fs::file_size(file, ignored);
+  if (is_compressed_without_checksum(file)) {
+    return {sized_origin_of("", id, length)};
+  }
+  const auto time = fs::last_write_time(file, ignored).time_since_epoch().count();
+  std::vector<uint64_t> origins;
+  for (const std::string& sign : {file.filename().string(), identity_of(file)}) {
+    if (!sign.empty()) {
+      origins.push_back(sized_origin_of(fmt::format("{} written at {}", sign, time), id, length));
+    }
+  }
+  return origins;
 }
 
 // The first survives a move of the file and writes into it, the second a move of its folder and a new file of its name.
@@ -60,13 +77,20 @@ std::vector<uint64_t> movable_origins_of(const fs::path& file) {
   if (const std::string own = identity_of(file); !own.empty()) {
     origins.push_back(hash64(own));
   }
-  if (const std::string folder = identity_of(fs::absolute(file).parent_path()); !folder.empty()) {
+  if (const std::string folder = identity_of(fs::absolute(file).parent_path() / "."); !folder.empty()) {
     origins.push_back(hash64(fmt::format("{} holds {}", folder, file.filename().string())));
   }
   return origins;
 }
 
+uint64_t detail_of(uint64_t origin, const std::string& detail) { return hash64(detail, origin); }
+
+uint64_t listing_origin_of(const std::string& id, const std::string& name) {
+  return hash64(fmt::format("{} listed as {}", id, name));
+}
+
 uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.text()); }
+uint64_t refusal_mark_of(const fs::path& file) { return hash64("refused", PublishedFiles::fingerprint(file)); }
 uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
 uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
 
@@ -87,6 +111,13 @@ std::string line_of(uint64_t key, std::span<const search::ImageId> ids = {}) {
     line += ' ' + id.text();
   }
   return line + '\n';
+}
+
+// A path that would break the line is left out.
+std::string line_of_movable(uint64_t origin, const std::string& place) {
+  std::ostringstream line;
+  line << origin << " 0 " << std::quoted(place.find('\n') == std::string::npos ? place : "") << '\n';
+  return line.str();
 }
 
 }  // namespace
@@ -119,6 +150,9 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
     size_t count = 0;
     std::istringstream words(line);
     words >> key >> count;
+    if (std::string place; count == 0 && words >> std::quoted(place)) {
+      places_[key] = std::move(place);
+    }
     std::vector<search::ImageId> ids;
     for (std::string word; words >> word;) {
       if (const auto id = search::ImageId::parse(word)) {
@@ -138,9 +172,11 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
       if (has_current_ids && key != kNoFingerprint) {
         by_fingerprint_[key] = states_.size();
       }
-      if (key == kNoFingerprint) {
-        for (const search::ImageId id : ids) {
-          by_image_[hash64(id.text())] = states_.size();
+      for (const search::ImageId id : ids) {
+        const uint64_t image = hash64(id.text());
+        first_by_image_.emplace(image, states_.size());
+        if (key == kNoFingerprint) {
+          by_image_[image] = states_.size();
         }
       }
       states_.push_back({std::move(ids), states_.size()});
@@ -178,8 +214,28 @@ const PublishedFiles::State* PublishedFiles::latest_state_with(const std::string
   return found == by_image_.end() ? nullptr : &states_[found->second];
 }
 
+// Nothing has moved while the old path still holds the file. The new one is then a link, which counts as a copy.
+std::vector<uint64_t> PublishedFiles::own_origins_of(const fs::path& file) const {
+  std::vector<uint64_t> origins = movable_origins_of(file);
+  std::erase_if(origins, [&, place = place_of(file)](uint64_t origin) {
+    const auto old = places_.find(origin);
+    return old != places_.end() && !old->second.empty() && old->second != place && place_of(old->second) != place &&
+           std::ranges::count(movable_origins_of(old->second), origin) > 0;
+  });
+  return origins;
+}
+
+fs::path PublishedFiles::last_path_of_moved(const fs::path& file) const {
+  for (const uint64_t origin : own_origins_of(file)) {
+    if (const auto found = places_.find(origin); found != places_.end()) {
+      return found->second;
+    }
+  }
+  return {};
+}
+
 const PublishedFiles::State* PublishedFiles::last_state_of_moved(const fs::path& file) const {
-  for (const uint64_t origin : movable_origins_of(file)) {
+  for (const uint64_t origin : own_origins_of(file)) {
     if (const State* state = state_of(origin)) {
       return state;
     }
@@ -191,13 +247,49 @@ const PublishedFiles::State* PublishedFiles::state_named(const fs::path& file, c
   return state_of(named_origin_of(file, name));
 }
 
+bool PublishedFiles::was_last_named(const fs::path& file, const std::string& name) const {
+  for (const uint64_t origin : own_origins_of(file)) {
+    if (const State* state = state_of(origin)) {
+      return state == state_of(detail_of(origin, "named " + name));
+    }
+  }
+  return false;
+}
+
+const PublishedFiles::State* PublishedFiles::state_listed_as(const std::string& id, const std::string& name) const {
+  return state_of(listing_origin_of(id, name));
+}
+
+bool PublishedFiles::is_listed_from_elsewhere(const fs::path& file, const std::string& id,
+                                              const std::string& name) const {
+  return state_listed_as(id, name) != state_of(detail_of(listing_origin_of(id, name), place_of(file)));
+}
+
+const PublishedFiles::State* PublishedFiles::state_with_or_after(const fs::path& file, const std::string& id) const {
+  const State* latest = state_with(file, id);
+  for (const uint64_t origin : own_origins_of(file)) {
+    const State* state = state_of(detail_of(origin, "after " + id));
+    latest = state != nullptr && (latest == nullptr || state->order > latest->order) ? state : latest;
+  }
+  return latest;
+}
+
 bool PublishedFiles::predates_upgrade(const fs::path& file) const {
   std::error_code error;
   return fs::last_write_time(file, error) <= upgraded_after_ && !error;
 }
 
-bool PublishedFiles::had_at_this_length(const fs::path& file, const std::string& id) const {
-  return by_origin_.contains(sized_origin_of(file, id));
+bool PublishedFiles::may_have_rotted_since(const fs::path& file, const std::string& id) const {
+  return std::ranges::any_of(outward_origins_of(file, id),
+                             [&](uint64_t origin) { return by_origin_.contains(origin); });
+}
+
+bool PublishedFiles::are_older_than(std::span<const search::ImageId> ids, const std::string& id) const {
+  const auto first_seen = [&](const std::string& image) {
+    const auto found = first_by_image_.find(hash64(image));
+    return found == first_by_image_.end() ? states_.size() : found->second;
+  };
+  return std::ranges::all_of(ids, [&](search::ImageId page) { return first_seen(page.text()) < first_seen(id); });
 }
 
 bool PublishedFiles::had_at_one_of(const fs::path& file, const std::string& id,
@@ -208,21 +300,42 @@ bool PublishedFiles::had_at_one_of(const fs::path& file, const std::string& id,
 }
 
 void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids) {
+  std::error_code ignored;
   std::string lines = line_of(fingerprint);
   for (const search::ImageId id : ids) {
-    lines += line_of(origin_of(file, id.text())) + line_of(sized_origin_of(file, id.text()));
+    lines += line_of(origin_of(file, id.text())) +
+             line_of(sized_origin_of(place_of(file), id.text(), fs::file_size(file, ignored)));
+    for (const uint64_t origin : outward_origins_of(file, id.text())) {
+      lines += line_of(origin);
+    }
   }
   append(lines + line_of(kNoFingerprint, ids));
 }
 
 void PublishedFiles::acknowledge(const fs::path& file, const std::string& name, uint64_t fingerprint,
-                                 std::span<const search::ImageId> ids) {
+                                 std::span<const search::ImageId> ids, std::span<const std::string> earlier_scans) {
+  const std::string place = place_of(file);
   std::string lines = line_of(origin_of(file, "")) + line_of(named_origin_of(file, name));
-  for (const uint64_t origin : movable_origins_of(file)) {
-    lines += line_of(origin);
+  for (const uint64_t origin : own_origins_of(file)) {
+    lines += line_of_movable(origin, place) + line_of(detail_of(origin, "named " + name));
+    for (const std::string& id : earlier_scans) {
+      lines += line_of(detail_of(origin, "after " + id));
+    }
+  }
+  for (const search::ImageId id : ids) {
+    const uint64_t listing = listing_origin_of(id.text(), name);
+    lines += line_of(listing) + line_of(detail_of(listing, place));
   }
   append(lines + line_of(fingerprint, ids));
 }
+
+void PublishedFiles::note_refused(const fs::path& file, const std::string& name, std::span<const search::ImageId> ids) {
+  if (!was_refused(file) || state_named(file, name) == nullptr) {
+    append(line_of(named_origin_of(file, name)) + line_of(refusal_mark_of(file), ids));
+  }
+}
+
+bool PublishedFiles::was_refused(const fs::path& file) const { return by_fingerprint_.contains(refusal_mark_of(file)); }
 
 void PublishedFiles::note_stand_in(search::ImageId id, std::span<const search::ImageId> removed) {
   if (!std::ranges::equal(stood_in_for(id), removed)) {

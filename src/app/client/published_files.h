@@ -14,6 +14,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "runtime/hash.h"
 #include "search/image_id.h"
 
 namespace mosaic::app::client {
@@ -43,15 +44,31 @@ class PublishedFiles {
   const State* last_state(const std::filesystem::path& file) const { return state_with(file, ""); }
   // The latest state of any file that had the image, or null.
   const State* latest_state_with(const std::string& id) const;
+  bool has_heard_of(const std::string& id) const { return first_by_image_.contains(hash64(id)); }
   // The last state of the file that is now at this path, wherever it or its folder was then. Null if the file system
-  // cannot tell.
+  // cannot tell, or if it is still there too.
   const State* last_state_of_moved(const std::filesystem::path& file) const;
+  // Where it was then, or an empty path.
+  std::filesystem::path last_path_of_moved(const std::filesystem::path& file) const;
   // The last state in which the file at this path had that name, or null.
   const State* state_named(const std::filesystem::path& file, const std::string& name) const;
+  // Whether that was the name of `last_state_of_moved`.
+  bool was_last_named(const std::filesystem::path& file, const std::string& name) const;
+  // The last state of any file that had the image under that name, or null.
+  const State* state_listed_as(const std::string& id, const std::string& name) const;
+  // Whether that file had another path.
+  bool is_listed_from_elsewhere(const std::filesystem::path& file, const std::string& id,
+                                const std::string& name) const;
+  // The latest state that had the image, or that followed it as a rescan, of the file that is now at this path.
+  const State* state_with_or_after(const std::filesystem::path& file, const std::string& id) const;
   // Whether the file is no newer than the cache of a version that gave other ids.
   bool predates_upgrade(const std::filesystem::path& file) const;
-  // Whether the file at this path has had the image in just as many bytes as it has now.
-  bool had_at_this_length(const std::filesystem::path& file, const std::string& id) const;
+  // Whether the file is just as long as one that had the image, and is compressed or has that one's time too, with its
+  // name or inode.
+  bool may_have_rotted_since(const std::filesystem::path& file, const std::string& id) const;
+  // Whether all of them were seen before that image first was.
+  bool are_older_than(std::span<const search::ImageId> ids, const std::string& id) const;
+  // Whether the file at this path has had the image in one of these numbers of bytes.
   bool had_at_one_of(const std::filesystem::path& file, const std::string& id,
                      const std::set<uintmax_t>& lengths) const;
 
@@ -59,7 +76,11 @@ class PublishedFiles {
   // alone makes this the path's last state.
   void begin(const std::filesystem::path& file, uint64_t fingerprint, std::span<const search::ImageId> ids);
   void acknowledge(const std::filesystem::path& file, const std::string& name, uint64_t fingerprint,
-                   std::span<const search::ImageId> ids);
+                   std::span<const search::ImageId> ids, std::span<const std::string> earlier_scans);
+
+  // A sync has left it to the user whether to publish the file under that name. It holds until the file changes.
+  void note_refused(const std::filesystem::path& file, const std::string& name, std::span<const search::ImageId> ids);
+  bool was_refused(const std::filesystem::path& file) const;
 
   // An image that was skipped, since it may show one of the `removed` ones, stands for them wherever it goes.
   void note_stand_in(search::ImageId id, std::span<const search::ImageId> removed);
@@ -93,6 +114,7 @@ class PublishedFiles {
   void load(const std::filesystem::path& log, bool has_current_ids);
   void set_mark(uint64_t mark, const std::string& id, bool is_set);
   const State* state_of(uint64_t origin) const;
+  std::vector<uint64_t> own_origins_of(const std::filesystem::path& file) const;
   bool has_detail(const std::string& id, uint64_t detail) const;
   void append(const std::string& lines);
 
@@ -101,6 +123,9 @@ class PublishedFiles {
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
   std::unordered_map<uint64_t, size_t> by_image_;
+  std::unordered_map<uint64_t, size_t> first_by_image_;
+  // For each origin that moves with its file, the last path.
+  std::unordered_map<uint64_t, std::string> places_;
   std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;
   std::unordered_map<std::string, std::optional<Replacement>> replaced_in_this_run_;

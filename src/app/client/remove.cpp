@@ -55,31 +55,40 @@ void add_to(Json& sum, Json part) {
   sum.update(part);
 }
 
-// Adds the names that they had to `names`.
-Json remove_all(PeerClient& peer, const std::set<search::ImageId>& ids, std::set<std::string>& names) {
-  Json result = nothing_removed();
+using NamesOfImages = std::map<search::ImageId, std::set<std::string>>;
+
+NamesOfImages read_names(PeerClient& peer, const std::set<search::ImageId>& ids) {
+  NamesOfImages images;
   for (const search::ImageId id : ids) {
-    const Json listings = peer.own_record(id.text()).at("listings");
-    for (const Json& listing : listings) {
+    const Json record = peer.own_record(id.text());
+    std::set<std::string>& names = images[id];
+    for (const Json& listing : record.at("listings")) {
       names.insert(listing["name"].get<std::string>());
     }
+  }
+  return images;
+}
+
+Json remove_all(PeerClient& peer, const NamesOfImages& images) {
+  Json result = nothing_removed();
+  for (const auto& [id, names] : images) {
     // It is sent even if nothing is listed, to end any publish that is still under way.
-    add_to(result, remove_at(peer, "/v1/images/" + id.text(), listings.size()));
+    add_to(result, remove_at(peer, "/v1/images/" + id.text(), names.size()));
   }
   return result;
 }
 
 // An image that has been published from another path since is that file's.
 bool is_earlier_scan(const std::string& id, const InputFile& file, const PublishedFiles& published) {
-  const PublishedFiles::State* here = published.state_with(file.path, id);
+  const PublishedFiles::State* here = published.state_with_or_after(file.path, id);
   const PublishedFiles::State* latest = published.latest_state_with(id);
   return here != nullptr && (latest == nullptr || latest->order <= here->order);
 }
 
 // The images that were last published from the file's path are its earlier scans. They go with their folder, from the
 // `names` and from those that the file had before. One file alone may only be a bad scan.
-void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<std::string>& names,
-                          const PublishedFiles* of_folder, Json& result,
+void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<search::ImageId>& own,
+                          const std::set<std::string>& names, const PublishedFiles* of_folder, Json& result,
                           const std::function<void(const std::string& id)>& announce) {
   const auto take = [&](const std::string& id, const std::string& name) {
     announce(id);
@@ -88,6 +97,9 @@ void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::se
   for (const std::string& name : names) {
     for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
       const std::string id = listing["id"];
+      if (std::ranges::count(own, id, &search::ImageId::text) > 0) {
+        continue;
+      }
       if (of_folder != nullptr && is_earlier_scan(id, file, *of_folder)) {
         take(id, name);
       } else {
@@ -235,7 +247,7 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
   const auto published = !is_one_target ? std::make_optional<PublishedFiles>() : std::nullopt;
   // Two files may hold one image. A second removal would find nothing, and seem to fail.
   std::mutex mutex;
-  std::set<search::ImageId> begun;
+  NamesOfImages begun;
   std::set<std::string> taken_as_earlier;
   Batch batch(peer, describe);
   batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
@@ -255,16 +267,19 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     if (possible.unread) {
       require_no_unread_pages(worker.peer, possible);
     }
-    std::set<search::ImageId>& ids = possible.ids;
+    const std::set<search::ImageId>& ids = possible.ids;
+    NamesOfImages images = read_names(worker.peer, ids);
     std::unique_lock lock(mutex);
-    const bool is_shared = std::erase_if(ids, [&](search::ImageId id) { return begun.contains(id); }) > 0;
-    begun.insert(ids.begin(), ids.end());
-    lock.unlock();
+    const bool is_shared = std::erase_if(images, [&](const auto& image) { return !begun.insert(image).second; }) > 0;
     std::set<std::string> names;
-    Json result = remove_all(worker.peer, ids, names);
+    for (const search::ImageId id : ids) {
+      names.insert(begun[id].begin(), begun[id].end());
+    }
+    lock.unlock();
+    Json result = remove_all(worker.peer, images);
     const bool is_in_folder = published && std::ranges::count(options.targets, file.path) == 0;
     if (!id_in_place_of(file)) {
-      remove_earlier_scans(worker.peer, file, names, is_in_folder ? &*published : nullptr, result,
+      remove_earlier_scans(worker.peer, file, ids, names, is_in_folder ? &*published : nullptr, result,
                            [&](const std::string& id) {
                              const std::lock_guard guard(mutex);
                              taken_as_earlier.insert(id);
@@ -281,6 +296,10 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     if (possible.unread) {
       throw Rejected(possible.unread->code,
                      fmt::format("nothing was removed: {}. Remove it by --name", possible.unread->what()));
+    }
+    if (!id_in_place_of(file) &&
+        (published ? published->was_refused(file.path) : PublishedFiles().was_refused(file.path))) {
+      return result;
     }
     throw not_listed(file, result["other_listings"]);
   });

@@ -169,20 +169,15 @@ Reply force_recovery(Call call) {
   if (call.site.options.dht.client_only) {
     co_return Failure{Failure::Kind::forbidden, "a client holds no copies; run this at a peer that does"};
   }
-  dht::Dht& dht = call.site.node.dht();
-  const uint64_t former_invitation = dht.lineage().highest_invitation();
-  Json ranges = Json::array();
-  for (const dht::Range range : co_await dht.force_recovery()) {
-    ranges.push_back(range.text());
+  dht::Recovery recovery = co_await call.site.node.dht().force_recovery();
+  if (recovery.failure) {
+    call.site.runtime.log.warn("recover: " + *recovery.failure);
+    // Clients repeat a request that is `busy` or `forbidden`, which would give up a silent peer's disk.
+    co_return Failure{Failure::Kind::bad_request, std::move(*recovery.failure)};
   }
-  // A recovery invites only if it finds a part of the ring unserved.
-  if (ranges.empty() && dht.lineage().highest_invitation() > former_invitation &&
-      call.site.health.assess().state == Health::State::unavailable) {
-    // Clients repeat a request that is `busy` or `forbidden`, which would give up the silent peer's disk.
-    co_return Failure{
-        Failure::Kind::bad_request,
-        "nothing was rebuilt, and the network is unavailable. If a peer fell silent meanwhile or could not "
-        "write to its disk, this peer's log names it. Bring it back, and run this again"};
+  Json ranges = Json::array();
+  for (const dht::Range range : recovery.rebuilt) {
+    ranges.push_back(range.text());
   }
   co_return json_response({{"ranges", std::move(ranges)}});
 }

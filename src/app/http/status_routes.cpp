@@ -123,7 +123,7 @@ void add_health_metrics(Metrics& metrics, const Health& health) {
   metrics.add("mosaic_fewest_copies", "Live copies of the range that has the fewest.", *health.copies);
   metrics.add("mosaic_ranges_short_of_copies", "In the whole network.", health.ranges_short_of_copies);
   metrics.add("mosaic_peers_slow", "Peers that writes no longer wait for, or that hold them up.", health.slow.size());
-  metrics.add("mosaic_peers_full", "Peers that have no room left.", health.full.size());
+  metrics.add("mosaic_peers_full", "Peers that are full or cannot write.", health.full.size());
   metrics.add("mosaic_peers_gone", "Lost peers whose copies are still lacking.", health.gone.size());
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <sstream>
 
+#include "app/peer/addresses.h"
 #include "app/peer/commands.h"
 #include "app/peer/peer.h"
 #include "app/peer/secret_files.h"
@@ -236,10 +237,16 @@ const CLI::Option* add_options(CLI::App& command, PeerSettings& settings) {
 void require_peer_options(const std::vector<std::string>& options) {
   PeerSettings settings;
   CLI::App command;
-  add_options(command, settings);
+  const CLI::Option* config = add_options(command, settings);
   try {
     command.parse(std::vector(options.rbegin(), options.rend()));
-  } catch (const CLI::ParseError& error) {
+    if (!config->empty()) {
+      apply_config_file(command, config->as<std::string>());
+    }
+    if (!settings.advertise.empty()) {
+      resolve_peer_address("--advertise", settings.advertise);
+    }
+  } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("`mosaic peer` does not take these options: {}", error.what()));
   }
 }

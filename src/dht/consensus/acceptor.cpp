@@ -33,6 +33,9 @@ Task<wire::Vote> Acceptor::vote(wire::Proposal proposal) {
       replicas_.answer_mismatch(current.range, current.epoch, *vote.mutable_newer());
       co_return vote;
     }
+    if (replicas_.lineage().is_invited()) {
+      co_return vote;
+    }
     if (ballot < replica->promised()) {
       *vote.mutable_promised() = to_wire(replica->promised());
       co_return vote;

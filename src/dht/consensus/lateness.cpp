@@ -51,17 +51,38 @@ const wire::Strikes::Count& count_of(const wire::Strikes& strikes, const Member&
 
 }  // namespace
 
-void Lateness::Race::finish(Incarnation holder, bool synced) {
-  running_.erase(running_.find(holder));
-  // The first holder's own sync crosses no network, so it sets no pace.
-  if (synced && holder != lateness_.context_.self.incarnation && !overdue_.pending()) {
+void Lateness::Race::enter(const PeerInfo& holder, size_t bytes) {
+  running_.emplace(holder.incarnation, bytes);
+  if (holder.machine != lateness_.context_.self.machine) {
+    other_machines_.insert(holder.machine);
+  }
+}
+
+// A sync on the first holder's machine does not cross that machine's line. If it set the pace, a fault of that line
+// would be blamed on everybody else. But with only one other machine there is nothing better to compare with.
+bool Lateness::Race::sets_pace(const PeerInfo& holder) const {
+  const PeerInfo& self = lateness_.context_.self;
+  return holder.incarnation != self.incarnation && (holder.machine != self.machine || other_machines_.size() < 2);
+}
+
+void Lateness::Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
+  running_.erase(running_.find({holder.incarnation, bytes}));
+  if (!synced || !sets_pace(holder)) {
+    return;
+  }
+  bytes_passed_ = std::max(bytes_passed_, bytes);
+  if (!overdue_.pending()) {
     strike_the_rest_after(kLate + (lateness_.context_.now() - began_));
   }
 }
 
 void Lateness::Race::strike_the_rest_after(Duration wait) {
   overdue_.set(lateness_.context_.now() + wait, [this] {
-    for (const Incarnation holder : running_) {
+    for (const auto& [holder, bytes] : running_) {
+      // This peer's own line may be losing datagrams of that size.
+      if (std::min(bytes, transport::kFragmentBytes) > bytes_passed_) {
+        continue;
+      }
       // Strikes measure the time for which writes were held up, however many flushes there were.
       const std::deque<Time>& earlier = lateness_.neighbour(holder).batches;
       if (earlier.empty() || lateness_.context_.now() - earlier.back() >= kLate) {

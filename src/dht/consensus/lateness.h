@@ -23,15 +23,20 @@ class Lateness {
    public:
     explicit Race(Lateness& lateness) : lateness_(lateness) {}
 
-    void enter(Incarnation holder) { running_.insert(holder); }
-    void finish(Incarnation holder, bool synced);
+    // With the size of a message to the holder.
+    void enter(const PeerInfo& holder, size_t bytes);
+    void finish(const PeerInfo& holder, size_t bytes, bool synced);
 
    private:
+    bool sets_pace(const PeerInfo& holder) const;
     void strike_the_rest_after(Duration wait);
 
     Lateness& lateness_;
     Time began_ = lateness_.context_.now();
-    std::multiset<Incarnation> running_;
+    std::multiset<std::pair<Incarnation, size_t>> running_;
+    std::set<uint32_t> other_machines_;
+    // The largest message that has set the pace.
+    size_t bytes_passed_ = 0;
     Timer overdue_{lateness_.context_.clock()};
   };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "runtime/hash.h"
 
@@ -14,17 +15,14 @@ constexpr std::string_view kNote = "lineage";
 // With these, a statement fits a datagram.
 constexpr int kMarksKept = 256;
 constexpr int kInvitationsKept = 4;
-// At least. A recovery that was cut off must not take over a network that works again when it returns.
-constexpr Duration kInvitationsLast = 30s;
 constexpr size_t kOthersKept = 16;
 constexpr Duration kRefusalRemembered = 60s;
 constexpr Duration kWarningInterval = 10min;
-// By then a peer has knocked at the addresses that it knows.
-constexpr Duration kTimeToMeetKin = 5s;
+constexpr Duration kRelativesRemembered = 10min;
 
 bool is_blank(const wire::Lineage& lineage) { return lineage.root() == 0 && lineage.length() == 0; }
 
-bool is_invited(const wire::Lineage& lineage, uint64_t root) {
+bool is_invited_to(const wire::Lineage& lineage, uint64_t root) {
   return std::ranges::count(lineage.invitations(), root) > 0;
 }
 
@@ -66,17 +64,21 @@ void add_within(int most, google::protobuf::RepeatedField<Number>& numbers, Numb
 }  // namespace
 
 Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
-    : context_(context), replicas_(replicas), invitations_end_(context.clock()), started_(context.now()) {
+    : context_(context),
+      replicas_(replicas),
+      started_(context.now()),
+      recovery_awaited_until_(started_ + kTimeToMeetKin) {
   if (const auto note = context_.store.notes().find(kNote); note != context_.store.notes().end()) {
     own_.ParseFromString(note->second);
-    end_invitations_after(kInvitationsLast);
   }
   digest_ = digest_of(own_);
   context_.rpc.check_lineage(this);
 }
 
 void Lineage::save() {
-  digest_ = digest_of(own_);
+  if (std::exchange(digest_, digest_of(own_)) != digest_of(own_)) {
+    chosen_at_.reset();
+  }
   context_.store.put_note(kNote, own_.SerializeAsString());
   // A client or a spare has no other cause to sync.
   std::ignore = context_.store.sync();
@@ -105,42 +107,36 @@ void Lineage::add(const wire::Mark& mark) {
 }
 
 void Lineage::accept_invitation(uint64_t root) {
-  if (root != own_.root() && !is_invited(own_, root)) {
-    add_within(kInvitationsKept, *own_.mutable_invitations(), root);
-    save();
-    end_invitations_after(kInvitationsLast);
-  }
-}
-
-void Lineage::end_invitations_after(Duration delay) {
-  if (own_.invitations().empty()) {
+  if (own_.is_recovered() && root <= own_.root()) {
     return;
   }
-  invitations_end_.set(context_.now() + delay, [this] {
-    const auto is_held_up = [this](const Replica& one) {
-      return !one.outdated() && one.config().seat_of(context_.self) &&
-             (!one.place() || (one.holds() && one.lease_until() <= context_.now()));
-    };
-    if (!is_confirmed_ || std::ranges::any_of(replicas_ | std::views::values, is_held_up)) {
-      end_invitations_after(kLease);
-    } else {
-      own_.clear_invitations();
-      save();
-    }
-  });
-}
-
-uint64_t Lineage::highest_invitation() const {
-  return own_.invitations().empty() ? 0 : std::ranges::max(own_.invitations());
-}
-
-void Lineage::take_root(uint64_t root) {
-  if (is_invited(own_, root)) {
-    wire::Lineage next = own_;
-    next.set_root(root);
-    next.set_is_recovered(true);
-    follow(next);
+  recovery_awaited_until_ = context_.now() + kInvitationsLast;
+  if (!is_invited_to(own_, root)) {
+    add_within(kInvitationsKept, *own_.mutable_invitations(), root);
+    save();
   }
+}
+
+bool Lineage::may_decline() const { return is_invited() && context_.now() >= recovery_awaited_until_; }
+
+void Lineage::decline_invitations() {
+  own_.clear_invitations();
+  save();
+}
+
+uint64_t Lineage::highest_recovery_root() const {
+  return std::max(own_.is_recovered() ? own_.root() : 0, is_invited() ? std::ranges::max(own_.invitations()) : 0);
+}
+
+bool Lineage::take_root(uint64_t root) {
+  if (!is_invited_to(own_, root)) {
+    return false;
+  }
+  wire::Lineage next = own_;
+  next.set_root(root);
+  next.set_is_recovered(true);
+  follow(next);
+  return true;
 }
 
 void Lineage::follow(const wire::Lineage& other) {
@@ -163,14 +159,19 @@ void Lineage::follow(const wire::Lineage& other) {
   }
 }
 
+bool Lineage::has_joined() const {
+  return !context_.options.client_only && (!replicas_.empty() || context_.directory.has_routes());
+}
+
 std::string Lineage::statement() const {
   wire::LineageStatement statement;
   statement.set_peer(static_cast<uint64_t>(context_.self.id));
   *statement.mutable_lineage() = own_;
   statement.set_holds_nothing(std::ranges::none_of(replicas_ | std::views::values, &Replica::holds));
-  if (const std::optional<Time> upheld = upheld_at()) {
-    statement.set_upheld_ms_ago(((context_.now() - *upheld) / 1ms) + 1);
-  }
+  statement.set_has_joined(has_joined());
+  const auto ms_since = [this](std::optional<Time> time) { return time ? ((context_.now() - *time) / 1ms) + 1 : 0; };
+  statement.set_upheld_ms_ago(ms_since(upheld_at()));
+  statement.set_chosen_ms_ago(ms_since(chosen_at_));
   return statement.SerializeAsString();
 }
 
@@ -230,6 +231,10 @@ bool Lineage::has_nobody_to_ask() const {
   return context_.options.contacts.empty() || (!has_met_kin_ && context_.now() - started_ >= kTimeToMeetKin);
 }
 
+bool Lineage::is_in_this_run(uint64_t ms_ago) const {
+  return ms_ago > 0 && std::cmp_less_equal(ms_ago, (context_.now() - started_) / 1ms);
+}
+
 bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& heard) const {
   const wire::Lineage& theirs = other.lineage();
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
@@ -243,9 +248,9 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
     return true;
   }
   // A stranger may have joined after the backup that this folder has just been restored from, even at an address that
-  // this peer calls. But then no working network has confirmed it.
+  // this peer calls. But then no working network has confirmed it, and no operator has chosen it since.
   return continues(theirs, own_) &&
-         (has_accepted_last_mark(theirs) || works_with(PeerId{other.peer()}) ||
+         (has_accepted_last_mark(theirs) || is_in_this_run(other.chosen_ms_ago()) || works_with(PeerId{other.peer()}) ||
           (heard.is_confirmed && knows(PeerId{other.peer()})) || (heard.was_asked && (heard.is_confirmed || is_empty)));
 }
 
@@ -255,26 +260,37 @@ void Lineage::hear(const Heard& heard) {
     return;
   }
   const wire::Lineage& theirs = other.lineage();
-  if (const Duration age = other.upheld_ms_ago() * 1ms; age > 0ms && age <= context_.now() - started_) {
+  if (is_in_this_run(other.upheld_ms_ago())) {
+    const Duration age = other.upheld_ms_ago() * 1ms;
     if (others_upheld_at_.size() >= kOthersKept) {
       others_upheld_at_.clear();
     }
     Time& upheld = others_upheld_at_[digest_of(theirs)];
     upheld = std::max(upheld, context_.now() - age);
   }
+  note_relative(other, heard.from);
   const bool is_ahead = should_follow(other, heard);
-  if (is_invited(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
+  if (is_invited_to(own_, theirs.root()) || (is_ahead && is_upheld(other, heard))) {
     if (is_blank(own_) && replicas_.empty()) {
       sponsor_ = PeerId{other.peer()};
-      std::ranges::for_each(theirs.invitations(), [this](uint64_t root) { accept_invitation(root); });
     }
     follow(theirs);
   } else if (is_ahead || (heard.was_asked && !is_blank(own_) && continues(theirs, own_))) {
     note_unsupported(heard.from);
   } else if (!is_blank(theirs) && !continues(own_, theirs) && (is_blank(own_) || !continues(theirs, own_)) &&
-             !is_invited(theirs, own_.root())) {
+             !is_invited_to(theirs, own_.root())) {
     note_stranger(heard, theirs);
   }
+}
+
+void Lineage::note_relative(const wire::LineageStatement& other, Address address) {
+  const wire::Lineage& theirs = other.lineage();
+  if (!other.has_joined() || !(continues(theirs, own_) || continues(own_, theirs))) {
+    return;
+  }
+  const Time now = context_.now();
+  std::erase_if(relatives_, [&](const auto& entry) { return now - entry.second.heard_at > kRelativesRemembered; });
+  relatives_[PeerId{other.peer()}] = {.address = address, .length = theirs.length(), .heard_at = now};
 }
 
 void Lineage::note_unsupported(Address peer) {

@@ -18,11 +18,22 @@ namespace mosaic::dht {
 // restarted. A restore looks like such a restart, and so it draws another mark than the past that it gives up.
 //
 // A longer lineage may be that of a few folders that a restore has missed. So it is taken only once it is upheld: by a
-// lease, or by so many of the anchor's voters that the others can be old disks.
+// lease, by so many of the anchor's voters that the others can be old disks, or by the operator's recovery.
 class Lineage final : public transport::LineageCheck {
  public:
   // The voters of this key's range decide the marks.
   static constexpr Key kAnchor{};
+  // At least, unless the peer restarts.
+  static constexpr Duration kInvitationsLast = 20s;
+  // By then a peer that has started has knocked at the addresses that it knows. It keeps an invitation so long.
+  static constexpr Duration kTimeToMeetKin = 5s;
+
+  // A peer that may have data, and whose lineage continues this one or is continued by it.
+  struct Relative {
+    Address address;
+    uint32_t length = 0;
+    Time heard_at;
+  };
 
   Lineage(Context& context, const std::map<Key, Replica>& replicas);
   Lineage(const Lineage&) = delete;
@@ -35,17 +46,31 @@ class Lineage final : public transport::LineageCheck {
   wire::Mark draw_mark();
   // REQUIRES: it is decided.
   void add(const wire::Mark& mark);
-  // This peer will take that root as soon as it meets it, or a higher one that it was invited to. The invitation ends
-  // once half a minute has passed and all this peer's ranges work.
+  // This peer will take that root as soon as it meets it, or a higher one that it was invited to. Does nothing if a
+  // recovery has already given it one as high. A repeated invitation lasts anew.
   void accept_invitation(uint64_t root);
-  // Zero if there is none.
-  uint64_t highest_invitation() const;
+  // Meanwhile it neither votes nor takes part in a write. So the past that it may leave never comes to rely on it.
+  bool is_invited() const { return !own_.invitations().empty(); }
+  // Whether it is invited, and has given the recovery time to come: kInvitationsLast, or after a start, enough to
+  // knock.
+  bool may_decline() const;
+  // Durable before any later vote or write is.
+  void decline_invitations();
+  // Of those that recoveries have given or offered to this peer. Zero if there is none.
+  uint64_t highest_recovery_root() const;
   uint64_t root() const { return own_.root(); }
-  // Does nothing unless the invitation still stands.
-  void take_root(uint64_t root);
+  // False unless the invitation still stands.
+  bool take_root(uint64_t root);
 
   // Call it with those that answered a survey of any range.
   void note_survey(const Config& config, std::span<const PeerInfo> answered, Time began);
+  // The operator has chosen this past, so older disks may follow it, even those that have never heard of this peer.
+  void uphold() { upheld_at_ = chosen_at_ = context_.now(); }
+  // Those heard in the last minutes, even if they have the same lineage by now.
+  const std::map<PeerId, Relative>& relatives() const { return relatives_; }
+  uint32_t length() const { return own_.length(); }
+  // It is no client, and has a range or a route.
+  bool has_joined() const;
 
   // Call it when the lineage is known to have its mark for the last restart of all.
   void confirm() { is_confirmed_ = true; }
@@ -75,6 +100,8 @@ class Lineage final : public transport::LineageCheck {
   bool works_with(PeerId peer) const;
   // Its invite names only itself, as the founder's does, or peers that do not answer.
   bool has_nobody_to_ask() const;
+  // Whether what another peer says has happened so long ago lies within this run. Zero stands for never.
+  bool is_in_this_run(uint64_t ms_ago) const;
   bool should_follow(const wire::LineageStatement& other, const Heard& heard) const;
   // The last time at which this lineage is known to have been upheld.
   std::optional<Time> upheld_at() const;
@@ -82,9 +109,9 @@ class Lineage final : public transport::LineageCheck {
   bool is_upheld(const wire::LineageStatement& other, const Heard& heard) const;
   bool has_accepted_last_mark(const wire::Lineage& other) const;
   void follow(const wire::Lineage& other);
+  void note_relative(const wire::LineageStatement& other, Address address);
   void note_stranger(const Heard& heard, const wire::Lineage& other);
   void note_unsupported(Address peer);
-  void end_invitations_after(Duration delay);
   void save();
 
   Context& context_;
@@ -96,12 +123,14 @@ class Lineage final : public transport::LineageCheck {
   // The peer from which this run took its folder's first lineage.
   std::optional<PeerId> sponsor_;
   std::optional<Time> upheld_at_;
+  // When this very lineage was last upheld here by a recovery.
+  std::optional<Time> chosen_at_;
   // By their digests, the lineages of others that were lately said to be upheld, and when they were.
   std::map<uint32_t, Time> others_upheld_at_;
-
-  Timer invitations_end_;
+  std::map<PeerId, Relative> relatives_;
 
   Time started_;
+  Time recovery_awaited_until_;
   bool has_met_kin_ = false;
   std::optional<Refusal> last_refusal_;
   // Only a few, and only confirmed ones.

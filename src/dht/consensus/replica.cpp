@@ -45,6 +45,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
   if (earlier) {
     noted_.set_copy_current_at(earlier->noted_.copy_current_at());
     whole_through_ = earlier->whole_through();
+    predates_run_ = earlier->predates_run_;
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
@@ -58,6 +59,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
 
 Replica::Replica(const wire::ReplicaNote& note, Incarnation self, Time now)
     : Replica(from_wire(note.config()), self, now, std::nullopt) {
+  predates_run_ = true;
   noted_ = note;
   noted_.clear_config();
 }

@@ -120,6 +120,8 @@ class Replica {
   bool damaged() const { return holding_.damaged; }
   // The copy has lost nothing in this run, or has been whole since. A write that the store refused is no loss.
   bool intact() const { return intact_; }
+  // This peer knew the range before it last started.
+  bool predates_run() const { return predates_run_; }
   // Whether the store refuses the range's writes.
   void set_unfit(bool unfit) { holding_.unfit = unfit && holds(); }
   bool unfit() const { return holding_.unfit; }
@@ -186,6 +188,7 @@ class Replica {
   RecentWrites recent_;
   std::optional<Epoch> whole_through_;
   bool intact_ = true;
+  bool predates_run_ = false;
 };
 
 }  // namespace mosaic::dht

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/directory/peer_table.h"
 
 namespace mosaic::dht {
 namespace {
@@ -14,6 +15,10 @@ constexpr std::string_view kNotePrefix = "seat/";
 constexpr Duration kLearnTimeout = 2s;
 // A witness gets no removals, and its old copy may be what keeps it too full to be made a holder again.
 constexpr Duration kWitnessKeepsCopyFor = 60s;
+// Publishes are waiting for that room. But a peer that only just fails to fit must not be filled again without a pause.
+constexpr Duration kWitnessKeepsCopyAmongFullFor = 5s;
+// A disk that is full only for a moment is not worth a copy.
+constexpr Duration kFillsWithoutSyncFor = 5s;
 
 std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, static_cast<uint64_t>(first)); }
 
@@ -189,7 +194,10 @@ void Replicas::tick() {
     if (replica.tick(context_.now(), calendar)) {
       save(replica);
     }
-    replica.set_unfit(replica.unfit() && context_.store_is_failing());
+    // Such a fill never ends. A write would show that too, but first holders send few to a full peer.
+    const bool fills_in_vain =
+        replica.holds() && replica.me()->role == Role::filling && context_.unsynced_for() >= kFillsWithoutSyncFor;
+    replica.set_unfit(fills_in_vain || (replica.unfit() && context_.store_is_failing()));
     if (replica.place() && !replica.holds() && !replica.outdated()) {
       drop_unneeded_data(replica);
     }
@@ -211,6 +219,16 @@ void Replicas::publish_route(const Replica& replica) {
   }
 }
 
+Duration Replicas::time_to_keep_copy(const Config& config) const {
+  const auto is_full = [this](const PeerInfo& peer) {
+    const PeerRow* row = context_.directory.peers().find(peer.id);
+    return row != nullptr && row->condition.full;
+  };
+  return is_full(context_.self) && std::ranges::any_of(config.peers(Role::serving), is_full)
+             ? kWitnessKeepsCopyAmongFullFor
+             : kWitnessKeepsCopyFor;
+}
+
 void Replicas::drop_unneeded_data(Replica& replica) {
   const Config& config = replica.config();
   const std::optional<size_t> mine = config.seat_of(context_.self);
@@ -218,7 +236,7 @@ void Replicas::drop_unneeded_data(Replica& replica) {
   // A witness of a range that is short of holders is likely to be made one again soon.
   const bool may_hold =
       mine && (config.members[*mine].holds() || config.members[*mine].suspended || serving < kMinCopies ||
-               (serving < kHolders && context_.now() - replica.known_since(*mine) < kWitnessKeepsCopyFor));
+               (serving < kHolders && context_.now() - replica.known_since(*mine) < time_to_keep_copy(config)));
   if (!may_hold) {
     drop_copy(replica);
   }

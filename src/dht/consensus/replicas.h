@@ -65,6 +65,8 @@ class Replicas : public ReplicaView {
   Replica& install(Replica replica);
   void load_notes();
   void publish_route(const Replica& replica);
+  // For a witness of a range that has three serving holders.
+  Duration time_to_keep_copy(const Config& config) const;
   void drop_unneeded_data(Replica& replica);
   // Unless recovery may need it.
   void drop_copy(Replica& replica);

@@ -63,8 +63,18 @@ bool Admission::fills_upload(size_t requests, uint64_t bytes_per_second_each) co
          requests >= std::max<uint64_t>(upload_bytes_per_second_ / bytes_per_second_each, 1);
 }
 
+double Admission::usual_searches() const {
+  const double faded = std::exp(-seconds(clock_.now() - searches_changed_at_) / seconds(kTimeToBecomeUsual));
+  return std::lerp(static_cast<double>(searches_), usual_before_change_, faded);
+}
+
+void Admission::before_searches_change() {
+  usual_before_change_ = usual_searches();
+  searches_changed_at_ = clock_.now();
+}
+
 bool Admission::is_surge(size_t by_chance) const {
-  return static_cast<double>(searches_) > static_cast<double>(by_chance) + (2 * usual_searches_);
+  return static_cast<double>(searches_) > static_cast<double>(by_chance) + (2 * usual_searches());
 }
 
 Task<Ticket> Admission::admit_search(Time deadline) {
@@ -101,10 +111,10 @@ Task<Ticket> Admission::admit_search(Time deadline) {
     co_return Ticket::refused(kOverloaded);
   }
   ++counters_.searches_admitted;
-  const Duration gap = clock_.now() - std::exchange(search_admitted_at_, clock_.now());
-  usual_searches_ =
-      std::lerp(static_cast<double>(searches_), usual_searches_, std::exp(-seconds(gap) / seconds(kTimeToBecomeUsual)));
+  search_admitted_at_ = clock_.now();
+  before_searches_change();
   co_return Ticket::counted_in(searches_, [this, admitted_at = clock_.now()] {
+    before_searches_change();
     pace_.note_end(clock_.now(), clock_.now() - admitted_at, rpc_.congestion());
   });
 }
@@ -139,7 +149,7 @@ Task<Ticket> Admission::wait_for_room(Time deadline) {
     const auto others = static_cast<int64_t>(writes_);
     const bool is_limited = clock_.now() < write_limit_cut_at_ + kWriteLimitMemory;
     // Both show a flood before its queues have stood for long, and a publish can afford to wait and see.
-    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || is_surge(1) ||
+    return rpc_.queue_delay() * std::max<int64_t>(searches_, 1) > kQueueForOneWrite || (searches_ > 1 && is_surge(0)) ||
            (others > 0 && (rpc_.congestion() > std::max(kQueueForOneWrite / others, kQueueForManyWrites) ||
                            (is_limited && static_cast<double>(others) >= write_limit_)));
   };

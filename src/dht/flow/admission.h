@@ -41,6 +41,9 @@ class Admission {
  private:
   // Lets a share through that halves with each so much excess.
   bool draws_place(Duration excess, Duration that_halves);
+  // How many have lately been running, on average over time. So a steady load becomes usual, in batches or not.
+  double usual_searches() const;
+  void before_searches_change();
   // Whether far more searches run here than did a moment ago, beyond the few that may meet by chance.
   bool is_surge(size_t by_chance) const;
   Task<Ticket> wait_for_room(Time deadline);
@@ -52,8 +55,8 @@ class Admission {
   Random& random_;
   transport::Rpc& rpc_;
   size_t searches_ = 0;
-  // How many have lately been running when one more got in.
-  double usual_searches_ = 0;
+  double usual_before_change_ = 0;
+  Time searches_changed_at_{};
   Time search_admitted_at_{};
   SearchPace pace_;
   size_t writes_ = 0;

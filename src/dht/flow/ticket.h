@@ -11,6 +11,7 @@ namespace mosaic::dht {
 // must end before the door does.
 class Ticket {
  public:
+  // `on_end` runs while the request is still counted.
   static Ticket counted_in(size_t& running, std::function<void()> on_end = [] {}) {
     Ticket ticket;
     ticket.place_ = std::shared_ptr<size_t>(&++running, [on_end = std::move(on_end)](size_t* count) {

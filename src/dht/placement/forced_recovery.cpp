@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "dht/common_wire.h"
 #include "dht/placement/shape.h"
@@ -31,6 +32,45 @@ std::vector<PeerInfo> neighbours_of(Range range, std::vector<PeerInfo> peers) {
                       std::ranges::lower_bound(peers, PeerId{static_cast<uint64_t>(range.first)}, {}, &PeerInfo::id));
   peers.resize(std::min(peers.size(), kWidestNeighbourhood));
   return varied(peers, kVoters);
+}
+
+Recovery given_up_for(Address silent) {
+  return {.failure = fmt::format("nothing was rebuilt, since the peer at {} answered at first, and then fell silent or "
+                                 "could not write to its disk. Run this again once it is back, or stopped for good",
+                                 silent.text())};
+}
+
+Recovery overtaken() {
+  return {.failure =
+              "nothing was rebuilt, since another recovery came first or the missing peers returned. Run this "
+              "again if the network stays unavailable"};
+}
+
+// A refusal, if a running peer has been left out only because it is some marks ahead or behind.
+std::optional<Recovery> check_for_unread_disk(const Lineage& lineage, const std::vector<PeerInfo>& present,
+                                              Time since) {
+  std::optional<Lineage::Relative> latest;
+  for (const auto& [id, relative] : lineage.relatives()) {
+    if (relative.heard_at >= since && !std::ranges::binary_search(present, id, {}, &PeerInfo::id) &&
+        (!latest || relative.length > latest->length)) {
+      latest = relative;
+    }
+  }
+  if (!latest) {
+    return std::nullopt;
+  }
+  if (latest->length > lineage.length()) {
+    return Recovery{.failure = fmt::format(
+                        "nothing was rebuilt, since the peer at {} has a later past than this one, and its disk could "
+                        "not be read. Run this at that peer. But if a restore has left that peer out, stop it and run "
+                        "this again here",
+                        latest->address.text())};
+  }
+  return Recovery{.failure = fmt::format(
+                      "nothing was rebuilt, since the peer at {} is running, but had not caught up with a restart of "
+                      "the network, and its disk could not be read. Run this again. If that fails too, stop that peer "
+                      "first, which gives up what only it holds",
+                      latest->address.text())};
 }
 
 }  // namespace
@@ -101,17 +141,17 @@ void ForcedRecovery::rebuild(const Config& config, const std::vector<PeerInfo>& 
   replicas_.announce(rebuilt, survivors);
 }
 
-Task<std::vector<Range>> ForcedRecovery::run() {
-  std::vector<Range> rebuilt;
-  if (context_.options.client_only || (replicas_.all().empty() && !context_.directory.has_routes())) {
-    co_return rebuilt;
+Task<Recovery> ForcedRecovery::run() {
+  Lineage& lineage = replicas_.lineage();
+  if (!lineage.has_joined()) {
+    co_return Recovery{.failure = "nothing was rebuilt, since this peer has not joined. Run this at one that has"};
   }
-  const uint64_t former_root = replicas_.lineage().root();
-  const std::optional<Muster::Findings> mustered = co_await muster_.call();
-  if (!mustered) {
-    co_return rebuilt;
+  const Time began = context_.now();
+  const uint64_t former_root = lineage.root();
+  const Muster::Findings findings = co_await muster_.call();
+  if (findings.silent) {
+    co_return given_up_for(*findings.silent);
   }
-  const Muster::Findings& findings = *mustered;
   std::vector<Muster::Known> ranges;
   for (const Range part : findings.unserved) {
     divide(part, findings, ranges);
@@ -127,24 +167,76 @@ Task<std::vector<Range>> ForcedRecovery::run() {
   for (size_t i = 0; i < ranges.size(); ++i) {
     stuck_share += stuck[i] ? std::exp2(-ranges[i].config.range.depth) : 0;
   }
+  if (stuck_share == 0) {
+    co_return Recovery{};
+  }
+  if (lineage.root() != former_root) {
+    co_return overtaken();
+  }
+  if (std::optional<Recovery> refusal = check_for_unread_disk(lineage, findings.present, began)) {
+    co_return *refusal;
+  }
   // The network may then be living on out of reach, and the new epochs must never outrank its own.
-  if (stuck_share >= 0.5) {
-    // Its own invitation stands however long this has taken, unless a rival recovery has won.
-    if (replicas_.lineage().root() == former_root) {
-      replicas_.lineage().accept_invitation(findings.root);
+  const uint64_t new_root = stuck_share >= 0.5 ? findings.root : 0;
+  // Also without a new root: to a peer that has lost its line meanwhile, every range has seemed stuck.
+  if (const std::optional<Address> silent = co_await muster_.invite(findings.present, new_root)) {
+    co_return given_up_for(*silent);
+  }
+  // Inviting may have taken long.
+  if (std::optional<Recovery> refusal = check_for_unread_disk(lineage, findings.present, began)) {
+    co_return *refusal;
+  }
+  if (new_root != 0) {
+    if (!lineage.take_root(new_root)) {
+      co_return overtaken();
     }
-    replicas_.lineage().take_root(findings.root);
     context_.runtime.log.warn(fmt::format(
         "the network goes on with the {} peers that answered. Any other peer or client needs an empty folder to join",
         findings.present.size()));
   }
+  Recovery recovery;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (stuck[i]) {
       rebuild(ranges[i].config, findings.present);
-      rebuilt.push_back(ranges[i].config.range);
+      recovery.rebuilt.push_back(ranges[i].config.range);
     }
   }
-  co_return rebuilt;
+  if (const std::optional<Address> silent = co_await muster_.recall(findings.present, new_root)) {
+    recovery.failure = fmt::format(
+        "the recovery is unfinished: the peer at {} fell silent or could not write to its disk while the ranges were "
+        "being rebuilt. Bring that peer back. Running this again without it gives up what only it holds",
+        silent->text());
+  }
+  co_return recovery;
+}
+
+void ForcedRecovery::tick() {
+  if (replicas_.lineage().may_decline() && declining_.size() == 0) {
+    declining_.spawn(decline_unless_stuck());
+  }
+}
+
+Task<bool> ForcedRecovery::has_quorum(Config config) {
+  if (replicas_.at(config) == nullptr) {
+    co_return false;
+  }
+  const Survey survey = co_await surveyor_.survey(config, std::nullopt);
+  co_return config.is_quorum(survey.answered());
+}
+
+// While none of its ranges can work, waiting costs nothing, and keeps this disk for a recovery that is merely late.
+Task<> ForcedRecovery::decline_unless_stuck() {
+  std::vector<Task<bool>> surveys;
+  for (const Replica& replica : replicas_.all() | std::views::values) {
+    if (!replica.outdated() && replica.binds(context_.self)) {
+      surveys.push_back(has_quorum(replica.config()));
+    }
+  }
+  const std::vector<bool> works = co_await when_all(context_.clock(), std::move(surveys));
+  if (replicas_.lineage().may_decline() && (works.empty() || std::ranges::any_of(works, std::identity()))) {
+    context_.runtime.log.warn("a recovery was begun and not finished, and this peer goes on without it");
+    replicas_.lineage().decline_invitations();
+  }
 }
 
 }  // namespace mosaic::dht

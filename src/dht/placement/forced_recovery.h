@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "dht/dht.h"
 #include "dht/placement/muster.h"
 #include "dht/placement/survey.h"
 
@@ -13,18 +14,23 @@ class ForcedRecovery {
   ForcedRecovery(Context& context, Replicas& replicas, Surveyor& surveyor)
       : context_(context), replicas_(replicas), surveyor_(surveyor), muster_(context, replicas) {}
 
-  Task<std::vector<Range>> run();
+  Task<Recovery> run();
+  // Call it about once a second. Ends invitations whose recovery has not come, once the network can work without it.
+  void tick();
 
  private:
   // Cuts `part` into ranges, each with the newest that is known of it. That has no members if nothing is.
   void divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const;
   Task<bool> is_stuck(Muster::Known range, const std::vector<PeerInfo>* present);
   void rebuild(const Config& config, const std::vector<PeerInfo>& present);
+  Task<bool> has_quorum(Config config);
+  Task<> decline_unless_stuck();
 
   Context& context_;
   Replicas& replicas_;
   Surveyor& surveyor_;
   Muster muster_;
+  TaskScope declining_;
 };
 
 }  // namespace mosaic::dht

@@ -1,7 +1,5 @@
 #include "dht/placement/muster.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -12,11 +10,18 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kTimeout = 3s;
-// Enough for a restart, and well within the life of the others' invitations.
-constexpr Duration kInvitationTimeout = 15s;
+// Enough for a restart.
+constexpr Duration kTimeoutOnceHeard = 15s;
+static_assert(kTimeoutOnceHeard < Lineage::kInvitationsLast);
+// A peer that restarts just after its reply keeps the invitation for so long, and for the root to reach it.
+constexpr Duration kInvitationsFresh = Lineage::kTimeToMeetKin - 2s;
+// Where every round is slow, a recovery must still be possible.
+constexpr int kMostInvitations = 4;
 constexpr size_t kAskedAtOnce = 512;
-// It leaves room for thousands of recoveries that each outbid the last.
-constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 52;
+// In a large network somebody has always just joined.
+constexpr int kMostPasses = 4;
+// It leaves room for millions of recoveries that each outbid the last.
+constexpr uint64_t kRootsToDrawFrom = uint64_t{1} << 40;
 constexpr int kMaxRangesInMessage = 4096;
 
 void add_unserved(Range part, const std::set<Range>& served, std::vector<Range>& unserved) {
@@ -52,9 +57,11 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
 
 struct Muster::Round {
   wire::Muster question;
+  Duration timeout = kTimeout;
+  std::set<Address> asked;
   std::map<PeerId, PeerInfo> present;
-  std::set<PeerId> invited;
-  uint64_t highest_invitation = 0;
+  std::set<PeerId> finished;
+  uint64_t highest_root = 0;
   std::set<Range> served;
   std::map<Range, Known> known;
 };
@@ -79,11 +86,12 @@ Task<> Muster::reply_once_durable(transport::Request request, std::string reply)
 }
 
 wire::MusterReply Muster::answer(const wire::Muster& question) {
+  replicas_.lineage().uphold();
   if (question.invitation() != 0) {
     replicas_.lineage().accept_invitation(question.invitation());
   }
   wire::MusterReply reply;
-  reply.set_highest_invitation(replicas_.lineage().highest_invitation());
+  reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
   for (const auto& [first, replica] :
        std::ranges::subrange(replicas_.all().lower_bound(Key{question.from()}), replicas_.all().end())) {
@@ -103,20 +111,26 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   return reply;
 }
 
-std::vector<transport::Contact> Muster::everybody() const {
+std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const {
   std::map<Address, transport::Contact> contacts;
-  const auto add = [&](const PeerInfo& peer) { contacts.try_emplace(peer.address, peer.contact()); };
+  const auto add = [&](const PeerInfo& peer) {
+    if (!round.asked.contains(peer.address)) {
+      contacts.try_emplace(peer.address, peer.contact());
+    }
+  };
+  const auto add_named = [&](const Config& config) {
+    std::ranges::for_each(config.members, add, &Member::peer);
+    for (const DiskSet& set : config.history) {
+      std::ranges::for_each(set, add);
+    }
+  };
   add(context_.self);
   context_.directory.peers().rows().ascend({}, [&](const PeerRow& row) {
     add(row.info);
     return true;
   });
-  for (const Replica& replica : replicas_.all() | std::views::values) {
-    std::ranges::for_each(replica.config().members, add, &Member::peer);
-    for (const DiskSet& set : replica.config().history) {
-      std::ranges::for_each(set, add);
-    }
-  }
+  std::ranges::for_each(replicas_.all() | std::views::values, add_named, &Replica::config);
+  std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
   std::vector<transport::Contact> found;
   std::ranges::copy(contacts | std::views::values, std::back_inserter(found));
   return found;
@@ -124,21 +138,18 @@ std::vector<transport::Contact> Muster::everybody() const {
 
 Task<> Muster::ask(transport::Contact contact, Round* round) {
   wire::Muster question = round->question;
-  const bool invites = question.invitation() != 0;
-  const Duration timeout = invites ? kInvitationTimeout : kTimeout;
+  const Duration timeout = round->timeout;
   while (const auto reply = co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, timeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
-    round->highest_invitation = std::max(round->highest_invitation, reply->highest_invitation());
+    round->highest_root = std::max(round->highest_root, reply->highest_root());
     for (const wire::Range& range : reply->served()) {
       round->served.insert(from_wire(range));
     }
     keep_newest(reply->decided(), false, round->known);
     keep_newest(reply->outdated(), true, round->known);
     if (reply->resume() == 0) {
-      if (invites) {
-        round->invited.insert(peer.id);
-      }
+      round->finished.insert(peer.id);
       break;
     }
     question.set_from(reply->resume());
@@ -149,12 +160,36 @@ Task<> Muster::ask_all(std::vector<transport::Contact> contacts, Round* round) {
   co_await in_turns(context_.clock(), contacts.size(), kAskedAtOnce, [&](size_t i) { return ask(contacts[i], round); });
 }
 
-Task<std::optional<Muster::Findings>> Muster::call() {
-  Round round;
-  co_await ask_all(everybody(), &round);
+Task<std::optional<Address>> Muster::ask_again(std::vector<PeerInfo> peers, Round* round) {
+  round->timeout = kTimeoutOnceHeard;
+  round->finished.clear();
+  std::vector<transport::Contact> contacts;
+  std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
+  co_await ask_all(std::move(contacts), round);
+  const auto silent =
+      std::ranges::find_if(peers, [&](const PeerInfo& peer) { return !round->finished.contains(peer.id); });
+  co_return silent == peers.end() ? std::nullopt : std::optional(silent->address);
+}
 
+Task<std::optional<Address>> Muster::recall(std::vector<PeerInfo> peers, uint64_t invitation) {
+  Round round;
+  round.question.set_invitation(invitation);
+  co_return co_await ask_again(std::move(peers), &round);
+}
+
+Task<std::optional<Address>> Muster::invite(std::vector<PeerInfo> peers, uint64_t root) {
+  for (int round = 1;; ++round) {
+    const Time began = context_.now();
+    const std::optional<Address> silent = co_await recall(peers, root);
+    if (silent || root == 0 || context_.now() - began < kInvitationsFresh || round == kMostInvitations) {
+      co_return silent;
+    }
+  }
+}
+
+Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   Findings findings;
-  add_unserved(Range{}, round.served, findings.unserved);
+  add_unserved(Range{}, round->served, findings.unserved);
   if (findings.unserved.empty()) {
     co_return findings;
   }
@@ -162,23 +197,34 @@ Task<std::optional<Muster::Findings>> Muster::call() {
     add_routes(context_.directory, part, findings.routes);
   }
   for (const Range range : findings.unserved.size() <= kMaxRangesInMessage ? findings.unserved : std::vector{Range{}}) {
-    *round.question.add_ranges() = to_wire(range);
+    *round->question.add_ranges() = to_wire(range);
   }
-  findings.root = round.highest_invitation + 1 + context_.runtime.random.below(kRootsToDrawFrom);
-  round.question.set_invitation(findings.root);
-  std::vector<transport::Contact> answering;
-  std::ranges::transform(round.present | std::views::values, std::back_inserter(answering), &PeerInfo::contact);
-  co_await ask_all(std::move(answering), &round);
-  for (const PeerInfo& peer : round.present | std::views::values) {
-    if (!round.invited.contains(peer.id)) {
-      context_.runtime.log.warn(fmt::format(
-          "recover rebuilds nothing: {} answered at first, and then fell silent or could not write to its disk",
-          peer.address.text()));
-      co_return std::nullopt;
+  std::ranges::copy(round->present | std::views::values, std::back_inserter(findings.present));
+  findings.silent = co_await ask_again(findings.present, round);
+  // As the runs that they are now.
+  for (PeerInfo& peer : findings.present) {
+    peer = round->present.at(peer.id);
+  }
+  findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
+  findings.known = round->known;
+  co_return findings;
+}
+
+// A peer that has just started knows only the peers of its last run, and hears of the others meanwhile.
+Task<Muster::Findings> Muster::call() {
+  Round round;
+  Findings findings;
+  for (int pass = 0; pass < kMostPasses && !findings.silent; ++pass) {
+    std::vector<transport::Contact> contacts = not_yet_asked(round);
+    if (contacts.empty()) {
+      break;
     }
-    findings.present.push_back(peer);
+    std::ranges::transform(contacts, std::inserter(round.asked, round.asked.end()), &transport::Contact::address);
+    round.question.Clear();
+    round.timeout = kTimeout;
+    co_await ask_all(std::move(contacts), &round);
+    findings = co_await ask_for_unserved(&round);
   }
-  findings.known = std::move(round.known);
   co_return findings;
 }
 

@@ -18,9 +18,11 @@ class Muster {
     bool outdated = false;
   };
   struct Findings {
-    // In ring order. Each has an invitation to `root` on its disk, unless the whole ring is served.
+    // In ring order.
     std::vector<PeerInfo> present;
-    // Higher than any to which they had been invited before.
+    // One of them that answered only at first. Nothing else is then complete.
+    std::optional<Address> silent;
+    // Higher than any that a recovery has given or offered to them.
     uint64_t root = 0;
     // The parts of the ring of which none of them is the first holder, with a lease that proves a quorum.
     std::vector<Range> unserved;
@@ -32,15 +34,23 @@ class Muster {
 
   Muster(Context& context, Replicas& replicas);
 
-  // Nothing if a peer answered and then did not confirm its invitation, since going on would shut out its disk.
-  Task<std::optional<Findings>> call();
+  Task<Findings> call();
+  // Calls the peers again, and returns one that stays silent. All others have the `invitation` on their disks, or that
+  // root itself if this peer has taken it. Zero is no invitation.
+  Task<std::optional<Address>> recall(std::vector<PeerInfo> peers, uint64_t invitation);
+  // Likewise, but again after a round so slow that a peer may have restarted and dropped its invitation.
+  Task<std::optional<Address>> invite(std::vector<PeerInfo> peers, uint64_t root);
 
  private:
   struct Round;
 
   wire::MusterReply answer(const wire::Muster& question);
   Task<> reply_once_durable(transport::Request request, std::string reply);
-  std::vector<transport::Contact> everybody() const;
+  // Of the peers that this one knows, or that the answers so far have named.
+  std::vector<transport::Contact> not_yet_asked(const Round& round) const;
+  Task<Findings> ask_for_unserved(Round* round);
+  // Returns one that has not answered in full.
+  Task<std::optional<Address>> ask_again(std::vector<PeerInfo> peers, Round* round);
   Task<> ask_all(std::vector<transport::Contact> contacts, Round* round);
   Task<> ask(transport::Contact contact, Round* round);
 

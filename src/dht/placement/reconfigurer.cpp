@@ -334,8 +334,9 @@ bool Reconfigurer::may_resign(const ConfigDraft& draft, const Replica& replica) 
     return false;
   }
   const size_t me = *replica.place();
-  // One that has no whole copy and cannot even sync a removal makes way for another machine.
-  const bool is_of_use = replica.me()->role == Role::serving || !context_.syncs_fail_since;
+  // A newcomer that cannot even sync a removal makes way for another machine. A restarted holder may have a whole copy.
+  const bool is_of_use = replica.me()->role == Role::serving || !context_.syncs_fail_since ||
+                         (replica.predates_run() && context_.store.bytes_in(replica.config().range) > 0);
   if (is_of_use && draft.is_last_elsewhere(me)) {
     return false;
   }

@@ -79,6 +79,9 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
 }
 
 Time Surveyor::joins_from(const Replica& replica) const {
+  if (replicas_.lineage().is_invited()) {
+    return context_.now() + kHeartbeatInterval;
+  }
   const std::optional<size_t> seat = replica.place() ? std::nullopt : replica.config().seat_of(context_.self);
   const bool would_hold =
       seat && (replica.config().members[*seat].holds() || replica.config().members[*seat].suspended);

@@ -150,7 +150,7 @@ Task<wire::WriteReply> Replicator::take_write(wire::WriteRequest request) {
 }
 
 bool Replicator::apply(Replica& replica, const Batch& batch) {
-  if (!replicas_.store(replica, batch)) {
+  if (replicas_.lineage().is_invited() || !replicas_.store(replica, batch)) {
     return false;
   }
   lateness_.note_demand();
@@ -266,9 +266,9 @@ void Replicator::flush() {
 }
 
 Task<> Replicator::sync(Rounds rounds, std::vector<Promise<bool>> followers, std::shared_ptr<Lateness::Race> race) {
-  race->enter(context_.self.incarnation);
+  race->enter(context_.self, 0);
   const bool synced = co_await context_.store.sync();
-  race->finish(context_.self.incarnation, synced);
+  race->finish(context_.self, 0, synced);
   if (!synced) {
     context_.store_failed_at = context_.now();
     for (auto& [first, replica] : replicas_.all()) {
@@ -299,7 +299,8 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Lateness::Race> race
                                .timeout = kForwardTimeout,
                                .usual_hold = flush_gap(context_, patient ? Haste::passed_on : Haste::prompt)};
   bytes_in_flight_ += bytes;
-  race->enter(holder.incarnation);
+  const size_t message_bytes = forward.ByteSizeLong();
+  race->enter(holder, message_bytes);
   const std::optional<transport::Reply> reply =
       co_await detours_.call(errand, std::exchange(forward, {}).SerializeAsString());
   bytes_in_flight_ -= bytes;
@@ -307,7 +308,7 @@ Task<> Replicator::pass_on(Message message, std::shared_ptr<Lateness::Race> race
   wire::ForwardReply answered;
   const bool understood =
       reply && answered.ParseFromString(reply->body) && std::cmp_equal(answered.verdicts_size(), rounds.size());
-  race->finish(holder.incarnation, std::ranges::count(answered.verdicts(), wire::GRANTED) > 0);
+  race->finish(holder, message_bytes, std::ranges::count(answered.verdicts(), wire::GRANTED) > 0);
   replicas_.adopt(answered.newer());
   if (understood) {
     holder_room_.note(holder.incarnation, answered.bytes_until_full());

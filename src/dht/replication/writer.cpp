@@ -156,8 +156,10 @@ std::vector<Writer::Parcel> Writer::pack(const std::shared_ptr<Job>& job, const 
 }
 
 void Writer::enqueue(Parcel parcel, bool is_retry) {
+  const std::shared_ptr<const Job> job = parcel.job.lock();
   const QueueId id{.holder = parcel.to.incarnation,
-                   .background = parcel.job.lock()->options.background,
+                   .background = job->options.background,
+                   .takes_turns = job->options.background && !job->options.urgent,
                    .retries = is_retry || parcel.to.incarnation == Incarnation::unknown};
   Queue& queue = queues_[id];
   queue.waiting.push_back(std::move(parcel));
@@ -183,7 +185,7 @@ Task<> Writer::send_from(QueueId id) {
       break;
     }
     // An overload makes background work, which passes no door: each publish that it cuts short must be finished.
-    if (id.background && !queue.waiting.front().job.lock()->options.urgent && !take_background_turn()) {
+    if (id.takes_turns && !take_background_turn()) {
       co_await Sleep(context_.clock(), context_.runtime.random.jitter(kTurnRetry));
       continue;
     }

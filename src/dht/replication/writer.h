@@ -50,10 +50,12 @@ class Writer {
     std::map<Range, std::pair<Key, Epoch>> routes;
   };
 
-  // Parcels that have failed wait apart, so that a range in trouble does not hold up its first holder's others.
+  // Parcels that have failed wait apart, so that a range in trouble does not hold up its first holder's others. So do
+  // those that take turns.
   struct QueueId {
     Incarnation holder;
     bool background;
+    bool takes_turns;
     bool retries;
 
     auto operator<=>(const QueueId&) const = default;

@@ -148,6 +148,16 @@ void mark_shown(ByteReader meta, uint32_t page, Items& items) {
 
 }  // namespace
 
+bool has_whole_boxes(std::string_view file) {
+  ByteReader boxes(file);
+  while (!boxes.done()) {
+    if (next_box(boxes).type.find('\0') != std::string_view::npos) {
+      return false;
+    }
+  }
+  return boxes.ok();
+}
+
 std::vector<CodedItem> coded_items_of_heif(std::string_view file, uint32_t page) {
   ByteReader boxes(file);
   ByteReader meta = next_box(boxes, "meta");

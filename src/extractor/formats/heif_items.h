@@ -19,6 +19,9 @@ struct CodedItem {
   bool is_shown = false;
 };
 
+// The outermost boxes all have names, and end with the file.
+bool has_whole_boxes(std::string_view file);
+
 // What cannot be parsed is left out, for the decoder to refuse. Page 0 is the primary picture.
 std::vector<CodedItem> coded_items_of_heif(std::string_view file, uint32_t page);
 

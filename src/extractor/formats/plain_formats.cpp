@@ -79,10 +79,23 @@ class FilledAllocations {
   FilledAllocations& operator=(const FilledAllocations&) = delete;
 };
 
+// libheif calls many a valid header invalid, such as that of a picture which is derived from another.
+VImage open_heif(std::string_view file) {
+  try {
+    return VImage::heifload_source(source_of(file), strictly());
+  } catch (const vips::VError& error) {
+    const std::string_view words = error.what();
+    if (words.find("Invalid input") != words.npos && words.find("end of file") == words.npos && has_whole_boxes(file)) {
+      throw Refused::rare("a rare variant of its format, or a file with a damaged header");
+    }
+    throw;
+  }
+}
+
 // The file's thumbnail is not used, since nothing makes it show the same picture.
 Picture read_heif_in_memory_of(uint8_t filling, std::string_view file, Wish wish) {
   const FilledAllocations filled(filling);
-  const VImage primary = VImage::heifload_source(source_of(file), strictly());
+  const VImage primary = open_heif(file);
   require_page(wish.page, pages_of(primary));
   // The primary picture comes first, wherever it lies.
   const int number =

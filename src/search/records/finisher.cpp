@@ -84,6 +84,12 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
     const bool lasts = debt(kLastingAfter) > 0;
     return Objection{.kind = lasts ? Objection::Kind::in_lasting_debt : Objection::Kind::in_debt}.reason();
   }
+  // A removal's visit may have met a publish whose coordinator was still at work.
+  if (entry.name.starts_with(layout::kDoneKind)) {
+    if (const std::optional<layout::ParsedName> name = layout::parse_name(entry); name && visits_.contains(name->id)) {
+      visits_.at(name->id).finishes_publish = false;
+    }
+  }
   // Another holder may send a summary without its listing.
   if (is_statement || entry.name.starts_with(layout::kSummaryKind) || entry.name.starts_with(layout::kFenceKind)) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry)) {
@@ -95,13 +101,14 @@ std::optional<std::string> Finisher::guard(const dht::Entry& entry) {
 
 size_t Finisher::debt(Duration stuck_for) const {
   return std::ranges::count_if(visits_, [&](const auto& visit) {
-    return runtime_.clock.now() - visit.second >= stuck_for && dht_.leads(visit.first.key);
+    const Duration counts_after = visit.second.finishes_publish ? stuck_for : kLastingAfter;
+    return runtime_.clock.now() - visit.second.began >= counts_after && dht_.leads(visit.first.key);
   });
 }
 
 size_t Finisher::workers_allowed() const {
   const size_t stuck = std::ranges::count_if(
-      visits_, [&](const auto& visit) { return runtime_.clock.now() - visit.second >= kStuckAfter; });
+      visits_, [&](const auto& visit) { return runtime_.clock.now() - visit.second.began >= kStuckAfter; });
   return pace_ + std::min(stuck, kMaxStuck);
 }
 
@@ -110,7 +117,7 @@ void Finisher::adjust_pace() {
   const Time now = runtime_.clock.now();
   const bool is_behind = !queue_.empty() && queue_.begin()->first + kTick <= now;
   const bool are_quick =
-      std::ranges::all_of(visits_, [&](const auto& visit) { return now - visit.second < kTick / 2; });
+      std::ranges::all_of(visits_, [&](const auto& visit) { return now - visit.second.began < kTick / 2; });
   pace_ = is_behind && are_quick ? std::min(2 * pace_, kMostWorkers) : std::max(pace_ / 2, kFewestWorkers);
 }
 
@@ -202,7 +209,7 @@ Task<> Finisher::work() {
     const ImageId id = queue_.begin()->second;
     queue_.erase(queue_.begin());
     due_.erase(id);
-    if (!visits_.try_emplace(id, runtime_.clock.now()).second) {
+    if (!visits_.try_emplace(id, Visit{.began = runtime_.clock.now()}).second) {
       // What has come since that visit began waits for its end.
       check_later(id, kTick);
       continue;
@@ -228,6 +235,7 @@ Task<bool> Finisher::tidy(ImageId id) {
     co_return true;
   }
   StoredRecord record = StoredRecord::read(store_, id);
+  visits_.at(id).finishes_publish = std::ranges::any_of(record.unsettled_listings(store_), &StoredListing::live);
   if (needs_deleting(store_, record) && !co_await delete_image(record)) {
     co_return false;
   }

@@ -28,8 +28,14 @@ class Finisher {
   size_t backlog() const { return due_.size() + workers_.size(); }
 
  private:
+  struct Visit {
+    Time began;
+    bool finishes_publish = false;
+  };
+
   std::optional<std::string> guard(const dht::Entry& entry);
-  // Records that this peer leads, and has been unable to finish for that long.
+  // Records that this peer leads, and has been unable to finish for that long. A clean-up counts only once it lasts:
+  // many come at once in plain use, and they wait for their turn on purpose.
   size_t debt(Duration stuck_for) const;
   size_t workers_allowed() const;
   void adjust_pace();
@@ -62,8 +68,8 @@ class Finisher {
   // The same records, by id and by time.
   std::map<ImageId, Time> due_;
   std::set<std::pair<Time, ImageId>> queue_;
-  // The records being worked on, and since when.
-  std::map<ImageId, Time> visits_;
+  // The records being worked on.
+  std::map<ImageId, Visit> visits_;
   // Hashes of the records that were saved through a first holder, with that holder.
   std::set<std::pair<dht::Incarnation, uint64_t>> sent_;
   // Set when a record did not fit the queue, so that only a sweep can find it.

@@ -44,6 +44,7 @@ Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const
       .label = layout::parse_label(stored->encoded_label).value_or(Label()),
       .replaces = dht::Batch::parse(stored->replaces).value_or(dht::Batch()),
       .inherited = stored->inherited,
+      .never_given = stored->never_given,
       .edits = stored->edits,
       .done = record.is_done(store, *stored),
       .thumbnail = record.read_thumbnail(store, *stored),
@@ -102,6 +103,18 @@ std::optional<Objection> object_to_sealed(const Arrival& arrival) {
   });
   const bool was_admitted = stored != nullptr && stored->version == arrival.version;
   return sealed && !was_admitted ? std::optional(Objection{.kind = Objection::Kind::sealed}) : std::nullopt;
+}
+
+// A removal of all the publisher's listings cannot take out of the catalogue one that was not stored yet.
+std::optional<Objection> object_to_ended(const Arrival& arrival) {
+  const ImageId id = arrival.record.id;
+  const std::optional<dht::Version> tombstone =
+      arrival.store.version_of(id.key, layout::tombstone_name(id, arrival.slot.publisher));
+  if (tombstone > arrival.version && !arrival.statement.known_to_be_ended() &&
+      arrival.store.version_of(id.key, layout::slot_name(layout::kListingKind, id, arrival.slot)) < arrival.version) {
+    return Objection{.kind = Objection::Kind::ended, .version = *tombstone};
+  }
+  return std::nullopt;
 }
 
 // The more detailed geometry wins. Among equals a publisher may correct its own, but not what another's listing shows.
@@ -217,6 +230,7 @@ Objection Objection::parse(std::string_view reason) {
                       .label = layout::parse_label(encoded.label()).value_or(Label()),
                       .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
                       .inherited = encoded.inherited(),
+                      .never_given = encoded.never_given(),
                       .edits = parse_edits(encoded.edited_at()),
                       .done = encoded.done(),
                       .thumbnail = encoded.thumbnail(),
@@ -242,6 +256,7 @@ std::string Objection::reason() const {
   encoded.set_origin(static_cast<uint64_t>(origin));
   encoded.set_replaces(replaces.bytes());
   encoded.set_inherited(static_cast<uint32_t>(inherited.to_ulong()));
+  encoded.set_never_given(static_cast<uint32_t>(never_given.to_ulong()));
   *encoded.mutable_edited_at() = encode_edits(edits);
   encoded.set_done(done);
   encoded.set_thumbnail(thumbnail);
@@ -282,8 +297,8 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
     return Objection{.kind = Objection::Kind::below_fence};
   }
   if (dht::epoch_of(entry.version) == epoch) {
-    for (const auto check :
-         {object_to_shared_key, object_to_revival, object_to_sealed, object_to_amendment, object_to_geometry}) {
+    for (const auto check : {object_to_shared_key, object_to_revival, object_to_sealed, object_to_amendment,
+                             object_to_geometry, object_to_ended}) {
       if (std::optional<Objection> objection = check(arrival)) {
         return objection;
       }

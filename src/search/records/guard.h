@@ -21,6 +21,8 @@ struct Objection {
     sealed = 'x',
     // The listing was removed, and the writer asked not to bring it back.
     removed = 'r',
+    // A removal by id, of this version, has overtaken the listing. Send it as it is, and keep it out of the catalogue.
+    ended = 't',
     // The tombstone would miss an edit of a listing that it is to end. Take a new version.
     edited_since = 'e',
     // The image's postings are filed already, and nobody would find those left behind. Send that filing.
@@ -52,6 +54,7 @@ struct Objection {
   // The tombstones of those that it replaces. Unless it is done, they may not have been sent.
   dht::Batch replaces;
   Label::Texts inherited;
+  Label::Texts never_given;
   Edits edits;
   bool done = false;
   std::string thumbnail;
@@ -65,6 +68,7 @@ struct Objection {
             .version = version,
             .replaces = replaces,
             .inherited = inherited,
+            .never_given = never_given,
             .origin = origin,
             .edits = edits};
   }

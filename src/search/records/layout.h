@@ -88,10 +88,7 @@ struct Geometry {
 
   Tag tag() const;
   // Higher with keypoints than with a size alone, and zero with neither.
-  static uint32_t detail_of(bool has_keypoints, uint32_t width) {
-    return (has_keypoints ? 2 : 0) + (width == 0 ? 0 : 1);
-  }
-  uint32_t detail() const { return detail_of(!keypoints.empty(), summary.width); }
+  uint32_t detail() const { return (keypoints.empty() ? 0 : 2) + (summary.width == 0 ? 0 : 1); }
 };
 
 std::string encode_body(const Body& body);

@@ -100,7 +100,7 @@ Task<std::optional<Winner>> Names::find_winner(std::string name, dht::Version cl
     for (const OwnListing& listing : record ? std::span(record->own.listings) : std::span<OwnListing>()) {
       if (listing.label.name == name && listing.turn.claim > claim) {
         claim = listing.turn.claim;
-        winner = {record->id, listing, layout::Geometry::detail_of(record->has_keypoints, record->width)};
+        winner = {record->id, listing};
       }
     }
   }
@@ -119,6 +119,7 @@ Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {
       }
       for (const CatalogueItem& item : page->items) {
         namesakes.versions[item.id] = std::max(namesakes.versions[item.id], item.version);
+        namesakes.any_in_catalogue |= items == CatalogueQuery::Items::listings;
       }
       namesakes.claim = std::max(namesakes.claim, page->claim);
       query.after = page->next;

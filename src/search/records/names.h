@@ -22,6 +22,8 @@ struct Namesakes {
   std::map<ImageId, dht::Version> versions;
   // No older than any claim that was saved before one of these publishes took its version.
   dht::Version claim = dht::Version::none;
+  // False if the catalogue has only intents.
+  bool any_in_catalogue = false;
 };
 
 // What a replacement takes over.
@@ -46,8 +48,6 @@ struct Legacy {
 struct Winner {
   ImageId id;
   OwnListing listing;
-  // Of its image's layout::Geometry.
-  uint32_t detail = 0;
 };
 
 class Names {

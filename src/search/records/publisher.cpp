@@ -38,6 +38,12 @@ Failure not_listed(ImageId id) {
       fmt::format("you have no listing of this image under that name; GET /v1/images/{} shows its names", id.text())};
 }
 
+// The record must have been read with its body.
+layout::Summary summary_of(const Record& record) {
+  return {record.width, record.height, static_cast<uint16_t>(record.body.codes.size()),
+          static_cast<uint16_t>(record.body.keypoints.size())};
+}
+
 std::optional<Failure> check_sizes(const vision::Features& features, const ListingEdit& edit) {
   const Label label = edit.applied_to({});
   struct Limit {
@@ -83,6 +89,8 @@ struct Publisher::Job {
   dht::Ticket ticket;
   // The record's geometry was copied from the stored one.
   bool keeps_geometry = false;
+  // Of the geometry that the request had.
+  uint32_t brought_detail = 0;
   // The live listing of this image and name, as far as it is known.
   Objection stored;
   // For a replacement: the listings of other images.
@@ -94,6 +102,8 @@ struct Publisher::Job {
   bool ranges_tried = false;
   // A rival has done all that it would have, so it sends no listing.
   bool is_superseded = false;
+  // The version of a removal that has overtaken its listing.
+  std::optional<dht::Version> ended_at;
 
   // Whether all would be as it is now if this replacement had taken its turn just before the winner.
   bool leaves_no_trace_on(const Winner& winner) const {
@@ -103,8 +113,8 @@ struct Publisher::Job {
     // Of the same image, a later publish keeps what it does not bring.
     const bool adds_to_image =
         winner.id == record.id &&
-        (record.geometry().detail() > winner.detail ||
-         (!record.thumbnail.empty() && !winner.listing.has_thumbnail && !label.thumbnail_withdrawn));
+        (brought_detail > winner.listing.turn.brought_detail ||
+         (!record.thumbnail.empty() && !winner.listing.turn.brought_thumbnail && !label.thumbnail_withdrawn));
     return !adds_to_image && handed_on == label &&
            edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
   }
@@ -125,6 +135,10 @@ struct Publisher::Job {
       return stored.inherited & edit.left_out();
     }
     return (own_label().empty_texts() | (legacy.heir_caught_up ? stored.inherited : Label::Texts())) & edit.left_out();
+  }
+
+  Label::Texts never_given() const {
+    return (own_label().empty_texts() | stored.never_given) & edit.left_out() & ~label().empty_texts();
   }
 
   Edits edits(dht::Version version) const {
@@ -202,6 +216,7 @@ struct Publisher::Job {
                                    kMaxListingBytesPerImage)};
       case Objection::Kind::bad_signature:
       case Objection::Kind::edited_since:
+      case Objection::Kind::ended:
         break;
     }
     return Failure{Failure::Kind::forbidden, "the record's holder refused the listing; do all peers run one version?"};
@@ -253,8 +268,7 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLim
       })) {
     co_return not_listed(id);
   }
-  const layout::Summary summary{record->width, record->height, static_cast<uint16_t>(record->body.codes.size()),
-                                static_cast<uint16_t>(record->body.keypoints.size())};
+  const layout::Summary summary = summary_of(*record);
   // No listing has this version, so the first holder hands over the live one, and refuses to bring back a removed one.
   Job job{
       .record = {.id = id, .summary = summary, .body = std::move(record->body), .filing = std::move(record->filing)},
@@ -289,6 +303,7 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Jo
     co_return Failure{Failure::Kind::busy, "this peer could not begin the publish in time; try again"};
   }
   job.record = std::move(*drafted);
+  job.brought_detail = job.record.geometry().detail();
   if (job.edit.unless_removed) {
     const Outcome<Record> record = co_await read_own(job.record.id, job.edit.name, job.limit.deadline);
     if (!record) {
@@ -327,7 +342,11 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
   Published published{.id = job->record.id, .label = job->label(), .replaced = job->legacy.listings};
   const auto slot = layout::Slot::of(id(), job->edit.name);
   dht::Batch catalogue_entry;
-  layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
+  if (job->ended_at) {
+    layout::add_catalogue_entry(catalogue_entry, published.id, slot, *job->ended_at, std::nullopt);
+  } else {
+    layout::add_catalogue_entry(catalogue_entry, published.id, slot, *version, layout::encode_label(published.label));
+  }
   std::vector<Task<bool>> writes;
   writes.push_back(index_.save(published.id.key, *version, postings_of(job->record.body), job->record.filing,
                                {.deadline = deadline, .through_hubs = true}));
@@ -360,23 +379,16 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
     if (!job->limit.is_awaited()) {
       co_return abandoned();
     }
-    dht::Batch batch;
-    job->record.add_to(batch, *version);
-    add_listing(batch, key_, job->record, *version,
-                {.label = job->label(),
-                 .thumbnail = job->thumbnail(),
-                 .amends = job->stored.version,
-                 .origin = job->stored.origin,
-                 .keeps_geometry = job->keeps_geometry,
-                 .unless_removed = job->edit.unless_removed,
-                 .frees_shared_thumbnail = job->stored.frees_shared_thumbnail,
-                 .replaces = tombstones_of(*job),
-                 .inherited = job->inherited(),
-                 .turn = job->turn,
-                 .edits = job->edits(*version),
-                 .ranges_tried = job->ranges_tried});
-    const dht::WriteResult result = co_await dht_.write(
-        std::move(batch), {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
+    job->ended_at.reset();
+    dht::WriteResult result = co_await send_record(job, *version);
+    if (!result.refusals.empty()) {
+      if (const Objection objection = Objection::parse(result.refusals.front().reason);
+          objection.kind == Objection::Kind::ended) {
+        // With a new version it would undo the removal.
+        job->ended_at = objection.version;
+        result = co_await send_record(job, *version);
+      }
+    }
     if (result.status == Status::busy) {
       co_return not_saved("the image's record");
     }
@@ -385,6 +397,8 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
       Objection objection = Objection::parse(result.refusals.front().reason);
       if (objection.kind == Objection::Kind::in_lasting_debt && co_await try_ranges(job)) {
         job->ranges_tried = true;
+      } else if (objection.kind == Objection::Kind::edited_since) {
+        continue;  // Later writes have outdated the tombstone that it sent along.
       } else if (std::optional<Failure> failure = job->meet(std::move(objection))) {
         co_return may_be_stored ? not_saved("the image's record") : *failure;
       }
@@ -392,6 +406,32 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
       co_return version;
     }
   }
+}
+
+Task<dht::WriteResult> Publisher::send_record(const Job* job, dht::Version version) {
+  dht::Batch batch;
+  job->record.add_to(batch, version);
+  add_listing(batch, key_, job->record, version,
+              {.label = job->label(),
+               .thumbnail = job->thumbnail(),
+               .amends = job->stored.version,
+               .origin = job->stored.origin,
+               .keeps_geometry = job->keeps_geometry,
+               .unless_removed = job->edit.unless_removed,
+               .frees_shared_thumbnail = job->stored.frees_shared_thumbnail,
+               .replaces = tombstones_of(*job),
+               .inherited = job->inherited(),
+               .never_given = job->never_given(),
+               .turn = job->turn,
+               .edits = job->edits(version),
+               .ranges_tried = job->ranges_tried,
+               .known_to_be_ended = job->ended_at.has_value()});
+  if (job->ended_at) {
+    // The catalogue is about to rely on it, and so far only the first holder may have it.
+    add_tombstone(batch, key_, job->record.id, *job->ended_at, std::nullopt);
+  }
+  co_return co_await dht_.write(std::move(batch),
+                                {.deadline = job->limit.deadline, .only_in_epoch = dht::epoch_of(version)});
 }
 
 Task<bool> Publisher::try_ranges(const Job* job) {
@@ -493,7 +533,8 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
           job->replaced.versions.emplace(image, dht::Version{static_cast<uint64_t>(tombstone) - 1});
         }
       }
-      job->turn = job->only ? Turn() : Turn{*claim, job->edit.left_out()};
+      job->turn =
+          job->only ? Turn() : Turn{*claim, job->edit.left_out(), !job->record.thumbnail.empty(), job->brought_detail};
       co_return version;
     }
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.
@@ -524,10 +565,27 @@ Task<bool> Publisher::is_superseded(const Job* job, dht::Version claim) {
       co_return false;
     }
     if (winner->listing.done || clock.now() + kWinnerPollPause > end) {
-      co_return winner->listing.done;
+      if (!winner->listing.done || winner->id == job->record.id) {
+        co_return winner->listing.done;
+      }
+      co_return !co_await may_correct_geometry(job);
     }
     co_await Sleep(clock, runtime_.random.jitter(kWinnerPollPause));
   }
+}
+
+// An image's geometry outlasts the listing that brought it, if the image has others.
+Task<bool> Publisher::may_correct_geometry(const Job* job) {
+  if (job->brought_detail == 0) {
+    co_return false;
+  }
+  const std::optional<Record> record =
+      co_await records_.read(RecordQuery::of(job->record.id, RecordQuery::Extra::body), job->limit.deadline);
+  if (!record || !record->live()) {
+    co_return !record;
+  }
+  const layout::Geometry stored{summary_of(*record), record->body.keypoints, record->body.insets};
+  co_return stored.detail() <= job->brought_detail&& stored.tag() != job->record.geometry().tag();
 }
 
 Task<Outcome<Removal>> Publisher::remove(ImageId id, std::optional<std::string> name, WriteLimit limit) {

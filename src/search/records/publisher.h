@@ -65,6 +65,8 @@ class Publisher {
   Task<Outcome<dht::Version>> announce(Job* job);
   Task<Outcome<dht::Version>> announce_replacement(Job* job);
   Task<bool> is_superseded(const Job* job, dht::Version claim);
+  Task<dht::WriteResult> send_record(const Job* job, dht::Version version);
+  Task<bool> may_correct_geometry(const Job* job);
   // Whether the ranges of its postings and its catalogue entry all take writes.
   Task<bool> try_ranges(const Job* job);
   // For the listing to carry, in case this peer fails.

@@ -107,6 +107,9 @@ struct Turn {
   // Of its claim to the name. None for any other write.
   dht::Version claim = dht::Version::none;
   Label::Texts left_out;
+  // What its request had, as against what it kept of the stored image. The detail is that of a layout::Geometry.
+  bool brought_thumbnail = false;
+  uint32_t brought_detail = 0;
 };
 
 // A live listing, with what only its own publisher needs to know.
@@ -120,6 +123,8 @@ struct OwnListing {
   dht::Batch replaces;
   // The texts that it only took over from those.
   Label::Texts inherited;
+  // Those that no write of this listing has given, whichever replacement took them over.
+  Label::Texts never_given;
   // The version at which it was first published, before any amendment.
   dht::Version origin = dht::Version::none;
   Turn turn;

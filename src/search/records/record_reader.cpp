@@ -63,8 +63,11 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const w
       own.set_version(static_cast<uint64_t>(listing.version));
       own.set_origin(static_cast<uint64_t>(listing.origin));
       own.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+      own.set_never_given(static_cast<uint32_t>(listing.never_given.to_ulong()));
       own.set_claim(static_cast<uint64_t>(listing.turn.claim));
       own.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+      own.set_brought_thumbnail(listing.turn.brought_thumbnail);
+      own.set_brought_detail(listing.turn.brought_detail);
       *own.mutable_edited_at() = encode_edits(listing.edits);
       own.set_done(record.is_done(store, listing));
       own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
@@ -89,15 +92,17 @@ std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vect
     if (own.index() >= listings.size() || !replaces) {
       return std::nullopt;
     }
-    state.listings.push_back({.label = listings[own.index()].label,
-                              .version = dht::Version{own.version()},
-                              .done = own.done(),
-                              .has_thumbnail = own.has_thumbnail(),
-                              .replaces = std::move(*replaces),
-                              .inherited = own.inherited(),
-                              .origin = dht::Version{own.origin()},
-                              .turn = {dht::Version{own.claim()}, own.left_out()},
-                              .edits = parse_edits(own.edited_at())});
+    state.listings.push_back(
+        {.label = listings[own.index()].label,
+         .version = dht::Version{own.version()},
+         .done = own.done(),
+         .has_thumbnail = own.has_thumbnail(),
+         .replaces = std::move(*replaces),
+         .inherited = own.inherited(),
+         .never_given = own.never_given(),
+         .origin = dht::Version{own.origin()},
+         .turn = {dht::Version{own.claim()}, own.left_out(), own.brought_thumbnail(), own.brought_detail()},
+         .edits = parse_edits(own.edited_at())});
   }
   return state;
 }

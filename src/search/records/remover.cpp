@@ -15,30 +15,6 @@ using Status = dht::WriteResult::Status;
 
 constexpr size_t kImagesAtOnce = 256;
 
-// Whether the name is listed among these images, and only with texts that came from no other listing. If none is
-// listed, the texts may have moved on to yet another.
-Task<bool> has_begun_afresh(Clock* clock, RecordReader* records, PublisherId publisher, std::string name,
-                            Namesakes namesakes, Time deadline) {
-  std::vector<Task<std::optional<Record>>> reads;
-  for (const ImageId id : namesakes.versions | std::views::keys | std::views::take(kImagesAtOnce)) {
-    reads.push_back(records->read(RecordQuery::of_own(id, publisher, name), deadline));
-  }
-  const std::vector<std::optional<Record>> found = co_await when_all(*clock, std::move(reads));
-  bool is_listed = false;
-  for (const std::optional<Record>& record : found) {
-    if (!record) {
-      co_return false;
-    }
-    for (const OwnListing& listing : record->own.listings) {
-      if (listing.label.name == name && (listing.inherited & ~listing.label.empty_texts()).any()) {
-        co_return false;
-      }
-      is_listed |= listing.label.name == name;
-    }
-  }
-  co_return is_listed;
-}
-
 }  // namespace
 
 Task<Outcome<Removal>> Remover::remove(ImageId id, std::optional<std::string> name, WriteLimit limit) {
@@ -74,7 +50,7 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
           namesakes->versions.emplace(id, dht::Version::none);
         }
       }
-      if (co_await has_begun_afresh(&clock_, &records_, key_.id(), name, *namesakes, limit.deadline)) {
+      if (co_await has_begun_afresh(name, *namesakes, limit.deadline)) {
         break;
       }
     }
@@ -88,6 +64,36 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     total.other_listings += removal.other_listings;
   }
   co_return total;
+}
+
+Task<bool> Remover::has_begun_afresh(std::string name, Namesakes namesakes, Time deadline) {
+  // A replacement may have read the texts and not yet stored them. Once its intent is sealed, it must read again.
+  if (!namesakes.any_in_catalogue && !co_await names_.read_legacy(name, namesakes, {}, {}, deadline)) {
+    co_return false;
+  }
+  std::vector<Task<std::optional<Record>>> reads;
+  for (const ImageId id : namesakes.versions | std::views::keys | std::views::take(kImagesAtOnce)) {
+    reads.push_back(records_.read(RecordQuery::of_own(id, key_.id(), name), deadline));
+  }
+  const std::vector<std::optional<Record>> found = co_await when_all(clock_, std::move(reads));
+  bool is_listed = false;
+  for (const std::optional<Record>& record : found) {
+    if (!record) {
+      co_return false;
+    }
+    for (const OwnListing& listing : record->own.listings) {
+      if (listing.label.name == name && listing.never_given.any()) {
+        co_return false;
+      }
+      is_listed |= listing.label.name == name;
+    }
+  }
+  if (is_listed || namesakes.any_in_catalogue || namesakes.versions.size() > kImagesAtOnce) {
+    co_return is_listed;
+  }
+  // The texts may have moved on to yet another image. That one entered the catalogue before it ended the last.
+  const Outcome<Namesakes> afterwards = co_await names_.find(name, deadline);
+  co_return afterwards && !afterwards->any_in_catalogue;
 }
 
 Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
@@ -114,8 +120,7 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
 
 Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit) {
   // The read only supplies the counts and the names. The tombstone is written whatever it shows.
-  const std::optional<Record> before =
-      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
+  const std::optional<Record> before = co_await records_.read(RecordQuery::of(id), limit.deadline);
   if (!before) {
     co_return unread();
   }
@@ -126,13 +131,7 @@ Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::strin
     }
   }
   const Removal removal{.removed = slots.size(), .other_listings = before->listings.size() - slots.size()};
-  // An earlier attempt may have ended listings without getting as far as the catalogue.
   const layout::Slot named = layout::Slot::of(key_.id(), name.value_or(""));
-  for (const std::string& bytes : before->ended_slots) {
-    if (const auto slot = ByteReader(bytes).read<layout::Slot>(); slot.publisher == named.publisher) {
-      slots.push_back(slot);
-    }
-  }
   if (name) {
     slots = {named};
   }
@@ -140,6 +139,20 @@ Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::strin
   const Outcome<dht::Version> version = co_await save_tombstone(id, name, limit);
   if (!version) {
     co_return version.failure();
+  }
+  if (!name) {
+    // A listing may have come since the read, or an earlier attempt may have ended one without reaching the catalogue.
+    const std::optional<Record> after =
+        co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
+    if (!after) {
+      co_return not_saved("the removal");
+    }
+    for (const std::string& bytes : after->ended_slots) {
+      const auto slot = ByteReader(bytes).read<layout::Slot>();
+      if (slot.publisher == named.publisher && std::ranges::count(slots, slot) == 0) {
+        slots.push_back(slot);
+      }
+    }
   }
   dht::Batch catalogue_entries;
   for (const layout::Slot& slot : slots) {

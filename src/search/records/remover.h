@@ -35,6 +35,8 @@ class Remover {
  private:
   using Removals = std::map<ImageId, Removal>;
 
+  // Whether no text of a listing that was removed can live on, among these images or beyond them.
+  Task<bool> has_begun_afresh(std::string name, Namesakes namesakes, Time deadline);
   Task<std::optional<Failure>> remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
                                                Removals* removals);
   Task<Outcome<Removal>> remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit);

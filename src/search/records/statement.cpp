@@ -64,10 +64,14 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+  statement.set_never_given(static_cast<uint32_t>(listing.never_given.to_ulong()));
   statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
   statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+  statement.set_brought_thumbnail(listing.turn.brought_thumbnail);
+  statement.set_brought_detail(listing.turn.brought_detail);
   *statement.mutable_edited_at() = encode_edits(listing.edits);
   statement.set_ranges_tried(listing.ranges_tried);
+  statement.set_known_to_be_ended(listing.known_to_be_ended);
   const ImageId id = record.id;
   const auto slot = layout::Slot::of(key.id(), listing.label.name);
   add_signed(batch, key, {id.key, layout::slot_name(layout::kListingKind, id, slot), version, {}},

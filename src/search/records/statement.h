@@ -28,10 +28,14 @@ struct NewListing {
   dht::Batch replaces;
   // The texts that it only took over from those listings.
   Label::Texts inherited;
+  // Those that no write of this listing has given, whichever replacement took them over.
+  Label::Texts never_given;
   Turn turn;
   Edits edits;
   // Every range that its postings need has just taken a write, so the first holder's debt does not bar it.
   bool ranges_tried = false;
+  // The writer has been told that a removal has overtaken it.
+  bool known_to_be_ended = false;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.

@@ -28,10 +28,12 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.encoded_label = std::move(*statement.mutable_label());
     listing.replaces = std::move(*statement.mutable_replaces());
     listing.inherited = statement.inherited();
+    listing.never_given = statement.never_given();
     listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
     listing.unless_removed = statement.unless_removed();
     listing.edits = parse_edits(statement.edited_at());
-    listing.turn = {dht::Version{statement.claim()}, statement.left_out()};
+    listing.turn = {dht::Version{statement.claim()}, statement.left_out(), statement.brought_thumbnail(),
+                    statement.brought_detail()};
     if (statement.has_thumbnail()) {
       listing.thumbnail = layout::Tag{statement.thumbnail()};
     }

@@ -25,6 +25,7 @@ struct StoredListing {
   std::string replaces;
   // The texts that it only took over from those.
   Label::Texts inherited;
+  Label::Texts never_given;
   // The version at which it was first published, before any amendment.
   dht::Version origin{};
   bool unless_removed = false;

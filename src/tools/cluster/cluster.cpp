@@ -90,6 +90,23 @@ std::string listening_on(Address address) {
   return Address{app::is_loopback(address) ? address.host : app::kAnyHost, address.port}.text();
 }
 
+// A later command may run in another folder. The cluster itself names every other file that a peer takes.
+std::vector<std::string> with_absolute_config(std::vector<std::string> options) {
+  const std::string joined = "--config=";
+  const auto resolved = [](const std::string& name) {
+    const fs::path file = fs::current_path() / name;
+    return (fs::weakly_canonical(file.parent_path()) / file.filename()).string();
+  };
+  for (size_t i = 0; i < options.size(); ++i) {
+    if (options[i].starts_with(joined)) {
+      options[i] = joined + resolved(options[i].substr(joined.size()));
+    } else if (i > 0 && options[i - 1] == "--config") {
+      options[i] = resolved(options[i]);
+    }
+  }
+  return options;
+}
+
 void require_running(const std::vector<ClusterPeer>& peers) {
   for (const ClusterPeer& peer : peers) {
     if (!is_running(peer.pid)) {
@@ -154,14 +171,13 @@ std::vector<ClusterPeer> Cluster::running_peers() const {
 }
 
 void Cluster::up(const ClusterOptions& options, std::chrono::seconds timeout) {
-  // Saved options that no peer accepts would stop each later restart.
-  app::require_peer_options(options.peer_options);
   if (file_.peers.empty()) {
     create(options, timeout);
     return;
   }
   if (!options.peer_options.empty()) {
-    file_.peer_options = options.peer_options;
+    file_.peer_options = with_absolute_config(options.peer_options);
+    require_usable_options();
   }
   if (options.peers != 0 && options.peers != file_.peers.size()) {
     fmt::print(stderr, "note: the cluster exists, so --peers changes nothing; `mosaic cluster add` joins more\n");
@@ -198,7 +214,7 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   file_ = {.machines = options.machines,
            .regions = options.regions,
            .public_http = options.public_http,
-           .peer_options = options.peer_options};
+           .peer_options = with_absolute_config(options.peer_options)};
   const bool whole_network = options.hosts_file.empty();
   size_t founding_peers = options.peers;
   if (!whole_network) {
@@ -208,6 +224,7 @@ void Cluster::create(const ClusterOptions& options, std::chrono::seconds timeout
   } else {
     make_peers(options.peers, options.base_port.value_or(options.ports_from), !options.base_port);
   }
+  require_usable_options();
   for (const ClusterPeer& peer : file_.peers) {
     if (fs::exists(peer.data)) {
       throw std::runtime_error(fmt::format("{} exists without a cluster.json; choose another --dir", peer.data));
@@ -326,11 +343,11 @@ void Cluster::initialize_founder(size_t founding_peers, const std::string& invit
   fs::remove(log_of(founder));
 }
 
-void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
-  peer.command = {this_program(), "peer"};
+std::vector<std::string> Cluster::options_of(const ClusterPeer& peer) const {
+  std::vector<std::string> options;
   const auto option = [&](const char* name, const std::string& value) {
     if (!value.empty()) {
-      peer.command.insert(peer.command.end(), {name, value});
+      options.insert(options.end(), {name, value});
     }
   };
   const std::string listen = listening_on(Address::parse(peer.address).value());
@@ -342,10 +359,23 @@ void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
   option("--region", peer.region);
   option("--token-file", folder_ / kTokenFile);
   option("--publisher-key", folder_ / kPublisherKeyFile);
-  option("--join", save_invite(peer, invite));
+  option("--join", invite_file_of(peer));
   // The command says everything, so that new peer options replace the old.
-  peer.command.emplace_back("--reset-options");
-  peer.command.insert(peer.command.end(), file_.peer_options.begin(), file_.peer_options.end());
+  options.emplace_back("--reset-options");
+  options.insert(options.end(), file_.peer_options.begin(), file_.peer_options.end());
+  return options;
+}
+
+void Cluster::require_usable_options() const {
+  for (const ClusterPeer& peer : file_.peers) {
+    app::require_peer_options(options_of(peer));
+  }
+}
+
+void Cluster::start(ClusterPeer& peer, const std::string& invite) const {
+  save_invite(peer, invite);
+  peer.command = options_of(peer);
+  peer.command.insert(peer.command.begin(), {this_program(), "peer"});
   peer.pid = start_process(peer.command, log_of(peer));
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dht/context.h"
 #include "dht/routing_methods.h"
 #include "tests/dht/replication/test_network.h"
@@ -115,7 +117,10 @@ TEST(Notes, OfFormerRangesStopAtOneForEachRangeOfTheRing) {
     std::ranges::transform(peer->dht().status().ranges, std::inserter(ring, ring.end()), &RangeStatus::range);
   }
   const auto is_seat = [](const auto& note) { return note.first.starts_with("seat/"); };
-  EXPECT_LE(std::ranges::count_if(network.peers[0].disk.notes, is_seat), ring.size());
+  const size_t notes = std::ranges::count_if(network.peers[0].disk.notes, is_seat);
+  EXPECT_LE(notes, ring.size());
+  // An expected failure: see journal/bugs/notes-of-former-ranges.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(notes, network.peers[0].dht().status().ranges.size()), "notes");
 }
 
 TEST(Founding, WaitsForPeersThatAnswer) {
@@ -145,6 +150,20 @@ TEST(OldCopies, LeaveAWitnessThatIsTooFullToHoldAgain) {
   network.expect_nothing_lost();
 }
 
+TEST(OldCopies, LeaveAFullWitnessSoonerIfAHolderIsFullToo) {
+  TestNetwork network(4);
+  network.put_many(50);
+  TestPeer& witness = network.peers[3];
+  witness.running->store.full = true;
+  network.put_many(200);
+  network.world.run_for(15s);
+  EXPECT_FALSE(witness.disk.entries.empty());
+  network.peers[2].running->store.full = true;
+  network.world.run_for(10s);
+  EXPECT_TRUE(witness.disk.entries.empty());
+  network.expect_nothing_lost();
+}
+
 TEST(OldCopies, GetDeletionsWhileTheirHolderIsTooSlowToReturn) {
   TestNetwork network(4);
   ASSERT_TRUE(network.put(network.peers[0], kKey, "private"));
@@ -161,28 +180,63 @@ TEST(OldCopies, GetDeletionsWhileTheirHolderIsTooSlowToReturn) {
   EXPECT_EQ(slow.disk.entries.at({kKey, "v"}).second, "");
 }
 
-TEST(OldCopies, GetThousandsOfDeletionsInSecondsIfOnlyTheirDiskIsSlow) {
-  TestNetwork network(4);
-  const auto save_all = [&](TestPeer& writer, std::string_view value, uint64_t version) {
-    Batch batch;
-    for (int entry = 0; entry < 5000; ++entry) {
-      batch.add({kKey, std::to_string(entry), Version{version}, value});
+// Entries are removed while one of four holders is suspended for its slow disk, and no peer can replace it.
+class OldCopyOnASlowDisk : public ::testing::Test {
+ protected:
+  void save_and_remove(int entries) {
+    const auto save_all = [&](std::string_view value, uint64_t version) {
+      Batch batch;
+      for (int entry = 0; entry < entries; ++entry) {
+        batch.add({kKey, std::to_string(entry), Version{version}, value});
+      }
+      return network.world.run(writer.running->dht.write(std::move(batch), {})).status == WriteResult::Status::saved;
+    };
+    ASSERT_TRUE(save_all("private", 2));
+    ASSERT_EQ(kept(), entries);
+    slow.running->store.sync_time = [] { return 2s; };
+    for (int i = 0; i < 15; ++i) {
+      ASSERT_TRUE(network.put(writer, Key{static_cast<uint64_t>(kKey) + 1}, "."));
+      network.world.run_for(500ms);
     }
-    return network.world.run(writer.running->dht.write(std::move(batch), {})).status == WriteResult::Status::saved;
-  };
+    ASSERT_EQ(network.holders(kKey).size(), 3);
+    ASSERT_TRUE(save_all("", 4));
+  }
+  size_t kept() const {
+    return std::ranges::count_if(slow.disk.entries, [](const auto& entry) { return entry.second.second == "private"; });
+  }
+
+  TestNetwork network{4};
   TestPeer& slow = *network.holders(kKey).back();
   TestPeer& writer = *network.holders(kKey).front();
-  ASSERT_TRUE(save_all(writer, "private", 2));
-  slow.running->store.sync_time = [] { return 2s; };
-  for (int i = 0; i < 15; ++i) {
-    ASSERT_TRUE(network.put(writer, Key{static_cast<uint64_t>(kKey) + 1}, "."));
-    network.world.run_for(500ms);
-  }
-  ASSERT_EQ(network.holders(kKey).size(), 3);
-  ASSERT_TRUE(save_all(writer, "", 4));
+};
+
+TEST_F(OldCopyOnASlowDisk, GetsThousandsOfDeletionsInSeconds) {
+  ASSERT_NO_FATAL_FAILURE(save_and_remove(5000));
   network.world.run_for(10s);
-  EXPECT_TRUE(
-      std::ranges::none_of(slow.disk.entries, [](const auto& entry) { return entry.second.second == "private"; }));
+  EXPECT_EQ(kept(), 0);
+}
+
+// An expected failure: see journal/bugs/K7-removed-data-on-suspended-holder.md.
+TEST_F(OldCopyOnASlowDisk, GetsMoreDeletionsThanItsRangeRemembers) {
+  ASSERT_NO_FATAL_FAILURE(save_and_remove(60'000));
+  network.world.run_for(60s);
+  EXPECT_LE(kept(), 22'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept(), 0), "kept");
+}
+
+TEST_F(OldCopyOnASlowDisk, LosesWhatItKeptOnceItKeepsUp) {
+  ASSERT_NO_FATAL_FAILURE(save_and_remove(60'000));
+  network.world.run_for(60s);
+  slow.running->store.sync_time = [] { return 1ms; };
+  network.world.run_for(30s);
+  EXPECT_EQ(kept(), 0);
+}
+
+TEST_F(OldCopyOnASlowDisk, LosesWhatItKeptOnceAPeerCanReplaceIt) {
+  ASSERT_NO_FATAL_FAILURE(save_and_remove(60'000));
+  network.add();
+  network.world.run_for(150s);
+  EXPECT_EQ(kept(), 0);
 }
 
 }  // namespace

@@ -330,7 +330,7 @@ TEST(Crashes, OnlyTheOperatorRevivesARangeWithoutAQuorum) {
   }
   network.world.run_for(30s);
   EXPECT_EQ(network.get(network.peers[0], kKey), std::nullopt);
-  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).size(), 16);
+  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.size(), 16);
   std::erase_if(network.saved, [&](const auto& entry) {
     return std::ranges::none_of(network.live(), [&](const TestPeer* peer) { return peer->stores(entry.first); });
   });
@@ -338,7 +338,7 @@ TEST(Crashes, OnlyTheOperatorRevivesARangeWithoutAQuorum) {
   network.settle();
   network.expect_nothing_lost();
   network.put_many(20);
-  EXPECT_TRUE(network.world.run(network.peers[0].dht().force_recovery()).empty());
+  EXPECT_TRUE(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.empty());
 }
 
 // Each of a dead peer's ranges gets its new epoch in its own time, so a parcel is often sent to it a second time.

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "dht/consensus/lineage.h"
 #include "dht/context.h"
 #include "tests/dht/replication/test_network.h"
@@ -31,7 +33,7 @@ TEST_P(LostRange, IsRebuiltWithAllOtherStuckOnesAtAnyPeer) {
   kill_members_of(network, kKey);
   network.world.run_for(15s);
   const uint64_t root = network.live().back()->dht().lineage().root();
-  const std::vector<Range> rebuilt = network.world.run(network.live().back()->dht().force_recovery());
+  const std::vector<Range> rebuilt = network.world.run(network.live().back()->dht().force_recovery()).rebuilt;
   EXPECT_TRUE(std::ranges::any_of(rebuilt, [](Range range) { return range.contains(kKey); }));
   // Where most of the ring works, clients and absent peers need do nothing.
   EXPECT_EQ(network.live().back()->dht().lineage().root() == root, GetParam() == 60);
@@ -40,7 +42,7 @@ TEST_P(LostRange, IsRebuiltWithAllOtherStuckOnesAtAnyPeer) {
   network.expect_nothing_lost();
   EXPECT_TRUE(network.put(*network.live().front(), kKey, "again"));
   network.put_many(100);
-  EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).empty());
+  EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).rebuilt.empty());
 }
 
 TEST(ForcedRecovery, ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack) {
@@ -60,7 +62,7 @@ TEST(ForcedRecovery, ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack) {
   holders[0]->running->rpc.serve(method::kDifference, [](const transport::Request& /*ignored*/) {});
   network.world.run_for(15s);
 
-  const std::vector<Range> rebuilt = network.world.run(holders[3]->dht().force_recovery());
+  const std::vector<Range> rebuilt = network.world.run(holders[3]->dht().force_recovery()).rebuilt;
   ASSERT_TRUE(std::ranges::any_of(rebuilt, [](Range range) { return range.contains(kKey); }));
   network.world.run_for(10s);
   holders[0]->kill();
@@ -76,7 +78,7 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
     network.peers[i].kill();
   }
   network.world.run_for(15s);
-  std::vector<Task<std::vector<Range>>> recoveries;
+  std::vector<Task<Recovery>> recoveries;
   recoveries.push_back(network.peers[0].dht().force_recovery());
   recoveries.push_back(network.peers[1].dht().force_recovery());
   network.world.run(when_all(network.world.clock(), std::move(recoveries)));
@@ -86,7 +88,7 @@ TEST(ForcedRecovery, AtTwoPeersAtOnceEndsInOneNetwork) {
   network.put_many(20);
 }
 
-// All peers stop, only so many come back, and the first is cut off in the middle of its recovery.
+// All peers stop, only so many come back, and the first is cut off just as its recovery has taken the new root.
 void cut_off_a_recovery(TestNetwork& network, size_t returning) {
   const std::vector<TestPeer*> all = network.live();
   std::ranges::for_each(all, &TestPeer::kill);
@@ -95,10 +97,10 @@ void cut_off_a_recovery(TestNetwork& network, size_t returning) {
   TestPeer& absentee = network.peers[0];
   TaskScope first_try;
   first_try.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&absentee.dht()));
-  // Its muster has waited 3 s for the dead peers, and its surveys do so now.
-  network.world.run_for(4s);
+  const Lineage& lineage = absentee.dht().lineage();
+  ASSERT_TRUE(network.world.run_until([&, root = lineage.root()] { return lineage.root() != root; }, 10s));
   network.world.fabric().isolate(absentee.host.address());
-  network.world.run_for(5s);
+  network.world.run_for(16s);
   ASSERT_EQ(first_try.size(), 0);
 }
 
@@ -115,7 +117,7 @@ TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingWhenItReturns) {
       SCOPED_TRACE(::testing::Message() << size << " peers, seed " << seed);
       TestNetwork network(size, 1000, seed);
       cut_off_a_recovery(network, returning);
-      ASSERT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).empty());
+      ASSERT_FALSE(network.world.run(network.peers[1].dht().force_recovery()).rebuilt.empty());
       network.world.run_for(2s);
       expect_root_outlasts_the_heal(network);
     }
@@ -128,7 +130,9 @@ TEST(ForcedRecovery, ThatWasCutOffTakesOverNothingOnceTheMissingPeersHaveTurnedU
     cut_off_a_recovery(network, 5);
     network.peers[5].start();
     network.peers[6].start();
-    network.world.run_for(40s);
+    for (TestPeer& peer : network.peers | std::views::drop(1) | std::views::take(4)) {
+      ASSERT_TRUE(network.put(peer, kKey, "without the recovery", 30s));
+    }
     expect_root_outlasts_the_heal(network);
   }
 }
@@ -159,7 +163,8 @@ TEST(ForcedRecovery, TakesInASurvivorThatRestartsMeanwhile) {
     network.world.run_for(12s);
     TaskScope recovery;
     recovery.spawn([](Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&network.peers[0].dht()));
-    network.world.run_for(4500ms);
+    ASSERT_TRUE(network.world.run_until([&] { return network.peers[0].dht().lineage().is_invited(); }, 10s));
+    ASSERT_TRUE(network.world.run_until([&] { return !network.peers[0].dht().lineage().is_invited(); }, 1s));
     network.peers[1].kill();
     network.world.run_for(off_for);
     network.peers[1].start();
@@ -182,12 +187,14 @@ TEST(ForcedRecovery, ChangesNothingIfASurvivorMissesItsInvitation) {
   const uint64_t root = first.lineage().root();
   Timer crash(network.world.clock());
   crash.set(network.world.clock().now() + 1500ms, [&] { network.peers[1].kill(); });
-  ASSERT_TRUE(network.world.run(first.force_recovery()).empty());
+  const Recovery recovery = network.world.run(first.force_recovery());
+  ASSERT_TRUE(recovery.rebuilt.empty());
+  EXPECT_NE(recovery.failure.value_or("").find(network.peers[1].host.address().text()), std::string::npos);
   EXPECT_EQ(first.lineage().root(), root);
 
   network.peers[1].start();
   network.world.run_for(10s);
-  EXPECT_EQ(network.world.run(first.force_recovery()).size(), 16);
+  EXPECT_EQ(network.world.run(first.force_recovery()).rebuilt.size(), 16);
   network.add();
   network.settle();
   network.expect_nothing_lost();
@@ -207,7 +214,7 @@ TEST(ForcedRecovery, OfKeyZeroAfterARestartOfAllAddsItsMark) {
     }
   }
   network.world.run_for(15s);
-  ASSERT_FALSE(network.world.run(network.live().back()->dht().force_recovery()).empty());
+  ASSERT_FALSE(network.world.run(network.live().back()->dht().force_recovery()).rebuilt.empty());
   network.settle(120s);
   for (const TestPeer* peer : network.live()) {
     ASSERT_EQ(peer->dht().lineage().root(), root);
@@ -226,17 +233,62 @@ TEST(ForcedRecovery, RebuildsRangesThatStillHaveLeasesButCanDecideNothing) {
   network.add();
   network.add();
   network.world.run_for(10s);
-  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).size(), 16);
+  EXPECT_EQ(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.size(), 16);
   network.settle();
   network.expect_nothing_lost();
   network.put_many(20);
+}
+
+TEST(ForcedRecovery, OfAFewRangesRebuildsNoneAtAPeerThatLosesItsLineMeanwhile) {
+  TestNetwork network(60);
+  std::ranges::for_each(network.holders(kKey), &TestPeer::kill);
+  network.world.run_for(15s);
+  TestPeer& peer = *network.live().back();
+  Timer cut(network.world.clock());
+  cut.set(network.world.clock().now() + 4s, [&] { network.world.fabric().isolate(peer.host.address()); });
+  const Recovery recovery = network.world.run(peer.dht().force_recovery());
+  EXPECT_TRUE(recovery.rebuilt.empty());
+  EXPECT_TRUE(recovery.failure);
+}
+
+TEST(ForcedRecovery, JustAfterAStartAsksThePeersThatHaveJoinedSince) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    TestNetwork network(5, 1000, seed);
+    TestPeer& returner = network.peers[0];
+    returner.kill();
+    network.add();
+    network.add();
+    network.world.run_for(40s);
+    network.settle();
+    network.put_many(100);
+    std::ranges::for_each(network.live(), &TestPeer::kill);
+    for (const size_t survivor : {1, 5, 6}) {
+      network.peers[survivor].start();
+    }
+    network.world.run_for(10s);
+    returner.start();
+    ASSERT_EQ(network.world.run(returner.dht().force_recovery()).failure, std::nullopt);
+    for (const TestPeer* peer : network.live()) {
+      ASSERT_EQ(peer->dht().lineage().root(), returner.dht().lineage().root());
+    }
+    network.settle();
+    network.expect_nothing_lost();
+  }
+}
+
+TEST(ForcedRecovery, FailsAtAPeerThatHasNotJoined) {
+  TestNetwork network(4);
+  std::ranges::for_each(network.live(), &TestPeer::kill);
+  EXPECT_TRUE(network.world.run(network.add().dht().force_recovery()).failure);
 }
 
 TEST(ForcedRecovery, LeavesRangesAloneThatRepairThemselves) {
   TestNetwork network(12);
   network.put_many(50);
   network.holders(kKey).front()->kill();
-  EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).empty());
+  const Recovery recovery = network.world.run(network.live().front()->dht().force_recovery());
+  EXPECT_TRUE(recovery.rebuilt.empty());
+  EXPECT_EQ(recovery.failure, std::nullopt);
   network.settle();
   network.expect_nothing_lost();
 }

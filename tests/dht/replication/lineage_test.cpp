@@ -1,6 +1,8 @@
 // A folder with another past changes nothing in a live network, and one with the same past is always let in.
 #include "dht/consensus/lineage.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/dht/replication/test_network.h"
 
 namespace mosaic::dht::testing {
@@ -52,6 +54,15 @@ void expect_refused(TestNetwork& network, const Peers& strangers) {
   network.settle();
   network.expect_nothing_lost();
   network.put_many(20);
+}
+
+Peers anchor_voters_first(TestNetwork& network) {
+  Peers all = network.live();
+  std::ranges::partition(all, [&](const TestPeer* peer) {
+    const std::vector<RangeStatus> ranges = peer->dht().status().ranges;
+    return !ranges.empty() && ranges.front().range.contains(Lineage::kAnchor);
+  });
+  return all;
 }
 
 // With higher epochs than a new network has.
@@ -110,7 +121,7 @@ TEST(Lineages, FoldersWithoutOneDoNotFollowAPeerThatRecoveredAlone) {
   forget_lineages(peers);
   peers.front()->start();
   network.world.run_for(10s);
-  ASSERT_FALSE(network.world.run(peers.front()->dht().force_recovery()).empty());
+  ASSERT_FALSE(network.world.run(peers.front()->dht().force_recovery()).rebuilt.empty());
   start({peers.begin() + 1, peers.end()});
   network.world.run_for(40s);
   EXPECT_TRUE(peers.front()->dht().lineage().why_refused());
@@ -201,18 +212,76 @@ TEST_P(Restore, LatecomersAtAddressesThatAreCalledChangeNothing) {
   expect_refused(network, latecomers);
 }
 
+TEST_P(Restore, ARecoveryAtALatecomerNamesARestoredPeerThatDoesNotFollow) {
+  stop(latecomers);
+  stop(restored);
+  latecomers.front()->start();
+  network.world.run_for(12s);
+  std::optional<Recovery> recovery;
+  TaskScope tasks;
+  tasks.spawn([](Dht* dht, std::optional<Recovery>* result) -> Task<> { *result = co_await dht->force_recovery(); }(
+                                                                &latecomers.front()->dht(), &recovery));
+  // They start just after the muster, which has waited 3 s for them.
+  network.world.run_for(3100ms);
+  restore();
+  // So the others wait, and draw no mark.
+  restored.back()->kill();
+  ASSERT_TRUE(network.world.run_until([&] { return recovery.has_value(); }, 30s));
+  EXPECT_NE(recovery->failure.value_or("").find("had not caught up"), std::string::npos);
+  EXPECT_TRUE(recovery->rebuilt.empty());
+  latecomers.front()->kill();
+  restored.back()->start();
+  network.settle();
+  network.expect_nothing_lost();
+}
+
+// Three latecomers, or two and the member that the restore misses, should be too few to uphold their past.
+class RestoreBesideLatecomers : public Restore {};
+INSTANTIATE_TEST_SUITE_P(Latecomers, RestoreBesideLatecomers, ::testing::Values(2, 3));
+
+TEST_P(RestoreBesideLatecomers, IsNotUndoneThroughAMemberThatIsMissedOrEmptied) {
+  TestPeer& member = *restored.back();
+  const MemoryStore::Contents later = member.disk;
+  stop(latecomers);
+  restore();
+  member.kill();
+  const bool is_missed = latecomers.size() == 2;
+  member.disk = is_missed ? later : MemoryStore::Contents();
+  knock_at(member, latecomers);
+  start(latecomers);
+  member.start();
+  network.world.run_for(60s);
+  const TestPeer& misled = is_missed ? *restored.front() : member;
+  const bool has_followed = misled.dht().lineage().digest() == latecomers.front()->dht().lineage().digest();
+  // An expected failure: see journal/bugs/missed-member-undoes-a-restore.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_followed), "has_followed");
+  if (is_missed) {
+    return;
+  }
+
+  stop(latecomers);
+  member.kill();
+  member.disk = {};
+  knock_at(member, {restored.front()});
+  member.start();
+  network.settle();
+  network.expect_nothing_lost();
+  EXPECT_EQ(restored.front()->disk.entries.size(), network.saved.size());
+}
+
 // How many peers there are, how many of them the restore misses, and whether those even keep running.
 class PartialRestore : public ::testing::TestWithParam<std::tuple<size_t, size_t, bool>> {};
 INSTANTIATE_TEST_SUITE_P(Peers, PartialRestore,
                          ::testing::Values(std::tuple(3, 1, false), std::tuple(4, 1, false), std::tuple(4, 1, true),
                                            std::tuple(5, 2, false), std::tuple(5, 2, true), std::tuple(12, 1, false),
-                                           std::tuple(12, 2, true)));
+                                           std::tuple(12, 2, true), std::tuple(6, 3, false), std::tuple(7, 3, false),
+                                           std::tuple(7, 3, true), std::tuple(12, 3, false), std::tuple(12, 3, true)));
 
 TEST_P(PartialRestore, IsNotUndoneByTheMembersThatItMissed) {
   const auto [size, count, keep_running] = GetParam();
   TestNetwork network(size);
   network.put_many(50);
-  const Peers all = network.live();
+  const Peers all = anchor_voters_first(network);
   const Peers missed(all.begin(), all.begin() + static_cast<ptrdiff_t>(count));
   const Peers restored(all.begin() + static_cast<ptrdiff_t>(count), all.end());
   stop(all);
@@ -239,6 +308,12 @@ TEST_P(PartialRestore, IsNotUndoneByTheMembersThatItMissed) {
   }
   restore(restored);
   network.world.run_for(60s);
+  if (count == 3) {
+    const bool has_followed = all.back()->dht().lineage().digest() == all.front()->dht().lineage().digest();
+    // An expected failure: see journal/bugs/missed-member-undoes-a-restore.md.
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_followed), "has_followed");
+    return;
+  }
   for (const auto& [key, value] : saved) {
     ASSERT_EQ(network.get(*all.back(), key, 100ms).value_or(value), value);
   }
@@ -267,6 +342,188 @@ TEST(Lineages, DisksFromBeforeTheLastRestartOfAllComeThroughAnother) {
     network.settle();
     network.expect_nothing_lost();
   }
+}
+
+TEST(Lineages, TwoOldDisksOfSevenComeThroughARestartOfAllThatAThirdPeerMisses) {
+  TestNetwork network(7);
+  const Peers all = network.live();
+  const MemoryStore::Contents backups[] = {all[1]->disk, all[2]->disk};
+  restart_all(network);
+  network.put_many(50);
+  stop(all);
+  all[1]->disk = backups[0];
+  all[2]->disk = backups[1];
+  start({all.begin(), all.end() - 1});
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
+TEST(Lineages, ThreeOfSixThatKeptRunningTakeInAnOldDisk) {
+  TestNetwork network(6);
+  const Peers all = network.live();
+  const MemoryStore::Contents backup = all[3]->disk;
+  restart_all(network);
+  stop({all.begin() + 3, all.end()});
+  network.world.run_for(10s);
+  all[3]->disk = backup;
+  all[3]->start();
+  network.world.run_for(10s);
+  EXPECT_EQ(all[3]->dht().lineage().digest(), all[0]->dht().lineage().digest());
+}
+
+// Of seven peers, so many survive a second power cut, beside one that has missed the restart after the first.
+class SurvivorsOnTwoMarks : public ::testing::TestWithParam<size_t> {
+ protected:
+  SurvivorsOnTwoMarks() {
+    network.put_many(50);
+    stop(all);
+    start({all.begin(), all.end() - 1});
+    EXPECT_TRUE(network.put(*all.front(), Lineage::kAnchor, "after the first cut", 60s));
+    network.put_many(50);
+    stop(network.live());
+    start({all.begin(), all.begin() + static_cast<ptrdiff_t>(GetParam())});
+    behind.start();
+    network.world.run_for(12s);
+    std::erase_if(network.saved, [&](const auto& entry) {
+      return std::ranges::none_of(network.live(), [&](const TestPeer* peer) { return peer->stores(entry.first); });
+    });
+  }
+
+  std::optional<std::string> recover_at(TestPeer& peer) {
+    return network.world.run(peer.dht().force_recovery()).failure;
+  }
+
+  void expect_every_disk_was_read() {
+    ASSERT_EQ(behind.dht().lineage().root(), all.front()->dht().lineage().root());
+    network.add();
+    network.settle(120s);
+    network.expect_nothing_lost();
+  }
+
+  TestNetwork network{7};
+  const Peers all = network.live();
+  TestPeer& behind = *all.back();
+};
+INSTANTIATE_TEST_SUITE_P(Ahead, SurvivorsOnTwoMarks, ::testing::Values(1, 2, 3));
+
+TEST_P(SurvivorsOnTwoMarks, AreAllReadByARecoveryOnTheNewer) {
+  ASSERT_EQ(recover_at(*all.front()), std::nullopt);
+  expect_every_disk_was_read();
+}
+
+TEST_P(SurvivorsOnTwoMarks, AreAllReadOrOneIsNamedByARecoveryOnTheOlder) {
+  const uint64_t root = behind.dht().lineage().root();
+  const std::optional<std::string> failure = recover_at(behind);
+  ASSERT_EQ(failure.has_value(), GetParam() < 3);
+  if (failure) {
+    EXPECT_EQ(behind.dht().lineage().root(), root);
+    EXPECT_FALSE(behind.dht().lineage().is_invited());
+    const auto named = std::ranges::find_if(all, [&](const TestPeer* peer) {
+      return failure->find(peer->host.address().text() + " has a later past") != std::string::npos;
+    });
+    ASSERT_NE(named, all.end()) << *failure;
+    ASSERT_EQ(recover_at(**named), std::nullopt);
+  }
+  expect_every_disk_was_read();
+}
+
+// The old disks have never heard of the only survivor with the later past.
+class LatecomerAhead : public ::testing::TestWithParam<ptrdiff_t> {
+ protected:
+  LatecomerAhead() {
+    network.put_many(60);
+    stop(founders);
+    std::vector<MemoryStore::Contents> backups;
+    std::ranges::transform(old, std::back_inserter(backups), &TestPeer::disk);
+    start(founders);
+    network.settle();
+    latecomer = &network.add();
+    network.world.run_for(60s);
+    network.settle();
+    stop(network.live());
+    for (size_t i = 0; i < old.size(); ++i) {
+      old[i]->disk = backups[i];
+    }
+  }
+
+  TestNetwork network{4};
+  const Peers founders = network.live();
+  const Peers old{founders.begin(), founders.begin() + GetParam()};
+  TestPeer* latecomer = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(OldDisks, LatecomerAhead, ::testing::Values(1, 2));
+
+TEST_P(LatecomerAhead, ReadsTheOldDisksInARecovery) {
+  start(old);
+  latecomer->start();
+  network.world.run_for(12s);
+  ASSERT_LT(old.front()->dht().lineage().length(), latecomer->dht().lineage().length());
+  ASSERT_EQ(network.world.run(latecomer->dht().force_recovery()).failure, std::nullopt);
+  network.add();
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
+TEST_P(LatecomerAhead, WouldNotBeShutOutByAnOldDiskThatItNeverCalls) {
+  TestPeer& moved = add_stopped(network, old.front()->disk);
+  knock_at(moved, founders);
+  moved.start();
+  latecomer->start();
+  network.world.run_for(12s);
+  const bool has_failed = network.world.run(moved.dht().force_recovery()).failure.has_value();
+  const bool is_shut_out = !has_failed && moved.dht().lineage().root() != latecomer->dht().lineage().root();
+  // An expected failure: see journal/bugs/recover-skips-survivors-on-another-mark.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_shut_out), "is_shut_out");
+}
+
+TEST(Lineages, AnOldDiskThatKnowsNoneOfThePresentPeersNeedsARecovery) {
+  TestNetwork network(4);
+  network.put_many(50);
+  const Peers founders = network.live();
+  const MemoryStore::Contents backup = founders[0]->disk;
+  restart_all(network);
+  const Peers latecomers = add_peers(network, 4);
+  for (TestPeer* founder : {founders[1], founders[2], founders[3]}) {
+    network.world.run_for(60s);
+    founder->kill();
+  }
+  network.world.run_for(120s);
+  stop(network.live());
+  founders[0]->disk = backup;
+  founders[0]->start();
+  start(latecomers);
+  const bool is_saved = network.put(*latecomers[0], Lineage::kAnchor, "without the operator", 120s);
+  // An expected failure: see journal/bugs/old-disk-among-strangers.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+
+  ASSERT_EQ(network.world.run(latecomers[0]->dht().force_recovery()).failure, std::nullopt);
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
+TEST(Lineages, ARestoredNetworkRecoversOnceTheMemberThatWasMissedIsStopped) {
+  TestNetwork network(4);
+  network.put_many(30);
+  TestPeer& client = network.add_client();
+  network.settle();
+  const Peers restored = {&network.peers[0], &network.peers[1], &network.peers[2]};
+  const MemoryStore::Contents backups[] = {restored[0]->disk, restored[1]->disk, restored[2]->disk};
+  restart_all(network);
+  stop(restored);
+  for (size_t i = 0; i < restored.size(); ++i) {
+    restored[i]->disk = backups[i];
+  }
+  network.world.run_for(10s);
+  start(restored);
+  network.world.run_for(12s);
+  EXPECT_TRUE(network.world.run(restored[0]->dht().force_recovery()).failure);
+  network.peers[3].kill();
+  network.world.run_for(1s);
+  // The client has the later past too, but no disk to read.
+  EXPECT_EQ(network.world.run(restored[0]->dht().force_recovery()).failure, std::nullopt);
+  client.kill();
+  network.settle(120s);
+  network.expect_nothing_lost();
 }
 
 TEST(Lineages, TwoOfFourReturnOnOldOrEmptyDisksWhileTheOthersRun) {
@@ -303,6 +560,57 @@ TEST(Lineages, AMarkThatOnlyAWipedPeerLearntBeforeAPowerCutReachesTheOthers) {
     restart_all(network);
   }
   EXPECT_GT(reached, 0);
+}
+
+TEST(Lineages, ThreeSoundPeersTakeWritesAfterARestartOfAllBesideTwoThatCannotSync) {
+  TestNetwork network(5);
+  network.put_many(50);
+  const Peers all = network.live();
+  stop(all);
+  start(all);
+  const auto set_full = [&](bool is_full) {
+    for (TestPeer* peer : {all[3], all[4]}) {
+      peer->running->store.full = peer->running->store.fails_syncs = is_full;
+    }
+  };
+  set_full(true);
+  network.world.run_for(15s);
+  for (uint64_t part = 0; part < 16; ++part) {
+    EXPECT_TRUE(network.put(*all[0], Key{part << 60}, "beside full disks"));
+  }
+  set_full(false);
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
+TEST(Lineages, AMarkThatTwoFullDisksAndAWipedOneForgetNeedsARecovery) {
+  TestNetwork network(5);
+  network.put_many(50);
+  const Peers all = network.live();
+  stop(all);
+  const MemoryStore::Contents last_synced[] = {all[3]->disk, all[4]->disk};
+  start(all);
+  for (TestPeer* peer : {all[3], all[4]}) {
+    peer->running->store.full = peer->running->store.fails_syncs = true;
+  }
+  network.world.run_for(60s);
+  for (uint64_t part = 0; part < 16; ++part) {
+    ASSERT_TRUE(network.put(*all[0], Key{part << 60}, "under the mark"));
+  }
+  stop(all);
+  all[2]->disk = {};
+  all[3]->disk = last_synced[0];
+  all[4]->disk = last_synced[1];
+  start(all);
+  const bool is_saved = network.put(*all[0], Lineage::kAnchor, "without the operator", 120s);
+  // An expected failure: see journal/bugs/full-disks-forget-a-mark.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+
+  EXPECT_TRUE(all[3]->dht().lineage().why_refused());
+  EXPECT_TRUE(network.world.run(all[3]->dht().force_recovery()).failure);
+  ASSERT_EQ(network.world.run(all[0]->dht().force_recovery()).failure, std::nullopt);
+  network.settle(120s);
+  network.expect_nothing_lost();
 }
 
 TEST(Lineages, AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway) {
@@ -372,7 +680,7 @@ TEST_P(Sleepers, ThatRecoverAloneChangeNothingInTheNetworkThatLivedOn) {
   }
   start(sleepers);
   network.world.run_for(10s);
-  ASSERT_EQ(network.world.run(sleepers.front()->dht().force_recovery()).size(), 16);
+  ASSERT_EQ(network.world.run(sleepers.front()->dht().force_recovery()).rebuilt.size(), 16);
   network.world.run_for(10s);
   stop(sleepers);
   network.world.fabric().heal();

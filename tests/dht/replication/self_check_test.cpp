@@ -64,7 +64,7 @@ TEST(Stalls, APowerCutThatOnePeerDoesNotSurviveIsReportedAndARecoveryLosesNothin
   EXPECT_EQ(count.lost[0].row.info.id, dead);
 
   network.peers.back().kill();
-  EXPECT_FALSE(network.world.run(network.peers[0].dht().force_recovery()).empty());
+  EXPECT_FALSE(network.world.run(network.peers[0].dht().force_recovery()).rebuilt.empty());
   network.settle();
   network.expect_nothing_lost();
   network.world.run_for(5s);

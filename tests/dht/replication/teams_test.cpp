@@ -529,6 +529,24 @@ TEST(Teams, BackgroundWritesTakeTurnsUnderCongestion) {
   EXPECT_EQ(count_saved(), kWrites);
 }
 
+TEST(Teams, AnUrgentBackgroundWriteDoesNotWaitBehindThoseThatTakeTurns) {
+  TestNetwork network(kPeers, kMachines);
+  network.world.run_for(20s);
+  TestPeer& through = leader_of_first_range(network);
+  network.world.fabric().set_all_links({.delay = 200ms});
+  network.world.run_for(8s);
+  std::vector<Task<WriteResult>> writes;
+  for (const bool urgent : {false, false, true}) {
+    Batch batch;
+    batch.add({Key{writes.size()}, "v", Version{1}, "posting"});
+    writes.push_back(through.dht().write(
+        batch, {.deadline = through.host.clock().now() + 5s, .background = true, .urgent = urgent}));
+  }
+  const std::vector<WriteResult> results = network.world.run(when_all(through.host.clock(), std::move(writes)));
+  EXPECT_EQ(results[1].status, WriteResult::Status::busy);
+  EXPECT_EQ(results[2].status, WriteResult::Status::saved);
+}
+
 TEST(Teams, BackgroundWritesArePaidForUnderCongestion) {
   constexpr uint64_t kWrites = 400;
   TestNetwork network(kPeers, kMachines);

@@ -135,6 +135,28 @@ TEST_F(AdmissionTest, ALoneWriteIsNotKeptOutForEver) {
   EXPECT_EQ(admitted, true);
 }
 
+TEST_F(AdmissionTest, BatchesOfSearchesKeepWritesWaitingOnlyUntilTheyAreUsual) {
+  for (const size_t size : {2, 4, 8, 100}) {
+    const auto write_passes_beside_a_batch = [&] {
+      std::vector<Ticket> batch;
+      while (batch.size() < size) {
+        batch.push_back(world.run(admission.admit_search()));
+      }
+      world.run_for(10ms);
+      const Ticket first = world.run(admission.admit_write(host.clock().now()));
+      const bool passes = static_cast<bool>(world.run(admission.admit_write(host.clock().now())));
+      world.run_for(300ms);
+      return passes;
+    };
+    world.run_for(60s);
+    EXPECT_FALSE(write_passes_beside_a_batch()) << size;
+    for (int batch = 0; batch < 10; ++batch) {
+      write_passes_beside_a_batch();
+    }
+    EXPECT_TRUE(write_passes_beside_a_batch()) << size;
+  }
+}
+
 TEST_F(AdmissionTest, TheSearchesThatAStallHeldUpAllGetIn) {
   queue_stands(100us, 1s);
   world.run_for(500ms);

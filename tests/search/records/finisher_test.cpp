@@ -177,6 +177,80 @@ TEST_F(TidyingWithoutAWord, RefusesNewPublishesWhileSeveralAreStuck) {
   EXPECT_TRUE(network.publish(kOurs, image));
 }
 
+TEST_F(TidyingWithoutAWord, StuckRemovalsRefusePublishesOnlyOnceTheyLast) {
+  restore_word();
+  world.run_for(RecordNetwork::kTidyTime);
+  std::vector<ImageId> ids;
+  while (ids.size() < 4) {
+    ids.push_back(id_of(next_image()));
+    ASSERT_TRUE(network.publish(kOurs, made_up_image(images, 100)));
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  for (const size_t holder : network.holders_of({.key = index::kFirstWord})) {
+    network.crash(holder);
+  }
+  for (const ImageId id : ids) {
+    ASSERT_TRUE(network.remove(kOurs, id));
+  }
+  const auto takes_a_record = [&] {
+    const vision::Features image = next_image();
+    EXPECT_FALSE(network.publish(kOurs, image));
+    return is_recorded(image);
+  };
+  world.run_for(20s);
+  EXPECT_TRUE(takes_a_record());
+  world.run_for(30s);
+  EXPECT_FALSE(takes_a_record());
+}
+
+// The first holder of every image gets a longer path. The images are then removed, and perhaps published again at once.
+void expect_publishes_to_pass(Duration delay, const std::optional<std::string>& new_name) {
+  SCOPED_TRACE(testing::Message() << delay << " " << new_name.value_or(""));
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const size_t far = network.holders_of(id_of(made_up_image(0, 10))).front();
+  uint32_t number = 0;
+  const auto next_image = [&] {
+    while (network.holders_of(id_of(made_up_image(++number, 10))).front() != far) {
+    }
+    return made_up_image(number, 10);
+  };
+  std::vector<vision::Features> images(20);
+  for (vision::Features& image : images) {
+    image = next_image();
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  }
+  world.run_for(RecordNetwork::kTidyTime);
+  world.fabric().set_links([delay, end = world.host(far).address()](Address from, Address to) {
+    return from == end || to == end ? simulated::Link{.delay = delay} : simulated::Link{};
+  });
+  world.run_for(2s);
+  Publisher& publisher = network.node(kOurs).publisher();
+  ASSERT_TRUE(world.run(publisher.remove_named("a", network.in(10s, kOurs))));
+  if (new_name) {
+    std::vector<Task<Outcome<ImageId>>> publishes;
+    publishes.reserve(images.size());
+    for (const vision::Features& image : images) {
+      publishes.push_back(publisher.publish(image, {.name = *new_name}, network.in(10s, kOurs)));
+    }
+    ASSERT_EQ(std::ranges::count_if(world.run(when_all(world.clock(), std::move(publishes))), std::logical_not()), 0);
+  }
+  for (const Time end = world.now() + 60s; world.now() < end; world.run_for(500ms)) {
+    const Outcome<ImageId> outcome = network.publish(kOurs, next_image());
+    ASSERT_TRUE(outcome) << outcome.failure().message;
+  }
+}
+
+TEST(TidyingOverALongerPath, OfRemovalsRefusesNoPublish) {
+  expect_publishes_to_pass(100ms, std::nullopt);
+  expect_publishes_to_pass(200ms, std::nullopt);
+}
+
+TEST(TidyingOverALongerPath, OfImagesThatReturnAtOnceRefusesNoPublish) {
+  expect_publishes_to_pass(100ms, "a");
+  expect_publishes_to_pass(100ms, "b");
+}
+
 // The only word is well, and what is lost is the range of one shard of our catalogue.
 TEST(TidyingBesideALostRange, RefusesOnlyThePublishesThatNeedIt) {
   RecordNetwork network{1, 40};

@@ -46,7 +46,8 @@ class RemovalRaces : public testing::Test {
   dht::Batch record(const PublisherSeed& seed, dht::Version version) const {
     dht::Batch batch;
     NewRecord::of(image).add_to(batch, version);
-    add_listing(batch, PublisherKey(seed), NewRecord::of(image), version, {.label = {.name = "late"}});
+    add_listing(batch, PublisherKey(seed), NewRecord::of(image), version,
+                {.label = {.name = "late"}, .known_to_be_ended = true});
     return batch;
   }
 
@@ -68,6 +69,49 @@ class RemovalRaces : public testing::Test {
   const ImageId id = id_of(image);
   const std::vector<size_t> holders = network.holders_of(id);
 };
+
+TEST_F(RemovalRaces, ATombstoneThatAnEditHasOvertakenIsRefused) {
+  ASSERT_TRUE(network.publish(kOurs, image));
+  const dht::Version version = take_version();
+  ASSERT_TRUE(world.run(network.node(kOurs).publisher().amend(id, {.title = "Edited"}, network.in(10s, kOurs))));
+  dht::Batch tombstone;
+  add_tombstone(tombstone, PublisherKey(RecordNetwork::kOurKey), id, version, std::nullopt);
+  const dht::WriteResult result =
+      world.run(network.node(kOurs).dht().write(tombstone, {network.in(10s, kOurs), dht::epoch_of(version)}));
+  ASSERT_EQ(result.refusals.size(), 1);
+  EXPECT_EQ(Objection::parse(result.refusals.front().reason).kind, Objection::Kind::edited_since);
+}
+
+TEST_F(RemovalRaces, TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered) {
+  const auto later = [](Clock* clock, Duration wait, auto write) -> Task<bool> {
+    co_await Sleep(*clock, wait);
+    co_return static_cast<bool>(co_await write());
+  };
+  uint32_t number = 100;
+  for (const bool is_remover_far : {false, true}) {
+    const size_t publisher = is_remover_far ? 1 : kOurs;
+    const size_t remover = is_remover_far ? kOurs : 1;
+    world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+      return simulated::Link{.delay = from == far ? 40ms : 2ms};
+    });
+    for (Duration wait{}; wait < 200ms; wait += 10ms) {
+      const vision::Features raced = made_up_image(++number);
+      const std::string name = std::to_string(number);
+      // It keeps the record from being cleaned up, and the finisher from hurrying.
+      ASSERT_TRUE(network.publish(kTheirs, raced));
+      std::vector<Task<bool>> racers;
+      racers.push_back(later(&world.clock(), is_remover_far ? wait : 0ms, [&] {
+        return network.node(publisher).publisher().publish(raced, {.name = name}, network.in(10s, publisher));
+      }));
+      racers.push_back(later(&world.clock(), is_remover_far ? 0ms : wait, [&] {
+        return network.node(remover).publisher().remove(id_of(raced), std::nullopt, network.in(10s, remover));
+      }));
+      ASSERT_EQ(world.run(when_all(world.clock(), std::move(racers))), std::vector(2, true));
+      const size_t in_catalogue = std::ranges::count(network.list(1), id_of(raced), &CatalogueItem::id);
+      EXPECT_EQ(1 + in_catalogue, network.read(id_of(raced)).listings.size()) << name;
+    }
+  }
+}
 
 TEST_F(RemovalRaces, ARemovalThatReachedOneHolderLosesToALaterPublish) {
   ASSERT_TRUE(network.publish(kOurs, image));

@@ -1,4 +1,5 @@
 // Of a name's replacements exactly one remains, however they race and whichever fails.
+#include "search/records/guard.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -22,6 +23,19 @@ class Replacements : public testing::Test {
     const Outcome<Published> published =
         co_await network.node(peer).publisher().replace(made_up_image(image), {.name = name}, network.in(limit, peer));
     co_return static_cast<bool>(published);
+  }
+
+  // One from far away, and a rival with bare descriptors that begins later.
+  void race_with_bare(vision::Features far, uint32_t bare, const std::string& name, Duration wait) {
+    slow_down(kOurs);
+    const auto save = [](Task<Outcome<Published>> replacing) -> Task<bool> {
+      co_return static_cast<bool>(co_await replacing);
+    };
+    std::vector<Task<bool>> racers;
+    racers.push_back(
+        save(network.node(kOurs).publisher().replace(std::move(far), {.name = name}, network.in(10s, kOurs))));
+    racers.push_back(replace(1, bare, name, wait));
+    EXPECT_EQ(race(std::move(racers)), std::vector(2, true)) << name;
   }
 
   Task<bool> remove_named(std::string name, Duration wait) {
@@ -133,6 +147,47 @@ TEST_F(Replacements, OfDozensAllSucceedAndNoTextIsLost) {
   EXPECT_EQ(live_among(0, 65), live);
 }
 
+TEST_F(Replacements, AThumbnailOrSizeIsSavedBesideARivalThatOnlyKeepsTheOldOne) {
+  for (uint32_t step = 0; step < 20; ++step) {
+    const std::string name = std::to_string(step);
+    const vision::Features old = with_keypoints(made_up_image(step));
+    ASSERT_TRUE(network.publish(0, old, {.name = name}));
+    const bool brings_size = step % 2 == 0;
+    vision::Features corrected = brings_size ? old : made_up_image(step);
+    corrected.width = brings_size ? 800 : 0;
+    corrected.thumbnail = brings_size ? "" : "new";
+    race_with_bare(corrected, step, name, 2 * step * kDelay);
+    const Record record = network.read(id_of(old), RecordQuery::Extra::thumbnail);
+    EXPECT_EQ(record.width, brings_size ? 800 : old.width) << step;
+    EXPECT_EQ(record.thumbnail, brings_size ? old.thumbnail : "new") << step;
+  }
+}
+
+TEST_F(Replacements, ALoserCorrectsTheSizeOfAnImageThatHasAnotherName) {
+  for (uint32_t step = 0; step < 20; ++step) {
+    vision::Features image = with_keypoints(made_up_image(2 * step));
+    ASSERT_TRUE(network.publish(0, image, {.name = "other"}));
+    image.width = 800;
+    race_with_bare(image, (2 * step) + 1, std::to_string(step), 2 * step * kDelay);
+    EXPECT_EQ(network.read(id_of(image)).width, 800) << step;
+  }
+}
+
+TEST_F(Replacements, OfSeveralOfOneImageAllSucceedWhateverTheyBring) {
+  ASSERT_TRUE(network.publish(0, with_keypoints(made_up_image(1)), {.name = "a"}));
+  std::vector<Task<Outcome<Published>>> racers;
+  for (uint32_t racer = 0; racer < 6; ++racer) {
+    vision::Features image = racer % 2 == 0 ? made_up_image(1) : with_keypoints(made_up_image(1));
+    image.width *= 1 + racer;
+    image.thumbnail = racer % 3 == 0 ? "new " + std::to_string(racer) : "";
+    racers.push_back(network.node(racer % 5).publisher().replace(image, {.name = "a"}, network.in(10s, racer % 5)));
+  }
+  EXPECT_EQ(std::ranges::count_if(world.run(when_all(world.clock(), std::move(racers))), std::logical_not()), 0);
+  const Record record = network.read(id_of(made_up_image(1)), RecordQuery::Extra::thumbnail);
+  EXPECT_GT(record.width, 640);
+  EXPECT_TRUE(record.thumbnail.starts_with("new"));
+}
+
 TEST_F(Replacements, NoneIsAcknowledgedWhileTheOldImageIsListed) {
   const ImageId old = *network.publish(0, made_up_image(64), {.name = "a"});
   network.node(network.holders_of(old).front()).dht().add_write_guard([old](const dht::Entry& entry) {
@@ -181,6 +236,68 @@ TEST_F(Replacements, ImagesThatTakeTurnsKeepNoRemovedTextAndLetTheRemovalEnd) {
       EXPECT_EQ(network.read(id).listings.at(0).label.title, "") << step;
     }
   }
+}
+
+TEST_F(Replacements, TwoClientsThatReplaceAndEditKeepNoRemovedText) {
+  const auto replace_and_edit = [](RecordNetwork* network, size_t peer, uint32_t first, std::string name,
+                                   const bool* is_over) -> Task<bool> {
+    Publisher& publisher = network->node(peer).publisher();
+    for (uint32_t turn = peer; !*is_over; ++turn) {
+      const vision::Features image = made_up_image(first + (turn % 2), 2);
+      co_await publisher.replace(image, {.name = name}, network->in(10s, peer));
+      co_await publisher.amend(id_of(image), {.name = name, .url = std::to_string(turn)}, network->in(10s, peer));
+    }
+    co_return true;
+  };
+  world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address to) {
+    return simulated::Link{.delay = from == far || to == far ? 150ms : 3ms, .jitter = 3ms};
+  });
+  size_t acknowledged = 0;
+  for (uint32_t step = 0; step < 100; ++step) {
+    const std::string name = std::to_string(step);
+    ASSERT_TRUE(network.publish(0, made_up_image(2 * step, 2), {.name = name, .title = "Removed"}));
+    bool is_over = false;
+    std::vector<Task<bool>> racers;
+    for (const size_t peer : {1, 2}) {
+      racers.push_back(replace_and_edit(&network, peer, 2 * step, name, &is_over));
+    }
+    racers.push_back(remove_and_tell(name, 300ms + ((step % 50) * kDelay), &is_over));
+    if (!race(std::move(racers)).back()) {
+      continue;
+    }
+    ++acknowledged;
+    for (const uint32_t image : {2 * step, (2 * step) + 1}) {
+      for (const Listing& listing : network.read(id_of(made_up_image(image, 2))).listings) {
+        EXPECT_EQ(listing.label.title, "") << step;
+      }
+    }
+  }
+  // The rest are busy: see journal/bugs/removal-by-name-never-ends.md.
+  EXPECT_GT(acknowledged, 10);
+}
+
+TEST_F(Replacements, PublishesThatGetNoFurtherThanTheirIntentLetTheRemovalEnd) {
+  ASSERT_TRUE(network.publish(0, made_up_image(0), {.name = "a"}));
+  slow_down(kOurs);
+  const ImageId refused = id_of(made_up_image(1));
+  network.node(network.holders_of(refused).front()).dht().add_write_guard([refused](const dht::Entry& entry) {
+    const bool is_its_body = entry.name == layout::part_name(layout::kBodyKind, refused) && !entry.value.empty();
+    return is_its_body ? std::optional(Objection{.kind = Objection::Kind::in_debt}.reason()) : std::nullopt;
+  });
+  const auto keep_trying = [](RecordNetwork* network, const bool* is_over) -> Task<bool> {
+    bool any_saved = false;
+    while (!*is_over) {
+      any_saved |= static_cast<bool>(
+          co_await network->node(1).publisher().publish(made_up_image(1), {.name = "a"}, network->in(10s, 1)));
+    }
+    co_return any_saved;
+  };
+  bool is_over = false;
+  std::vector<Task<bool>> racers;
+  racers.push_back(keep_trying(&network, &is_over));
+  racers.push_back(remove_and_tell("a", 1s, &is_over));
+  EXPECT_EQ(race(std::move(racers)), (std::vector{false, true}));
+  EXPECT_TRUE(live_among(0, 2).empty());
 }
 
 // One that spares other images stands in for no rival, so each of these needs a turn.

@@ -1,4 +1,6 @@
+#include "dht/placement/config_draft.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
+#include "transport/frame.h"
 
 namespace mosaic::dht {
 namespace {
@@ -151,6 +153,22 @@ TEST_F(CopyRules, TwoHoldersSaveNothing) {
   announce(config(1, 0, 2));
   script_holder(puppets[0], wire::GRANTED);
   EXPECT_FALSE(saves_as_first_holder());
+}
+
+TEST_F(CopyRules, ATrialFillsADatagramThoughNothingWasMissed) {
+  std::vector<size_t> sizes;
+  script<wire::Forward>(puppets[2], method::kForward, [&](const wire::Forward& trial) {
+    sizes.push_back(trial.ByteSizeLong());
+    return wire::ForwardReply{};
+  });
+  const Config whole = config(1, 0);
+  ConfigDraft draft(whole);
+  draft.suspend(3, false);
+  announce(whole);
+  announce(draft.finish().value());
+  world.run_for(3s);
+  ASSERT_FALSE(sizes.empty());
+  EXPECT_GE(std::ranges::min(sizes), transport::kFragmentBytes);
 }
 
 TEST_F(CopyRules, DroppedHolderKeepsItsDataWhileItIsListed) {

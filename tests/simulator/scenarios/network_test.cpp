@@ -76,6 +76,31 @@ TEST(Network, FounderOnAnEmptyDiskFoundsNoSecondNetworkWithNewcomers) {
   expect_recovery(simulation);
 }
 
+// After a restart of all, three peers decide only together.
+TEST(Network, AnEmptiedFolderAnswersForItsSeatWhicheverOfItsFirstBytesIsDamaged) {
+  const std::string log = "store-00000001.log";
+  for (size_t offset = 0;; offset += 16) {
+    SCOPED_TRACE(offset);
+    Simulation simulation(1, {.peers = 3});
+    Cluster& cluster = simulation.cluster;
+    simulation.require_settling();
+    publish_images(simulation, 1);
+    std::ranges::for_each(cluster.peers(), [&](Peer& peer) { cluster.cut_power(peer); });
+    Peer& emptied = cluster.peer(2);
+    simulated::MemoryDisk& disk = emptied.host.disk();
+    disk.wipe();
+    cluster.start(emptied);
+    simulation.run_for(1s);
+    cluster.cut_power(emptied);
+    if (offset > disk.map(log)->bytes().find_last_not_of('\0')) {
+      break;
+    }
+    disk.damage(log, offset);
+    std::ranges::for_each(cluster.peers(), [&](Peer& peer) { cluster.start(peer); });
+    expect_recovery(simulation);
+  }
+}
+
 TEST(Network, FounderMayLosePowerAtAnyMomentOnceAnotherPeerKnowsOfTheNetwork) {
   for (Duration delay = 0us; delay < 3ms; delay += 500us) {
     Simulation simulation(1, {.peers = 5});

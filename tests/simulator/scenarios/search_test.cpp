@@ -82,6 +82,33 @@ TEST_F(Searching, AStalledSpareCoreHoldsNoRequestPastItsDeadline) {
   EXPECT_GT(incomplete, 0);
 }
 
+TEST_F(Searching, TheWaitAtAFullDoorCountsAgainstTheTimeLimit) {
+  std::vector<dht::Ticket> running;
+  while (dht::Ticket ticket = simulation.world.run(node(2).dht().admission().admit_search())) {
+    running.push_back(std::move(ticket));
+  }
+  simulation.world.run_for(1s);
+  Clock& clock = simulation.cluster.peer(2).host.clock();
+  Time began = clock.now();
+  EXPECT_EQ(ask(original, {.time_limit = 30ms}).failure().kind, Kind::busy);
+  EXPECT_LT(clock.now() - began, 35ms);
+
+  // The door opens late, and then no other peer answers.
+  simulation.world.run_for(1s);
+  for (const size_t other : {0, 1, 3}) {
+    simulation.cluster.peer(other).host.clock().pause();
+  }
+  TaskScope opening;
+  opening.spawn([](Clock* own, std::vector<dht::Ticket> /*held*/) -> Task<> { co_await Sleep(*own, 150ms); }(
+                                                                      &clock, std::move(running)));
+  began = clock.now();
+  const uint64_t admitted = node(2).dht().admission().counters().searches_admitted;
+  simulation.cluster.peer(2).host.spare_cores().set_habits({.least_wait = 60s, .most_wait = 60s});
+  ask(original, {.time_limit = 300ms});
+  EXPECT_EQ(node(2).dht().admission().counters().searches_admitted, admitted + 1);
+  EXPECT_LE(clock.now() - began, 300ms);
+}
+
 TEST_F(Searching, FindsTheImageThenItsNearTwinSupersetAndSubset) {
   Descriptors twin = original;
   twin[0] = fresh(1)[0];
@@ -449,6 +476,48 @@ TEST_F(Searching, RefusesOptionsOutOfRange) {
                                   {.region = search::Region{.x = 0.5, .width = 1, .height = 1}}}) {
     EXPECT_EQ(ask(original, options).failure().kind, Kind::bad_request);
   }
+}
+
+// Its words never split, so one list holds every posting of the common descriptor.
+class ASwampedCell : public Searching {
+ protected:
+  ASwampedCell() : Searching(4, 1'000'000) {}
+
+  void swamp_with(size_t postings) {
+    for (size_t i = 0; i < postings / kRepeats; ++i) {
+      publish(vision::joined(Descriptors(kRepeats, common), fresh(1)));
+    }
+    simulation.require_settling();
+  }
+
+  static constexpr size_t kRepeats = 1000;
+  vision::Descriptor common = fresh(1)[0];
+};
+
+TEST_F(ASwampedCell, MakesAnAnswerPartialOnceALookupCannotReadItAll) {
+  // One step down in one dimension keeps the common code's signature.
+  Descriptors beside;
+  for (size_t dimension = 0; dimension < 16; ++dimension) {
+    vision::Descriptor& near = beside.emplace_back(common);
+    while (vision::encode(near) == vision::encode(common)) {
+      near[dimension] += common[dimension] > 10 ? -1 : 1;
+    }
+  }
+  const Descriptors query = vision::joined(original, beside);
+  const Descriptors twin = vision::joined(Descriptors(kRepeats, common), fresh(1));
+  const SearchOptions options{.time_limit = 30s, .exhaustive = true};
+  swamp_with(storage::kMostExaminedPostings / 2);
+  EXPECT_FALSE(ask(query, options)->partial());
+  EXPECT_FALSE(ask(twin, options)->partial());
+  swamp_with(storage::kMostExaminedPostings * 3 / 4);
+  EXPECT_GT(ask(query, options)->unverified, 0);
+  EXPECT_GT(ask(twin, options)->unverified, 0);
+
+  // While the word is being striped, an answer is gathered from several lists.
+  const index::Word word = node().index().vocabulary().quantize(vision::encode(common)).word;
+  ASSERT_TRUE(
+      simulation.world.run(node().index().propose({index::Plan::stripe(word, 2, index::Cause::length, 0)}, soon())));
+  EXPECT_GT(ask(query, options)->unverified, 0);
 }
 
 class SearchingAStripedFirstWord : public Searching {

@@ -1,3 +1,4 @@
+#include "dht/directory/directory.h"
 #include "tests/simulator/scenarios/puppet_stage.h"
 
 namespace mosaic::dht {
@@ -49,6 +50,26 @@ class VoteRules : public PuppetStage {
   std::vector<uint64_t> resigned;
   Duration vote_time{};
 };
+
+TEST_F(VoteRules, AFormerMemberAsksTheHoldersOfALaterRouteBeforeItCounts) {
+  const Config old = config(1, kVoters - 1);
+  announce(old);
+  restart_after_power_cut();
+  const auto hesitates = [&] { return ask<wire::SurveyReply>(puppets[0], method::kSurvey, to_wire(old)).hesitates(); };
+  ASSERT_FALSE(hesitates());
+
+  bool was_asked = false;
+  script<wire::Config>(puppets[1], method::kSurvey, [&](const wire::Config&) {
+    was_asked = true;
+    return wire::SurveyReply{};
+  });
+  node->dht().directory().learn({.range = kRange, .epoch = 9, .holders = {puppets[1].info}});
+  EXPECT_TRUE(hesitates());
+  world.run_for(1s);
+  EXPECT_TRUE(was_asked);
+  // A route can outlive its epoch.
+  EXPECT_FALSE(hesitates());
+}
 
 TEST_F(VoteRules, VoteSurvivesAPowerCutRightAfterItIsSent) {
   const Config current = config(1, kVoters - 1);

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <string>
-#include <vector>
 
 namespace mosaic::simulator {
 
@@ -19,20 +19,20 @@ class Report {
   }
 
   bool passed() const { return missed_.empty(); }
-  // The names of the figures that missed their limits.
-  const std::vector<std::string>& missed() const { return missed_; }
+  // The figures that missed their limits, by name.
+  const std::multimap<std::string, double>& missed() const { return missed_; }
   const std::string& text() const { return text_; }
 
  private:
   void add(std::string_view name, double value, std::string_view limit, bool met) {
     text_ += fmt::format("  {:<52}{:>10.2f}  {}{}\n", name, value, limit, met ? "" : "  MISSED");
     if (!met) {
-      missed_.emplace_back(name);
+      missed_.emplace(name, value);
     }
   }
 
   std::string text_;
-  std::vector<std::string> missed_;
+  std::multimap<std::string, double> missed_;
 };
 
 }  // namespace mosaic::simulator

@@ -227,40 +227,73 @@ void one_full_machine(Trial& trial, Report& report) {
   report.note("search p99, ms", trial.service(kSearch, {full}).milliseconds_at(0.99));
 }
 
-void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& report) {
+double goodput(const Trial& trial, Spell spell) {
+  const auto served = std::ranges::count_if(trial.traffic.requests(), [&](const Request& request) {
+    return request.took && spell.contains(request.began + *request.took);
+  });
+  return static_cast<double>(served) / spell.seconds();
+}
+
+// Finds the peak goodput, which it returns, and after a rest sets the load to that many times the peak.
+double begin_flood(double factor, Trial& trial) {
   constexpr double kStep = 1.4;
   constexpr Duration kStepTime = 4s;
-  weaken(trial);
-  const Spell calm = trial.run_calm();
-  const auto goodput = [&](Spell spell) {
-    const auto served = std::ranges::count_if(trial.traffic.requests(), [&](const Request& request) {
-      return request.took && spell.contains(request.began + *request.took);
-    });
-    return static_cast<double>(served) / spell.seconds();
-  };
   // The load rises by steps until half of it is refused.
   const Traffic::Rates usual = trial.usual_rates();
   const double usual_sum = usual.searches + usual.publishes;
   double peak = 0;
   for (double times = 2; peak == 0 || peak > usual_sum * times / kStep / 2; times *= kStep) {
     trial.traffic.set_rates(usual * times);
-    peak = std::max({peak, goodput(trial.run(kStepTime)), 1.0});
+    peak = std::max({peak, goodput(trial, trial.run(kStepTime)), 1.0});
   }
   trial.traffic.set_rates(usual);
   trial.run(kTimeToNotice);
   trial.traffic.set_rates(usual * (factor * peak / usual_sum));
+  return peak;
+}
+
+void overload(double factor, void (*weaken)(Trial&), Trial& trial, Report& report) {
+  weaken(trial);
+  const Spell calm = trial.run_calm();
+  const double peak = begin_flood(factor, trial);
   const Spell flood = trial.run(trial.options().length.value_or(15s));
-  trial.traffic.set_rates(usual);
+  trial.traffic.set_rates(trial.usual_rates());
   const Spell afterwards = trial.run(kTimeAfterwards);
   trial.finish();
   note_calm(trial, calm, report);
   report.note("peak goodput, requests a second", peak);
-  report.at_least("goodput, % of peak", 100 * goodput(flood) / peak, 80);
+  report.at_least("goodput, % of peak", 100 * goodput(trial, flood) / peak, 80);
   report.note("publishes acknowledged a second",
               static_cast<double>(trial.service(kPublish, {flood}).times.size()) / flood.seconds());
   report.note("search p99, ms", trial.service(kSearch, {flood}).milliseconds_at(0.99));
   note_repairs(trial, {flood.from, afterwards.to}, report);
   require_recovery(trial, afterwards, calm, report);
+}
+
+// The fault begins in the middle of an overload, and outlasts it.
+void slow_in_overload(const Ailment& ailment, Trial& trial, Report& report) {
+  weaken_processors(trial);
+  const Patients patients(trial, ailment);
+  begin_flood(3, trial);
+  trial.run(5s);
+  const SlowSpell slow(trial.world, patients.peers, patients.slowness);
+  const Time began = trial.world.now();
+  Time last_served = began;
+  const auto serves = [](Peer* peer) {
+    return std::ranges::any_of(peer->node->dht().status().ranges, &dht::RangeStatus::answers_reads);
+  };
+  const auto watch = [&](Duration length) {
+    for (const Time end = trial.world.now() + length; trial.world.now() < end;) {
+      trial.run(1s);
+      last_served = std::ranges::any_of(patients.peers, serves) ? trial.world.now() : last_served;
+    }
+  };
+  watch(trial.options().length.value_or(20s));
+  trial.traffic.set_rates(trial.usual_rates());
+  watch(kTimeAfterwards);
+  trial.finish();
+  report.at_most("seconds until the slow peer is suspended", seconds_of(last_served - began),
+                 seconds_of(kTimeToNotice));
 }
 
 // Returns the peers on that share of the machines.
@@ -480,6 +513,7 @@ std::vector<Row> make_rows() {
                            {"sleepers", sleepers, [](TrialOptions& options) { options.peers = 7; }}});
   for (const auto& [name, ailment] : ailments) {
     rows.push_back({"recurring_" + name, std::bind_front(coming_and_going, ailment)});
+    rows.push_back({"overloaded_" + name, std::bind_front(slow_in_overload, ailment)});
   }
   return rows;
 }

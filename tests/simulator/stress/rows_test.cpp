@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
+
 namespace mosaic::simulator {
 namespace {
 
@@ -10,12 +12,20 @@ void expect_passes(std::string_view row, const TrialOptions& options) {
   EXPECT_TRUE(report.passed()) << report.text();
 }
 
+// How far a figure may miss its limit.
+struct Excuse {
+  double least = 0;
+  double most = std::numeric_limits<double>::infinity();
+};
+
 // For an open bug, which has that file in journal/bugs. Only those figures may miss their limits.
-void expect_open_bug(std::string_view bug, const std::set<std::string>& figures, std::string_view row,
+void expect_open_bug(std::string_view bug, const std::map<std::string, Excuse>& figures, std::string_view row,
                      const TrialOptions& options) {
   const Report report = run_row(row, options);
-  for (const std::string& figure : report.missed()) {
+  for (const auto& [figure, value] : report.missed()) {
     ASSERT_TRUE(figures.contains(figure)) << report.text();
+    ASSERT_GE(value, figures.at(figure).least) << report.text();
+    ASSERT_LE(value, figures.at(figure).most) << report.text();
   }
   if (!report.passed()) {
     GTEST_SKIP() << "expected failure: " << bug << "\n" << report.text();
@@ -30,6 +40,11 @@ TEST(SixPeers, OneHasASlowDisk) { expect_passes("slow_disk", {.peers = 6}); }
 TEST(SixPeers, OneIsStoppedNineTenthsOfTheTime) { expect_passes("stutter_90", {.peers = 6}); }
 TEST(SixPeers, LossComesAndGoes) { expect_passes("recurring_loss_50", {.peers = 6, .length = 200s}); }
 TEST(SixPeers, TenTimesCapacity) { expect_passes("overload_10", {.peers = 6, .length = 8s}); }
+// The overload lasts for 20 s of the fault.
+TEST(SixPeers, OneGetsASlowDiskDuringAnOverload) {
+  expect_open_bug("slow-peer-in-an-overload", {{"seconds until the slow peer is suspended", {.most = 30}}},
+                  "overloaded_slow_disk", {.peers = 6});
+}
 
 TEST(SevenPeers, FourGoToSleep) { expect_passes("sleepers", {}); }
 
@@ -48,13 +63,14 @@ TEST(Teams, ATwentiethStutter) { expect_passes("stutter_90", {.peers = 120, .sha
 TEST(Teams, TwoOfFortyMachinesAreLost) { expect_passes("two_machines_lost", {.peers = 120, .machines = 40}); }
 TEST(Teams, TwoMachinesAreLostAndAThirdIsCapped) { expect_passes("lost_and_capped", {.peers = 120, .machines = 40}); }
 TEST(Teams, TenTimesWhatTheLinesCarry) {
-  expect_open_bug("K15-slow-return-after-full-lines", {"goodput, % of peak", "seconds until service is back"},
+  expect_open_bug("K15-slow-return-after-full-lines",
+                  {{"goodput, % of peak", {.least = 60}}, {"seconds until service is back", {.most = 10}}},
                   "line_overload_10", {.peers = 120});
 }
 TEST(Teams, ATenthIsCutOffAndAudits) { expect_passes("audited_partition", {.peers = 120, .round_trip = 150ms}); }
 TEST(Teams, ATenthThatIsLostIsReplacedWithinAMinute) {
-  expect_open_bug("K27-loosened-tests", {"ranges that still lack a lost holder's copy"}, "lost_and_capped",
-                  {.peers = 120, .machines = 20});
+  expect_open_bug("K27-loosened-tests", {{"ranges that still lack a lost holder's copy", {.most = 50}}},
+                  "lost_and_capped", {.peers = 120, .machines = 20});
 }
 // In a mass outage a silent peer is replaced only after up to 75 s.
 TEST(Teams, ATenthIsLostAndOneMachineIsCapped) {

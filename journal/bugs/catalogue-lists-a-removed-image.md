@@ -1,0 +1,26 @@
+# The catalogue listed an image that a removal by id had ended
+
+**Found by** the tester of records, a model. The last release has it too.
+
+**How it showed.** A removal without a name overlapped the image's first publish. After both answers the image was 404, but stayed in the catalogue for 1 to 3 s, in 22 of 30 races.
+
+**Cause.** The removal took out of the catalogue only the listings that it had read before its tombstone. A listing with a lower version could arrive after that read, either before or after the tombstone.
+
+**Fix.** For one that comes before, the removal reads the ended listings after its tombstone. For one that comes after, the first holder tells the publisher, which sends it again as it is and enters it in the catalogue as removed.
+
+**A first attempt** had that publisher take a new version, and so count as the later write. Two tests objected, rightly: a delayed publish would undo an acknowledged removal more often than it must.
+
+**The fix caused a worse bug,** found by a tester of the fixes, a model, in 5 of 5 aimed runs. The first holder objected with a tombstone that only it had, and died. The listing was then live, but removed in the catalogue for good,
+so a removal by name was 404 and a replacement left two images. The publisher now signs that same tombstone and sends it with the listing, so both are saved before the catalogue relies on them.
+Its test is `test_the_catalogue_has_a_listing_whose_removal_died_with_the_first_holder`, which the lead saw fail without this.
+
+**That in turn made a valid publish get 403,** as the next tester, a model, showed in 7 of 16 aimed races. After a second removal and an edit, the first holder objects to the old tombstone, and the publisher knew no such objection.
+It now takes a new version. `test_a_publish_that_two_removals_overtake_is_not_forbidden` failed for the tester before.
+
+**What remains.** With 10% loss between the peers, the same tester still saw the first bug in 7 of 1,500 races, for under 2 s each. Its guess is that the removal's second read goes to a holder that has yet to get the listing.
+No fix was tried. `test_the_catalogue_agrees_with_get_on_lossy_lines` is expected to fail, but only sometimes.
+
+**Cost.** One more read for a removal without a name, and a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
+
+**Tests.** `tests/bugs/test_removals_by_id.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
+The mutation is `listing-slips-under-a-removal`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.

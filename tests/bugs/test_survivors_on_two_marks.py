@@ -1,0 +1,169 @@
+"""`recover` among running survivors of which one has missed the last restart of all."""
+
+import re
+import shutil
+import time
+from collections import Counter
+
+import pytest
+
+from .marks import require, takes_minutes
+from .peers import kill, ranges, settle, start, stop
+from .timing import each, until
+
+
+def statuses(peer, ids):
+    def ask():
+        return Counter(each(lambda image_id: peer.get(image_id, deadline_ms=1000).status, ids.values(), 32))
+
+    until(lambda: 503 not in ask(), 30)
+    return ask()
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("is_late", [True, False], ids=["late", "control"])
+def test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks(site, is_late):
+    *others, last = peers = site.found(7)
+    removed = last.save_numbered(range(20))
+    settle(peers)
+    kill(peers)
+    start(others if is_late else peers)
+    saved = others[0].save_numbered(range(20, 60))
+    each(others[0].erase, removed.values())
+    # A second power cut, which three peers do not survive. Every range has a holder among the others.
+    kill(others if is_late else peers)
+    start([*others[:3], last])
+    time.sleep(12)
+    if last.run("recover", "--accept-data-loss").returncode != 0:
+        others[0].must("recover", "--accept-data-loss")
+    time.sleep(5)
+    seen = statuses(last, saved), statuses(last, removed)
+    assert "with the 1 peers" not in last.log() and seen[1] == {404: 20} and seen[0][200] >= 30, seen
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("is_late", [True, False], ids=["late", "control"])
+def test_recover_reads_the_disk_of_a_peer_that_missed_a_restart(site, is_late):
+    peers = site.found(7)
+    saved = peers[0].save_numbered(range(200))
+    settle(peers)
+    last, *dead = map(site.at, ranges(peers)[-1]["serving"])
+    others = [peer for peer in peers if peer is not last]
+    alive = [peer for peer in others if peer not in dead]
+    kill(peers)
+    start(others if is_late else peers)
+    alive[0].save_numbered([1000])
+    kill(others if is_late else peers)
+    start([*alive, last])
+    time.sleep(12)
+    require(len(dead) == 3, "a range may have lost all four copies")
+    alive[0].must("recover", "--accept-data-loss")
+    assert statuses(alive[0], saved) == {200: 200}
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("ahead", [1, 2])
+def test_recover_sends_the_operator_to_a_peer_with_the_later_past(site, ahead):
+    *others, last = peers = site.found(7)
+    settle(peers)
+    kill(peers)
+    start(others)
+    others[0].save_numbered([0])
+    kill(others)
+    start([*others[:ahead], last])
+    time.sleep(12)
+    refused = last.run("recover", "--accept-data-loss")
+    named = [peer for peer in others[:ahead] if f"{peer.address} has a later past" in refused.stderr]
+    assert refused.returncode != 0 and named, refused
+    named[0].must("recover", "--accept-data-loss")
+    assert f"goes on with the {ahead + 1} peers" in named[0].log()
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("old_disks", [2, 1], ids=["two", "control"])
+def test_recover_at_an_old_disk_of_six_reads_the_other_disks(site, old_disks):
+    *survivors, _ = peers = site.found(6)
+    removed = peers[0].save_numbered(range(20))
+    stop(peers)
+    for peer in peers[:old_disks]:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(peers)
+    saved = peers[0].save_numbered(range(20, 60))
+    each(peers[0].erase, removed.values())
+    settle(peers)
+    # A power cut that one peer does not survive. The README prescribes `recover`.
+    kill(peers)
+    for peer in peers[:old_disks]:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    start(survivors)
+    time.sleep(12)
+    if peers[0].run("recover", "--accept-data-loss").returncode != 0:
+        survivors[-1].must("recover", "--accept-data-loss")
+    assert (statuses(peers[0], saved), statuses(peers[0], removed)) == ({200: 40}, {404: 20})
+
+
+def recover_as_advised(site, peer):
+    """Does what each refusal says, and returns the peer at which the command succeeds."""
+    named_before = set()
+    for _ in range(8):
+        done = peer.run("recover", "--accept-data-loss")
+        if done.returncode == 0:
+            return peer
+        named = site.at(re.search(r"127\.0\.0\.1:\d+", done.stderr)[0])
+        if "Run this at that peer" in done.stderr:
+            peer = named
+        elif named in named_before:
+            named.stop()
+        else:
+            named_before.add(named)
+    raise AssertionError("it is refused for good")
+
+
+@takes_minutes(1)
+@pytest.mark.parametrize("old_disks", [1, 2])
+@pytest.mark.parametrize("is_latecomer", [True, False], ids=["latecomer", "control"])
+def test_the_advice_of_recover_keeps_what_running_disks_hold(site, is_latecomer, old_disks):
+    founders = site.found(4)
+    saved = founders[0].save_numbered(range(60))
+    stop(founders)
+    old = founders[:old_disks]
+    for peer in old:
+        shutil.copytree(peer.data, f"{peer.data}.backup")
+    start(founders)
+    settle(founders)
+    peers = [*founders, *site.join(founders[2], 1)]
+    # Time for the latecomer to get its votes.
+    time.sleep(15)
+    settle(peers)
+    newer = peers[4] if is_latecomer else peers[3]
+
+    # A power cut. Some machines come back from their snapshots, one as it was, and the rest never.
+    kill(peers)
+    for peer in old:
+        shutil.rmtree(peer.data)
+        shutil.copytree(f"{peer.data}.backup", peer.data)
+    start([*old, newer])
+    time.sleep(12)
+    seen = statuses(recover_as_advised(site, old[0]), saved)
+    assert seen == {200: 60}
+
+
+@takes_minutes(1)
+def test_the_advice_of_recover_keeps_what_a_peer_that_missed_a_restart_holds(site):
+    *others, last = peers = site.found(7)
+    saved = last.save_numbered(range(60))
+    settle(peers)
+    held = sum(last.address in view["serving"] for view in ranges(peers))
+    kill(peers)
+    start(others)
+    others[0].save_numbered([1000])
+    (latecomer,) = site.join(others[0], 1)
+    others.append(latecomer)
+    until(lambda: sum(latecomer.address in view["serving"] for view in ranges(others)) >= 2, 40)
+    kill(others)
+    start([latecomer, last])
+    time.sleep(12)
+    seen = statuses(recover_as_advised(site, last), saved)
+    # It ran with `held` of the 16 ranges, which is half or more.
+    assert seen[200] >= 20, (seen, held)
