@@ -17,10 +17,11 @@ Its test is `test_the_catalogue_has_a_listing_whose_removal_died_with_the_first_
 **That in turn made a valid publish get 403,** as the next tester, a model, showed in 7 of 16 aimed races. After a second removal and an edit, the first holder objects to the old tombstone, and the publisher knew no such objection.
 It now takes a new version. `test_a_publish_that_two_removals_overtake_is_not_forbidden` failed for the tester before.
 
-**What remains.** With 10% loss between the peers, the same tester still saw the first bug in 7 of 1,500 races, for under 2 s each. Its guess is that the removal's second read goes to a holder that has yet to get the listing.
-No fix was tried. `test_the_catalogue_agrees_with_get_on_lossy_lines` is expected to fail, but only sometimes.
+**On lossy lines it remained.** With 10% loss between the peers, the same tester still saw the first bug in 7 of 1,500 races, for under 2 s each. Its guess was right: the removal's second read could go to a holder that had yet to get the listing,
+which the first holder had accepted before the tombstone. That read now asks every holder.
+`RemovalRaces.ARemovalByIdTakesOutOfTheCatalogueAListingThatOnlyTheFirstHolderHas` failed without this. `test_the_catalogue_agrees_with_get_on_lossy_lines` failed in the one run without it, and passed both with it, 3,000 races in all.
 
-**Cost.** One more read for a removal without a name, and a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
+**Cost.** One more read, of every holder, for a removal without a name. It waits up to 1.5 s for a silent holder. And a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
 
 **Tests.** `tests/bugs/test_removals_by_id.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
-The mutation is `listing-slips-under-a-removal`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.
+The mutations are `listing-slips-under-a-removal` and `removal-reads-one-holder`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from .images import descriptors, id_of
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .timing import each, together
 
 
@@ -36,7 +36,6 @@ def test_the_catalogue_agrees_with_get_after_a_removal_by_id_overlaps_a_publish(
     assert not wrong, f"{len(wrong)} of 30 were 404 but in the catalogue, for {wrong} s"
 
 
-@open_bug("catalogue-lists-a-removed-image", sometimes=True)
 @takes_minutes(2)
 def test_the_catalogue_agrees_with_get_on_lossy_lines(site):
     peer, *_ = site.found(4, "--impair-loss", 10)

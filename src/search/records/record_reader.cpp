@@ -187,6 +187,24 @@ Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline)
   co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
 }
 
+Task<std::vector<Record>> RecordReader::read_copies(RecordQuery query, Time deadline) {
+  const std::vector<dht::HolderAnswer> replies =
+      co_await reads_.read_all(kRecordService, query.key, encode_question(query), deadline);
+  std::vector<Record> copies;
+  for (const dht::HolderAnswer& reply : replies) {
+    if (std::optional<Record> copy = parse(reply.answer)) {
+      copies.push_back(std::move(*copy));
+    }
+  }
+  // Only a read of one holder waits for a range that is between leases.
+  if (copies.empty()) {
+    if (std::optional<Record> copy = co_await read(std::move(query), deadline)) {
+      copies.push_back(std::move(*copy));
+    }
+  }
+  co_return copies;
+}
+
 void RecordReader::add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag) {
   session.add(kRecordService, query.key, encode_question(query), tag);
 }

@@ -142,15 +142,18 @@ Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::strin
   }
   if (!name) {
     // A listing may have come since the read, or an earlier attempt may have ended one without reaching the catalogue.
-    const std::optional<Record> after =
-        co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
-    if (!after) {
+    // One that is still being saved may be at the first holder alone.
+    const std::vector<Record> copies =
+        co_await records_.read_copies(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
+    if (copies.empty()) {
       co_return not_saved("the removal");
     }
-    for (const std::string& bytes : after->ended_slots) {
-      const auto slot = ByteReader(bytes).read<layout::Slot>();
-      if (slot.publisher == named.publisher && std::ranges::count(slots, slot) == 0) {
-        slots.push_back(slot);
+    for (const Record& copy : copies) {
+      for (const std::string& bytes : copy.ended_slots) {
+        const auto slot = ByteReader(bytes).read<layout::Slot>();
+        if (slot.publisher == named.publisher && std::ranges::count(slots, slot) == 0) {
+          slots.push_back(slot);
+        }
       }
     }
   }

@@ -113,6 +113,26 @@ TEST_F(RemovalRaces, TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdA
   }
 }
 
+TEST_F(RemovalRaces, ARemovalByIdTakesOutOfTheCatalogueAListingThatOnlyTheFirstHolderHas) {
+  ASSERT_TRUE(network.publish(kTheirs, image));
+  world.fabric().set_links([far = world.host(holders[0]).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 40ms : 2ms};
+  });
+  world.run_for(RecordNetwork::kTidyTime);
+  const dht::Version version = take_version();
+  ASSERT_TRUE(network.node(holders[0]).store().apply(record(RecordNetwork::kOurKey, version)));
+  ASSERT_TRUE(network.remove(kOurs, id));
+
+  // The publish goes on, as it would once the other holders had its listing.
+  dht::Batch entry;
+  layout::add_catalogue_entry(entry, id, layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "late"), version,
+                              layout::encode_label({.name = "late"}));
+  const dht::WriteResult result =
+      world.run(network.node(kOurs).dht().write(entry, {.deadline = network.in(10s, kOurs)}));
+  ASSERT_EQ(result.status, dht::WriteResult::Status::saved);
+  EXPECT_TRUE(network.list(kOurs).empty());
+}
+
 TEST_F(RemovalRaces, ARemovalThatReachedOneHolderLosesToALaterPublish) {
   ASSERT_TRUE(network.publish(kOurs, image));
   cut_off_first_holder();
