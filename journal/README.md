@@ -4,7 +4,8 @@ Why the design is as it is. Each file has one problem, the options that were tri
 Figures are of the day on which they were taken; the current ones are in [docs/performance.md](../docs/performance.md).
 Older files also use older names: a seat is now `Replica`, the steward `Reconfigurer`, the gardener `WordPlanner`, the janitor
 `Finisher` and a word's fate `Ending`. [experiments](experiments) holds the programs and patches behind the figures. It is not
-built, and each fits the sources of its day.
+built, and each fits the sources of its day. Some commits that are named here are not in the history, since they were folded into
+later ones. All of those after 733fc8e are part of b5476f6.
 
 | this later entry | replaces |
 | --- | --- |
