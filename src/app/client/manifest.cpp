@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <fstream>
 #include <map>
 #include <memory>
@@ -13,6 +14,7 @@
 #include <set>
 #include <sstream>
 #include <stdexcept>
+#include <utility>
 
 #include "app/client/csv.h"
 #include "app/client/output.h"
@@ -169,9 +171,11 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
   char* to = text.data();
   size_t unread = bytes.size();
   size_t room = text.size();
-  iconv(opened, &from, &unread, &to, &room);
+  // Some converters hold back a letter until they see whether an accent follows. The second call lets it go.
+  const bool is_whole =
+      iconv(opened, &from, &unread, &to, &room) != SIZE_MAX && iconv(opened, nullptr, nullptr, &to, &room) != SIZE_MAX;
   text.resize(text.size() - room);
-  if (const size_t bad = std::min(text.find('\0'), text.size()); unread > 0 || bad < text.size()) {
+  if (const size_t bad = std::min(text.find('\0'), text.size()); !is_whole || bad < text.size()) {
     throw std::runtime_error(
         fmt::format("line {} {} {} text. Save the sheet as \"CSV UTF-8\", or give its --encoding, such as "
                     "windows-1252 or utf-16",
@@ -304,27 +308,79 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
 
 namespace {
 
-std::string path_in(const ManifestRow& row) {
+fs::path path_in(const ManifestRow& row) {
   std::string name = row.file;
   std::ranges::replace(name, '\\', '/');
-  return composed(fs::path(name).lexically_normal());
+  return fs::path(name).lexically_normal();
 }
+
+// Follows rows' paths on the disk, where each part may be spelled otherwise than in the manifest.
+class FileFinder {
+ public:
+  explicit FileFinder(std::string encoding) : encoding_(std::move(encoding)) {}
+
+  // The file that is spelled just as in the row, or else all that the row may spell.
+  std::vector<fs::path> files_of(const ManifestRow& row, const fs::path& folder) {
+    const auto is_missing = [](const fs::path& path) {
+      std::error_code ignored;
+      return !fs::is_regular_file(path, ignored);
+    };
+    const fs::path path = path_in(row);
+    if (!is_missing(folder / path)) {
+      return {folder / path};
+    }
+    std::vector<fs::path> found{folder};
+    for (const fs::path& part : path) {
+      for (const fs::path& parent : std::exchange(found, {})) {
+        for (const fs::path& name : names_for(part, parent)) {
+          found.push_back(parent / name);
+        }
+      }
+    }
+    std::erase_if(found, is_missing);
+    return found;
+  }
+
+ private:
+  using NamesBySpelling = std::map<std::string, std::vector<fs::path>>;
+
+  static bool has_one_spelling(const std::string& name) {
+    return std::ranges::all_of(name, [](unsigned char byte) { return byte < 0x80 && byte != '%'; });
+  }
+
+  std::vector<fs::path> names_for(const fs::path& part, const fs::path& folder) {
+    if (has_one_spelling(part)) {
+      return {part};
+    }
+    const auto [listed, is_new] = folders_.try_emplace(folder);
+    if (is_new) {
+      std::error_code error;
+      for (fs::directory_iterator entry(folder / ".", error), end; entry != end; entry.increment(error)) {
+        for (const std::string& spelling : spellings_of(entry->path().filename(), encoding_)) {
+          listed->second[spelling].push_back(entry->path().filename());
+        }
+      }
+    }
+    return listed->second[composed(part)];
+  }
+
+  std::string encoding_;
+  std::map<fs::path, NamesBySpelling> folders_;
+};
 
 // The manifest may be that of a whole collection, of which only a part is published. Returns the folder above `inside`
 // from which more rows lead to files than from `inside` or the manifest's own, or else the manifest's. Rows that are
 // only a file's name do not show that, since any folder may have a namesake.
-fs::path find_collection(const Manifest& manifest, const fs::path& manifest_folder, const fs::path& inside) {
+fs::path find_collection(const Manifest& manifest, const fs::path& manifest_folder, const fs::path& inside,
+                         FileFinder& finder) {
   const auto rows_that_fit = [&](const fs::path& folder) {
-    return std::ranges::count_if(manifest.rows, [&](const ManifestRow& row) {
-      std::error_code ignored;
-      return fs::is_regular_file(folder / path_in(row), ignored);
-    });
+    return std::ranges::count_if(manifest.rows,
+                                 [&](const ManifestRow& row) { return !finder.files_of(row, folder).empty(); });
   };
   const auto has_a_path_from = [&](const fs::path& folder) {
     return std::ranges::any_of(manifest.rows, [&](const ManifestRow& row) {
-      std::error_code ignored;
       const fs::path path = path_in(row);
-      return path.is_relative() && path.has_parent_path() && fs::is_regular_file(folder / path, ignored);
+      return path.is_relative() && path.has_parent_path() && !finder.files_of(row, folder).empty();
     });
   };
   fs::path collection = manifest_folder;
@@ -361,10 +417,12 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     add(by_ending, with_its_folder(files[position]));
   }
 
+  FileFinder finder(manifest.encoding);
   const fs::path collection =
-      files.empty() ? manifest_folder
-                    : find_collection(manifest, manifest_folder,
-                                      folders.empty() ? plain_path(files.front().path).parent_path() : folders.front());
+      files.empty()
+          ? manifest_folder
+          : find_collection(manifest, manifest_folder,
+                            folders.empty() ? plain_path(files.front().path).parent_path() : folders.front(), finder);
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
   // Whether each file's row has its very path.
   std::vector<bool> is_exact(files.size());
@@ -376,14 +434,23 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, "the row names no file");
       continue;
     }
-    const std::string name = path_in(row);
-    std::error_code ignored;
-    const fs::path path = (fs::is_regular_file(manifest_folder / name, ignored) ? manifest_folder : collection) / name;
-    const bool exists = fs::is_regular_file(path, ignored);
+    const std::string name = composed(path_in(row));
+    std::vector<fs::path> on_disk = finder.files_of(row, manifest_folder);
+    if (on_disk.empty()) {
+      on_disk = finder.files_of(row, collection);
+    }
+    if (on_disk.size() > 1) {
+      problem(row, fmt::format("\"{}\" could be {} or {}, whose names are only encoded differently; rename one",
+                               row.file, on_disk[0].string(), on_disk[1].string()));
+      continue;
+    }
+    const bool exists = !on_disk.empty();
+    const fs::path path = exists ? on_disk.front() : collection / name;
     const std::vector<size_t>& at_path = by_path[composed(as_utf8(plain_path(path).string()))];
     std::vector<size_t> fitting = !at_path.empty() ? at_path : !by_name[name].empty() ? by_name[name] : by_ending[name];
-    if (exists && at_path.empty()) {
+    if (exists) {
       // The row is for the file at that path, and not for its namesakes.
+      std::error_code ignored;
       std::erase_if(fitting, [&](size_t position) { return !fs::equivalent(files[position].path, path, ignored); });
     }
     if (fitting.size() > 1) {
