@@ -191,6 +191,9 @@ Reply search_images(Call call) {
   options.min_score = parameters.fraction("min_score").value_or(options.min_score);
   options.region =
       parameters.parsed("region", "x,y,width,height, in fractions of the picture from 0 to 1", parse_region);
+  if (options.region && options.region->is_all_of_picture()) {
+    options.region.reset();
+  }
   options.exclude_publisher = read_publisher(parameters, "exclude_publisher");
   const auto id = parameters.parsed("id", "an image's 32 hexadecimal digits", search::ImageId::parse);
   if (parameters.failure()) {
