@@ -6,6 +6,7 @@
 #include <opencv2/core.hpp>
 
 #include "extractor/colour_profile.h"
+#include "extractor/formats/camera_raw.h"
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
 
@@ -30,8 +31,8 @@ struct Signature {
 constexpr auto kOtherFormats = std::to_array<std::pair<Signature, std::string_view>>({
     {{0, "%PDF"}, "a PDF document"},
     {{0, "8BPS"}, "a Photoshop document"},
-    {{0, "II*\0\x10\0\0\0CR"sv}, "a camera's raw file"},
-    {{4, "ftypcrx "}, "a camera's raw file"},
+    {{0, "II*\0\x10\0\0\0CR"sv}, kCameraRaw},
+    {{4, "ftypcrx "}, kCameraRaw},
     {{4, "ftypisom"}, "a video"},
     {{4, "ftypmp4"}, "a video"},
     {{4, "ftypqt  "}, "a video"},

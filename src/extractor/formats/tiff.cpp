@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "extractor/formats/camera_raw.h"
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
 #include "extractor/formats/tiff_planes.h"
@@ -21,7 +22,6 @@ namespace {
 
 using vips::VImage;
 
-constexpr uint16_t kPhotometricLinearRaw = 34892;
 // JPEG 2000 as libvips writes it, with false colours in the levels of a pyramid.
 constexpr uint16_t kCompressionOfLibvips = 33004;
 
@@ -309,6 +309,9 @@ class Tiff {
 
  private:
   void require(bool is_read) const {
+    if ((cursor_.passed_the_end || !is_read) && has_sensor_data(cursor_.file)) {
+      throw Refused::rare(kCameraRaw);
+    }
     if (cursor_.passed_the_end) {
       throw Refused::cut_off();
     }
@@ -332,7 +335,6 @@ class Tiff {
   }
 
   Directory describe(Place place) const {
-    const uint16_t photometric = field(TIFFTAG_PHOTOMETRIC);
     return {.place = place,
             .offset = TIFFCurrentDirOffset(tiff_.get()),
             .shape = {.width = field<uint32_t>(TIFFTAG_IMAGEWIDTH),
@@ -341,7 +343,7 @@ class Tiff {
             .compression = field(TIFFTAG_COMPRESSION),
             .is_auxiliary = (field<uint32_t>(TIFFTAG_SUBFILETYPE) & (FILETYPE_REDUCEDIMAGE | FILETYPE_MASK)) != 0,
             .is_tiled = TIFFIsTiled(tiff_.get()) != 0,
-            .is_raw = photometric == PHOTOMETRIC_CFA || photometric == kPhotometricLinearRaw};
+            .is_raw = is_sensor_data(field(TIFFTAG_PHOTOMETRIC))};
   }
 
   Cursor cursor_;
@@ -396,7 +398,7 @@ Picture read_tiff(std::string_view file, Wish wish) {
   Tiff tiff(file);
   std::vector<Directory> directories = tiff.directories();
   if (std::ranges::any_of(directories, &Directory::is_raw)) {
-    throw Refused::rare("a camera's raw file");
+    throw Refused::rare(kCameraRaw);
   }
   if (wish.version > 2) {
     drop_levels_marked_as_pages(directories);

@@ -1,0 +1,62 @@
+#include "extractor/formats/camera_raw.h"
+
+#include <tiff.h>
+
+#include <vector>
+
+namespace mosaic::extractor {
+namespace {
+
+constexpr uint32_t kPhotometricLinearRaw = 34892;
+// A camera writes a handful, and damage may link them in a ring.
+constexpr size_t kMostDirectories = 64;
+constexpr uint64_t kEntryBytes = 12;
+
+// Zero beyond the end of the file.
+uint32_t number_at(std::string_view tiff, uint64_t offset, size_t bytes) {
+  uint32_t number = 0;
+  for (size_t i = 0; i < bytes && offset + bytes <= tiff.size(); ++i) {
+    number = (number << 8) | static_cast<uint8_t>(tiff[offset + (tiff.starts_with("MM") ? i : bytes - 1 - i)]);
+  }
+  return number;
+}
+
+}  // namespace
+
+bool is_sensor_data(uint32_t photometric) {
+  return photometric == PHOTOMETRIC_CFA || photometric == kPhotometricLinearRaw;
+}
+
+bool has_sensor_data(std::string_view tiff) {
+  if (number_at(tiff, 2, 2) != TIFF_VERSION_CLASSIC) {
+    return false;
+  }
+  std::vector<uint64_t> directories;
+  const auto follow_link_at = [&](uint64_t offset) {
+    if (const uint32_t directory = number_at(tiff, offset, 4); directory != 0) {
+      directories.push_back(directory);
+    }
+  };
+  follow_link_at(4);
+  for (size_t next = 0; next < directories.size() && next < kMostDirectories; ++next) {
+    const uint64_t first = directories[next] + 2;
+    const uint64_t end = first + (kEntryBytes * number_at(tiff, directories[next], 2));
+    for (uint64_t entry = first; entry < end; entry += kEntryBytes) {
+      const uint32_t tag = number_at(tiff, entry, 2);
+      const uint32_t count = number_at(tiff, entry + 4, 4);
+      const uint64_t values = count == 1 ? entry + 8 : number_at(tiff, entry + 8, 4);
+      if (tag == TIFFTAG_PHOTOMETRIC && count == 1 &&
+          is_sensor_data(number_at(tiff, values, number_at(tiff, entry + 2, 2) == TIFF_LONG ? 4 : 2))) {
+        return true;
+      }
+      for (uint64_t i = 0;
+           tag == TIFFTAG_SUBIFD && i < count && i < kMostDirectories && directories.size() < kMostDirectories; ++i) {
+        follow_link_at(values + (4 * i));
+      }
+    }
+    follow_link_at(end);
+  }
+  return false;
+}
+
+}  // namespace mosaic::extractor
