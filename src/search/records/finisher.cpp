@@ -358,17 +358,33 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
   dht::Batch catalogue_entries;
   std::vector<dht::Batch> marks(1);
   for (const StoredListing& listing : listings) {
-    if (std::optional<dht::Batch> replaced = dht::Batch::parse(listing.replaces);
-        replaced && !replaced->empty() &&
-        !co_await save_tombstones(&dht_, std::move(*replaced), while_leading(id.key))) {
-      co_return false;
+    if (!co_await end_replaced(id, listing)) {
+      if (is_still_live(store_, id, listing)) {
+        co_return false;
+      }
+      continue;  // The write that ended or overwrote it brings another visit.
     }
     layout::add_catalogue_entry(catalogue_entries, id, listing.slot, listing.version,
                                 listing.live ? std::optional<std::string_view>(listing.encoded_label) : std::nullopt);
     with_room(marks).add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
+  if (catalogue_entries.empty()) {
+    co_return true;
+  }
   co_return co_await save(std::move(catalogue_entries), while_leading(id.key)) &&
       co_await save_in_turn(std::move(marks));
+}
+
+// A visit can wait for hours. A publisher who has removed the new image meanwhile counts on the old one.
+Task<bool> Finisher::end_replaced(ImageId id, StoredListing listing) {
+  std::optional<dht::Batch> tombstones = dht::Batch::parse(listing.replaces);
+  if (!tombstones || tombstones->empty()) {
+    co_return true;
+  }
+  dht::WriteOptions options{.background = true, .is_wanted = [this, id, listing = std::move(listing)] {
+                              return dht_.leads(id.key) && is_still_live(store_, id, listing);
+                            }};
+  co_return co_await save_tombstones(&dht_, std::move(*tombstones), std::move(options));
 }
 
 Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {

@@ -51,6 +51,8 @@ class Finisher {
   Task<bool> restore_others_postings(ImageId erased);
   Task<bool> settle_listings(StoredRecord record);
   Task<bool> save_postings(StoredRecord record, StoredBody stored);
+  // Sends the tombstones that the listing carries, but only while it is live.
+  Task<bool> end_replaced(ImageId id, StoredListing listing);
   // Saves the listings at every holder: live ones with their record, and dead ones without text or thumbnail.
   Task<bool> save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings);
   // For this first holder's own entries, which no guard need judge. REQUIRES: they have one key.

@@ -136,10 +136,10 @@ dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& nam
   return tombstones;
 }
 
-Task<bool> Names::end(std::string name, Namesakes namesakes, Time deadline) {
+Task<bool> Names::end(std::string name, Namesakes namesakes, dht::WriteOptions options) {
   auto& left = namesakes.versions;
   while (!left.empty()) {
-    if (!co_await save_tombstones(&dht_, first_tombstones(name, namesakes), {.deadline = deadline})) {
+    if (!co_await save_tombstones(&dht_, first_tombstones(name, namesakes), options)) {
       co_return false;
     }
     left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));

@@ -69,7 +69,7 @@ class Names {
   Task<std::optional<Legacy>> read_legacy(std::string name, Namesakes namesakes, ImageId heir, OwnListing heirs_own,
                                           Time deadline);
   // Ends these listings, and spares any that their images have been given since.
-  Task<bool> end(std::string name, Namesakes namesakes, Time deadline);
+  Task<bool> end(std::string name, Namesakes namesakes, dht::WriteOptions options);
   // Those that `end` would send first: all of them, unless there are hundreds.
   dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes) const;
 

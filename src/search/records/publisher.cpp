@@ -333,7 +333,7 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
     // The winner may not have seen its intent. A tombstone below every version marks the image as replaced, and cannot
     // end a rival's listing of it.
     Namesakes own{.versions = {{job->record.id, dht::Version::none}}};
-    if (!co_await names_.end(job->edit.name, std::move(own), deadline)) {
+    if (!co_await names_.end(job->edit.name, std::move(own), {.deadline = deadline})) {
       co_return not_saved("the listing's name");
     }
     co_return Published{.id = job->record.id, .label = job->label()};
@@ -354,8 +354,10 @@ Task<Outcome<Published>> Publisher::save_all(Job* job) {
   if (std::ranges::count(co_await when_all(runtime_.clock, std::move(writes)), false) > 0) {
     co_return not_saved("the image's postings");
   }
-  if (!co_await names_.end(job->edit.name, std::move(job->replaced), deadline) ||
-      !co_await save_tombstones(&dht_, job->owed_tombstones(), {.deadline = deadline})) {
+  // A client that has given up may have removed the new image since. The record's first holder knows, and finishes.
+  const dht::WriteOptions while_awaited{.deadline = deadline, .is_wanted = job->limit.is_awaited};
+  if (!co_await names_.end(job->edit.name, std::move(job->replaced), while_awaited) ||
+      !co_await save_tombstones(&dht_, job->owed_tombstones(), while_awaited)) {
     co_return Failure{Failure::Kind::busy, "not every listing of that name could be removed in time; repeat it"};
   }
   // Rivals may be waiting for the mark.

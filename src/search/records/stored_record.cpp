@@ -132,6 +132,13 @@ bool StoredRecord::has_unused_shared_thumbnail(storage::DiskStore& store) const 
          std::ranges::none_of(listings, [&](const StoredListing& any) { return shows_shared_thumbnail(store, any); });
 }
 
+bool is_still_live(storage::DiskStore& store, ImageId id, const StoredListing& listing) {
+  const auto version_of = [&](const std::string& name) { return store.version_of(id.key, name); };
+  return version_of(layout::slot_name(layout::kListingKind, id, listing.slot)) == listing.version &&
+         version_of(layout::tombstone_name(id, listing.slot.publisher)) <= listing.version &&
+         version_of(layout::part_name(layout::kFenceKind, id)) <= listing.version;
+}
+
 std::optional<index::Filing> read_filing(storage::DiskStore& store, ImageId id) {
   const auto read = [&](char kind) {
     std::optional<storage::StoredValue> stored = store.get(id.key, layout::part_name(kind, id));

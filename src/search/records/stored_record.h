@@ -68,6 +68,9 @@ struct StoredRecord {
   bool has_unused_shared_thumbnail(storage::DiskStore& store) const;
 };
 
+// Whether a listing that was read as live has been neither ended nor overwritten since. It never touches the disk.
+bool is_still_live(storage::DiskStore& store, ImageId id, const StoredListing& listing);
+
 // Where the image's postings lie, if it has any. An image that was stored without a filing, as by 0.4.0 and earlier,
 // has moved none. Nothing if it was never published, or has been cleaned up: only then may a publish choose one.
 std::optional<index::Filing> read_filing(storage::DiskStore& store, ImageId id);

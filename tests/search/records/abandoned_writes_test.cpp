@@ -85,5 +85,21 @@ TEST_F(AbandonedWrites, AReplacementDoesNotUndoALaterPublish) {
       [&](WriteLimit limit) { return late().replace(made_up_image(1000, 4), {.name = name}, std::move(limit)); });
 }
 
+TEST_F(AbandonedWrites, AReplacementEndsNothingOnceItsImageIsRemoved) {
+  vision::Features rescan;
+  uint32_t rescans = 1000;
+  bool was_listed = false;
+  at_every_step(
+      [&](WriteLimit limit) {
+        rescan = made_up_image(++rescans, 4);
+        return late().replace(rescan, {.name = name}, std::move(limit));
+      },
+      [&] {
+        ASSERT_TRUE(network.remove(0, id_of(rescan)));
+        was_listed = network.read(id_of(image)).live();
+      },
+      [&] { EXPECT_EQ(network.read(id_of(image)).live(), was_listed); });
+}
+
 }  // namespace
 }  // namespace mosaic::search

@@ -140,6 +140,28 @@ TEST_F(TidyingWithoutAWord, SavesTheRecordOnlyOnceMoreAndSendsSilentHoldersLittl
   EXPECT_EQ(network.fewest_copies(id_of(image)), 4);
 }
 
+TEST_F(TidyingWithoutAWord, AReplacementWhoseImageIsRemovedWhileItWaitsEndsNoOther) {
+  restore_word();
+  for (const std::optional<std::string>& name : {std::optional<std::string>(), std::optional<std::string>("a")}) {
+    const vision::Features old = next_image();
+    ASSERT_TRUE(network.publish(kOurs, old, {.name = "a"}, 60s));
+    for (const size_t holder : of_word) {
+      network.crash(holder);
+    }
+    const vision::Features rescan = next_image();
+    ASSERT_FALSE(network.replace(kOurs, rescan, {.name = "a"}));
+    world.run_for(RecordNetwork::kTidyTime);
+    ASSERT_EQ(network.remove(kOurs, id_of(rescan), name)->removed, 1);
+    restore_word();
+    world.run_for(RecordNetwork::kTidyTime);
+    EXPECT_TRUE(network.read(id_of(old)).live());
+    ASSERT_EQ(network.list(kOurs).size(), 1);
+    EXPECT_EQ(network.list(kOurs).front().id, id_of(old));
+    ASSERT_TRUE(network.remove(kOurs, id_of(old)));
+    world.run_for(RecordNetwork::kTidyTime);
+  }
+}
+
 TEST_F(TidyingWithoutAWord, AHolderThatComesAndGoesSendsTheRecordOnlyOnce) {
   const vision::Features image = next_image();
   ASSERT_FALSE(network.publish(kOurs, image));
