@@ -1,10 +1,11 @@
-# After a full disk is freed, the store can need a second retry (open, not traced)
+# After a full disk was freed, the store could need a second retry
 
 **Found by** a tester, a model: the store took writes again after up to 16 s, though it retries every 8 s.
 
-**Likely cause,** by reading only. A retry whose flush fails never syncs its new log, so the log does not learn that its appends failed. `WriteLog::start_file` keeps that file among the unsynced ones,
-and the first retry with room fails on it.
+**Cause.** Each retry starts a new log. One whose flush fails never syncs that log, so nothing learns that its appends failed. The file stayed among the unsynced ones, and the first retry with room failed on it.
 
-**Not tried:** forgetting the abandoned log when a retry begins. That touches what a sync vouches for, and would gain 8 s.
+**Fix.** A retry abandons the log of the one before. Nothing in that log was acknowledged, the retry saves everything again from memory, and it already removed the file.
 
-**Cost.** None, since nothing was changed. There is no test.
+**Cost.** None.
+
+**Test.** `StoreSync.TheFirstRetryAfterAFullDiskIsFreedSavesEverything`, which also cuts the power afterwards. I saw it fail without the fix.

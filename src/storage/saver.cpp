@@ -189,6 +189,10 @@ Task<bool> Saver::save_manifest() {
 FileNumber Saver::start_log() {
   const FileNumber number = files_.take_number();
   const bool was_safe = safe_;
+  // The checkpoint saves everything again from memory. A log that filled the disk would only fail its sync.
+  if (!was_safe) {
+    log_.abandon();
+  }
   log_.start_file(number);
   if (!was_safe) {
     if (const std::optional<FileNumber> failed_trial = std::exchange(trial_log_, number)) {

@@ -14,6 +14,12 @@ void WriteLog::start_file(FileNumber number) {
   file_ = files_.create(number, FileKind::log, 0);
 }
 
+void WriteLog::abandon() {
+  file_.reset();
+  unwritten_.clear();
+  unsynced_.clear();
+}
+
 void WriteLog::append(Frame frame) {
   if (broken()) {
     return;
@@ -52,9 +58,7 @@ void WriteLog::write_out() {
 }
 
 void WriteLog::fail() {
-  file_.reset();
-  unwritten_.clear();
-  unsynced_.clear();
+  abandon();
   for (const Waiter& waiter : std::exchange(waiters_, {})) {
     waiter.done.set(false);
   }

@@ -22,6 +22,9 @@ class WriteLog {
 
   // Later frames go to a new file. Unless the log is broken, `sync` still covers those in the old one.
   void start_file(FileNumber number);
+  // Gives up the frames that are not yet durable, so that no later `sync` fails on their files or vouches for them.
+  // REQUIRES: nobody waits for a sync, and `start_file` follows.
+  void abandon();
   void append(Frame frame);
   // True once every frame appended so far is durable. One disk sync serves all who wait.
   Future<bool> sync();

@@ -48,6 +48,25 @@ TEST(StoreSync, NothingIsAcknowledgedAfterAFailureUntilAllIsSavedAgain) {
   EXPECT_TRUE(rig.contents() == rig.model);
 }
 
+TEST(StoreSync, TheFirstRetryAfterAFullDiskIsFreedSavesEverything) {
+  for (Duration full_for = 1s; full_for < 40s; full_for += 3s) {
+    StoreRig rig;
+    rig.save_images(kWord, 5, 10);
+    rig.host.disk().set_capacity(0);
+    const dht::Batch doubtful = batch_of(kWord, "l", 1, "written when the disk was full");
+    ASSERT_TRUE(rig.store->apply(doubtful));
+    ASSERT_FALSE(rig.sync());
+    rig.world.run_for(full_for);
+    rig.host.disk().set_capacity(1 << 30);
+    rig.world.run_for(8500ms);
+    ASSERT_TRUE(rig.sync()) << "full for " << full_for / 1s << " s";
+    merge_into(rig.model, doubtful);
+    rig.cut_power();
+    rig.open();
+    EXPECT_TRUE(rig.contents() == rig.model);
+  }
+}
+
 TEST(StoreNotes, SurviveCheckpointsAndAreErasedByAnEmptyValue) {
   StoreRig rig;
   rig.store->put_note("vote", "old");
