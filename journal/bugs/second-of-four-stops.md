@@ -39,4 +39,5 @@ and a range is `unanimous`, and then requires the same full recovery with nothin
 
 **Tests.** The model `voting -DVOTERS=4`, which breaks with `ONE_RESTARTED` or `RUNS_KNOWN_BEFORE` left out. `Quorum.OfAnEvenNumberMayHaveOneRestartedVoterThatWasKnown`, `Voters.OneOfFourMayStopWhileAnotherIsOffForHalfAMinute`,
 and `test_three_of_four_take_writes_whichever_was_off`, whose case of 60 s is expected to fail. `test_a_recovery_loses_nothing_after_two_of_four_have_died_in_turn` takes the way out on real peers.
+`test_a_newcomer_restores_writes_after_two_of_four_have_died_in_turn` tries to do without it, and is expected to fail.
 I saw the test in `Voters` fail on the code before the fix.

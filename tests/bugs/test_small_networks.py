@@ -41,6 +41,23 @@ def test_a_recovery_loses_nothing_after_two_of_four_have_died_in_turn(site):
     assert newcomer.sure_tally(saved) == {"found": 20}
 
 
+@takes_minutes(3)
+@open_bug("second-of-four-stops")
+def test_a_newcomer_restores_writes_after_two_of_four_have_died_in_turn(site):
+    first, _, third, fourth = site.found(4)
+    fourth.kill()
+    time.sleep(60)
+    saved = first.save_numbered(range(20))
+    newcomer = site.new_peer()
+    newcomer.invite = first.new_invite()
+    third.kill()
+    newcomer.start()
+    takes_writes = until(lambda: first.publish(descriptors(100), deadline_ms=3000).status == 200, 60)
+    require(takes_writes or "has lost its quorum" in first.run("status").stdout, "writes wait for another reason")
+    assert takes_writes
+    require(first.sure_tally(saved) == {"found": 20}, "images are lost")
+
+
 def put_back(peers):
     for peer in peers:
         shutil.rmtree(peer.data)
