@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/consensus/lone_copies.h"
 
 namespace mosaic::dht {
 namespace {
@@ -130,7 +131,8 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
     }
   }
   const bool unsure = config.seat_of(context_.self) ? replica.outdated() || !replica.place() : context_.leaving;
-  if (replica.binds(context_.self) && now - replica.last_contact() >= (unsure ? kLease : kOrphanedAfter)) {
+  if (now - replica.last_contact() >= (unsure ? kLease : kOrphanedAfter) &&
+      (replica.binds(context_.self) || has_lone_copy(context_, config))) {
     replica.note_contact(now);
     for (const transport::Contact& contact : replicas_.contacts(config)) {
       claim(round, replica, contact);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "dht/common_wire.h"
+#include "dht/consensus/lone_copies.h"
 #include "dht/directory/peer_table.h"
 
 namespace mosaic::dht {
@@ -198,7 +199,7 @@ void Replicas::tick() {
     const bool fills_in_vain =
         replica.holds() && replica.me()->role == Role::filling && context_.unsynced_for() >= kFillsWithoutSyncFor;
     replica.set_unfit(fills_in_vain || (replica.unfit() && context_.store_is_failing()));
-    if (replica.place() && !replica.holds() && !replica.outdated()) {
+    if (!replica.holds() && !replica.outdated() && (replica.place() || has_lone_copy(context_, replica.config()))) {
       drop_unneeded_data(replica);
     }
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
@@ -243,7 +244,7 @@ void Replicas::drop_unneeded_data(Replica& replica) {
 }
 
 void Replicas::drop_copy(Replica& replica) {
-  if (replica.config().lists(context_.self)) {
+  if (replica.config().lists(context_.self) || (!replica.holds() && must_keep_lone_copy(context_, replica.config()))) {
     return;
   }
   replica.note_deletion();

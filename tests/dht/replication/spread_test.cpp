@@ -191,6 +191,54 @@ TEST(Spread, TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull) {
   expect_all_stored_outside(network, "A");
 }
 
+// The last two peers are away until the first machine has all holders, and return on disks that save nothing.
+void return_full(TestNetwork& network, bool restarts) {
+  const std::array lone = {&network.peers.rbegin()[0], &network.peers.rbegin()[1]};
+  for (TestPeer* peer : lone) {
+    restarts ? peer->kill() : peer->host.clock().pause();
+  }
+  network.world.run_for(90s);
+  for (TestPeer* peer : lone) {
+    restarts ? peer->start() : peer->host.clock().resume();
+    peer->running->store.full = peer->running->store.fails_syncs = true;
+  }
+  network.world.run_for(120s);
+}
+
+TEST(Spread, TheOnlyCopiesOutsideOneMachineStayThoughTheirPeersReturnFull) {
+  for (const bool restarts : {false, true}) {
+    // In the larger network they also lose their votes.
+    for (const std::string_view letters : {"AAAABC", "AAAAAAAABC"}) {
+      SCOPED_TRACE(::testing::Message() << letters << (restarts ? ", restarted" : ", paused"));
+      TestNetwork network(machines(letters));
+      network.put_many(50);
+      return_full(network, restarts);
+      expect_all_stored_outside(network, "A");
+    }
+  }
+}
+
+TEST(Spread, SuchCopiesGoOnceAnotherMachineServes) {
+  TestNetwork network(machines("AAAAAAAABC"));
+  network.put_many(50);
+  return_full(network, false);
+  network.add_on("D");
+  network.world.run_for(180s);
+  for (const auto& [key, value] : network.saved) {
+    ASSERT_TRUE(network.peers[10].stores(key));
+    ASSERT_FALSE(network.peers[8].stores(key) || network.peers[9].stores(key));
+  }
+}
+
+TEST(Spread, AFullPeerOnTheSecondOfTwoMachinesMakesRoom) {
+  TestNetwork network(machines("AAAAB"));
+  network.put_many(50);
+  network.peers[4].running->store.full = true;
+  network.put_many(100);
+  network.world.run_for(120s);
+  EXPECT_TRUE(network.peers[4].disk.entries.empty());
+}
+
 TEST(Spread, ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine) {
   TestNetwork network(machines("AABCD"));
   network.world.fabric().set_filter(drop_large_datagrams_of(network.peers[4]));
