@@ -1,4 +1,6 @@
 // Copies on uneven and distant machines, and in regions.
+#include <gtest/gtest-spi.h>
+
 #include "dht/directory/copy_counter.h"
 #include "dht/placement/config_draft.h"
 #include "tests/dht/replication/test_network.h"
@@ -216,6 +218,40 @@ TEST(Spread, TheOnlyCopiesOutsideOneMachineStayThoughTheirPeersReturnFull) {
       expect_all_stored_outside(network, "A");
     }
   }
+}
+
+// Whether all stays stored outside the first machine while the other two return with copies too old to be filled.
+bool keeps_copies_after_an_hour_away(const std::function<void(TestPeer& b, TestPeer& c)>& once_started) {
+  TestNetwork network(machines("AAAABC"));
+  network.put_many(50, 2000);
+  // Until the copies are dated.
+  network.world.run_for(5s);
+  network.peers[4].kill();
+  network.peers[5].kill();
+  network.world.run_for(kDeletionsKeptFor + 10min);
+  network.peers[4].start();
+  network.peers[5].start();
+  once_started(network.peers[4], network.peers[5]);
+  const auto is_safe = [&](const auto& entry) { return is_stored_outside(network, entry.first, "A"); };
+  for (int step = 0; step < 3000 && std::ranges::all_of(network.saved, is_safe); ++step) {
+    network.world.run_for(step < 2000 ? 2ms : 100ms);
+  }
+  return std::ranges::all_of(network.saved, is_safe);
+}
+
+TEST(Spread, OneOldCopyOutsideOneMachineStaysWhileTheOtherIsFilled) {
+  EXPECT_TRUE(keeps_copies_after_an_hour_away([](TestPeer&, TestPeer&) {}));
+  EXPECT_TRUE(keeps_copies_after_an_hour_away(
+      [](TestPeer& b, TestPeer& c) { b.running->store.full = c.running->store.full = true; }));
+}
+
+// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
+TEST(Spread, TheOnlyOldCopyOutsideOneMachineStays) {
+  const bool stays = keeps_copies_after_an_hour_away([](TestPeer& b, TestPeer& c) {
+    b.running->store.full = c.running->store.full = true;
+    c.disk.entries.clear();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
 }
 
 TEST(Spread, SuchCopiesGoOnceAnotherMachineServes) {
