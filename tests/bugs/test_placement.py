@@ -4,8 +4,6 @@ import random
 import time
 from contextlib import ExitStack
 
-import pytest
-
 from .images import descriptors
 from .marks import needs_many_cores, require, takes_minutes
 from .peers import found, kill, ranges, running, settle, start, wait_until_ready
@@ -55,12 +53,29 @@ def test_a_healthy_network_survives_its_largest_machine_after_the_others_were_of
     assert [image_id for image_id in saved if small[0].get(image_id, deadline_ms=1000).status != 200] == []
 
 
+def range_of(image_id, peers):
+    key = int.from_bytes(bytes.fromhex(image_id[:16]), "little")
+    return next(view for view in reversed(ranges(peers)) if int(view["range"].split("/")[0], 16) <= key)
+
+
+def steady_range_of(image_id, peers):
+    """A range that is gaining or losing holders has a new epoch every second or so."""
+    views = []
+
+    def is_steady():
+        views.append(range_of(image_id, peers))
+        return len(views) > 1 and views[-2]["epoch"] == views[-1]["epoch"] and not views[-1]["filling"]
+
+    require(until(is_steady, 120, pause=8), "the range keeps changing")
+    return views[-1]
+
+
 @needs_many_cores
 @takes_minutes(4)
 def test_a_hot_range_that_cools_keeps_all_three_machines(site):
     peers = site.found(["ABC"[number % 3] for number in range(102)])
     popular = peers[0].save_numbered(range(20))[0]
-    reads_per_second, readers = 1000, 4
+    reads_per_second, readers, askers = 1000, 4, peers
 
     def reader():
         due = time.monotonic()
@@ -69,12 +84,12 @@ def test_a_hot_range_that_cools_keeps_all_three_machines(site):
             nonlocal due
             due = max(due + readers / reads_per_second, time.monotonic() - 0.1)
             time.sleep(max(0, due - time.monotonic()))
-            random.choice(peers).get(popular, deadline_ms=100)
+            random.choice(askers).get(popular, deadline_ms=100)
 
         return meanwhile(read)
 
     def holders():
-        return machines_of(site, max(ranges(peers), key=lambda view: (len(view["serving"]), view["reads_per_second"])))
+        return machines_of(site, range_of(popular, peers))
 
     with ExitStack() as stack:
         for _ in range(readers):
@@ -83,16 +98,18 @@ def test_a_hot_range_that_cools_keeps_all_three_machines(site):
         for machine in "BC":
             settle(peers)
             rebooting = [peer for peer in peers if peer.machine == machine]
+            # Reads at peers that are starting would use up the readers' time, and let the range cool too soon.
+            askers = [peer for peer in peers if peer.machine != machine]
             kill(rebooting)
             time.sleep(8)
             start(rebooting)
             wait_until_ready(rebooting)
         settle(peers)
-        most = len(holders())
-        # Cool enough to lose most of its extra holders, but not all.
+        askers = peers
+        most = len(steady_range_of(popular, peers)["serving"])
+        # Cool enough to lose most of its extra holders, but not all. Among 102 peers, that is under 4.4 at each.
         reads_per_second = round(3.2 * most)
-        if not until(lambda: len(holders()) <= max(4, most // 2), 120, pause=8):
-            pytest.xfail(f"hot-range-slow-to-cool: it keeps {len(holders())} of {most} holders")
+        assert until(lambda: len(holders()) <= max(4, most // 2), 120, pause=8), f"{len(holders())} of {most} are left"
         assert until(lambda: set(holders()) == set("ABC"), 70, pause=8)
         settle(peers)
         kill([peer for peer in peers if peer.machine == "A"])
