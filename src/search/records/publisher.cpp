@@ -23,6 +23,8 @@ constexpr Duration kLongestBackOff = 1s;
 // For the winner of a race to finish. Its coordinator may have failed.
 constexpr Duration kWaitForWinner = 3s;
 constexpr Duration kWinnerPollPause = 200ms;
+// A rival may be a try behind, and needs a second if the first holder hands it a stored listing.
+constexpr int kTriesOfAWinner = 3;
 
 // A first holder may have been replaced without knowing, so only a read proves that a listing is gone.
 Failure just_removed() { return {Failure::Kind::busy, "the listing seems to have just been removed; try again"}; }
@@ -505,6 +507,7 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
   const Time deadline = job->limit.deadline;
   std::optional<dht::Version> first_claim;
   for (const Time began = clock.now();;) {
+    const Time try_began = clock.now();
     const std::optional<dht::Version> claim = co_await names_.claim(job->edit.name, deadline);
     if (!claim) {
       co_return not_saved("the listing's name");
@@ -542,10 +545,13 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.
     job->has_rivals = true;
     const Duration pause = runtime_.random.jitter(std::min(2 * (clock.now() - began), kLongestBackOff));
+    const Time winner_due =
+        clock.now() + std::min(kTriesOfAWinner * (clock.now() - try_began), (deadline - clock.now()) / 2);
     // Each try passes the door by itself, or the door would take a long rivalry for a slow holder's queue.
     job->ticket = {};
     co_await Sleep(clock, std::max(Duration(0), std::min(pause, deadline - clock.now())));
-    job->is_superseded = co_await is_superseded(job, *first_claim);
+    // Its rivals are likely to spare images too, and `find_winner` cannot see those.
+    job->is_superseded = co_await is_superseded(job, *first_claim, job->only ? clock.now() : winner_due);
     if (job->is_superseded) {
       co_return version;
     }
@@ -558,11 +564,17 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
 
 // A winner with a later claim was still awaited after this replacement began, so this one may count as the earlier. It
 // has also seen the intent of any listing that this one sent before its claim. Once it is done, it has ended them all.
-Task<bool> Publisher::is_superseded(const Job* job, dht::Version claim) {
+Task<bool> Publisher::is_superseded(const Job* job, dht::Version claim, Time winner_due) {
   Clock& clock = runtime_.clock;
   const Time deadline = job->limit.deadline;
-  for (const Time end = std::min(clock.now() + kWaitForWinner, deadline);;) {
+  for (Time end = std::min(clock.now() + kWaitForWinner, deadline);;) {
     const std::optional<Winner> winner = co_await names_.find_winner(job->edit.name, claim, deadline);
+    if (!winner && clock.now() + kWinnerPollPause < winner_due) {
+      // A new claim would only send the winner back to the start.
+      end = std::min(clock.now() + kWaitForWinner, deadline);
+      co_await Sleep(clock, runtime_.random.jitter(kWinnerPollPause));
+      continue;
+    }
     if (!winner || !job->leaves_no_trace_on(*winner)) {
       co_return false;
     }

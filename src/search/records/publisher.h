@@ -64,7 +64,8 @@ class Publisher {
   // These return a version under which the listing may be sent, unless the job is then superseded.
   Task<Outcome<dht::Version>> announce(Job* job);
   Task<Outcome<dht::Version>> announce_replacement(Job* job);
-  Task<bool> is_superseded(const Job* job, dht::Version claim);
+  // Until `winner_due`, it waits for a winner to appear.
+  Task<bool> is_superseded(const Job* job, dht::Version claim, Time winner_due);
   Task<dht::WriteResult> send_record(const Job* job, dht::Version version);
   Task<bool> may_correct_geometry(const Job* job);
   // Whether the ranges of its postings and its catalogue entry all take writes.

@@ -188,6 +188,22 @@ TEST_F(Replacements, OfSeveralOfOneImageAllSucceedWhateverTheyBring) {
   EXPECT_TRUE(record.thumbnail.starts_with("new"));
 }
 
+TEST_F(Replacements, OfAFewDistantOnesOfTheListedImageAllSucceed) {
+  world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+    return simulated::Link{.delay = from == far ? 25 * kDelay : kDelay, .jitter = kDelay};
+  });
+  for (uint32_t image = 0; image < 20; ++image) {
+    const std::string name = std::to_string(image);
+    ASSERT_TRUE(network.publish(0, made_up_image(image), {.name = name, .title = "old"}));
+    std::vector<Task<Outcome<Published>>> racers;
+    for (int racer = 0; racer < 6; ++racer) {
+      racers.push_back(network.node(kOurs).publisher().replace(
+          made_up_image(image), {.name = name, .title = std::to_string(racer)}, network.in(10s, kOurs)));
+    }
+    EXPECT_EQ(std::ranges::count_if(world.run(when_all(world.clock(), std::move(racers))), std::logical_not()), 0);
+  }
+}
+
 TEST_F(Replacements, NoneIsAcknowledgedWhileTheOldImageIsListed) {
   const ImageId old = *network.publish(0, made_up_image(64), {.name = "a"});
   network.node(network.holders_of(old).front()).dht().add_write_guard([old](const dht::Entry& entry) {
