@@ -113,8 +113,8 @@ class _PeerClocks:
     def note(self, header: str) -> None:
         run, _, milliseconds = header.partition(".")
         with self._lock:
-            self._fresh_until = time.monotonic() + self._FRESH_FOR_S
             if milliseconds.isdecimal():
+                self._fresh_until = time.monotonic() + self._FRESH_FOR_S
                 self._readings.pop(run, None)
                 self._readings[run] = (int(milliseconds), time.monotonic())
                 self._readings = dict(list(self._readings.items())[-self._MOST_RUNS :])

@@ -56,6 +56,28 @@ def test_a_write_that_a_proxy_passes_on_late_overrides_nothing(peer, client, new
     assert [listing.title for listing in client.get(image_id)] == ["Later"]
 
 
+@pytest.mark.parametrize(("by", "status"), [("command", 503), ("python", 502), ("python", 503)])
+def test_a_late_write_overrides_nothing_after_a_proxys_own_error(peer, client, new_descriptors, by, status):
+    descriptors = new_descriptors()
+    image_id = client.publish(descriptors)
+    respond, held = spoiling_first_write(peer, (504, b"<html>"), takes_effect=False)
+    errors = [(status, b"<html>")]
+    with proxying(lambda request: errors.pop() if errors else respond(request)) as url:
+        if by == "command":
+            # No read comes before this write.
+            assert mosaic("remove", "--name", "", "--peer", url, token=peer.token, check=False).returncode == 1
+        else:
+            behind_proxy = Client(url, peer.token)
+            if status == 502:
+                with pytest.raises(OSError):
+                    behind_proxy.status()
+            with pytest.raises(OSError):
+                behind_proxy.remove(image_id)
+    client.publish(descriptors, title="Later")
+    assert held[0].send_to(peer)[0] == 503
+    assert [listing.title for listing in client.get(image_id)] == ["Later"]
+
+
 @pytest.mark.parametrize("target", [["0" * 32], ["--name", "no such name"]])
 def test_a_removal_of_nothing_fails_after_busy_too(peer, target):
     with proxying(spoiling_first_write(peer, BUSY, takes_effect=False)[0]) as url:

@@ -69,8 +69,12 @@ ClientResponse PeerClient::exchange(const ClientRequest& request) {
 
 ClientResponse PeerClient::try_write(ClientRequest request) {
   if (clocks_.is_stale(SteadyClock::now())) {
-    if (ClientResponse response = exchange(clock_request()); !response.ok()) {
+    ClientResponse response = exchange(clock_request());
+    if (!response.ok()) {
       return response;
+    }
+    if (response.clock.empty() && Json::accept(response.body)) {
+      clocks_.note_none(SteadyClock::now());
     }
   }
   const SteadyClock::time_point limit = SteadyClock::now() + write_time_;

@@ -15,19 +15,21 @@ constexpr double kSlowestRate = 0.96;
 }  // namespace
 
 void PeerClocks::note(std::string_view header, SteadyClock::time_point received) {
-  fresh_until_ = received + kFreshFor;
   Reading reading{.run = std::string(run_of(header)), .received = received};
   if (reading.run.size() == header.size() ||
       std::from_chars(header.data() + reading.run.size() + 1, header.data() + header.size(), reading.milliseconds).ec !=
           std::errc()) {
     return;
   }
+  fresh_until_ = received + kFreshFor;
   std::erase_if(readings_, [&](const Reading& earlier) { return earlier.run == reading.run; });
   readings_.push_back(std::move(reading));
   if (readings_.size() > kMostRuns) {
     readings_.pop_front();
   }
 }
+
+void PeerClocks::note_none(SteadyClock::time_point received) { fresh_until_ = received + kFreshFor; }
 
 bool PeerClocks::is_stale(SteadyClock::time_point now) const { return now > fresh_until_; }
 

@@ -15,7 +15,9 @@ class PeerClocks {
  public:
   // With the Mosaic-Clock header of each answer, which is empty if it had none.
   void note(std::string_view header, SteadyClock::time_point received);
-  // Whether another answer is needed before `not_after`.
+  // The peer itself has answered without a clock, as older ones do, so there is no use in asking again soon.
+  void note_none(SteadyClock::time_point received);
+  // Whether another answer with a clock is needed before `not_after`.
   bool is_stale(SteadyClock::time_point now) const;
   // The Mosaic-Not-After header for a time that no peer's clock reaches later than ours reaches `limit`. Empty if no
   // answer had a clock.

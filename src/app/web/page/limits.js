@@ -10,9 +10,9 @@ const readings = new Map();
 let freshUntil = 0;
 
 export function noteClock(response) {
-  freshUntil = performance.now() + FRESH_MS;
   const [run, milliseconds] = (response.headers.get("Mosaic-Clock") ?? "").split(".");
   if (!milliseconds) return;
+  freshUntil = performance.now() + FRESH_MS;
   readings.delete(run);
   readings.set(run, { milliseconds: Number(milliseconds), received: performance.now() });
   if (readings.size > MOST_RUNS) readings.delete(readings.keys().next().value);
