@@ -169,3 +169,29 @@ def test_continuing_does_not_undo_the_removal_of_a_file_that_was_waiting(page, n
     page.click("Continue")
     page.until(lambda: "Published 2" in page.one("#batch").text or "removed" in page.one("#batch").text)
     assert saved_titles(network, "waiting.jpg") == []
+
+
+def test_a_proxys_own_answer_does_not_pass_for_a_reading_of_the_clock(page):
+    assert page.browser.execute_async_script("""
+        import(new URL("limits.js", document.querySelector("script[src]").src)).then((limits) => {
+          limits.doubtClock();
+          limits.noteClock(new Response("<html>", { status: 502 }));
+          arguments[0](limits.isClockStale());
+        });""")
+
+
+def test_a_picture_that_was_replaced_meanwhile_is_not_called_removed(page, network, tmp_path):
+    def publish(seed, title):
+        picture = paint(tmp_path / "rescanned.jpg", village(seed)).read_bytes()
+        target = f"/v1/images?name=rescanned.jpg&title={title}&replace=true"
+        network.peers[0].request("POST", target, picture, "image/jpeg")
+
+    publish(91, "Faded")
+    page.enter_token()
+    page.one("#filter").send_keys("rescanned.jpg")
+    page.until_it_says("Faded")
+    publish(92, "Restored")
+    page.one('button[aria-label="Remove rescanned.jpg"]').click()
+    page.browser.switch_to.alert.accept()
+    page.until_it_says("Nothing was removed: rescanned.jpg")
+    page.until_it_says("Restored")

@@ -135,7 +135,13 @@ async function remove(own) {
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
     (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });
-    say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
+    if (answer.removed > 0) {
+      say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
+    } else {
+      const why = " had been removed or replaced already. Look in the list for a newer picture of that name.";
+      say(notice("warning", "Nothing was removed: ", foreignText(nameOf(own)), why, others));
+      loadCollection();
+    }
   } catch (error) {
     noteFailure(own, "It may still be published.", error);
   }
