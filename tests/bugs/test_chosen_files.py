@@ -104,3 +104,14 @@ def test_rows_for_a_linked_subfolder_are_published_or_reported(site):
     Path("scans/catalogue.csv").write_text("file,title\n1.jpg,One\nprints/2.jpg,Two\n")
     sync = peer.run("publish", "scans", "--manifest", "scans/catalogue.csv")
     assert sync.returncode != 0 or peer.listings_of(linked) or "prints" in sync.stdout + sync.stderr
+
+
+@pytest.mark.parametrize("manifest", ["catalogue.csv", "Downloads/catalogue.csv"])
+@pytest.mark.parametrize("given", ["scans", "scans/loans/0001.jpg"])
+def test_the_row_of_a_deleted_file_yields_wherever_the_manifest_is(site, manifest, given):
+    peer, *_ = site.found(3)
+    loan = save("scans/loans/0001.jpg", picture(2))
+    Path("Downloads").mkdir()
+    Path(manifest).write_text("file,title\n0001.jpg,The Wave\nloans/0001.jpg,A loan\n")
+    peer.run("publish", given, "--manifest", manifest)
+    assert [listing["title"] for listing in peer.listings_of(loan)] == ["A loan"]

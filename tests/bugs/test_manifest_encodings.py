@@ -30,6 +30,22 @@ def test_the_last_letter_needs_no_line_break_after_it(site, encoding, title):
     assert titles(peer) == [title]
 
 
+@pytest.mark.parametrize(
+    ("saved_as", "given", "title", "is_read"),
+    [
+        ("cp1252", "latin1", "Monet\u2019s garden", False),
+        ("cp1252", "latin1", "Étude à 5 £", True),
+        ("cp932", "Shift_JIS", "神奈川沖浪裏 ~1831", True),
+    ],
+)
+def test_an_everyday_name_of_an_encoding_changes_no_text(site, saved_as, given, title, is_read):
+    peer, *_ = site.found(3)
+    save("scans/a.jpg", picture(1))
+    Path("m.csv").write_bytes(f"file,title\r\na.jpg,{title}\r\n".encode(saved_as))
+    done = peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", given)
+    assert (titles(peer), "line 2" in done.stderr) == (([title], False) if is_read else ([], True))
+
+
 @pytest.mark.parametrize("manifest", ["museum/all.csv", "all.csv"])
 @pytest.mark.parametrize(
     ("on_disk", "in_rows"),

@@ -160,8 +160,26 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
   }
 }
 
+// Programs that say Shift JIS mean Windows' kind. iconv's own has no tilde and no backslash.
+std::string as_commonly_meant(const std::string& encoding) {
+  static constexpr std::array kShiftJis{"shift_jis", "shift-jis", "sjis", "ms_kanji", "csshiftjis"};
+  return std::ranges::count(kShiftJis, lower_case(encoding)) > 0 ? "CP932" : encoding;
+}
+
+// Windows has quotes, dashes and letters where the ISO encodings have U+0080 to U+009F, which no text uses.
+void require_no_upper_controls(std::string_view text, const std::string& encoding) {
+  const auto control = std::ranges::adjacent_find(
+      text, [](unsigned char first, unsigned char second) { return first == 0xc2 && second < 0xa0; });
+  if (control != text.end()) {
+    throw std::runtime_error(
+        fmt::format("line {} has a control character if it is read as {}. Save the sheet as \"CSV UTF-8\", or give "
+                    "Windows' own --encoding, such as windows-1252",
+                    1 + std::count(text.begin(), control, '\n'), encoding));
+  }
+}
+
 std::string to_utf8(std::string bytes, const std::string& encoding) {
-  iconv_t opened = iconv_open("UTF-8", encoding.c_str());
+  iconv_t opened = iconv_open("UTF-8", as_commonly_meant(encoding).c_str());
   if (reinterpret_cast<intptr_t>(opened) == -1) {
     throw std::runtime_error(fmt::format("\"{}\" is not an encoding; `iconv --list` names them", encoding));
   }
@@ -294,9 +312,11 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
     bytes << input.rdbuf();
     const std::string text = to_utf8(bytes.str(), encoding);
     // Nearly any bytes pass for a one-byte encoding, but hardly any text of one passes for UTF-8.
-    if (text.size() > bytes.view().size() && as_utf8(bytes.view()) == bytes.view() &&
-        bytes.view().find('\0') == std::string_view::npos) {
-      throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
+    if (text.size() > bytes.view().size() && bytes.view().find('\0') == std::string_view::npos) {
+      if (as_utf8(bytes.view()) == bytes.view()) {
+        throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
+      }
+      require_no_upper_controls(text, encoding);
     }
     Manifest manifest = parse_manifest(text);
     manifest.encoding = encoding;
@@ -424,8 +444,8 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
           : find_collection(manifest, manifest_folder,
                             folders.empty() ? plain_path(files.front().path).parent_path() : folders.front(), finder);
   ManifestMatch match{.row_of_file = std::vector<const ManifestRow*>(files.size())};
-  // Whether each file's row has its very path.
-  std::vector<bool> is_exact(files.size());
+  // How many parts of each file's path its row gives. A shorter one may be that of a namesake that is gone.
+  std::vector<ptrdiff_t> parts_given(files.size());
   const auto problem = [&](const ManifestRow& row, const std::string& text) {
     match.problems.push_back(fmt::format("line {}: {}", row.line, text));
   };
@@ -465,9 +485,10 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
     } else if (!fitting.empty()) {
       const ManifestRow*& chosen = match.row_of_file[fitting.front()];
       const ManifestRow* other = &row;
-      if (chosen == nullptr || (!at_path.empty() && !is_exact[fitting.front()])) {
+      if (const ptrdiff_t parts = at_path.empty() ? 1 + std::ranges::count(name, '/') : PTRDIFF_MAX;
+          parts > parts_given[fitting.front()]) {
         std::swap(chosen, other);
-        is_exact[fitting.front()] = !at_path.empty();
+        parts_given[fitting.front()] = parts;
       }
       if (other != nullptr && other->label != chosen->label) {
         problem(*other,
