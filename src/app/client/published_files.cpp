@@ -167,7 +167,11 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
     // A crash may have cut the line.
     if (ids.size() == count) {
       for (const uint64_t origin : origins) {
-        by_origin_[origin] = states_.size();
+        size_t& state = by_origin_.try_emplace(origin, states_.size()).first->second;
+        if (state < states_.size() && states_[state].ids != ids) {
+          earlier_by_origin_.emplace(origin, state);
+        }
+        state = states_.size();
       }
       if (has_current_ids && key != kNoFingerprint) {
         by_fingerprint_[key] = states_.size();
@@ -207,6 +211,18 @@ const PublishedFiles::State* PublishedFiles::state_with(const fs::path& file, co
   const State* state = state_of(origin_of(file, id));
   return state != nullptr && (id.empty() || std::ranges::count(state->ids, id, &search::ImageId::text) > 0) ? state
                                                                                                             : nullptr;
+}
+
+std::set<search::ImageId> PublishedFiles::images_once_at(const fs::path& file) const {
+  const uint64_t origin = origin_of(file, "");
+  std::set<search::ImageId> images;
+  if (const State* last = state_of(origin)) {
+    images.insert(last->ids.begin(), last->ids.end());
+  }
+  for (auto [earlier, end] = earlier_by_origin_.equal_range(origin); earlier != end; ++earlier) {
+    images.insert(states_[earlier->second].ids.begin(), states_[earlier->second].ids.end());
+  }
+  return images;
 }
 
 const PublishedFiles::State* PublishedFiles::latest_state_with(const std::string& id) const {

@@ -42,6 +42,8 @@ class PublishedFiles {
   // The latest state of the file at this path that had the image, or null.
   const State* state_with(const std::filesystem::path& file, const std::string& id) const;
   const State* last_state(const std::filesystem::path& file) const { return state_with(file, ""); }
+  // Those of all its last states so far.
+  std::set<search::ImageId> images_once_at(const std::filesystem::path& file) const;
   // The latest state of any file that had the image, or null.
   const State* latest_state_with(const std::string& id) const;
   bool has_heard_of(const std::string& id) const { return first_by_image_.contains(hash64(id)); }
@@ -122,6 +124,8 @@ class PublishedFiles {
   // Positions in `states_`.
   std::unordered_map<uint64_t, size_t> by_fingerprint_;
   std::unordered_map<uint64_t, size_t> by_origin_;
+  // What `by_origin_` had before, where that had other images.
+  std::unordered_multimap<uint64_t, size_t> earlier_by_origin_;
   std::unordered_map<uint64_t, size_t> by_image_;
   std::unordered_map<uint64_t, size_t> first_by_image_;
   // For each origin that moves with its file, the last path.

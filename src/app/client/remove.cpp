@@ -81,8 +81,35 @@ Json remove_all(PeerClient& peer, const NamesOfImages& images) {
 // An image that has been published from another path since is that file's.
 bool is_earlier_scan(const std::string& id, const InputFile& file, const PublishedFiles& published) {
   const PublishedFiles::State* here = published.state_with_or_after(file.path, id);
+  if (const PublishedFiles::State* moved = published.last_state_of_moved(file.path);
+      here == nullptr && moved != nullptr && std::ranges::count(moved->ids, id, &search::ImageId::text) > 0) {
+    here = moved;
+  }
   const PublishedFiles::State* latest = published.latest_state_with(id);
   return here != nullptr && (latest == nullptr || latest->order <= here->order);
+}
+
+// The name under which the file was last published, where an image other than its `own` keeps it. Earlier names do not
+// count, since one path may serve for many works in turn.
+std::set<std::string> last_names_of(PeerClient& peer, const InputFile& file, const std::set<search::ImageId>& own,
+                                    const PublishedFiles& published) {
+  std::set<search::ImageId> ids = published.images_once_at(file.path);
+  if (const PublishedFiles::State* moved = published.last_state_of_moved(file.path)) {
+    ids.insert(moved->ids.begin(), moved->ids.end());
+  }
+  std::erase_if(ids, [&](search::ImageId id) { return own.contains(id); });
+  const PublishedFiles::State* last = published.last_state(file.path);
+  std::set<std::string> last_names;
+  for (const auto& [id, names] : read_names(peer, ids)) {
+    for (const std::string& name : names) {
+      const PublishedFiles::State* named = published.state_named(file.path, name);
+      if ((named != nullptr && last != nullptr && named->order >= last->order) ||
+          published.was_last_named(file.path, name)) {
+        last_names.insert(name);
+      }
+    }
+  }
+  return last_names;
 }
 
 // The images that were last published from the file's path are its earlier scans. They go with their folder, from the
@@ -278,6 +305,9 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     lock.unlock();
     Json result = remove_all(worker.peer, images);
     const bool is_in_folder = published && std::ranges::count(options.targets, file.path) == 0;
+    if (is_in_folder) {
+      names.merge(last_names_of(worker.peer, file, ids, *published));
+    }
     if (!id_in_place_of(file)) {
       remove_earlier_scans(worker.peer, file, ids, names, is_in_folder ? &*published : nullptr, result,
                            [&](const std::string& id) {
