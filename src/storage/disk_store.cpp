@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "storage/compactor.h"
 #include "storage/contents.h"
 #include "storage/finder.h"
@@ -27,6 +29,19 @@ StoreOptions with_logs_to_scale(StoreOptions options) {
   constexpr uint64_t kLogsInLimit = 128;
   options.log_file_bytes = std::min(options.log_file_bytes, options.max_disk_bytes / kLogsInLimit);
   return options;
+}
+
+bool exceeds(uint64_t logged_bytes, uint64_t room) { return logged_bytes + flushed_size(logged_bytes) >= room; }
+
+std::set<dht::Key> keys_of_new_large_values(DiskStore& store, const dht::Batch& batch) {
+  std::set<dht::Key> keys;
+  for (const dht::Entry& entry : batch) {
+    if (!entry.name.starts_with(kPostingKind) && takes_room(entry) &&
+        store.version_of(entry.key, entry.name) < entry.version) {
+      keys.insert(entry.key);
+    }
+  }
+  return keys;
 }
 
 dht::Batch entries_before(const dht::Batch& batch, const dht::Entry& end) {
@@ -142,14 +157,23 @@ bool DiskStore::apply_below(uint64_t mark, const dht::Batch& batch) {
   const uint64_t room = parts_->room_below(mark);
   uint64_t taken = 0;
   const uint32_t now = parts_->contents.running_seconds();
-  // What follows a missing entry under its key may depend on it, as a listing does on its image's body.
+  // These are taken whole or not at all, since a listing depends on its image's body and on its thumbnail.
+  const std::set<dht::Key> indivisible =
+      exceeds(batch.bytes().size(), room) ? keys_of_new_large_values(*this, batch) : std::set<dht::Key>();
+  std::set<dht::Key> begun;
+  // What follows a missing posting under its word may depend on it.
   std::optional<dht::Key> incomplete;
   // Only winners are logged. Usually all are, and then no copy is made.
   std::optional<dht::Batch> winners;
   const auto recalled = parts_->contents.recall();
   for (const dht::Entry& entry : batch) {
     bool won = false;
-    if (taken + flushed_size(taken) >= room && (takes_room(entry) || entry.key == incomplete)) {
+    const bool is_full = exceeds(taken, room);
+    if (!is_full && indivisible.contains(entry.key)) {
+      begun.insert(entry.key);
+    }
+    if (is_full && !begun.contains(entry.key) &&
+        (takes_room(entry) || indivisible.contains(entry.key) || entry.key == incomplete)) {
       if (version_of(entry.key, entry.name) < entry.version) {
         incomplete = entry.key;
       }

@@ -12,9 +12,9 @@ import pytest
 from local_network import PROGRAM, wait_for
 
 from .faults import on_own_disks, shell
-from .images import clustered, descriptors
+from .images import clustered, descriptors, features
 from .marks import require, takes_minutes
-from .peers import calm_down, found, is_calm, kill, patiently, start, stop
+from .peers import calm_down, found, is_calm, kill, patiently, settle, start, stop
 from .timing import each, meanwhile, until
 
 NOBODY = 65534
@@ -182,3 +182,25 @@ def test_service_returns_after_two_crashes_once_a_full_disk_has_room_again(site)
         kill(peers[1:3])
         time.sleep(6)
     assert until(lambda: peers[0].publish(descriptors(999)).status == 200 and peers[0].tally(ids) == {"found": 20}, 70)
+
+
+@takes_minutes(2)
+def test_a_publish_that_a_full_first_holder_refuses_leaves_the_thumbnail(site):
+    peers = found([site.new_peer("--max-disk", size) for size in ("10MB", "500MB", "500MB")])
+    small, peer, _ = peers
+
+    def image(number, letter):
+        """Its body is small enough for a full store, and its thumbnail is not."""
+        return features(descriptors(9000 + number, 12), thumbnail=b"\xff\xd8\xff" + letter * 4000)
+
+    ids = [peer.save(image(number, b"a"), name=f"p{number}") for number in range(24)]
+    fill(peers, 16, 2)
+    require(small.status()["stored"]["room_bytes"] == 0, "the small peer is not full")
+    answers = each(lambda n: peer.publish(image(n, b"b"), name=f"p{n}", deadline_ms=1500).status, range(24), 16)
+    require(set(answers) == {503}, answers)
+    small.stop()
+    small.options = ["--max-disk", "500MB"]
+    small.start()
+    settle(peers)
+    time.sleep(60)
+    assert [image_id for image_id in ids if all(one.get(image_id, "/thumbnail").status == 404 for one in peers)] == []

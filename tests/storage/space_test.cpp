@@ -235,6 +235,12 @@ TEST_P(StoreLimit, StopsGrowthButNotRemovals) {
   publish.add(batch_of(dht::Key{1'000'000}, "l", 1, "a listing"));
   EXPECT_FALSE(rig.store->apply(publish));
   EXPECT_FALSE(rig.store->get(dht::Key{1'000'000}, "l")) << "it would be live without its body";
+  dht::Batch illustrated = batch_of(dht::Key{1'000'001}, "l", 1, "a listing");
+  illustrated.add(batch_of(dht::Key{1'000'001}, "v", 1, kRecord));
+  illustrated.add(batch_of(dht::Key{1'000'002}, "l", 1, "a removal"));
+  EXPECT_FALSE(rig.store->apply(illustrated));
+  EXPECT_FALSE(rig.store->get(dht::Key{1'000'001}, "l")) << "it would hide the earlier thumbnail";
+  EXPECT_TRUE(rig.store->get(dht::Key{1'000'002}, "l"));
 
   rig.store->put_note("vote", "x");
   rig.save(batch_of(kWord, "l", 1, "a removal"));
@@ -244,6 +250,24 @@ TEST_P(StoreLimit, StopsGrowthButNotRemovals) {
   rig.settle();
   EXPECT_GT(rig.store->room_bytes(), 0);
   EXPECT_TRUE(rig.store->apply(new_posting));
+}
+
+TEST(StoreSpace, ARecordThatBeginsToFitIsTakenWhole) {
+  StoreOptions options = small_files();
+  options.max_disk_bytes = uint64_t{2} << 20;
+  StoreRig rig(1, options);
+  bool is_taken = true;
+  for (uint64_t number = 0; is_taken; ++number) {
+    const dht::Key key{number};
+    dht::Batch publish = batch_of(key, "b", 1, std::string(30'000, 'b'));
+    publish.add(batch_of(key, "v", 1, kRecord));
+    const bool has_room = rig.store->bytes_until_full() > 0;
+    is_taken = rig.store->apply(publish);
+    ASSERT_EQ(is_taken, has_room);
+    ASSERT_EQ(rig.store->get(key, "b").has_value(), has_room);
+    ASSERT_TRUE(rig.sync());
+    rig.settle();
+  }
 }
 
 // With the logs and batches of a real peer, and images spread over many lists and records.

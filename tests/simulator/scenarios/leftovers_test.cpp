@@ -36,24 +36,36 @@ class Leftovers : public testing::Test {
     publish(5);
   }
 
-  // Leaves every holder with the summary and listing of the other publisher, and the earlier body.
+  // Leaves every holder with the summary and listing of the other publisher, and the earlier body, as a full disk could
+  // in earlier versions.
   void tear_another_publish(Image& image) {
-    Peer& full = *cluster.holders_of(image.picture.id.key).front();
-    full.host.disk().set_capacity(storage::StoreOptions().min_free_bytes + (full.host.disk().used_bytes() * 11 / 10));
-    ASSERT_EQ(full.node->store().room_bytes(), 0);
+    const dht::Key key = image.picture.id.key;
+    Peer& first = *cluster.holders_of(key).front();
     image.picture.features.keypoints.resize(image.picture.codes.size());
     image.picture.features.width = image.picture.features.height = 100;
     const auto version_of = [&](char kind) {
-      return full.node->store().version_of(image.picture.id.key, search::layout::part_name(kind, image.picture.id));
+      return first.node->store().version_of(key, search::layout::part_name(kind, image.picture.id));
     };
     const auto is_torn = [&] {
       return version_of(search::layout::kSummaryKind) > version_of(search::layout::kBodyKind);
     };
+    const auto earlier = version_of(search::layout::kBodyKind);
+    const simulated::MemoryDisk::Snapshot before = first.host.disk().snapshot();
     (void)users.publish(cluster.peer(1), image, "");
-    ASSERT_TRUE(simulation.run_until(is_torn, 1s));
-    (void)simulation.world.run(full.node->store().sync());
+    ASSERT_TRUE(simulation.run_until([&] { return version_of(search::layout::kBodyKind) > earlier; }, 1s));
+    dht::Batch without_body;
+    first.node->store().scan(key, {}, key, [&](const dht::Entry& entry) {
+      if (!entry.name.starts_with(search::layout::kBodyKind)) {
+        without_body.add(entry);
+      }
+      return true;
+    });
+    cluster.crash(first);
+    first.host.disk().restore(before);
+    cluster.start(first);
+    ASSERT_TRUE(first.node->store().apply(without_body));
+    (void)simulation.world.run(first.node->store().sync());
     // Every disk is then read, and the summary spreads.
-    full.host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
     for (Peer* peer : cluster.members()) {
       cluster.crash(*peer);
       cluster.start(*peer);
