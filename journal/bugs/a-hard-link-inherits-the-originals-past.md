@@ -1,18 +1,20 @@
-# Hard links of one file share one past
+# Hard links of one file shared one past
 
-**Found by** a tester of the fixes to syncs, a model. **It is open.** Some cases were caused by [the fix for links](a-link-counts-as-a-move.md).
+**Found by** a tester of the fixes to syncs, a model. Some cases were caused by [the fix for links](a-link-counts-as-a-move.md).
 
-**How it shows.** Two hard links of a file are both published, and one is renamed. It is skipped as removed if the other was deleted and its name removed, or was rescanned and replaced.
-The sync names it, but removing its old name then unpublishes the picture. And a renamed one whose name was removed can be published again.
+**How it showed.** Two hard links of a file were both published, and one was renamed. It was skipped as removed if the other was deleted and its name removed, or was rescanned and replaced.
+The sync named it, but removing its old name then unpublished the picture. And a renamed one whose name was removed could be published again.
 
-**Cause.** The cache has one note for each inode, which the first path owns. Once that path no longer holds the inode, any other link takes the note for its own. A link that does not own it has none that follows a rename.
+**Cause.** The cache had one note for each inode, which the first path owned. Once that path no longer held the inode, any other link took the note for its own. A link that did not own it had none that followed a rename.
 
-**Not taken.** Neither was tried.
-- Asking the folder's note first. That is wrong for files that swap names within a folder.
-- A note for each link. At a new path, only a look at all the old ones tells which link has moved, and nothing does if two have. That is a new mechanism, and each earlier one brought bugs.
+**Fix.** Each link has a trail of its own (`FileTrails`). A file at a new path continues the trail of the one link that has left its path, and is a new link if none has.
+A link that has moved with its folder is known by that folder and its name. If several links remain that it may be, and they differ in a removal or in their texts, the file fails, and its old names stay.
 
-**Way round.** Use copies or symbolic links. Give a skipped file alone, and remove a returned name again.
+**Not taken.** Asking the folder's note first. That is wrong for files that swap names within a folder.
 
-**Cost.** None, since nothing was changed.
+**What is left.** [Links that swap paths](twins-that-swap-paths.md) look unmoved. A cache from before the fix has a trail for the first link only, until the others are next written.
 
-**Tests.** The five cases of hard links in `tests/bugs/test_links_beside_renames.py` are expected to fail. Their controls, with copies, pass.
+**Cost.** Some 45 bytes more in the cache for each file, which older versions pass over. A few more `statx` calls for each file, and one for each link of a file that has moved.
+Links that are all renamed between two syncs may have to be given alone.
+
+**Tests.** `tests/bugs/test_links_beside_renames.py`. Its five cases of hard links that were expected to fail now pass.

@@ -26,10 +26,11 @@ several commands was misread, most as two files that hold one picture. Several c
 | a lead: a twin that was removed by name returned if it was renamed and rescanned | rule 3 |
 | a lead: after a rename, `--no-thumbnails` left the old name serving the thumbnail | it is withdrawn under each name that the picture has left |
 
-**What is left.** Twins that are renumbered onto each other's names. A file whose path had its picture before keeps that path's texts. Following the inode there was not tried:
-hard links share one, and the listing would be read for one file and written for another. Rules 2 and 3 need a file system with times of birth, and the cache.
+A twin that is renumbered onto the other's name fails if their texts differ. Moving the texts with it was not tried: the listing would be read for one file and written for another.
+
+**What is left.** Twins that change places by copying, or from another disk, keep the texts of their paths. Rules 2 and 3 need a file system with times of birth, and the cache.
 
 **Cost.** Four more lines in the cache for each file, some 90 bytes. `remove` reads the record of a duplicate too. No format or protocol changes.
 
-**Tests.** `tests/bugs/test_histories_of_files.py` has the tester's cases, and their `bug` variants failed without the fix. `test_twins_that_take_each_others_names_keep_their_own_texts` is expected to fail.
+**Tests.** `tests/bugs/test_histories_of_files.py` has the tester's cases, and their `bug` variants failed without the fix. `test_twins_that_take_each_others_names_keep_their_own_texts` failed without the refusal.
 `test_a_sync_does_not_take_the_last_listing_of_a_picture_that_it_skips` relied on the wrong skip of a file that is renamed back, and now skips a removed twin.

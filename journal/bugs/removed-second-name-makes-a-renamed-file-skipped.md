@@ -11,9 +11,11 @@ Conversely, a removal by name was undone by a rename if a hard link had been syn
 
 **Not taken.** Renewing whenever the name differs. A folder that is synced under two prefixes would then fill the cache, night by night.
 
-**What is left.** With no sync between the removal and the rename, the file is skipped and named. That history is also the one of a removal that is meant to hold.
+With no sync between the removal and the rename, the name that this very command gave the file at its last path decides, if there is one.
+
+**What is left.** Names from a manifest's column do not tell which command gave them. The last name decides then, and the file is skipped and named.
 
 **Cost.** None known.
 
 **Tests.** `test_a_file_may_be_renamed_after_another_name_of_it_was_removed` and `test_a_removal_by_name_follows_a_file_that_has_a_second_name` in `tests/bugs/test_copies_and_links.py` failed without the fix.
-`test_a_file_may_be_renamed_straight_after_another_name_of_it_was_removed` in `tests/bugs/test_files_that_moved_on.py` is expected to fail.
+`test_a_file_may_be_renamed_straight_after_another_name_of_it_was_removed` in `tests/bugs/test_files_that_moved_on.py` failed without the second rule.

@@ -50,7 +50,6 @@ def test_a_removal_holds_although_the_other_name_was_synced(site, syncs_between)
     assert ("members-2026/anna.jpg", "Anna Berg") in listed(peer)
 
 
-@open_bug("sync-under-the-other-name-forgets-a-removal")
 def test_a_removal_holds_although_the_other_name_was_synced_after_the_rename(site):
     peer, *_ = site.found(3)
     save("club/members/anna.jpg", picture(1))
@@ -63,7 +62,6 @@ def test_a_removal_holds_although_the_other_name_was_synced_after_the_rename(sit
     assert listed(peer) == [("album/anna.jpg", "A member")]
 
 
-@open_bug("removed-second-name-makes-a-renamed-file-skipped")
 def test_a_file_may_be_renamed_straight_after_another_name_of_it_was_removed(site):
     peer, *_ = site.found(3)
     save("scans/box/1.jpg", picture(1))

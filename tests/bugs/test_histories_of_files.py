@@ -241,7 +241,6 @@ def test_a_removed_listing_stays_removed_although_its_name_has_an_earlier_scan(s
     assert [one["title"] for one in peer.get(portrait).body["listings"]] == ["A member"]
 
 
-@open_bug("moves-were-known-for-one-sync-only")
 def test_twins_that_take_each_others_names_keep_their_own_texts(site):
     peer, *_ = site.found(3)
     save("scans/1.jpg", picture(1)), save("scans/2.jpg", picture(1))

@@ -1,20 +1,18 @@
 """A link counts as a copy, whichever is published first, and also once the original has left its path."""
 
+import json
 import os
 import shutil
 from pathlib import Path
 
 import pytest
 
-from .marks import open_bug
 from .pictures import picture, rescan, save
 from .test_copies_and_links import make
 from .test_histories_of_files import listed, sync
 
-HARD_LINK = pytest.param("hard", marks=open_bug("a-hard-link-inherits-the-originals-past"))
-HARD = pytest.mark.parametrize("kind", [HARD_LINK, "copy"], ids=["bug", "control"])
-SOFT = pytest.mark.parametrize("kind", ["soft", "copy"], ids=["bug", "control"])
-EITHER = pytest.mark.parametrize("kind", [HARD_LINK, "soft", "copy"], ids=["bug-hard", "bug-soft", "control"])
+HARD = pytest.mark.parametrize("kind", ["hard", "copy"], ids=["bug", "control"])
+EITHER = pytest.mark.parametrize("kind", ["hard", "soft", "copy"], ids=["bug-hard", "bug-soft", "control"])
 
 
 def album_first(site, kind):
@@ -26,7 +24,7 @@ def album_first(site, kind):
     return peer
 
 
-@SOFT
+@EITHER
 def test_a_renamed_folder_keeps_its_texts(site, kind):
     peer = album_first(site, kind)
     Path("scans/box").rename("scans/case")
@@ -34,7 +32,7 @@ def test_a_renamed_folder_keeps_its_texts(site, kind):
     assert ("case/1.jpg", "Wave") in listed(peer)
 
 
-@SOFT
+@EITHER
 def test_so_it_does_with_the_links_in_the_same_folder(site, kind):
     peer, *_ = site.found(3)
     save("scans/box/1.jpg", picture(1))
@@ -99,3 +97,60 @@ def test_a_removal_follows_a_rename_although_the_album_is_synced_first(site, kin
     sync(peer, "album")
     sync(peer, "scans", "--title", "Wave")
     assert listed(peer) == [("box/7.jpg", "Album")]
+
+
+def failures(peer, *arguments):
+    done = peer.run("publish", *arguments, "--json")
+    return [file["file"] for file in json.loads(done.stdout)["files"] if file["status"] == "failed"]
+
+
+def test_links_that_are_both_renamed_are_refused_if_one_was_removed(site):
+    peer = original_first(site, "hard")
+    peer.must("remove", "--name", "1.jpg")
+    Path("scans/1.jpg").rename("scans/2.jpg"), Path("album/box/7.jpg").rename("album/box/8.jpg")
+    assert failures(peer, "scans", "album") == ["scans/2.jpg", "album/box/8.jpg"]
+    sync(peer, "album/box/8.jpg", "--name", "box/8.jpg", "--title", "Album")
+    assert failures(peer, "scans", "album") == ["scans/2.jpg"]
+    assert listed(peer) == [("box/7.jpg", "Album"), ("box/8.jpg", "Album")]
+
+
+@pytest.mark.parametrize("title", ["Wave", "Album"])
+def test_they_are_refused_only_if_it_matters_and_lose_no_texts(site, title):
+    peer = original_first(site, "hard")
+    sync(peer, "album", "--title", title)
+    Path("scans/1.jpg").rename("scans/2.jpg"), Path("album/box/7.jpg").rename("album/box/8.jpg")
+    save("scans/1.jpg", picture(2)), shutil.copy("scans/2.jpg", "scans/copy.jpg")
+    assert failures(peer, "scans", "--replace") == ([] if title == "Wave" else ["scans/2.jpg"])
+    assert ("2.jpg" if title == "Wave" else "1.jpg", "Wave") in listed(peer)
+
+
+def test_a_link_that_a_sync_has_found_deleted_raises_no_doubt(site):
+    peer = original_first(site, "hard")
+    shutil.rmtree("scans")
+    peer.must("remove", "--name", "1.jpg")
+    sync(peer, "album")
+    Path("album/box/7.jpg").rename("album/8.jpg")
+    sync(peer, "album")
+    assert ("8.jpg", "Album") in listed(peer)
+
+
+def test_a_removal_holds_although_a_new_link_was_taken_for_the_renamed_file(site):
+    peer = original_first(site, "hard")
+    peer.must("remove", "--name", "1.jpg")
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    make("hard", "scans/2.jpg", "album/9.jpg")
+    sync(peer, "album")
+    assert failures(peer, "scans") == ["scans/2.jpg"]
+    assert listed(peer) == [("box/7.jpg", "Album")]
+
+
+def test_a_backup_by_links_does_not_hinder_renames(site):
+    peer, *_ = site.found(3)
+    save("scans/1.jpg", picture(1))
+    sync(peer, "scans", "--title", "Wave")
+    make("hard", "scans/1.jpg", "backup/1.jpg")
+    for number in (1, 2):
+        Path(f"scans/{number}.jpg").rename(f"scans/{number + 1}.jpg")
+        sync(peer, "scans")
+        peer.must("remove", "--name", f"{number}.jpg")
+    assert listed(peer) == [("3.jpg", "Wave")]

@@ -66,6 +66,8 @@ void FileListings::look() {
                      .stays_removed = shows_removal && !outlives_removal,
                      .outlives_removal = outlives_removal});
     Page& page = pages.back();
+    page.depends_on_its_past = page.is_new() || (page.is_listed() && published_.has_left(page.id, name_));
+    page.has_lost_any_name = record.at("any_name_removed");
     page.has_lost_last_name = has_lost_its_last_name(id, record);
     page.stays_removed = page.stays_removed || (rules_.keeps_removals && page.has_lost_last_name && !page.is_listed());
     page.has_arrived = page.is_new() || last == nullptr || std::ranges::count(last->ids, id) == 0 ||
@@ -119,19 +121,30 @@ bool FileListings::is_still_published(const Json& record) const {
           (record.at("removed") == false || published_.was_replaced_after_removal(id)));
 }
 
-// Whether this very file had the image under a name that has been removed since, whatever other listings it has.
+// Whether this very file had the image, or a skipped rescan of it, under a name that has been removed since, whatever
+// other listings it has.
 bool FileListings::has_lost_its_last_name(search::ImageId id, const Json& record) const {
   const Json& listings = record.at("listings");
-  if (listings.empty() || record.at("any_name_removed") == false) {
+  if ((listings.empty() && !published_.was_replaced(id.text())) || record.at("any_name_removed") == false) {
     return false;
   }
   const PublishedFiles::State* last = published_.last_state_of_moved(file_.path);
   const bool is_listed = !listing_with(listings, "name", name_).is_null();
-  return last != nullptr && std::ranges::count(last->ids, id) > 0 &&
-         (is_listed || !record.value("name_removed", false)) &&
-         (std::none_of(listings.begin(), listings.end(),
-                       [&](const Json& one) { return published_.was_last_named(file_.path, one["name"]); }) ||
-          (!is_listed && has_lost_name_in_this_folder(id, listings)));
+  const auto shows_it = [&](search::ImageId page) {
+    return page == id || (!is_listed && std::ranges::count(published_.stood_in_for(page), id) > 0);
+  };
+  if (last == nullptr || std::ranges::none_of(last->ids, shows_it) ||
+      (!is_listed && record.value("name_removed", false))) {
+    return false;
+  }
+  if (listings.empty()) {
+    return had_lost_name_before_replacement(id.text(), *last);
+  }
+  const bool has_lost_last = !published_.was_replaced_in(*last, id.text()) &&
+                             std::none_of(listings.begin(), listings.end(), [&](const Json& one) {
+                               return published_.was_last_named(file_.path, one["name"]);
+                             });
+  return is_listed ? has_lost_last : has_lost_name_in_this_folder(id, listings).value_or(has_lost_last);
 }
 
 // Whether the image was elsewhere when it lost this name. If not, the user took the name away.
@@ -294,7 +307,9 @@ std::map<search::ImageId, const PublishedFiles::State*> FileListings::find_last_
   std::ranges::copy(std::views::keys(images), std::back_inserter(all));
   for (const search::ImageId id : all) {
     for (const search::ImageId original : published_.stood_in_for(id)) {
-      images.emplace(original, nullptr);
+      if (auto& then = images[original]; has_moved_away(original, then)) {
+        then = nullptr;
+      }
     }
   }
   std::erase_if(images, [&](const auto& image) {
@@ -305,6 +320,9 @@ std::map<search::ImageId, const PublishedFiles::State*> FileListings::find_last_
 
 void FileListings::read_departed(search::ImageId id, const PublishedFiles::State* then) {
   const Json record = worker_.peer.own_record(id.text(), name_);
+  if (record.at("listings").empty() && has_moved_away(id, then)) {
+    return;
+  }
   departed.push_back({.listing = {{"id", id.text()}}, .is_thumbnail_withdrawn = has_withdrawal(record), .state = then});
   if (!record.at("listings").empty()) {
     const bool has_lost_name =

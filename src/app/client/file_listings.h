@@ -55,6 +55,9 @@ struct Page {
   bool outlives_removal = false;
   // The last name that the cache has for the file was removed.
   bool has_lost_last_name = false;
+  // It has no listing here, or a leftover, and its record alone does not keep it out.
+  bool depends_on_its_past = false;
+  bool has_lost_any_name = false;
 
   bool is_listed() const { return !listing.is_null(); }
   bool is_new() const { return !is_listed() && !stays_removed; }
@@ -105,6 +108,8 @@ class FileListings : public FileContents {
   bool needs_survey() const;
   // For a file that is put off, so that others learn of a rescan which is not published yet.
   void add_copies_to(FolderSurvey& survey) const;
+  // Why only the user can tell which file this is, and so whether it was removed or what its texts are, or nothing.
+  std::optional<std::string> doubt_about_past() const;
   void find_moves(const FolderSurvey& survey);
   // Notes which earlier images may have been both rescanned and moved, or have given way to a picture that was.
   // REQUIRES: `find_moves`, and the file has been read if a page is new or may replace an image.
@@ -113,6 +118,12 @@ class FileListings : public FileContents {
   // REQUIRES: `find_moves`, and the file has been read if a page is new.
   [[nodiscard]] std::string find_rescans_of_removed_pages(const FolderSurvey& survey);
   void find_heirs(std::span<EarlierImage> images) const;
+  // What the file has held in place of its pages, as far as this look shows. REQUIRES: `find_moves`.
+  std::vector<search::ImageId> latest_scans() const;
+  // Those that the file has outgrown, and whose thumbnails are not withdrawn: of its pages under names that they have
+  // left, and of its earlier scans under any name that it has had. Each image's oldest is first.
+  // REQUIRES: `find_moves`.
+  std::vector<Json> find_old_listings_with_thumbnails(const FolderSurvey& survey) const;
   // A namesake may be an earlier scan if this path has held it, or if the cache does not know the path.
   bool may_continue_a_withdrawn_namesake() const;
 
@@ -153,11 +164,17 @@ class FileListings : public FileContents {
   void find_forgotten_removal(const Json& catalogue, const Json& removed);
   std::optional<Naming> find_naming() const;
   std::optional<std::filesystem::path> path_named(const std::string& name) const;
-  bool has_lost_name_in_this_folder(search::ImageId id, const Json& listings) const;
+  std::optional<std::string> name_at(const std::filesystem::path& place) const;
+  bool has_moved_away(search::ImageId id, const PublishedFiles::State* then) const;
+  std::optional<bool> has_lost_name_in_this_folder(search::ImageId id, const Json& listings) const;
+  bool had_lost_name_before_replacement(const std::string& id, const PublishedFiles::State& last) const;
+  bool differ_for(const Page& page, std::span<const PublishedFiles::Link> links) const;
+  std::optional<std::string> name_brought_to_a_twins_path() const;
   std::vector<search::ImageId> ids_at(const std::filesystem::path& path) const;
   bool holds(const std::filesystem::path& path, const std::string& id) const;
   bool has_left(const Page& page, const std::string& name, const FolderSurvey& survey) const;
   bool is_gone_from(const std::string& id, const std::string& name, const FolderSurvey& survey) const;
+  Json listing_at_last_path(const Page& page) const;
   Json find_source(const Page& page, const FolderSurvey& survey) const;
   void follow_document(const FolderSurvey& survey);
   bool differ_in_texts(const Json& listing, const Json& other) const;

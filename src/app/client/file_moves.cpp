@@ -57,19 +57,114 @@ std::optional<std::filesystem::path> FileListings::path_named(const std::string&
   return naming->folder + name.substr(naming->prefix.size());
 }
 
-// Whether the file had the image, where it last was, under the name that this command would give it there, and that
-// name is not among the listings. A sync under another name does not change the answer.
-bool FileListings::has_lost_name_in_this_folder(search::ImageId id, const Json& listings) const {
+// The name that this command would give a file there. REQUIRES: a path without links in its folders, or an empty one.
+std::optional<std::string> FileListings::name_at(const std::filesystem::path& place) const {
   const std::optional<Naming> naming = find_naming();
-  const std::filesystem::path old = published_.last_path_of_moved(file_.path);
-  if (!naming || old.empty()) {
-    return false;
+  if (!naming || place.empty()) {
+    return std::nullopt;
   }
   std::error_code ignored;
   const std::filesystem::path folder = std::filesystem::canonical(naming->folder + ".", ignored);
-  const std::string name = naming->prefix + as_utf8(old.lexically_relative(folder).string());
-  const PublishedFiles::State* then = published_.state_named(old, name);
-  return then != nullptr && std::ranges::count(then->ids, id) > 0 && listing_with(listings, "name", name).is_null();
+  return naming->prefix + as_utf8(place.lexically_relative(folder).string());
+}
+
+// Whether the image, which this path held `then`, was seen to go to another file while it was still published. What
+// becomes of it there says nothing of a newcomer here.
+bool FileListings::has_moved_away(search::ImageId id, const PublishedFiles::State* then) const {
+  const PublishedFiles::State* moved = published_.last_state_of_moved(file_.path);
+  const bool came_with_it = moved != nullptr && std::ranges::count(moved->ids, id) > 0;
+  if (then == nullptr || (came_with_it && published_.has_moved(file_.path))) {
+    return false;
+  }
+  const auto has_left_path = [&](const std::filesystem::path& path, const std::optional<std::string>& name) {
+    return name && published_.has_left(id.text(), *name) &&
+           published_.state_with(path, id.text()) != published_.latest_state_with(id.text());
+  };
+  const std::filesystem::path old = published_.last_path_of_moved(file_.path);
+  const bool came_with_its_folder = came_with_it && !old.empty() && old != place_of(file_.path);
+  return came_with_its_folder ? has_left_path(old, name_at(old)) : has_left_path(file_.path, name_);
+}
+
+// Whether the last name under which this command has had the file's image is not among the listings, or nothing if that
+// does not decide. A sync under another name does not change the answer.
+std::optional<bool> FileListings::has_lost_name_in_this_folder(search::ImageId id, const Json& listings) const {
+  const std::vector<std::filesystem::path> paths = published_.paths_of_moved(file_.path);
+  for (const std::filesystem::path& old : paths) {
+    const std::optional<std::string> name = name_at(old);
+    const PublishedFiles::State* then = name ? published_.state_named(old, *name) : nullptr;
+    if (then == nullptr) {
+      continue;
+    }
+    if (std::ranges::count(then->ids, id) == 0) {
+      break;
+    }
+    const bool is_lost =
+        listing_with(listings, "name", *name).is_null() && !published_.was_replaced_in(*then, id.text());
+    // The name of an earlier path may be a leftover, which says nothing, whether it is listed or was tidied away.
+    if (old == paths.front() || (is_lost && !published_.has_left(id.text(), *name))) {
+      return is_lost;
+    }
+    break;
+  }
+  return std::nullopt;
+}
+
+// Whether the replacements that took all the image's listings found the name of this file's `last` state gone already.
+bool FileListings::had_lost_name_before_replacement(const std::string& id, const PublishedFiles::State& last) const {
+  const std::optional<std::string> name = name_at(published_.last_path_of_moved(file_.path));
+  return name && published_.state_listed_as(id, *name) == &last && !published_.was_replaced_under(id, *name) &&
+         !published_.was_replaced_in(last, id);
+}
+
+// Whether it may matter to the page which of the links the file is.
+bool FileListings::differ_for(const Page& page, std::span<const PublishedFiles::Link> links) const {
+  const Json* first = nullptr;
+  return std::ranges::any_of(links, [&](const PublishedFiles::Link& link) {
+    const auto listing = std::ranges::find_if(
+        page.other_listings, [&](const Json& one) { return published_.was_last_named(link, one["name"]); });
+    if (listing == page.other_listings.end()) {
+      return page.has_lost_any_name || std::ranges::count(link.last_state->ids, page.id, &search::ImageId::text) == 0;
+    }
+    first = first == nullptr ? &*listing : first;
+    return differ_in_texts(*listing, *first);
+  });
+}
+
+// The file's last name, if it has other texts than the one that a second file with the same pictures has left here.
+std::optional<std::string> FileListings::name_brought_to_a_twins_path() const {
+  for (const Page& page : pages) {
+    if (page.has_arrived || !page.is_listed() || page.other_listings.empty() || !published_.has_moved(file_.path)) {
+      continue;
+    }
+    for (const Json& listing : page.other_listings) {
+      if (differ_in_texts(listing, page.listing) && published_.was_last_named(file_.path, listing["name"]) &&
+          published_.last_state(file_.path)->ids == ids) {
+        return listing["name"];
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FileListings::doubt_about_past() const {
+  if (const std::optional<std::string> name = name_brought_to_a_twins_path()) {
+    return fmt::format(
+        "it was \"{}\", and has taken the name of a file with the same picture and other texts. Give it "
+        "alone, with its texts",
+        *name);
+  }
+  if (std::ranges::none_of(pages, &Page::depends_on_its_past)) {
+    return std::nullopt;
+  }
+  const std::vector<PublishedFiles::Link> links = published_.rival_links_of(file_.path);
+  if (std::ranges::none_of(pages,
+                           [&](const Page& page) { return page.depends_on_its_past && differ_for(page, links); })) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "it is or was a hard link of {}, and which link has moved here cannot be told. It may be one that was "
+      "removed, or that has other texts. Give it alone, with its texts, or take it out of the folder",
+      as_utf8(links.front().last_path.string()));
 }
 
 bool FileListings::holds(const std::filesystem::path& path, const std::string& id) const {
@@ -112,8 +207,22 @@ bool FileListings::has_left(const Page& page, const std::string& name, const Fol
            !holds(published_.last_path_of_moved(file_.path), page.id)));
 }
 
+// The one that this very picture had before its file moved, whatever twin has that name now or had this one, or null.
+Json FileListings::listing_at_last_path(const Page& page) const {
+  if (pages.size() > 1 || !page.depends_on_its_past || !published_.has_moved(file_.path)) {
+    return nullptr;
+  }
+  const std::optional<std::string> name = name_at(published_.last_path_of_moved(file_.path));
+  const PublishedFiles::State* last = published_.last_state_of_moved(file_.path);
+  const bool is_still_its_own = name && last != nullptr && last == published_.state_listed_as(page.id, *name);
+  return is_still_its_own ? listing_with(page.other_listings, "name", *name) : Json();
+}
+
 // Where two files hold the picture, each has a listing of its own. A file that has kept its picture keeps its texts.
 Json FileListings::find_source(const Page& page, const FolderSurvey& survey) const {
+  if (Json own = rules_.is_sync ? listing_at_last_path(page) : Json(); !own.is_null()) {
+    return own;
+  }
   if (page.is_listed() && (!page.has_arrived || survey.holders(page.id) > 1)) {
     return nullptr;
   }
@@ -207,6 +316,57 @@ void FileListings::follow_document(const FolderSurvey& survey) {
                                                 origin, page.id));
     }
   }
+}
+
+std::vector<search::ImageId> FileListings::latest_scans() const {
+  std::vector<search::ImageId> scans;
+  const auto add = [&](const EarlierImage& image) { scans.push_back(*search::ImageId::parse(image.id())); };
+  std::ranges::for_each(former, add);
+  for (const EarlierImage& image : earlier) {
+    // One that only has the name, and stays, may be an unrelated work.
+    if (image.state != nullptr ? !image.has_moved_on : rules_.replaces && !image.may_have_moved_on) {
+      add(image);
+    }
+  }
+  for (const EarlierImage& image : departed) {
+    if (image.state != nullptr && !image.has_moved_on &&
+        !has_moved_away(*search::ImageId::parse(image.id()), image.state)) {
+      add(image);
+    }
+  }
+  return scans;
+}
+
+std::vector<Json> FileListings::find_old_listings_with_thumbnails(const FolderSurvey& survey) const {
+  std::vector<Json> found;
+  const auto add = [&](const std::string& id, const std::vector<Json>& listings,
+                       std::span<const std::string> names_left) {
+    for (const Json& listing : std::views::reverse(listings)) {
+      const std::string name = listing["name"];
+      if (!is_withdrawn(listing) && (name == name_ || std::ranges::count(names_left, name) > 0 ||
+                                     published_.has_left(id, name) || is_gone_from(id, name, survey))) {
+        found.push_back({{"id", id}, {"name", name}});
+      }
+    }
+  };
+  for (const Page& page : pages) {
+    add(page.id, page.other_listings, page.names_left);
+  }
+  for (const search::ImageId scan : published_.all_earlier_scans(ids, latest_scans())) {
+    const std::vector<Json> listings = worker_.peer.own_record(scan.text()).at("listings");
+    std::vector<std::string> names_left;
+    for (const Json& listing : listings) {
+      const std::string name = listing["name"];
+      const auto has_left_it = [&](const Page& page) {
+        return std::ranges::count(page.names_left, name) > 0 || published_.has_left(page.id, name);
+      };
+      if (std::ranges::any_of(pages, has_left_it) || published_.was_last_named(file_.path, name)) {
+        names_left.push_back(name);
+      }
+    }
+    add(scan.text(), listings, names_left);
+  }
+  return found;
 }
 
 // In those that the user has left out. Either may be null.

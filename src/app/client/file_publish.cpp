@@ -29,10 +29,22 @@ size_t remove_listing(PeerClient& peer, const Json& listing) {
   return peer.was_repeated() ? 1 : removed;
 }
 
+void withdraw_thumbnail(PeerClient& peer, const Json& listing) {
+  try {
+    peer.call({.method = "PATCH",
+               .target = with_parameters("/v1/images/" + text_of(listing, "id"),
+                                         {{"name", text_of(listing, "name")}, {"thumbnail", std::string("false")}})});
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+  }
+}
+
 Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress& progress) {
   Json& result = progress.result;
   for (Json& listing : progress.vacated) {
-    if (run.survey.holders(listing["id"]) > 0 && !run.survey.is_listed(listing["id"])) {
+    if (run.survey.needs_old_names(listing["id"])) {
       listing["reason"] = "the file that now holds it has failed or is skipped";
       result["keeps"].push_back(listing);
       continue;
@@ -86,11 +98,13 @@ class FilePublish {
 
   // REQUIRES: a look, and the survey if that needs it.
   FileProgress publish() {
+    require_known_past();
     seen_.find_moves(survey_);
     if (seen_.features.empty() && needs_reading()) {
       // The wait for an extractor may be long, so what was seen before it is not acted on.
       seen_.read();
       seen_.look();
+      require_known_past();
       seen_.find_moves(survey_);
     }
     if (const std::string removed = seen_.find_rescans_of_removed_pages(survey_); !removed.empty()) {
@@ -115,6 +129,15 @@ class FilePublish {
   }
 
  private:
+  void require_known_past() {
+    if (const std::optional<std::string> doubt = is_careful_ ? seen_.doubt_about_past() : std::nullopt) {
+      for (const Page& page : seen_.pages) {
+        survey_.note_in_doubt(page.id);
+      }
+      throw Rejected("bad_request", *doubt);
+    }
+  }
+
   [[noreturn]] void refuse_possible_rescan_of(const std::string& removed) {
     if (!options_.dry_run) {
       published_.note_refused(file_.path, label_.name, seen_.ids);
@@ -126,12 +149,18 @@ class FilePublish {
   }
 
   Json write() {
-    const bool changes = !is_all_removed() && !is_as_wanted();
+    const std::vector<Json> exposed =
+        options_.no_thumbnails ? seen_.find_old_listings_with_thumbnails(survey_) : std::vector<Json>();
+    const bool changes = !is_all_removed() && (!is_as_wanted() || !exposed.empty());
     // No read shows a removal that is still on its way, and only a write can outrank it.
     const bool writes = changes || !is_careful_;
     Json result{{"status", !changes ? "unchanged" : options_.dry_run ? "planned" : "published"}, {"name", label_.name}};
     if (!options_.dry_run) {
       remember_what_was_seen();
+      // Any one listing with a thumbnail serves it. They come first, so that the file's own stays the latest.
+      for (const Json& listing : exposed) {
+        withdraw_thumbnail(worker_.peer, listing);
+      }
     }
     if (!options_.dry_run && (writes || !is_remembered())) {
       published_.begin(file_.path, seen_.fingerprint, seen_.ids);
@@ -176,6 +205,7 @@ class FilePublish {
   }
 
   void remember_what_was_seen() {
+    published_.note_earlier_scans(seen_.ids, seen_.latest_scans());
     for (const search::ImageId id : seen_.stand_ins) {
       published_.note_stand_in(id, seen_.stood_for);
     }
@@ -485,33 +515,10 @@ class FilePublish {
             .body = vision::serialize_features(features)};
   }
 
-  // Any one listing with a thumbnail serves it.
-  void withdraw_from_old_names(const Page& page) {
-    for (const Json& listing : page.other_listings) {
-      const std::string name = listing["name"];
-      if (is_withdrawn(listing) ||
-          (std::ranges::count(page.names_left, name) == 0 && !published_.has_left(page.id, name))) {
-        continue;
-      }
-      try {
-        worker_.peer.call({.method = "PATCH",
-                           .target = with_parameters("/v1/images/" + page.id,
-                                                     {{"name", name}, {"thumbnail", std::string("false")}})});
-      } catch (const Rejected& rejected) {
-        if (rejected.code != "not_found") {
-          throw;
-        }
-      }
-    }
-  }
-
   // Returns how many listings that has removed.
   size_t save(size_t index) {
     const bool has_no_thumbnail = !seen_.features.empty() && seen_.features[index].thumbnail.empty();
     const bool is_bare = has_no_thumbnail ? options_.no_thumbnails : withdraws(seen_.pages[index]);
-    if (options_.no_thumbnails) {
-      withdraw_from_old_names(seen_.pages[index]);
-    }
     try {
       const size_t replaced = worker_.peer.call(request_for(index, is_bare)).value("replaced", 0);
       published_.note_saved(seen_.pages[index].id);

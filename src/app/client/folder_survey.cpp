@@ -17,6 +17,11 @@ void FolderSurvey::note_listed(const std::string& id) {
   listed_.insert(id);
 }
 
+void FolderSurvey::note_in_doubt(const std::string& id) {
+  const std::lock_guard lock(mutex_);
+  in_doubt_.insert(id);
+}
+
 void FolderSurvey::note_arrived(const std::string& id) {
   const std::lock_guard lock(mutex_);
   arrived_.insert(id);
@@ -70,9 +75,9 @@ bool FolderSurvey::is_vacated(const std::string& id, const std::string& name) co
   return vacated_.contains({id, name});
 }
 
-bool FolderSurvey::is_listed(const std::string& id) const {
+bool FolderSurvey::needs_old_names(const std::string& id) const {
   const std::lock_guard lock(mutex_);
-  return listed_.contains(id);
+  return names_of_holders_.contains(id) && (!listed_.contains(id) || in_doubt_.contains(id));
 }
 
 }  // namespace mosaic::app::client

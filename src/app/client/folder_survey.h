@@ -24,6 +24,8 @@ class FolderSurvey {
   void note_vacated(const std::string& id, const std::string& name);
   // Under the name of a file that holds it.
   void note_listed(const std::string& id);
+  // A file that holds it was refused, and any of its old names may have that file's texts.
+  void note_in_doubt(const std::string& id);
   // The file has a new page that is a copy of the image.
   void note_copy(const std::string& id, const std::string& name);
   // An image that has left its file has texts, or a withdrawal, that another could take over.
@@ -51,7 +53,8 @@ class FolderSurvey {
   const SharedListing* shared_listing(const std::string& id, const std::string& name) const;
   bool is_held(const std::string& id, const std::string& name) const;
   bool is_vacated(const std::string& id, const std::string& name) const;
-  bool is_listed(const std::string& id) const;
+  // Whether a file holds it, and it may have no other listing or texts for that file.
+  bool needs_old_names(const std::string& id) const;
 
  private:
   mutable std::mutex mutex_;
@@ -60,6 +63,7 @@ class FolderSurvey {
   std::map<std::pair<std::string, std::string>, SharedListing> shared_;
   std::set<std::pair<std::string, std::string>> vacated_;
   std::set<std::string> listed_;
+  std::set<std::string> in_doubt_;
   std::set<std::string> arrived_;
   std::atomic<bool> has_failed_file_ = false;
   std::atomic<bool> has_texts_at_stake_ = false;

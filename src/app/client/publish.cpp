@@ -214,6 +214,9 @@ bool publish_files(const PeerOptions& peer, const PublishOptions& options) {
   }
   const bool is_sync = files.size() != 1 || files.front().path != options.paths.front();
   PublishedFiles published;
+  for (const InputFile& file : files) {
+    published.note_present(file.path);
+  }
   if (!is_sync) {
     files.front().name = last_name_of(files.front(), options, published);
   }

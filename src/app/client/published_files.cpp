@@ -1,11 +1,9 @@
 #include "app/client/published_files.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <iomanip>
 #include <sstream>
 
 #include "app/client/input_files.h"
@@ -15,7 +13,7 @@
 
 // Each line of the log is "KEY COUNT ID...". With ids, the key is a fingerprint, a mark, or kNoFingerprint. Without, it
 // is an origin that belongs to the next line with ids, or a key that is to be forgotten. An origin that moves with its
-// file is followed by the quoted path at which it then was.
+// file is followed by what FileTrails notes of it.
 
 namespace mosaic::app::client {
 namespace {
@@ -26,12 +24,6 @@ namespace fs = std::filesystem;
 constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
 constexpr uint64_t kNoFingerprint = 0;
 
-// The file and its folder may be gone.
-std::string place_of(const fs::path& file) {
-  std::error_code ignored;
-  return fs::weakly_canonical(fs::absolute(file).parent_path(), ignored) / file.filename();
-}
-
 uint64_t origin_of(const fs::path& file, const std::string& id) {
   return hash64(fmt::format("{} {}", place_of(file), id));
 }
@@ -41,16 +33,6 @@ uint64_t sized_origin_of(const std::string& place, const std::string& id, uintma
 }
 
 uint64_t named_origin_of(const fs::path& file, const std::string& name) { return origin_of(file, "named " + name); }
-
-// Empty without a time of birth, since an inode's number is used again. A symbolic link has its own.
-std::string identity_of(const fs::path& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &status) != 0 ||
-      (status.stx_mask & STATX_BTIME) == 0 || status.stx_btime.tv_sec == 0) {
-    return "";
-  }
-  return fmt::format("inode {} born {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-}
 
 // What damage leaves as it was, in any folder: a file is often first read again when it has been moved. Other pictures
 // have the same length unless they are compressed, and those that were copied together may have one time too. So such a
@@ -71,18 +53,6 @@ std::vector<uint64_t> outward_origins_of(const fs::path& file, const std::string
   return origins;
 }
 
-// The first survives a move of the file and writes into it, the second a move of its folder and a new file of its name.
-std::vector<uint64_t> movable_origins_of(const fs::path& file) {
-  std::vector<uint64_t> origins;
-  if (const std::string own = identity_of(file); !own.empty()) {
-    origins.push_back(hash64(own));
-  }
-  if (const std::string folder = identity_of(fs::absolute(file).parent_path() / "."); !folder.empty()) {
-    origins.push_back(hash64(fmt::format("{} holds {}", folder, file.filename().string())));
-  }
-  return origins;
-}
-
 uint64_t detail_of(uint64_t origin, const std::string& detail) { return hash64(detail, origin); }
 
 uint64_t listing_origin_of(const std::string& id, const std::string& name) {
@@ -90,12 +60,17 @@ uint64_t listing_origin_of(const std::string& id, const std::string& name) {
 }
 
 uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.text()); }
+uint64_t scans_mark_of(search::ImageId id) { return hash64("scans before " + id.text()); }
 uint64_t refusal_mark_of(const fs::path& file) { return hash64("refused", PublishedFiles::fingerprint(file)); }
 uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
 uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
 
 uint64_t departure_mark_of(const std::string& id, const std::string& name) {
   return hash64(fmt::format("has left {} {}", id, name));
+}
+
+uint64_t listing_mark_of(const PublishedFiles::State& state, const std::string& id) {
+  return hash64("listing replaced " + id, state.order);
 }
 
 // These two are details of the mark that they follow.
@@ -111,13 +86,6 @@ std::string line_of(uint64_t key, std::span<const search::ImageId> ids = {}) {
     line += ' ' + id.text();
   }
   return line + '\n';
-}
-
-// A path that would break the line is left out.
-std::string line_of_movable(uint64_t origin, const std::string& place) {
-  std::ostringstream line;
-  line << origin << " 0 " << std::quoted(place.find('\n') == std::string::npos ? place : "") << '\n';
-  return line.str();
 }
 
 }  // namespace
@@ -150,8 +118,8 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
     size_t count = 0;
     std::istringstream words(line);
     words >> key >> count;
-    if (std::string place; count == 0 && words >> std::quoted(place)) {
-      places_[key] = std::move(place);
+    if (count == 0) {
+      trails_.load(key, words);
     }
     std::vector<search::ImageId> ids;
     for (std::string word; words >> word;) {
@@ -230,28 +198,36 @@ const PublishedFiles::State* PublishedFiles::latest_state_with(const std::string
   return found == by_image_.end() ? nullptr : &states_[found->second];
 }
 
-// Nothing has moved while the old path still holds the file. The new one is then a link, which counts as a copy.
-std::vector<uint64_t> PublishedFiles::own_origins_of(const fs::path& file) const {
-  std::vector<uint64_t> origins = movable_origins_of(file);
-  std::erase_if(origins, [&, place = place_of(file)](uint64_t origin) {
-    const auto old = places_.find(origin);
-    return old != places_.end() && !old->second.empty() && old->second != place && place_of(old->second) != place &&
-           std::ranges::count(movable_origins_of(old->second), origin) > 0;
-  });
-  return origins;
-}
-
-fs::path PublishedFiles::last_path_of_moved(const fs::path& file) const {
-  for (const uint64_t origin : own_origins_of(file)) {
-    if (const auto found = places_.find(origin); found != places_.end()) {
-      return found->second;
+std::vector<fs::path> PublishedFiles::paths_of_moved(const fs::path& file) const {
+  for (const uint64_t origin : trails_.origins_of(file)) {
+    if (const std::span<const std::string> places = trails_.places_of(origin); !places.empty()) {
+      return {places.rbegin(), places.rend()};
     }
   }
   return {};
 }
 
+fs::path PublishedFiles::last_path_of_moved(const fs::path& file) const {
+  const std::vector<fs::path> paths = paths_of_moved(file);
+  return paths.empty() ? fs::path() : paths.front();
+}
+
+std::vector<PublishedFiles::Link> PublishedFiles::rival_links_of(const fs::path& file) const {
+  std::vector<Link> links;
+  for (const uint64_t origin : trails_.rivals_of(file)) {
+    if (const State* state = state_of(origin)) {
+      links.push_back({.last_path = trails_.places_of(origin).back(), .last_state = state, .origin = origin});
+    }
+  }
+  return links;
+}
+
+bool PublishedFiles::was_last_named(const Link& link, const std::string& name) const {
+  return link.last_state == state_of(detail_of(link.origin, "named " + name));
+}
+
 const PublishedFiles::State* PublishedFiles::last_state_of_moved(const fs::path& file) const {
-  for (const uint64_t origin : own_origins_of(file)) {
+  for (const uint64_t origin : trails_.origins_of(file)) {
     if (const State* state = state_of(origin)) {
       return state;
     }
@@ -264,7 +240,7 @@ const PublishedFiles::State* PublishedFiles::state_named(const fs::path& file, c
 }
 
 bool PublishedFiles::was_last_named(const fs::path& file, const std::string& name) const {
-  for (const uint64_t origin : own_origins_of(file)) {
+  for (const uint64_t origin : trails_.origins_of(file)) {
     if (const State* state = state_of(origin)) {
       return state == state_of(detail_of(origin, "named " + name));
     }
@@ -283,7 +259,7 @@ bool PublishedFiles::is_listed_from_elsewhere(const fs::path& file, const std::s
 
 const PublishedFiles::State* PublishedFiles::state_with_or_after(const fs::path& file, const std::string& id) const {
   const State* latest = state_with(file, id);
-  for (const uint64_t origin : own_origins_of(file)) {
+  for (const uint64_t origin : trails_.origins_of(file)) {
     const State* state = state_of(detail_of(origin, "after " + id));
     latest = state != nullptr && (latest == nullptr || state->order > latest->order) ? state : latest;
   }
@@ -331,9 +307,10 @@ void PublishedFiles::begin(const fs::path& file, uint64_t fingerprint, std::span
 void PublishedFiles::acknowledge(const fs::path& file, const std::string& name, uint64_t fingerprint,
                                  std::span<const search::ImageId> ids, std::span<const std::string> earlier_scans) {
   const std::string place = place_of(file);
-  std::string lines = line_of(origin_of(file, "")) + line_of(named_origin_of(file, name));
-  for (const uint64_t origin : own_origins_of(file)) {
-    lines += line_of_movable(origin, place) + line_of(detail_of(origin, "named " + name));
+  const FileTrails::Step step = trails_.step_to(file);
+  std::string lines = line_of(origin_of(file, "")) + line_of(named_origin_of(file, name)) + step.lines;
+  for (const uint64_t origin : step.origins) {
+    lines += line_of(detail_of(origin, "named " + name));
     for (const std::string& id : earlier_scans) {
       lines += line_of(detail_of(origin, "after " + id));
     }
@@ -363,6 +340,28 @@ std::vector<search::ImageId> PublishedFiles::stood_in_for(search::ImageId id) co
   return find(stand_in_mark_of(id));
 }
 
+void PublishedFiles::note_earlier_scans(std::span<const search::ImageId> ids, std::span<const search::ImageId> scans) {
+  const std::vector<search::ImageId> all = all_earlier_scans(ids, scans);
+  if (all != all_earlier_scans(ids, {})) {
+    // Another document may share a page that the file had before, but not a new one.
+    const auto page = std::ranges::find_if(ids, [&](search::ImageId id) { return !has_heard_of(id.text()); });
+    append(line_of(scans_mark_of(page == ids.end() ? ids.front() : *page), all));
+  }
+}
+
+std::vector<search::ImageId> PublishedFiles::all_earlier_scans(std::span<const search::ImageId> ids,
+                                                               std::span<const search::ImageId> scans) const {
+  std::set<search::ImageId> all(scans.begin(), scans.end());
+  for (const std::span<const search::ImageId> images : {ids, scans}) {
+    for (const search::ImageId id : images) {
+      const std::vector<search::ImageId> before = find(scans_mark_of(id));
+      all.insert(before.begin(), before.end());
+    }
+  }
+  std::erase_if(all, [&](search::ImageId id) { return std::ranges::count(ids, id) > 0; });
+  return {all.begin(), all.end()};
+}
+
 void PublishedFiles::set_mark(uint64_t mark, const std::string& id, bool is_set) {
   const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
   if (parsed && by_fingerprint_.contains(mark) != is_set) {
@@ -389,6 +388,9 @@ bool PublishedFiles::was_withdrawn(const std::string& id) const {
 void PublishedFiles::note_replaced(const std::string& id, const std::set<std::string>& names,
                                    const Replacement& replacement) {
   const std::lock_guard lock(mutex_);
+  if (const State* listed = state_listed_as(id, replacement.name)) {
+    set_mark(listing_mark_of(*listed, id), id, true);
+  }
   std::set<std::string>& lost = names_lost_in_this_run_[id];
   lost.insert(replacement.name);
   const std::optional<search::ImageId> parsed = search::ImageId::parse(id);
@@ -428,6 +430,10 @@ bool PublishedFiles::was_replaced_after_removal(const std::string& id) const {
   const auto found = replaced_in_this_run_.find(id);
   return found != replaced_in_this_run_.end() ? found->second && found->second->follows_removal
                                               : has_detail(id, removal_mark_of(id));
+}
+
+bool PublishedFiles::was_replaced_in(const State& state, const std::string& id) const {
+  return by_fingerprint_.contains(listing_mark_of(state, id));
 }
 
 // One that stands before the image's mark belongs to an earlier replacement.

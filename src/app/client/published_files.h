@@ -14,6 +14,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "app/client/file_trails.h"
 #include "runtime/hash.h"
 #include "search/image_id.h"
 
@@ -31,11 +32,21 @@ class PublishedFiles {
     size_t order = 0;
   };
 
+  // A hard link, as it was last published.
+  struct Link {
+    std::filesystem::path last_path;
+    const State* last_state = nullptr;
+    uint64_t origin = 0;
+  };
+
   // In $XDG_CACHE_HOME/mosaic or ~/.cache/mosaic.
   PublishedFiles();
 
   // Changes whenever the file is written or replaced.
   static uint64_t fingerprint(const std::filesystem::path& file);
+
+  // For each file of a sync, before other threads ask.
+  void note_present(const std::filesystem::path& file) { trails_.note_present(file); }
 
   // An id for each page, or none.
   std::vector<search::ImageId> find(uint64_t fingerprint) const;
@@ -52,6 +63,13 @@ class PublishedFiles {
   const State* last_state_of_moved(const std::filesystem::path& file) const;
   // Where it was then, or an empty path.
   std::filesystem::path last_path_of_moved(const std::filesystem::path& file) const;
+  // Wherever it has been published from, the latest first.
+  std::vector<std::filesystem::path> paths_of_moved(const std::filesystem::path& file) const;
+  // Whether this very file was last published from another path.
+  bool has_moved(const std::filesystem::path& file) const { return trails_.has_moved(file); }
+  // The links that the file may be, if that cannot be told. What is said of it as a moved file is then a guess.
+  std::vector<Link> rival_links_of(const std::filesystem::path& file) const;
+  bool was_last_named(const Link& link, const std::string& name) const;
   // The last state in which the file at this path had that name, or null.
   const State* state_named(const std::filesystem::path& file, const std::string& name) const;
   // Whether that was the name of `last_state_of_moved`.
@@ -88,6 +106,13 @@ class PublishedFiles {
   void note_stand_in(search::ImageId id, std::span<const search::ImageId> removed);
   std::vector<search::ImageId> stood_in_for(search::ImageId id) const;
 
+  // A file that holds `ids` has held these before, in their place. Theirs are handed on too, so they outlast any number
+  // of moves and rescans.
+  void note_earlier_scans(std::span<const search::ImageId> ids, std::span<const search::ImageId> scans);
+  // What is noted for `ids` and `scans`, and `scans` themselves, without `ids`.
+  std::vector<search::ImageId> all_earlier_scans(std::span<const search::ImageId> ids,
+                                                 std::span<const search::ImageId> scans) const;
+
   // The network does not tell a name that a picture has left from that of a second file with the same picture.
   void note_left(const std::string& id, const std::string& name, bool has_left);
   bool has_left(const std::string& id, const std::string& name) const;
@@ -111,12 +136,13 @@ class PublishedFiles {
   // Of the replacement that `was_replaced` tells of.
   bool was_replaced_under(const std::string& id, const std::string& name) const;
   bool was_replaced_after_removal(const std::string& id) const;
+  // Whether an earlier run replaced the listing that the image had in that state, whatever other names it has.
+  bool was_replaced_in(const State& state, const std::string& id) const;
 
  private:
   void load(const std::filesystem::path& log, bool has_current_ids);
   void set_mark(uint64_t mark, const std::string& id, bool is_set);
   const State* state_of(uint64_t origin) const;
-  std::vector<uint64_t> own_origins_of(const std::filesystem::path& file) const;
   bool has_detail(const std::string& id, uint64_t detail) const;
   void append(const std::string& lines);
 
@@ -128,8 +154,7 @@ class PublishedFiles {
   std::unordered_multimap<uint64_t, size_t> earlier_by_origin_;
   std::unordered_map<uint64_t, size_t> by_image_;
   std::unordered_map<uint64_t, size_t> first_by_image_;
-  // For each origin that moves with its file, the last path.
-  std::unordered_map<uint64_t, std::string> places_;
+  FileTrails trails_;
   std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;
   std::unordered_map<std::string, std::optional<Replacement>> replaced_in_this_run_;
