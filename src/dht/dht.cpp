@@ -9,6 +9,7 @@
 #include "dht/placement/forced_recovery.h"
 #include "dht/placement/founding.h"
 #include "dht/placement/leaving.h"
+#include "dht/placement/leftovers.h"
 #include "dht/placement/self_check.h"
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
@@ -97,6 +98,7 @@ struct Dht::Parts {
         self_check(context, replicas, leases, lateness, surveyor),
         roll_call(context, replicas),
         recovery(context, replicas, surveyor),
+        leftovers(context, replicas),
         reconfigurer(context, replicas, leases, lateness, loads, surveyor),
         balancer(context, replicas, loads, reconfigurer),
         filler(context, replicas, [this] { reconfigurer.review_soon(); }),
@@ -167,6 +169,7 @@ struct Dht::Parts {
       lateness.tick();
       self_check.tick();
       recovery.tick();
+      leftovers.tick();
       leases.beat();
       send_trials(replicas, lateness);
       filler.tick();
@@ -235,6 +238,7 @@ struct Dht::Parts {
   SelfCheck self_check;
   RollCall roll_call;
   ForcedRecovery recovery;
+  Leftovers leftovers;
   Reconfigurer reconfigurer;
   Balancer balancer;
   Filler filler;

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import kill, ranges, settle, start
 from .timing import each, until
 
@@ -27,9 +27,7 @@ def held_by(peer, views, saved):
 
 
 @takes_minutes(1)
-@pytest.mark.parametrize(
-    "case", [pytest.param("dropped", marks=open_bug("recover-ignores-a-dropped-survivor", sometimes=True)), "control"]
-)
+@pytest.mark.parametrize("case", ["dropped", "control"])
 def test_recover_keeps_what_a_running_survivor_holds(site, case):
     *others, away = peers = site.found(7)
     saved = away.save_numbered(range(60))

@@ -130,9 +130,10 @@ void Leases::add_routine_claims(Round& round, Replica& replica) {
       return;
     }
   }
-  const bool unsure = config.seat_of(context_.self) ? replica.outdated() || !replica.place() : context_.leaving;
+  const bool unsure = replica.is_leftover() ||
+                      (config.seat_of(context_.self) ? replica.outdated() || !replica.place() : context_.leaving);
   if (now - replica.last_contact() >= (unsure ? kLease : kOrphanedAfter) &&
-      (replica.binds(context_.self) || has_lone_copy(context_, config))) {
+      (replica.binds(context_.self) || replica.is_leftover() || has_lone_copy(context_, config))) {
     replica.note_contact(now);
     for (const transport::Contact& contact : replicas_.contacts(config)) {
       claim(round, replica, contact);

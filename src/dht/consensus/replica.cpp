@@ -46,6 +46,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     noted_.set_copy_current_at(earlier->noted_.copy_current_at());
     whole_through_ = earlier->whole_through();
     predates_run_ = earlier->predates_run_;
+    is_leftover_ = earlier->is_leftover_;
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {

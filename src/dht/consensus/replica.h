@@ -125,6 +125,9 @@ class Replica {
   // Whether the store refuses the range's writes.
   void set_unfit(bool unfit) { holding_.unfit = unfit && holds(); }
   bool unfit() const { return holding_.unfit; }
+  // The range has no more use for the copy, but a forced recovery may. Until it is deleted, nothing is filled into it.
+  bool is_leftover() const { return is_leftover_; }
+  void set_leftover(bool is_leftover) { is_leftover_ = is_leftover; }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten.
   bool is_stale(std::chrono::sys_seconds calendar) const;
   // Call it about once a second. Returns whether to save the note.
@@ -189,6 +192,7 @@ class Replica {
   std::optional<Epoch> whole_through_;
   bool intact_ = true;
   bool predates_run_ = false;
+  bool is_leftover_ = false;
 };
 
 }  // namespace mosaic::dht

@@ -62,6 +62,8 @@ void Replicas::load_notes() {
     if (!replica.outdated()) {
       publish_route(replica);
       drop_unneeded_data(replica);
+    } else if (!replica.binds(context_.self)) {
+      give_up_copy(replica);
     }
   }
 }
@@ -134,11 +136,18 @@ void Replicas::adopt_if_newer(const Config& config) {
   }
   std::optional<Replica> earlier = carve(config.range);
   const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
+  const bool has_handed_over = context_.leaving || (earlier && earlier->resigned());
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
   // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten. A wrong
   // calendar costs a longer fill or some dead postings, and nothing that recovery needs.
   if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
-    drop_copy(replica);
+    give_up_copy(replica);
+  }
+  // Writes may come at once.
+  if (replica.holds() && config.first_holder() != nullptr) {
+    drop_leftover(replica);
+  } else if (config.lists(context_.self)) {
+    replica.set_leftover(false);
   }
   // It names this run, so it was decided after the last restart of all.
   if (config.range.contains(Lineage::kAnchor) && replica.place() && !config.is_rebuilt()) {
@@ -147,6 +156,9 @@ void Replicas::adopt_if_newer(const Config& config) {
   save(replica);
   publish_route(replica);
   drop_unneeded_data(replica);
+  if (has_handed_over) {
+    drop_leftover(replica);
+  }
   confirmer_.epoch_changed(config.range);
   on_change_(replica, before);
 }
@@ -239,16 +251,22 @@ void Replicas::drop_unneeded_data(Replica& replica) {
       mine && (config.members[*mine].holds() || config.members[*mine].suspended || serving < kMinCopies ||
                (serving < kHolders && context_.now() - replica.known_since(*mine) < time_to_keep_copy(config)));
   if (!may_hold) {
-    drop_copy(replica);
+    give_up_copy(replica);
   }
 }
 
-void Replicas::drop_copy(Replica& replica) {
+void Replicas::give_up_copy(Replica& replica) {
   if (replica.config().lists(context_.self) || (!replica.holds() && must_keep_lone_copy(context_, replica.config()))) {
+    replica.set_leftover(false);
     return;
   }
   replica.note_deletion();
-  if (context_.store.bytes_in(replica.config().range) > 0) {
+  replica.set_leftover(context_.store.bytes_in(replica.config().range) > 0);
+}
+
+void Replicas::drop_leftover(Replica& replica) {
+  if (replica.is_leftover()) {
+    replica.set_leftover(false);
     context_.store.drop(replica.config().range);
   }
 }

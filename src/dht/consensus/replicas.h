@@ -31,7 +31,7 @@ class Replicas : public ReplicaView {
   Replica* at(Range range, Epoch epoch);
   Replica* at(const Config& config) { return at(config.range, config.epoch); }
 
-  // Takes in a decided configuration, unless something as new is known. Deletes data that is no longer needed.
+  // Takes in a decided configuration, unless something as new is known. Gives up data that is no longer needed.
   void adopt(const Config& config);
   void adopt(const wire::Configs& configs);
   // Adopts the configurations, and tells their members and `others`.
@@ -45,6 +45,8 @@ class Replicas : public ReplicaView {
   void save(const Replica& replica);
   // False if the store refuses the entries, which makes a holder unfit.
   bool store(Replica& replica, const Batch& entries);
+  // Deletes the copy, if it is a leftover.
+  void drop_leftover(Replica& replica);
 
   // Call it about once a second.
   void tick();
@@ -68,8 +70,8 @@ class Replicas : public ReplicaView {
   // For a witness of a range that has three serving holders.
   Duration time_to_keep_copy(const Config& config) const;
   void drop_unneeded_data(Replica& replica);
-  // Unless recovery may need it.
-  void drop_copy(Replica& replica);
+  // Makes it a leftover, unless the range's history lists it.
+  void give_up_copy(Replica& replica);
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
   Task<> tell(transport::Contact contact, std::string configs);

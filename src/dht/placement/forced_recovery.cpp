@@ -26,6 +26,31 @@ Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch e
   return rebuilt;
 }
 
+// Whether the listed disks that are present have all that any dropped holder was sent. The first set has everything
+// from before the history began. A recovery's sets are single disks, which have that only together.
+bool has_lost_nothing_old(const Config& config, const std::vector<PeerInfo>& present) {
+  const auto is_present = [&](const PeerInfo& peer) {
+    return std::ranges::binary_search(present, peer.id, {}, &PeerInfo::id);
+  };
+  return !config.history.empty() && std::ranges::all_of(config.history, [&](const DiskSet& set) {
+    const bool has_old_writes = &set == &config.history.front() || set.size() == 1;
+    return !has_old_writes || std::ranges::any_of(set, is_present);
+  });
+}
+
+// A stale copy can bring back what was removed since, so it is read only if no newer one stands in for it.
+std::vector<PeerInfo> survivors_of(const Config& config, const Muster::Findings& findings) {
+  const Muster::Copies copies = findings.copies_of(config.range);
+  const bool needs_stale_copies = !has_lost_nothing_old(config, findings.present);
+  std::vector<PeerInfo> survivors;
+  std::ranges::copy_if(findings.present, std::back_inserter(survivors), [&](const PeerInfo& peer) {
+    const bool has_copy = copies.contains(peer.id);
+    const bool is_stale = has_copy && copies.at(peer.id);
+    return config.lists(peer) || ((config.seat_of(peer) || has_copy) && (needs_stale_copies || !is_stale));
+  });
+  return survivors;
+}
+
 // REQUIRES: the peers are in ring order.
 std::vector<PeerInfo> neighbours_of(Range range, std::vector<PeerInfo> peers) {
   std::ranges::rotate(peers,
@@ -125,14 +150,12 @@ Task<bool> ForcedRecovery::is_stuck(Muster::Known range, const std::vector<PeerI
   co_return replicas_.at(config) != nullptr && !(config.is_quorum(survey.answered()) && has_data);
 }
 
-void ForcedRecovery::rebuild(const Config& config, const std::vector<PeerInfo>& present) {
-  std::vector<PeerInfo> survivors;
-  std::ranges::copy_if(present, std::back_inserter(survivors),
-                       [&](const PeerInfo& peer) { return config.seat_of(peer) || config.lists(peer); });
+void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findings) {
+  std::vector<PeerInfo> survivors = survivors_of(config, findings);
   context_.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from the disks of {} peers",
                                         config.range.text(), survivors.size()));
   if (survivors.empty()) {
-    survivors = neighbours_of(config.range, present);
+    survivors = neighbours_of(config.range, findings.present);
   }
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = config.epoch + kEpochLeap + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
@@ -197,7 +220,7 @@ Task<Recovery> ForcedRecovery::run() {
   Recovery recovery;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (stuck[i]) {
-      rebuild(ranges[i].config, findings.present);
+      rebuild(ranges[i].config, findings);
       recovery.rebuilt.push_back(ranges[i].config.range);
     }
   }

@@ -64,7 +64,18 @@ struct Muster::Round {
   uint64_t highest_root = 0;
   std::set<Range> served;
   std::map<Range, Known> known;
+  std::map<Range, Copies> copies;
 };
+
+Muster::Copies Muster::Findings::copies_of(Range range) const {
+  Copies found;
+  for (uint8_t depth = 0; depth <= range.depth; ++depth) {
+    if (const auto around = copies.find(Range::around(range.first, depth)); around != copies.end()) {
+      found.insert(around->second.begin(), around->second.end());
+    }
+  }
+  return found;
+}
 
 Muster::Muster(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
   context_.rpc.serve(method::kMuster, [this](const transport::Request& request) {
@@ -102,6 +113,11 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
     if (reply.served_size() == kMaxRangesInMessage || (is_asked && !add_to_page(config, page))) {
       reply.set_resume(static_cast<uint64_t>(first));
       break;
+    }
+    if (is_asked && context_.store.bytes_in(config.range) > 0) {
+      wire::MusterReply::Copy& copy = *reply.add_copies();
+      *copy.mutable_range() = to_wire(config.range);
+      copy.set_stale(replica.is_stale(context_.clock().calendar_time()));
     }
     // A lease proves a majority, which is no quorum where all must agree.
     if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first) && !config.unanimous) {
@@ -148,6 +164,9 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
     }
     keep_newest(reply->decided(), false, round->known);
     keep_newest(reply->outdated(), true, round->known);
+    for (const wire::MusterReply::Copy& copy : reply->copies()) {
+      round->copies[from_wire(copy.range())][peer.id] = copy.stale();
+    }
     if (reply->resume() == 0) {
       round->finished.insert(peer.id);
       break;
@@ -207,6 +226,7 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   }
   findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
   findings.known = round->known;
+  findings.copies = round->copies;
   co_return findings;
 }
 

@@ -17,6 +17,8 @@ class Muster {
     // See Replica::outdated.
     bool outdated = false;
   };
+  // The peers that have any data of a range, each with whether that is stale. See Replica::is_stale.
+  using Copies = std::map<PeerId, bool>;
   struct Findings {
     // In ring order.
     std::vector<PeerInfo> present;
@@ -30,6 +32,11 @@ class Muster {
     std::map<Key, Route> routes;
     // The newest that any of them knows of each range that overlaps those parts.
     std::map<Range, Known> known;
+    // Under the ranges that the peers know them as.
+    std::map<Range, Copies> copies;
+
+    // REQUIRES: none of `known` is narrower.
+    Copies copies_of(Range range) const;
   };
 
   Muster(Context& context, Replicas& replicas);

@@ -106,6 +106,10 @@ Task<> Filler::fill(Range range, Epoch admitted) {
   Epoch disks_read_in = 0;
   int tries = 0;
   while (const Replica* replica = filling(range, admitted)) {
+    if (replica->is_leftover()) {
+      co_await Sleep(context_.clock(), kFirstRetryPause);
+      continue;
+    }
     const Config config = replica->config();
     std::vector<PeerInfo> sources = config.peers(Role::serving);
     bool complete = false;

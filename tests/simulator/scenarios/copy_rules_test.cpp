@@ -181,6 +181,14 @@ TEST_F(CopyRules, DroppedHolderKeepsItsDataWhileItIsListed) {
   ++next.epoch;
   next.record_holders();
   announce(next);
+  world.run_for(30s);
+  EXPECT_TRUE(stores_value()) << "no holder has shown that it is still there";
+  script<wire::Config>(puppets.front(), method::kSurvey, [this](const wire::Config&) {
+    wire::SurveyReply reply;
+    *reply.mutable_peer() = to_wire(puppets.front().info);
+    return reply;
+  });
+  world.run_for(5s);
   EXPECT_FALSE(stores_value());
 }
 
