@@ -7,8 +7,7 @@
 
 **Fix.** It repeats, up to four times, while the directory or a configuration in an answer names an address that it has not asked.
 
-**What remains.** A peer that starts only after it was asked counts as missing. The same tester once saw `recover`, at a peer that reached two of six live others, leave four ranges stuck on its own side.
-That was not looked into. A likely cause is that their leases came from the peers that the new root then shut out.
+**What remains.** A peer that starts only after it was asked counts as missing. The same tester also saw [`recover` across broken paths](recover-across-broken-paths.md) go wrong.
 
 **Cost.** Up to 3 s more for each pass that names a dead peer, and one more call to every survivor.
 

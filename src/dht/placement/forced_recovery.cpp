@@ -98,6 +98,21 @@ std::optional<Recovery> check_for_unread_disk(const Lineage& lineage, const std:
                       latest->address.text())};
 }
 
+// A refusal, if the recovery would shut out a peer that is known to be running, or rebuild a range without its disk.
+std::optional<Recovery> check_for_broken_path(const Muster::Findings& findings, const std::vector<Config>& stuck,
+                                              bool draws_root) {
+  for (const Muster::Unreached& one : findings.unreached) {
+    const auto is_needed = [&](const Config& config) { return config.seat_of(one.peer) || config.lists(one.peer); };
+    if (draws_root || std::ranges::any_of(stuck, is_needed)) {
+      return Recovery{.failure = fmt::format(
+                          "nothing was rebuilt, since the peer at {} does not answer this one, though the peer at {} "
+                          "hears it. Run this again once that path works, or at a peer that reaches all the survivors",
+                          one.peer.address.text(), one.heard_by.text())};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void ForcedRecovery::divide(Range part, const Muster::Findings& findings, std::vector<Muster::Known>& ranges) const {
@@ -184,13 +199,17 @@ Task<Recovery> ForcedRecovery::run() {
   for (const Muster::Known& range : ranges) {
     verdicts.push_back(is_stuck(range, &findings.present));
   }
-  const std::vector<bool> stuck = co_await when_all(context_.clock(), std::move(verdicts));
+  const std::vector<bool> are_stuck = co_await when_all(context_.clock(), std::move(verdicts));
 
+  std::vector<Config> stuck;
   double stuck_share = 0;
   for (size_t i = 0; i < ranges.size(); ++i) {
-    stuck_share += stuck[i] ? std::exp2(-ranges[i].config.range.depth) : 0;
+    if (are_stuck[i]) {
+      stuck.push_back(ranges[i].config);
+      stuck_share += std::exp2(-ranges[i].config.range.depth);
+    }
   }
-  if (stuck_share == 0) {
+  if (stuck.empty()) {
     co_return Recovery{};
   }
   if (lineage.root() != former_root) {
@@ -201,6 +220,9 @@ Task<Recovery> ForcedRecovery::run() {
   }
   // The network may then be living on out of reach, and the new epochs must never outrank its own.
   const uint64_t new_root = stuck_share >= 0.5 ? findings.root : 0;
+  if (std::optional<Recovery> refusal = check_for_broken_path(findings, stuck, new_root != 0)) {
+    co_return *refusal;
+  }
   // Also without a new root: to a peer that has lost its line meanwhile, every range has seemed stuck.
   if (const std::optional<Address> silent = co_await muster_.invite(findings.present, new_root)) {
     co_return given_up_for(*silent);
@@ -218,11 +240,9 @@ Task<Recovery> ForcedRecovery::run() {
         findings.present.size()));
   }
   Recovery recovery;
-  for (size_t i = 0; i < ranges.size(); ++i) {
-    if (stuck[i]) {
-      rebuild(ranges[i].config, findings);
-      recovery.rebuilt.push_back(ranges[i].config.range);
-    }
+  for (const Config& config : stuck) {
+    rebuild(config, findings);
+    recovery.rebuilt.push_back(config.range);
   }
   if (const std::optional<Address> silent = co_await muster_.recall(findings.present, new_root)) {
     recovery.failure = fmt::format(

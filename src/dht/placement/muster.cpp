@@ -10,6 +10,8 @@ namespace mosaic::dht {
 namespace {
 
 constexpr Duration kTimeout = 3s;
+// So a promise that outlasts a call in vain was given after that call began.
+static_assert(kTrustedLease < kTimeout);
 // Enough for a restart.
 constexpr Duration kTimeoutOnceHeard = 15s;
 static_assert(kTimeoutOnceHeard < Lineage::kInvitationsLast);
@@ -53,6 +55,19 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
   }
 }
 
+std::map<PeerId, PeerInfo> promising_voters(const Replicas& replicas, Time now) {
+  std::map<PeerId, PeerInfo> voters;
+  for (const Replica& replica : replicas.all() | std::views::values) {
+    for (size_t place = 0; place < replica.config().members.size(); ++place) {
+      if (const std::optional<Time> granted = replica.granted_at(place); granted && now < *granted + kTrustedLease) {
+        const PeerInfo& voter = replica.config().members[place].peer;
+        voters[voter.id] = voter;
+      }
+    }
+  }
+  return voters;
+}
+
 }  // namespace
 
 struct Muster::Round {
@@ -65,6 +80,7 @@ struct Muster::Round {
   std::set<Range> served;
   std::map<Range, Known> known;
   std::map<Range, Copies> copies;
+  std::map<PeerId, Unreached> heard;
 };
 
 Muster::Copies Muster::Findings::copies_of(Range range) const {
@@ -104,6 +120,11 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   wire::MusterReply reply;
   reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
+  if (!question.ranges().empty() && question.from() == 0) {
+    for (const auto& [id, voter] : promising_voters(replicas_, context_.now())) {
+      *reply.add_heard() = to_wire(voter);
+    }
+  }
   for (const auto& [first, replica] :
        std::ranges::subrange(replicas_.all().lower_bound(Key{question.from()}), replicas_.all().end())) {
     const Config& config = replica.config();
@@ -147,6 +168,7 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
   });
   std::ranges::for_each(replicas_.all() | std::views::values, add_named, &Replica::config);
   std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
+  std::ranges::for_each(round.heard | std::views::values, add, &Unreached::peer);
   std::vector<transport::Contact> found;
   std::ranges::copy(contacts | std::views::values, std::back_inserter(found));
   return found;
@@ -166,6 +188,10 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
     keep_newest(reply->outdated(), true, round->known);
     for (const wire::MusterReply::Copy& copy : reply->copies()) {
       round->copies[from_wire(copy.range())][peer.id] = copy.stale();
+    }
+    for (const wire::Peer& heard : reply->heard()) {
+      const PeerInfo voter = from_wire(heard);
+      round->heard[voter.id] = {.peer = voter, .heard_by = peer.address};
     }
     if (reply->resume() == 0) {
       round->finished.insert(peer.id);
@@ -219,6 +245,7 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
     *round->question.add_ranges() = to_wire(range);
   }
   std::ranges::copy(round->present | std::views::values, std::back_inserter(findings.present));
+  round->heard.clear();
   findings.silent = co_await ask_again(findings.present, round);
   // As the runs that they are now.
   for (PeerInfo& peer : findings.present) {
@@ -227,6 +254,8 @@ Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
   findings.known = round->known;
   findings.copies = round->copies;
+  std::ranges::copy_if(round->heard | std::views::values, std::back_inserter(findings.unreached),
+                       [&](const Unreached& one) { return !round->present.contains(one.peer.id); });
   co_return findings;
 }
 

@@ -19,9 +19,15 @@ class Muster {
   };
   // The peers that have any data of a range, each with whether that is stale. See Replica::is_stale.
   using Copies = std::map<PeerId, bool>;
+  struct Unreached {
+    PeerInfo peer;
+    Address heard_by;
+  };
   struct Findings {
     // In ring order.
     std::vector<PeerInfo> present;
+    // They did not answer, though a peer that did has heard from them since.
+    std::vector<Unreached> unreached;
     // One of them that answered only at first. Nothing else is then complete.
     std::optional<Address> silent;
     // Higher than any that a recovery has given or offered to them.

@@ -276,6 +276,29 @@ TEST(ForcedRecovery, JustAfterAStartAsksThePeersThatHaveJoinedSince) {
   }
 }
 
+// The number of peers, and how many of the others the recovering one reaches.
+class BrokenPaths : public ::testing::TestWithParam<std::pair<size_t, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(Peers, BrokenPaths,
+                         ::testing::Values(std::pair(7, 1), std::pair(7, 2), std::pair(12, 4), std::pair(12, 6)));
+
+TEST_P(BrokenPaths, MakeARecoveryRefuseToLeaveOutPeersThatOthersHear) {
+  const auto [size, reached] = GetParam();
+  TestNetwork network(size);
+  network.put_many(100);
+  TestPeer& recoverer = network.peers[0];
+  for (const TestPeer& peer : network.peers | std::views::drop(1 + reached)) {
+    network.world.fabric().partition({recoverer.host.address()}, {peer.host.address()});
+  }
+  network.world.run_for(10s);
+  const Recovery recovery = network.world.run(recoverer.dht().force_recovery());
+  EXPECT_TRUE(recovery.rebuilt.empty());
+  EXPECT_NE(recovery.failure.value_or("").find("hears it"), std::string::npos);
+  network.world.fabric().heal();
+  network.settle(120s);
+  network.expect_nothing_lost();
+  network.put_many(100);
+}
+
 TEST(ForcedRecovery, FailsAtAPeerThatHasNotJoined) {
   TestNetwork network(4);
   std::ranges::for_each(network.live(), &TestPeer::kill);
