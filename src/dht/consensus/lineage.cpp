@@ -228,7 +228,7 @@ bool Lineage::works_with(PeerId peer) const {
 }
 
 bool Lineage::has_nobody_to_ask() const {
-  return context_.options.contacts.empty() || (!has_met_kin_ && context_.now() - started_ >= kTimeToMeetKin);
+  return context_.options.contacts.empty() || context_.now() - started_ >= kTimeToMeetKin;
 }
 
 bool Lineage::is_in_this_run(uint64_t ms_ago) const {
@@ -239,8 +239,11 @@ bool Lineage::should_follow(const wire::LineageStatement& other, const Heard& he
   const wire::Lineage& theirs = other.lineage();
   const bool is_empty = replicas_.empty() && !context_.directory.has_routes();
   if (is_blank(own_)) {
+    // After a restart of all, a small network is confirmed only once this peer has voted. A working one calls sooner.
+    const bool is_network =
+        heard.is_confirmed || (is_in_this_run(other.upheld_ms_ago()) && context_.now() - started_ >= kTimeToMeetKin);
     // Data without a lineage may be of any network, and only its peers' ids tell which. It missed any recovery.
-    return is_empty ? heard.was_asked || knows(PeerId{other.peer()}) || (heard.is_confirmed && has_nobody_to_ask())
+    return is_empty ? heard.was_asked || knows(PeerId{other.peer()}) || (is_network && has_nobody_to_ask())
                     : !theirs.is_recovered() && knows(PeerId{other.peer()});
   }
   // It joined while a recovery was under way, too late for the muster.

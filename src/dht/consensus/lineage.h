@@ -98,7 +98,7 @@ class Lineage final : public transport::LineageCheck {
   bool knows(PeerId peer) const;
   // Whether the peer is in a range with this one. For a peer in none, whether it knows the other.
   bool works_with(PeerId peer) const;
-  // Its invite names only itself, as the founder's does, or peers that do not answer.
+  // Its invite names only itself, as the founder's does, or peers that have given it no lineage.
   bool has_nobody_to_ask() const;
   // Whether what another peer says has happened so long ago lies within this run. Zero stands for never.
   bool is_in_this_run(uint64_t ms_ago) const;

@@ -628,6 +628,35 @@ TEST(Lineages, AnEmptyFolderDoesNotFollowAPeerThatIsTurnedAway) {
   EXPECT_TRUE(newcomer.dht().status().ready);
 }
 
+TEST(Lineages, AnEmptyFolderWithNobodyToAskComesThroughARestartOfAll) {
+  for (const size_t size : {3, 4, 5, 6}) {
+    TestNetwork network(size);
+    network.put_many(20);
+    const Peers all = network.live();
+    // The first time the lineage has no mark.
+    for (TestPeer* emptied : {all.front(), all.back()}) {
+      stop(all);
+      emptied->disk = {};
+      knock_at(*emptied, {});
+      start(all);
+      network.settle();
+      network.expect_nothing_lost();
+      network.put_many(5);
+    }
+  }
+}
+
+TEST(Lineages, AnEmptyFolderWithNobodyToAskDoesNotFollowALoneCaller) {
+  TestNetwork network(5);
+  const Peers all = network.live();
+  stop(all);
+  all.front()->disk = {};
+  knock_at(*all.front(), {});
+  start({all.front(), all.back()});
+  network.world.run_for(60s);
+  EXPECT_EQ(all.front()->dht().lineage().digest(), 0);
+}
+
 TEST(Lineages, NothingIsAcknowledgedAfterARestartOfAllUntilItsMarkIsDecided) {
   TestNetwork network(40);
   std::set<Address> voters;
