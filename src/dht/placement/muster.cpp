@@ -55,6 +55,13 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
   }
 }
 
+template <typename Peers>
+std::vector<transport::Contact> contacts_of(const Peers& peers) {
+  std::vector<transport::Contact> contacts;
+  std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
+  return contacts;
+}
+
 std::map<PeerId, PeerInfo> promising_voters(const Replicas& replicas, Time now) {
   std::map<PeerId, PeerInfo> voters;
   for (const Replica& replica : replicas.all() | std::views::values) {
@@ -208,9 +215,7 @@ Task<> Muster::ask_all(std::vector<transport::Contact> contacts, Round* round) {
 Task<std::optional<Address>> Muster::ask_again(std::vector<PeerInfo> peers, Round* round) {
   round->timeout = kTimeoutOnceHeard;
   round->finished.clear();
-  std::vector<transport::Contact> contacts;
-  std::ranges::transform(peers, std::back_inserter(contacts), &PeerInfo::contact);
-  co_await ask_all(std::move(contacts), round);
+  co_await ask_all(contacts_of(peers), round);
   const auto silent =
       std::ranges::find_if(peers, [&](const PeerInfo& peer) { return !round->finished.contains(peer.id); });
   co_return silent == peers.end() ? std::nullopt : std::optional(silent->address);
@@ -271,7 +276,13 @@ Task<Muster::Findings> Muster::call() {
     std::ranges::transform(contacts, std::inserter(round.asked, round.asked.end()), &transport::Contact::address);
     round.question.Clear();
     round.timeout = kTimeout;
+    const Time began = context_.now();
     co_await ask_all(std::move(contacts), &round);
+    // The first answers may have rested on promises of the peers that have kept it waiting.
+    if (context_.now() - began >= kTrustedLease && !round.served.empty()) {
+      round.served.clear();
+      co_await ask_all(contacts_of(round.present | std::views::values), &round);
+    }
     findings = co_await ask_for_unserved(&round);
   }
   co_return findings;

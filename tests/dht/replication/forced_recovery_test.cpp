@@ -276,6 +276,17 @@ TEST(ForcedRecovery, JustAfterAStartAsksThePeersThatHaveJoinedSince) {
   }
 }
 
+TEST(ForcedRecovery, JustAfterTheDeathsRebuildsTheRangesWhoseLeasesWereStillRunning) {
+  TestNetwork network(5);
+  network.put_many(100);
+  std::ranges::for_each(network.peers | std::views::drop(2), &TestPeer::kill);
+  ASSERT_EQ(network.world.run(network.peers[0].dht().force_recovery()).failure, std::nullopt);
+  network.add();
+  network.add();
+  network.settle(120s);
+  network.expect_nothing_lost();
+}
+
 // The number of peers, and how many of the others the recovering one reaches.
 class BrokenPaths : public ::testing::TestWithParam<std::pair<size_t, size_t>> {};
 INSTANTIATE_TEST_SUITE_P(Peers, BrokenPaths,
