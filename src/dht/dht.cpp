@@ -14,6 +14,7 @@
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
+#include "dht/replication/overruled_copies.h"
 #include "dht/replication/replicator.h"
 #include "dht/replication/trials.h"
 #include "runtime/hash.h"
@@ -109,6 +110,7 @@ struct Dht::Parts {
                 }),
         replicator(context, replicas, lateness, detours),
         writer(context, detours),
+        overruled_copies(context, replicas, writer),
         hubs(context, writer, admission) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
@@ -170,6 +172,7 @@ struct Dht::Parts {
       self_check.tick();
       recovery.tick();
       leftovers.tick();
+      overruled_copies.tick();
       leases.beat();
       send_trials(replicas, lateness);
       filler.tick();
@@ -245,6 +248,7 @@ struct Dht::Parts {
   Detours detours;
   Replicator replicator;
   Writer writer;
+  OverruledCopies overruled_copies;
   Hubs hubs;
   bool was_ready = false;
   TaskScope tasks;
