@@ -294,7 +294,8 @@ def test_a_restart_does_not_revive_an_invitation(site):
     # The invitations go out after 6 s, and the new root once all have replied.
     time.sleep(4.5)
     follower.pause()
-    time.sleep(4.5)
+    # A round of 3 s or more would be repeated, and then fail before the root is taken.
+    time.sleep(3)
     invited.kill()
     follower.resume()
     done = finish(recovery)
