@@ -51,6 +51,9 @@ void FileListings::read() {
 void FileListings::look() {
   const Json catalogue = worker_.peer.listings(name_);
   const PublishedFiles::State* last = published_.last_state(file_.path);
+  // An earlier version's cache has no last states, and no names.
+  const PublishedFiles::State* last_listed =
+      last == nullptr ? find_last_listed_state(catalogue, Json::array()) : nullptr;
   pages.clear();
   for (const search::ImageId id : ids) {
     const Json record = worker_.peer.own_record(id.text(), name_);
@@ -72,6 +75,7 @@ void FileListings::look() {
     page.stays_removed = page.stays_removed || (rules_.keeps_removals && page.has_lost_last_name && !page.is_listed());
     page.has_arrived = page.is_new() || last == nullptr || std::ranges::count(last->ids, id) == 0 ||
                        published_.has_left(page.id, name_);
+    page.predates_moves = page.is_listed() && last_listed != nullptr && std::ranges::count(last_listed->ids, id) > 0;
     std::copy_if(listings.begin(), listings.end(), std::back_inserter(page.other_listings),
                  [&](const Json& one) { return one != page.listing; });
     page.later_listings = std::find(listings.begin(), listings.end(), page.listing) - listings.begin();

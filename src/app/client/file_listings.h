@@ -46,6 +46,8 @@ struct Page {
   bool has_arrived = false;
   // Other files hold it too, and it has its `source` from the document that it has moved with.
   bool follows_its_document = false;
+  // An earlier version listed it from this path last, and moved no texts. So `source` only fills those that are empty.
+  bool predates_moves = false;
   Proof proof = Proof::position;
   // It has a listing of ours, or had one until this command replaced it.
   bool is_published_under_any_name = false;
@@ -176,6 +178,7 @@ class FileListings : public FileContents {
   bool is_gone_from(const std::string& id, const std::string& name, const FolderSurvey& survey) const;
   Json listing_at_last_path(const Page& page) const;
   Json find_source(const Page& page, const FolderSurvey& survey) const;
+  Json find_texts_left_behind(const Page& page, const FolderSurvey& survey) const;
   void follow_document(const FolderSurvey& survey);
   bool differ_in_texts(const Json& listing, const Json& other) const;
   bool may_hand_on_texts() const;

@@ -226,6 +226,9 @@ Json FileListings::find_source(const Page& page, const FolderSurvey& survey) con
   if (page.is_listed() && (!page.has_arrived || survey.holders(page.id) > 1)) {
     return nullptr;
   }
+  if (page.predates_moves) {
+    return find_texts_left_behind(page, survey);
+  }
   // Documents may share a page, such as a cover sheet.
   const PublishedFiles::State* latest = published_.latest_state_with(page.id);
   const PublishedFiles::State* last = published_.last_state(file_.path);
@@ -244,6 +247,20 @@ Json FileListings::find_source(const Page& page, const FolderSurvey& survey) con
   const auto later = std::span(page.other_listings).first(page.later_listings);
   const auto found = std::ranges::min_element(later, {}, doubt_of);
   return found == later.end() || doubt_of(*found) == kAnothers ? Json() : *found;
+}
+
+// The latest name that it has left with a text that it lacks, or null. Beside texts of its own, only a name that
+// another picture has taken counts, which a replacement will end. Any other may be that of a deleted copy.
+Json FileListings::find_texts_left_behind(const Page& page, const FolderSurvey& survey) const {
+  const auto has_text = [](const Json& listing, const char* key) { return !text_of(listing, key).empty(); };
+  const bool has_texts = differ_in_texts(page.listing, nullptr);
+  const auto found = std::ranges::find_if(page.other_listings, [&](const Json& listing) {
+    const std::string name = listing["name"];
+    return std::ranges::count(page.names_left, name) > 0 && (!has_texts || survey.is_vacated(page.id, name)) &&
+           std::ranges::any_of(rules_.inherited_texts,
+                               [&](const char* key) { return has_text(listing, key) && !has_text(page.listing, key); });
+  });
+  return found == page.other_listings.end() ? Json() : *found;
 }
 
 void FileListings::find_moves(const FolderSurvey& survey) {

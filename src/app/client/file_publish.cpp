@@ -395,7 +395,8 @@ class FilePublish {
   // What the page has unless the user says otherwise.
   std::string inherited_text(const Page& page, const char* key) const {
     const std::vector<EarlierImage> predecessors = predecessors_of(page);
-    const bool brings_texts = !page.source.is_null() && (predecessors.empty() || page.has_arrived);
+    const bool brings_texts = !page.source.is_null() && (predecessors.empty() || page.has_arrived) &&
+                              (!page.predates_moves || text_of(page.listing, key).empty());
     std::string text = text_of(brings_texts ? page.source : page.is_listed() ? page.listing : page.in_catalogue, key);
     for (const EarlierImage& image : predecessors) {
       text = text.empty() ? text_of(image.listing, key) : text;

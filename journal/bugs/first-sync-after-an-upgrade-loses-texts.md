@@ -1,0 +1,16 @@
+# The first sync after an upgrade lost texts
+
+**Found by** a tester of the operator's tools, a model, in two forms. Both begin with the cache of 9d7d5af.
+
+- A plain sync erased or swapped the title and rights of an unchanged file that had once had a copy or another name.
+- Pictures that 9d7d5af had renumbered without `--replace` lost all their titles at the first `--replace`.
+
+**Cause.** That cache has no last state for a path, so every picture seemed to have just arrived. It then took the texts of any later listing whose file had gone, even empty ones, and never those of an earlier one.
+But that version moved no texts, so the order of its listings says nothing about where they are.
+
+**Fix.** If the cache shows that the path's last listed image is this one, the listing keeps every text that it has. Empty ones are filled from a name that the picture has left, earlier or later.
+Beside texts of its own, only a name that another picture has taken counts.
+
+**Cost.** A text that was cleared on purpose under 9d7d5af returns once, if such an old name still has it.
+
+**Tests.** `test_first_sync_after_an_upgrade.py`, whose seven cases I saw fail without the fix. It imitates that version's listings and cache. The tester's script, which runs 9d7d5af itself, passed too.

@@ -1,0 +1,88 @@
+"""The cache of 9d7d5af has no last state for a path, and its syncs carried no texts to a picture's new name."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from .peers import sure
+from .pictures import picture, save
+from .vocabularies import hashed
+
+WAVE = {"title": "The Great Wave", "rights": "CC BY 4.0"}
+
+
+class EarlierVersion:
+    """Leaves the listings and the cache that its syncs did."""
+
+    def __init__(self, peer):
+        self.peer = peer
+        self.cache = ""
+
+    def sync(self, name, **texts):
+        file = Path("scans", name)
+        image = self.peer.ask("publish", file, "--name", name)["files"][0]["id"]
+        sure(lambda: self.peer.edit(image, name=name, **({"title": "", "rights": ""} | texts)))
+        origin = f"{file.resolve()} {image}".encode()
+        self.cache += f"{hashed(origin)} 0\n{len(self.cache) + 1} 1 {image}\n"
+        folder = Path.home() / ".cache/mosaic"
+        shutil.rmtree(folder)
+        return image
+
+    def upgrade(self):
+        folder = Path.home() / ".cache/mosaic"
+        folder.mkdir()
+        (folder / "published-files-2").write_text(self.cache)
+
+
+@pytest.fixture
+def earlier(site):
+    return EarlierVersion(site.found(3)[0])
+
+
+def texts(peer):
+    return {one["name"]: {key: one[key] for key in WAVE if one[key]} for one in peer.catalogue()}
+
+
+@pytest.mark.parametrize("of_copy", [{}, {"title": "a duplicate", "rights": "unknown"}], ids=["none", "its own"])
+def test_a_file_whose_copy_was_deleted_keeps_its_texts(earlier, of_copy):
+    save("scans/wave.jpg", picture(1))
+    earlier.sync("wave.jpg", **WAVE)
+    shutil.copy("scans/wave.jpg", "scans/wave - Copy.jpg")
+    earlier.sync("wave - Copy.jpg", **of_copy)
+    Path("scans/wave - Copy.jpg").unlink()
+    earlier.upgrade()
+    earlier.peer.must("publish", "scans")
+    assert texts(earlier.peer)["wave.jpg"] == WAVE
+
+
+def test_a_renamed_file_keeps_its_texts_though_its_old_name_was_edited_last(earlier):
+    save("scans/0042.jpg", picture(1))
+    image = earlier.sync("0042.jpg", title="untitled")
+    Path("scans/0042.jpg").rename("scans/wave.jpg")
+    earlier.sync("wave.jpg", **WAVE)
+    sure(lambda: earlier.peer.edit(image, name="0042.jpg", title="see wave.jpg"))
+    earlier.upgrade()
+    earlier.peer.must("publish", "scans")
+    assert texts(earlier.peer)["wave.jpg"] == WAVE
+
+
+@pytest.mark.parametrize("plain_syncs", [0, 1])
+@pytest.mark.parametrize("of_all", [{}, {"rights": "CC0"}], ids=["none", "rights"])
+def test_pictures_that_were_renumbered_before_get_their_texts(earlier, of_all, plain_syncs):
+    for number in (1, 2, 3):
+        save(f"scans/{number}.jpg", picture(number))
+        earlier.sync(f"{number}.jpg", title=f"Work {number}", **of_all)
+    for number in (3, 2, 1):
+        Path(f"scans/{number}.jpg").rename(f"scans/{number + 1}.jpg")
+    save("scans/1.jpg", picture(0))
+    for number in (1, 2, 3, 4):
+        earlier.sync(f"{number}.jpg", **of_all)
+    earlier.upgrade()
+    for _ in range(plain_syncs):
+        earlier.peer.must("publish", "scans")
+    earlier.peer.must("publish", "scans", "--replace")
+    assert len(earlier.peer.catalogue()) == 4
+    assert texts(earlier.peer) == {"1.jpg": of_all} | {
+        f"{n + 1}.jpg": {"title": f"Work {n}"} | of_all for n in (1, 2, 3)
+    }
