@@ -36,3 +36,13 @@ def test_two_with_new_images_and_unless_removed_both_succeed(site):
         return [answer.status for answer in answers]
 
     assert each(race, range(20), 5) == [[200, 200]] * 20
+
+
+def test_two_with_unless_removed_and_no_texts_both_succeed(site):
+    peers = site.found(4)
+    for n in range(40):
+        peers[0].save(descriptors(3 * n), name=f"n{n}")
+        careful = {"name": f"n{n}", "replace": True, "unless_removed": True}
+        racers = [partial(peers[place].publish, descriptors(3 * n + place), **careful) for place in (1, 2)]
+        assert [answer.status for answer in together(*racers, delays=[0, n / 2000])] == [200, 200]
+        assert len(peers[0].catalogue(name=f"n{n}")) == 1

@@ -100,6 +100,8 @@ struct Publisher::Job {
   Namesakes replaced;
   Legacy legacy;
   Turn turn;
+  // Of all its tries, once one has gone ahead.
+  std::optional<dht::Version> first_claim;
   bool has_rivals = false;
   bool ranges_tried = false;
   // A rival has done all that it would have, so it sends no listing.
@@ -403,6 +405,9 @@ Task<Outcome<dht::Version>> Publisher::save_record(Job* job) {
         job->ranges_tried = true;
       } else if (objection.kind == Objection::Kind::edited_since) {
         continue;  // Later writes have outdated the tombstone that it sent along.
+      } else if (objection.kind == Objection::Kind::removed && !may_be_stored && co_await was_ended_by_winner(job)) {
+        job->is_superseded = true;
+        co_return version;
       } else if (std::optional<Failure> failure = job->meet(std::move(objection))) {
         co_return may_be_stored ? not_saved("the image's record") : *failure;
       }
@@ -522,6 +527,7 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
       co_return namesakes.failure();
     }
     if (namesakes->claim <= *claim) {
+      job->first_claim = job->first_claim.value_or(*first_claim);
       job->replaced = *namesakes;
       std::erase_if(job->replaced.versions, [&](const auto& namesake) {
         return namesake.first == job->record.id || (job->only && !job->only->contains(namesake.first));
@@ -586,6 +592,15 @@ Task<bool> Publisher::is_superseded(const Job* job, dht::Version claim, Time win
     }
     co_await Sleep(clock, runtime_.random.jitter(kWinnerPollPause));
   }
+}
+
+// A later claimant ends the listing that an intent announces, and the first holder takes that for a removal.
+Task<bool> Publisher::was_ended_by_winner(Job* job) {
+  if (!job->first_claim) {
+    co_return false;
+  }
+  job->ticket = {};
+  co_return co_await is_superseded(job, *job->first_claim, runtime_.clock.now());
 }
 
 // An image's geometry outlasts the listing that brought it, if the image has others.

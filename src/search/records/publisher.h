@@ -66,6 +66,8 @@ class Publisher {
   Task<Outcome<dht::Version>> announce_replacement(Job* job);
   // Until `winner_due`, it waits for a winner to appear.
   Task<bool> is_superseded(const Job* job, dht::Version claim, Time winner_due);
+  // Gives up the job's ticket, so no further try may follow. REQUIRES: every listing that it sent was refused.
+  Task<bool> was_ended_by_winner(Job* job);
   Task<dht::WriteResult> send_record(const Job* job, dht::Version version);
   Task<bool> may_correct_geometry(const Job* job);
   // Whether the ranges of its postings and its catalogue entry all take writes.

@@ -296,6 +296,21 @@ TEST_F(OverlappingWrites, AReplacementByAnImageThatIsListedAlreadyTakesOverTheTe
   EXPECT_EQ(labels_of({id, id_of(rescan)}), (std::vector{Label{name, "own", "", "old", true}}));
 }
 
+TEST_F(OverlappingWrites, TwoReplacementsThatMayUndoNoRemovalBothSucceed) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features one = new_image();
+    const vision::Features other = new_image();
+    const ListingEdit careful{.name = name, .unless_removed = true};
+    const Acknowledged acknowledged = race(replacing(one, careful), replacing(other, careful));
+    EXPECT_TRUE(acknowledged.first);
+    EXPECT_TRUE(acknowledged.second);
+    const std::vector<Label> labels = labels_of({id_of(one), id_of(other)});
+    ASSERT_EQ(labels.size(), 1);
+    EXPECT_EQ(labels[0].title, "old");
+    EXPECT_FALSE(network.read(id).live());
+  });
+}
+
 TEST_F(OverlappingWrites, AReplacementIsFinishedThoughItsListingIsWrittenAgain) {
   for (const bool changes_it : {true, false}) {
     list_new_image();
