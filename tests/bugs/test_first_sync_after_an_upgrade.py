@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from .peers import sure
-from .pictures import picture, save
+from .pictures import picture, rescan, save
 from .vocabularies import hashed
 
 WAVE = {"title": "The Great Wave", "rights": "CC BY 4.0"}
@@ -19,14 +19,13 @@ class EarlierVersion:
         self.peer = peer
         self.cache = ""
 
-    def sync(self, name, **texts):
-        file = Path("scans", name)
+    def sync(self, name, folder="scans", **texts):
+        file = Path(folder, name)
         image = self.peer.ask("publish", file, "--name", name)["files"][0]["id"]
         sure(lambda: self.peer.edit(image, name=name, **({"title": "", "rights": ""} | texts)))
         origin = f"{file.resolve()} {image}".encode()
         self.cache += f"{hashed(origin)} 0\n{len(self.cache) + 1} 1 {image}\n"
-        folder = Path.home() / ".cache/mosaic"
-        shutil.rmtree(folder)
+        shutil.rmtree(Path.home() / ".cache/mosaic")
         return image
 
     def upgrade(self):
@@ -86,3 +85,27 @@ def test_pictures_that_were_renumbered_before_get_their_texts(earlier, of_all, p
     assert texts(earlier.peer) == {"1.jpg": of_all} | {
         f"{n + 1}.jpg": {"title": f"Work {n}"} | of_all for n in (1, 2, 3)
     }
+
+
+@pytest.mark.parametrize("command", [("publish", "scans", "--replace"), ("remove", "scans")], ids=["replace", "remove"])
+def test_a_picture_that_had_moved_to_another_folder_is_spared(earlier, command):
+    save("scans/1.jpg", picture(1))
+    image = earlier.sync("1.jpg", **WAVE)
+    Path("archive").mkdir()
+    Path("scans/1.jpg").rename("archive/1.jpg")
+    earlier.sync("1.jpg", "archive", **WAVE)
+    save("scans/1.jpg", picture(2))
+    earlier.sync("1.jpg")
+    earlier.upgrade()
+    earlier.peer.must(*command)
+    earlier.peer.must("publish", "archive")
+    assert earlier.peer.has(image)
+
+
+def test_removing_a_folder_takes_its_earlier_scans(earlier):
+    for scan in (picture(1), rescan(picture(1))):
+        save("scans/1.jpg", scan)
+        earlier.sync("1.jpg")
+    earlier.upgrade()
+    earlier.peer.must("remove", "scans")
+    assert earlier.peer.catalogue() == []

@@ -173,8 +173,15 @@ bool FileListings::has_moved_here(search::ImageId id, const Json& catalogue) con
 // Another folder may hold an unrelated file of the same name, however alike the two look. An image is an earlier
 // state of this file only if it last got the name from the same path, or if the user chose the name.
 bool FileListings::is_earlier(const std::string& id) const {
-  return rules_.name_is_chosen || (published_.state_with(file_.path, id) != nullptr &&
-                                   !published_.is_listed_from_elsewhere(file_.path, id, name_));
+  if (rules_.name_is_chosen) {
+    return true;
+  }
+  if (published_.state_with(file_.path, id) == nullptr || published_.is_listed_from_elsewhere(file_.path, id, name_)) {
+    return false;
+  }
+  // If it has no other name, the other path gave it this one.
+  return !published_.went_elsewhere_before_upgrade(file_.path, id) ||
+         worker_.peer.own_record(id).at("listings").size() > 1;
 }
 
 const std::vector<FormerId>& FileListings::read_former_ids() {
@@ -253,6 +260,7 @@ EarlierImage FileListings::read_earlier(Json listing, const PublishedFiles::Stat
   return {.listing = std::move(listing),
           .is_thumbnail_withdrawn = is_withdrawn(saved) || (is_of_this_file && saved["has_thumbnail"] == false),
           .was_once_removed = record.at("removed") == true,
+          .has_had_one_name = listings.size() == 1 && record.at("any_name_removed") == false,
           .names = std::move(names),
           .state = then};
 }

@@ -269,8 +269,10 @@ void FileListings::find_moves(const FolderSurvey& survey) {
     const bool is_held = survey.holders(id) > 0;
     const bool may_be_unread =
         !is_held && (survey.has_failed_file() || published_.had_at_one_of(file_.path, id, survey.skipped_lengths()));
-    // A mark is made before the new name is, so it does not show that the image can spare the old one.
-    const bool can_spare_name = is_held || image.names.size() > 1 || (rules_.is_sync && !may_be_unread);
+    // A mark is made before the new name is, and outlasts a restore that undoes that name. So it does not show that the
+    // image can spare the old one.
+    const bool can_spare_name =
+        is_held || image.names.size() > 1 || (rules_.is_sync && !may_be_unread && !image.has_had_one_name);
     image.has_moved_on = (is_held && survey.has_arrived(id)) || (published_.has_left(id, name_) && can_spare_name);
     image.may_have_moved_on = image.has_moved_on || may_be_unread;
   }

@@ -19,6 +19,8 @@ struct EarlierImage {
   Json listing;
   bool is_thumbnail_withdrawn = false;
   bool was_once_removed = false;
+  // Its record shows no other name of ours, not even a removed one.
+  bool has_had_one_name = false;
   // Of all our listings of it, if its record has this one.
   std::set<std::string> names;
   // The file as it was then, or null if that is not known.

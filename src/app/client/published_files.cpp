@@ -150,6 +150,9 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
         if (key == kNoFingerprint) {
           by_image_[image] = states_.size();
         }
+        if (!has_current_ids) {
+          by_image_before_upgrade_[image] = states_.size();
+        }
       }
       states_.push_back({std::move(ids), states_.size()});
     }
@@ -255,6 +258,12 @@ const PublishedFiles::State* PublishedFiles::state_listed_as(const std::string& 
 bool PublishedFiles::is_listed_from_elsewhere(const fs::path& file, const std::string& id,
                                               const std::string& name) const {
   return state_listed_as(id, name) != state_of(detail_of(listing_origin_of(id, name), place_of(file)));
+}
+
+bool PublishedFiles::went_elsewhere_before_upgrade(const fs::path& file, const std::string& id) const {
+  const State* here = state_with_or_after(file, id);
+  const auto latest = by_image_before_upgrade_.find(hash64(id));
+  return here != nullptr && latest != by_image_before_upgrade_.end() && latest->second > here->order;
 }
 
 const PublishedFiles::State* PublishedFiles::state_with_or_after(const fs::path& file, const std::string& id) const {

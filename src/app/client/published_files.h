@@ -79,6 +79,9 @@ class PublishedFiles {
   // Whether that file had another path.
   bool is_listed_from_elsewhere(const std::filesystem::path& file, const std::string& id,
                                 const std::string& name) const;
+  // Whether an earlier version, whose cache has no names, published the image from another path after this one, and
+  // this version has not seen it here since.
+  bool went_elsewhere_before_upgrade(const std::filesystem::path& file, const std::string& id) const;
   // The latest state that had the image, or that followed it as a rescan, of the file that is now at this path.
   const State* state_with_or_after(const std::filesystem::path& file, const std::string& id) const;
   // Whether the file is no newer than the cache of a version that gave other ids.
@@ -154,6 +157,7 @@ class PublishedFiles {
   std::unordered_multimap<uint64_t, size_t> earlier_by_origin_;
   std::unordered_map<uint64_t, size_t> by_image_;
   std::unordered_map<uint64_t, size_t> first_by_image_;
+  std::unordered_map<uint64_t, size_t> by_image_before_upgrade_;
   FileTrails trails_;
   std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;

@@ -86,7 +86,8 @@ bool is_earlier_scan(const std::string& id, const InputFile& file, const Publish
     here = moved;
   }
   const PublishedFiles::State* latest = published.latest_state_with(id);
-  return here != nullptr && (latest == nullptr || latest->order <= here->order);
+  return here != nullptr && (latest == nullptr || latest->order <= here->order) &&
+         !published.went_elsewhere_before_upgrade(file.path, id);
 }
 
 // The name under which the file was last published, where an image other than its `own` keeps it. Earlier names do not
