@@ -4,8 +4,10 @@ import time
 
 import pytest
 
+from .faults import cut
 from .images import descriptors, id_of
 from .marks import require, takes_minutes
+from .peers import settle
 from .timing import each, together
 
 
@@ -51,3 +53,15 @@ def test_the_catalogue_agrees_with_get_on_lossy_lines(site):
     wrong = [seconds for seconds in each(race, range(1500), 8) if seconds]
     require(all(seconds < 60 for seconds in wrong), "the catalogue stays wrong")
     assert not wrong, f"{len(wrong)} of 1500 were 404 but in the catalogue, for {wrong} s"
+
+
+def test_a_hurried_removal_by_id_passes_beside_a_broken_path(site):
+    peers = site.found(5)
+    peer = peers[0]
+    ids = list(peer.save_numbered(range(20)).values())
+    settle(peers)
+    cut(peer, peers[1])
+    time.sleep(10)
+    # These teach the peer its detours.
+    require([peer.remove(one).status for one in ids[:10]] == [200] * 10, "patient removals pass")
+    assert [peer.remove(one, deadline_ms=1400).status for one in ids[10:]] == [200] * 10

@@ -187,9 +187,9 @@ Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline)
   co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
 }
 
-Task<std::vector<Record>> RecordReader::read_copies(RecordQuery query, Time deadline) {
+Task<std::vector<Record>> RecordReader::read_copies(RecordQuery query, Time all_due, Time deadline) {
   const std::vector<dht::HolderAnswer> replies =
-      co_await reads_.read_all(kRecordService, query.key, encode_question(query), deadline);
+      co_await reads_.read_all(kRecordService, query.key, encode_question(query), all_due);
   std::vector<Record> copies;
   for (const dht::HolderAnswer& reply : replies) {
     if (std::optional<Record> copy = parse(reply.answer)) {

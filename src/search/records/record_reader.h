@@ -42,7 +42,8 @@ class RecordReader {
   // Nothing means that no holder answered in time.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline);
   // From every holder that answers, so it also shows writes that have not reached them all. Empty if none did in time.
-  Task<std::vector<Record>> read_copies(RecordQuery query, Time deadline);
+  // After `all_due` it waits only if no holder has answered.
+  Task<std::vector<Record>> read_copies(RecordQuery query, Time all_due, Time deadline);
 
   // The same in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
   static void add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag);

@@ -142,9 +142,10 @@ Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::strin
   }
   if (!name) {
     // A listing may have come since the read, or an earlier attempt may have ended one without reaching the catalogue.
-    // One that is still being saved may be at the first holder alone.
+    // One that is still being saved may be at the first holder alone. A silent holder must leave time for the rest.
+    const Time halfway = clock_.now() + ((limit.deadline - clock_.now()) / 2);
     const std::vector<Record> copies =
-        co_await records_.read_copies(RecordQuery::of(id, RecordQuery::Extra::ended_slots), limit.deadline);
+        co_await records_.read_copies(RecordQuery::of(id, RecordQuery::Extra::ended_slots), halfway, limit.deadline);
     if (copies.empty()) {
       co_return not_saved("the removal");
     }
