@@ -19,12 +19,15 @@ It now takes a new version. `test_a_publish_that_two_removals_overtake_is_not_fo
 
 **On lossy lines it remained.** With 10% loss between the peers, the same tester still saw the first bug in 7 of 1,500 races, for under 2 s each. Its guess was right: the removal's second read could go to a holder that had yet to get the listing,
 which the first holder had accepted before the tombstone. That read now asks every holder.
-`RemovalRaces.ARemovalByIdTakesOutOfTheCatalogueAListingThatOnlyTheFirstHolderHas` failed without this. `test_the_catalogue_agrees_with_get_on_lossy_lines` failed in the one run without it, and passed both with it, 3,000 races in all.
+`RemovalOfALateListing.TakesItOutOfTheCatalogue` failed without this. `test_the_catalogue_agrees_with_get_on_lossy_lines` failed in the one run without it, and passed both with it, 3,000 races in all.
 
 **That made removals by id `busy` beside a broken path,** if `deadline_ms` was under 1500, as the tester of the fixes, a model, showed. The read used up the deadline on the silent holder. It now waits for half of the time that is left at most.
 The test is `test_a_hurried_removal_by_id_passes_beside_a_broken_path`.
 
-**Cost.** One more read, of every holder, for a removal without a name. It waits up to 1.5 s for a silent holder, each time, for as long as the path to it is broken. If that is the first holder, a listing that only it has is still missed. And a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
+**What remains.** If the silent holder is the first, a listing that only it has is still missed. `RemovalOfALateListing.WouldDoSoIfTheFirstHoldersAnswerIsLate` is expected to fail. A whole fix would have the first holder name the ended listings
+in its answer to the tombstone, which does take detours. That changes the protocol of writes, and was not tried.
+
+**Cost.** One more read, of every holder, for a removal without a name. It waits up to 1.5 s for a silent holder, each time, for as long as the path to it is broken. And a second sending of the record for a publish that such a removal overtakes. The objection `t` and one field are new.
 
 **Tests.** `tests/bugs/test_removals_by_id.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
 The mutations are `listing-slips-under-a-removal` and `removal-reads-one-holder`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.

@@ -113,24 +113,39 @@ TEST_F(RemovalRaces, TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdA
   }
 }
 
-TEST_F(RemovalRaces, ARemovalByIdTakesOutOfTheCatalogueAListingThatOnlyTheFirstHolderHas) {
-  ASSERT_TRUE(network.publish(kTheirs, image));
-  world.fabric().set_links([far = world.host(holders[0]).address()](Address from, Address /*to*/) {
-    return simulated::Link{.delay = from == far ? 40ms : 2ms};
-  });
-  world.run_for(RecordNetwork::kTidyTime);
-  const dht::Version version = take_version();
-  ASSERT_TRUE(network.node(holders[0]).store().apply(record(RecordNetwork::kOurKey, version)));
-  ASSERT_TRUE(network.remove(kOurs, id));
+class RemovalOfALateListing : public RemovalRaces {
+ protected:
+  // Removes the image by its id, while the first holder alone has our listing.
+  void race(Duration delay_from_first_holder) {
+    ASSERT_TRUE(network.publish(kTheirs, image));
+    world.fabric().set_links([delay_from_first_holder, far = world.host(holders[0]).address(),
+                              remover = world.host(kOurs).address()](Address from, Address to) {
+      return simulated::Link{.delay = from == far && to == remover ? delay_from_first_holder : 2ms};
+    });
+    world.run_for(RecordNetwork::kTidyTime);
+    const dht::Version version = take_version();
+    ASSERT_TRUE(network.node(holders[0]).store().apply(record(RecordNetwork::kOurKey, version)));
+    ASSERT_TRUE(network.remove(kOurs, id));
 
-  // The publish goes on, as it would once the other holders had its listing.
-  dht::Batch entry;
-  layout::add_catalogue_entry(entry, id, layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "late"), version,
-                              layout::encode_label({.name = "late"}));
-  const dht::WriteResult result =
-      world.run(network.node(kOurs).dht().write(entry, {.deadline = network.in(10s, kOurs)}));
-  ASSERT_EQ(result.status, dht::WriteResult::Status::saved);
+    // The publish goes on, as it would once the other holders had its listing.
+    dht::Batch entry;
+    layout::add_catalogue_entry(entry, id, layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "late"), version,
+                                layout::encode_label({.name = "late"}));
+    const dht::WriteResult result =
+        world.run(network.node(kOurs).dht().write(entry, {.deadline = network.in(10s, kOurs)}));
+    ASSERT_EQ(result.status, dht::WriteResult::Status::saved);
+  }
+};
+
+TEST_F(RemovalOfALateListing, TakesItOutOfTheCatalogue) {
+  ASSERT_NO_FATAL_FAILURE(race(40ms));
   EXPECT_TRUE(network.list(kOurs).empty());
+}
+
+TEST_F(RemovalOfALateListing, WouldDoSoIfTheFirstHoldersAnswerIsLate) {
+  ASSERT_NO_FATAL_FAILURE(race(2s));
+  ASSERT_FALSE(network.list(kOurs).empty()) << "it is fixed, so expect that";
+  GTEST_SKIP() << "open bug: catalogue-lists-a-removed-image";
 }
 
 TEST_F(RemovalRaces, ARemovalThatReachedOneHolderLosesToALaterPublish) {
