@@ -287,6 +287,8 @@ std::optional<Epoch> Dht::leads(Key key) const {
   return replica != nullptr && replica->leads() ? std::optional(replica->config().epoch) : std::nullopt;
 }
 
+bool Dht::is_current(Key key) const { return parts_->replicas.can_answer(key); }
+
 size_t Dht::holder_count(Key key) const {
   const Replica* replica = parts_->replicas.containing(key);
   return replica != nullptr ? replica->config().holder_count() : 0;

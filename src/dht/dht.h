@@ -184,6 +184,8 @@ class Dht {
   void add_write_guard(WriteGuard guard);
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
+  // Whether this peer's copy of the key has every acknowledged write, as its lease shows.
+  bool is_current(Key key) const;
   // Serving or filling, as far as this peer has a part in the key's range.
   size_t holder_count(Key key) const;
   // Higher than every version that this peer has handed out. REQUIRES: leads(key).

@@ -375,14 +375,16 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
       co_await save_in_turn(std::move(marks));
 }
 
-// A visit can wait for hours. A publisher who has removed the new image meanwhile counts on the old one.
+// A visit can wait for hours. A publisher who has removed the new image meanwhile counts on the old one,
+// and a holder that was away has not heard of that.
 Task<bool> Finisher::end_replaced(ImageId id, StoredListing listing) {
   std::optional<dht::Batch> tombstones = dht::Batch::parse(listing.replaces);
   if (!tombstones || tombstones->empty()) {
     co_return true;
   }
   dht::WriteOptions options{.background = true, .is_wanted = [this, id, listing = std::move(listing)] {
-                              return dht_.leads(id.key) && is_still_live(store_, id, listing);
+                              return dht_.leads(id.key) && dht_.is_current(id.key) &&
+                                     is_still_live(store_, id, listing);
                             }};
   co_return co_await save_tombstones(&dht_, std::move(*tombstones), std::move(options));
 }
