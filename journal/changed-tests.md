@@ -174,25 +174,46 @@ Their functions were compared with those in the repository by a program, and eac
 | [grown paths](bugs/longer-paths-still-refuse-publishes.md) | It watches for 40 s, not 80 or more, and a fifth must pass. | An expected failure that may pass. Once fixed, it is **looser**. |
 | [options of a cluster](bugs/cluster-up-saves-a-bad-option.md) | They must be refused, and nothing saved. | stricter |
 
-Two expected failures in `test_histories_of_files.py` would also have excused a lost title or listing. The reviewer made that another error, and ran both. Nobody else has checked its changes.
+Two expected failures in `test_histories_of_files.py` would also have excused a lost title or listing. The reviewer made that another error, and ran both. [The next one](#from-b5476f6-on) has checked that.
 
-### Known issues without an expected failure
+Four finds of the last testers came after d7cea14. Two are in [the catalogue's file](bugs/catalogue-lists-a-removed-image.md), and two made the lead [undo a fix](bugs/confirmations-pass-max-upload.md).
+Their tests are the testers' scripts, without the controls of three. That revert also put back the earlier, expected failure of the upload limit.
 
-Every expected failure names a file of [the bugs](bugs). These parts of the README's known issues have none:
+## From b5476f6 on
 
-- a large network's copies after a partition, which [was never reproduced](bugs/K14-audits-after-a-partition.md)
-- a network of four that has lost a peer for good. A passing test has its way out.
+A fourth reviewer, a model, read every test and mutation that lost or changed a line from b5476f6 to 4e0a031. It wrote none of the changes. No model, seed or limit changed.
+The verdicts are from reading, except where a run is named. All 199 mutations matched the code once at ebfd9c0.
 
-These are open, and at d7cea14 the README did not list them:
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| `a_hot_range_that_cools…` | A range that does not cool fails again. It follows the popular image's range, counts its holders once they are steady, and reads at no peer that is rebooting. | It [probably counted wrongly](bugs/hot-range-slow-to-cool.md). That is unproven, since the miss was never reproduced. | Stricter than at b5476f6, with the limits of 733fc8e. No form of it requires that the range became hot, so it would pass on a cold one. |
+| `a_restart_does_not_revive_an_invitation` | A peer is paused for 3 s, not 4.5. | Its set-up could outlast a round of invitations, and never reach the new root. | As strict. With the three mutations `invited-peers-…` it failed 4 runs of 4, missing 38 to 40 of 70 images. Without them it passed 3 of 3. |
+| `Leftovers::tear_another_publish` | It stores the torn record itself. | A full store [no longer tears one](bugs/refused-publish-erases-a-thumbnail.md), but older stores may hold some. | As strict. It still asserts the tear, and the first of its two tests failed when such a body was refused again, as before 7866cdd. |
+| `CopyRules.DroppedHolderKeepsItsData…` | The copy must stay for 30 s while no holder answers, and go within 5 s once one does. It had to go at once. | It asserted [a bug](bugs/recover-ignores-a-dropped-survivor.md). | Stricter on loss. It failed with `leftover-deleted-unasked`. |
+| `Invitations.WouldKeepASmallRecovery…` | It is now `SmallRecovery.KeepsWhat…`, and must pass. The fault is the same, with three seeds and ten more writes. | [a fix](bugs/small-recover-overrules-live-holders.md) | Stricter. The network now also gets to settle before it is read. |
+| `removes_a_folder_by_what_its_files_hold_now` | A changed file's last picture must go too. | It asserted [a bug](bugs/remove-folder-leaves-changed-files.md). | As strict. The file must still be read anew, and one that was never published must fail. |
+| hard links, twins, second names, a dropped survivor, the catalogue on lossy lines | They are no longer expected to fail. Two tests of soft links also run with hard ones. | fixes | stricter |
+| `StoreLimit.StopsGrowthButNotRemovals` | More is asserted. | | stricter |
+| the mutation `recovery-skips-listed-disks` | Its pattern follows the code, and its replacement is the same. | | As strict: `ReadsTheDiskOfAHolderThatWasDismissed…` failed with it, as before. But it now breaks two rules. With `config.lists(peer)` alone taken out, the 83 tests of recoveries that were run all passed. |
 
-| bug | test |
+It also read what nobody else had checked: the third reviewer's changes to `test_histories_of_files.py`, and the tests of the four late finds. All are sound, but only their present form was at hand.
+The two in the catalogue's file aim at a race by their timing, and would also pass if every publish were `busy`.
+
+## Known issues without an expected failure
+
+At 4e0a031 every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md).
+These parts of the README's known issues have no expected failure:
+
+| known issue | test |
 | --- | --- |
-| [a removal by name stays `busy`](bugs/removal-by-name-never-ends.md) | expected failure |
-| [a lost tenth is not replaced in 60 s, and the transport has no window](bugs/K27-loosened-tests.md) | three expected failures |
-| [a second retry after a full disk](bugs/second-retry-after-a-full-disk.md) | none |
-| [`recover` across broken paths leaves ranges stuck](bugs/recover-just-after-a-start-skips-live-peers.md), seen once | none |
+| [a file that a manifest names, and that has another name](bugs/sync-under-the-other-name-forgets-a-removal.md) | None. The former expected failures took their names from paths, and now pass. The reviewer saw both the return and the skip on real peers, in one run each. |
+| [a small `recover`](bugs/small-recover-overrules-live-holders.md), where both sides changed one listing, and answers before the copies are handed in | None. Only the restart of all has one. |
+| [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
+| a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 
-`test_a_list_that_fills_its_holders_splits_into_the_peers_that_join` keeps its limits, but a miss that has the signs of [one open bug](bugs/split-waits-for-its-own-full-range.md) is now an expected failure.
+These are left over from fixes, and have neither an expected failure nor a line among the known issues:
 
-The lead has since added the first three to the README. Four finds of the last testers came after that commit. Two are in [the catalogue's file](bugs/catalogue-lists-a-removed-image.md), and two made the lead [undo a fix](bugs/confirmations-pass-max-upload.md).
-Their tests are the testers' scripts, without the controls of three. That revert also put back the earlier, expected failure of the upload limit. Nobody else has checked these.
+- [A removal is undone](bugs/sync-under-the-other-name-forgets-a-removal.md) if the file has two names and the folder that is given has itself moved.
+- [A new picture is skipped](bugs/a-sync-skips-what-nobody-removed.md) at the old path of one that was moved and removed between two syncs.
+- [A thumbnail stays](bugs/old-names-keep-serving-a-thumbnail.md) under the old name of a scan that the cache does not know as the file's.
+- [Both sides can be stuck](bugs/restart-revives-an-unfinished-recover.md) if the peer of an unfinished `recover` and the missing peers return at one moment.
