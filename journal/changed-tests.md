@@ -191,7 +191,7 @@ The verdicts are from reading, except where a run is named. All 199 mutations ma
 | `Leftovers::tear_another_publish` | It stores the torn record itself. | A full store [no longer tears one](bugs/refused-publish-erases-a-thumbnail.md), but older stores may hold some. | As strict. It still asserts the tear, and the first of its two tests failed when such a body was refused again, as before 7866cdd. |
 | `CopyRules.DroppedHolderKeepsItsData…` | The copy must stay for 30 s while no holder answers, and go within 5 s once one does. It had to go at once. | It asserted [a bug](bugs/recover-ignores-a-dropped-survivor.md). | Stricter on loss. It failed with `leftover-deleted-unasked`. |
 | `Invitations.WouldKeepASmallRecovery…` | It is now `SmallRecovery.KeepsWhat…`, and must pass. The fault is the same, with three seeds and ten more writes. | [a fix](bugs/small-recover-overrules-live-holders.md) | Stricter. The network now also gets to settle before it is read. |
-| `removes_a_folder_by_what_its_files_hold_now` | A changed file's last picture must go too. | It asserted [a bug](bugs/remove-folder-leaves-changed-files.md). | As strict. The file must still be read anew, and one that was never published must fail. |
+| `removes_a_folder_by_what_its_files_hold_now` | A changed file's last picture must go too. | It asserted [a bug](bugs/remove-folder-leaves-changed-files.md). | As strict. The lead has since put the earlier test back, when that fix had to give way to a refusal. |
 | hard links, twins, second names, a dropped survivor, the catalogue on lossy lines | They are no longer expected to fail. Two tests of soft links also run with hard ones. | fixes | stricter |
 | `StoreLimit.StopsGrowthButNotRemovals` | More is asserted. | | stricter |
 | the mutation `recovery-skips-listed-disks` | Its pattern follows the code, and its replacement is the same. | | As strict: `ReadsTheDiskOfAHolderThatWasDismissed…` failed with it, as before. But it now breaks two rules. With `config.lists(peer)` alone taken out, the 83 tests of recoveries that were run all passed. |

@@ -9,7 +9,10 @@
 **Fix.** The cache notes each image's earlier scans, and hands them on at a rescan. With `--no-thumbnails`, every file looks for its old listings that still have a thumbnail, and withdraws those first.
 They are its pages' under names that they have left, and its earlier scans' under any name that it has had. A twin's own listing is spared.
 
-**What is left.** A scan that was replaced before the fix, or before the cache was deleted, is not known as the file's. Remove its old name, or withdraw its thumbnail on the page.
+**The fix withdrew too much,** as the tester of the clients' fixes, a model, showed. Where a folder or a path served for one batch after another, the earlier works passed for earlier scans, and lost their thumbnails.
+The file must now also be a `copy` of the scan, which costs a search for each that still has a thumbnail. The three tests of thumbnails in `test_paths_that_serve_many_works.py` failed for the tester.
+
+**What is left.** A scan that was replaced before the fix, or before the cache was deleted, or of which the file is no `copy`, is not known as the file's. Remove its old name, or withdraw its thumbnail on the page.
 
 **Cost.** One line in the cache for each rescan. A sync with `--no-thumbnails` reads one more record for each earlier scan, and also withdraws the thumbnail of one that stays for want of `--replace`.
 

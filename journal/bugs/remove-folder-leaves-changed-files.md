@@ -8,8 +8,11 @@
 
 **Fix.** They are also looked for under the name with which the file was last published. The cache has only hashes of names, so that name is found in the records of the images that the path has held. Earlier names do not count, since one path may serve for many works. What has been published from another path since is spared, as before.
 
-**What cannot be told.** A file that was moved out of the folder and not published since looks like one that was overwritten, once another file has its path. Its picture goes with the folder, as it already did if the folder was synced between.
+**That fix deleted on a guess,** as the tester of the clients' fixes, a model, showed within the hour. A picture that had been moved out to keep it went with its folder once the rest were renumbered, and so did a work of an earlier batch whose folder had been renamed.
+A file that was overwritten cannot be told from one that took the path of another. So the last name now counts only for a file that still holds what was last published from it. A changed file fails instead, with the id that stays and the `--name` that removes it.
+Files that have only swapped or shifted names within the folder do not fail.
 
-**Tests.** `tests/bugs/test_removing_changed_folders.py`. Seven of its eleven cases failed before the fix. The others guard against removing too much, or against two files taking one image at once. `test_removes_a_folder_by_what_its_files_hold_now` required that the picture stays, to show that a changed file is read again. Its successor shows that by a listing of the file's new image.
+**Tests.** `tests/bugs/test_removing_changed_folders.py`, of which seven cases failed before the first fix. Those of changed files now require the failure, and that its advice empties the catalogue.
+`test_paths_that_serve_many_works.py` is the later tester's script, which failed for it. Its removal of a box may now exit with 1. `test_removes_a_folder_by_what_its_files_hold_now` was changed for the first fix, and is back as it was.
 
 **Cost.** One more read for each other image that a path has held, and an entry in memory for each change that the cache knows of. Neither was measured. The cache's format is the same.

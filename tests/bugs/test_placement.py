@@ -107,6 +107,7 @@ def test_a_hot_range_that_cools_keeps_all_three_machines(site):
         settle(peers)
         askers = peers
         most = len(steady_range_of(popular, peers)["serving"])
+        require(most > 4, "the range has not become hot")
         # Cool enough to lose most of its extra holders, but not all. Among 102 peers, that is under 4.4 at each.
         reads_per_second = round(3.2 * most)
         assert until(lambda: len(holders()) <= max(4, most // 2), 120, pause=8), f"{len(holders())} of {most} are left"

@@ -1,4 +1,4 @@
-"""Removing a folder takes what was published from its files, also where they have changed since, and no more."""
+"""Removing a folder takes what was published from its files, and no more. In doubt, it fails and says so."""
 
 import shutil
 from pathlib import Path
@@ -24,6 +24,14 @@ def left_after_removal(peer, folder="scans"):
     return sorted(listing["name"] for listing in peer.catalogue())
 
 
+def left_after_refusal(peer, name, folder="scans"):
+    """It follows the advice."""
+    done = peer.run("remove", folder)
+    assert done.returncode == 1 and f'remove it by --name "{name}"' in done.stderr
+    peer.must("remove", "--name", name)
+    return sorted(listing["name"] for listing in peer.catalogue())
+
+
 def retouch():
     save("scans/b.jpg", rescan(picture(2)))
 
@@ -41,10 +49,16 @@ def swap():
         shutil.move(f"scans/{old}.jpg", f"scans/{new}.jpg")
 
 
-@pytest.mark.parametrize("change", [retouch, overwrite, renumber, swap])
-def test_a_file_has_changed_since_the_last_sync(site, change):
+@pytest.mark.parametrize(("change", "name"), [(retouch, "x/b.jpg"), (overwrite, "x/b.jpg"), (renumber, "x/a.jpg")])
+def test_a_file_has_changed_since_the_last_sync(site, change, name):
     peer = synced(site, "--name-prefix", "x/")
     change()
+    assert left_after_refusal(peer, name) == []
+
+
+def test_two_files_have_swapped_names_since_the_last_sync(site):
+    peer = synced(site, "--name-prefix", "x/")
+    swap()
     assert left_after_removal(peer) == []
 
 
@@ -52,7 +66,7 @@ def test_a_file_has_changed_and_its_folder_has_moved(site):
     peer = synced(site)
     retouch()
     Path("scans").rename("done")
-    assert left_after_removal(peer, "done") == []
+    assert left_after_refusal(peer, "b.jpg", "done") == []
 
 
 def test_a_bad_rescan_was_removed_alone(site):
@@ -86,7 +100,7 @@ def test_a_changed_file_spares_a_copy_from_elsewhere(site):
     for file in ("archive/kept.jpg", "scans/b.jpg"):
         peer.must("publish", save(file, picture(2)))
     retouch()
-    assert left_after_removal(peer) == ["kept.jpg"]
+    assert left_after_refusal(peer, "b.jpg") == ["kept.jpg"]
 
 
 def test_a_changed_file_spares_what_has_been_published_from_another_path_since(site):

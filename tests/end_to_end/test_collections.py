@@ -252,19 +252,12 @@ def test_removes_by_name_when_the_file_is_gone_and_fails_when_nothing_matches(pe
         assert again.returncode == 1 and "nothing was removed" in again.stderr
 
 
-def test_removes_a_folder_by_what_its_files_hold_now_and_last_held(peer, folder, new_descriptors):
+def test_removes_a_folder_by_what_its_files_hold_now(peer, folder, new_descriptors):
     peer.run("publish", folder)
     np.save(folder / "a.npy", new_descriptors())
-    # The cache does not hear of this listing, so only reading the changed file finds it.
-    peer.request("POST", "/v1/images?name=other", (folder / "a.npy").read_bytes(), "application/x-npy")
-    np.save(folder / "new.npy", new_descriptors())
     files = json.loads(peer.run("remove", folder, "--json", check=False).stdout)["files"]
-    assert [(file["status"], file.get("removed")) for file in files] == [
-        ("removed", 2),
-        ("failed", None),
-        ("removed", 1),
-    ]
-    assert names(peer) == []
+    assert [file["status"] for file in files] == ["failed", "removed"]
+    assert names(peer) == ["a.npy"]
 
 
 def test_a_removal_says_when_listings_are_left(peer, folder):

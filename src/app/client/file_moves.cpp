@@ -356,6 +356,16 @@ std::vector<search::ImageId> FileListings::latest_scans() const {
   return scans;
 }
 
+bool FileListings::has_copy_of(search::ImageId image) const {
+  if (features.empty()) {
+    const std::map<std::string, double> copies =
+        find_copies(worker_.peer, EarlierImage{.listing = {{"id", image.text()}}});
+    return std::ranges::any_of(pages, [&](const Page& page) { return copies.contains(page.id); });
+  }
+  return std::ranges::any_of(
+      features, [&](const vision::Features& page) { return find_copies(worker_.peer, page).contains(image.text()); });
+}
+
 std::vector<Json> FileListings::find_old_listings_with_thumbnails(const FolderSurvey& survey) const {
   std::vector<Json> found;
   const auto add = [&](const std::string& id, const std::vector<Json>& listings,
@@ -373,6 +383,10 @@ std::vector<Json> FileListings::find_old_listings_with_thumbnails(const FolderSu
   }
   for (const search::ImageId scan : published_.all_earlier_scans(ids, latest_scans())) {
     const std::vector<Json> listings = worker_.peer.own_record(scan.text()).at("listings");
+    // One path may serve for many works in turn.
+    if (std::ranges::all_of(listings, is_withdrawn) || !has_copy_of(scan)) {
+      continue;
+    }
     std::vector<std::string> names_left;
     for (const Json& listing : listings) {
       const std::string name = listing["name"];

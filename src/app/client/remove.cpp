@@ -113,6 +113,44 @@ std::set<std::string> last_names_of(PeerClient& peer, const InputFile& file, con
   return last_names;
 }
 
+bool has_changed(const InputFile& file, const std::set<search::ImageId>& own, const PublishedFiles& published) {
+  const PublishedFiles::State* last = published.last_state(file.path);
+  last = last != nullptr ? last : published.last_state_of_moved(file.path);
+  return last == nullptr || !std::ranges::all_of(last->ids, [&](search::ImageId id) { return own.contains(id); });
+}
+
+// What those files that have moved held when they were last published.
+std::set<search::ImageId> images_of_renamed(std::span<const InputFile> files, const PublishedFiles& published) {
+  std::set<search::ImageId> images;
+  for (const InputFile& file : files) {
+    if (const PublishedFiles::State* last = published.last_state_of_moved(file.path);
+        last != nullptr && published.has_moved(file.path)) {
+      images.insert(last->ids.begin(), last->ids.end());
+    }
+  }
+  return images;
+}
+
+// A file that has changed cannot be told from another that took the path of a picture which has moved out. Images in
+// `renamed` are for the files that they have gone to.
+void require_nothing_left_by(PeerClient& peer, const InputFile& file, const std::set<std::string>& last_names,
+                             const std::set<search::ImageId>& renamed, const PublishedFiles& published) {
+  for (const std::string& name : last_names) {
+    for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
+      const std::string id = listing["id"];
+      const bool is_for_another =
+          renamed.contains(*search::ImageId::parse(id)) && !published.was_last_named(file.path, name);
+      if (!is_for_another && is_earlier_scan(id, file, published)) {
+        throw Rejected(
+            "bad_request",
+            fmt::format("it has changed since it was published, so {} stays. That may be its earlier scan, or a "
+                        "picture that has moved out. If it should go, remove it by --name \"{}\"",
+                        id, name));
+      }
+    }
+  }
+}
+
 // The images that were last published from the file's path are its earlier scans. They go with their folder, from the
 // `names` and from those that the file had before. One file alone may only be a bad scan.
 void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<search::ImageId>& own,
@@ -273,6 +311,8 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
   // It takes seconds to load once it knows millions.
   const bool is_one_target = first_name == 0 || (first_name == 1 && files.front().path == options.targets.front());
   const auto published = !is_one_target ? std::make_optional<PublishedFiles>() : std::nullopt;
+  const auto renamed =
+      published ? images_of_renamed(std::span(files).first(first_name), *published) : std::set<search::ImageId>();
   // Two files may hold one image. A second removal would find nothing, and seem to fail.
   std::mutex mutex;
   NamesOfImages begun;
@@ -306,8 +346,10 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     lock.unlock();
     Json result = remove_all(worker.peer, images);
     const bool is_in_folder = published && std::ranges::count(options.targets, file.path) == 0;
-    if (is_in_folder) {
-      names.merge(last_names_of(worker.peer, file, ids, *published));
+    const auto last_names = is_in_folder ? last_names_of(worker.peer, file, ids, *published) : std::set<std::string>();
+    const bool is_in_doubt = !last_names.empty() && has_changed(file, ids, *published);
+    if (!is_in_doubt) {
+      names.insert(last_names.begin(), last_names.end());
     }
     if (!id_in_place_of(file)) {
       remove_earlier_scans(worker.peer, file, ids, names, is_in_folder ? &*published : nullptr, result,
@@ -315,6 +357,9 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
                              const std::lock_guard guard(mutex);
                              taken_as_earlier.insert(id);
                            });
+    }
+    if (is_in_doubt) {
+      require_nothing_left_by(worker.peer, file, last_names, renamed, *published);
     }
     if (result["removed"] != 0) {
       return result;
