@@ -6,10 +6,31 @@ from contextlib import ExitStack
 
 import pytest
 
-from .faults import on_own_disks
+from .faults import on_own_disks, shell
+from .images import descriptors
 from .marks import takes_minutes
 from .peers import found, kill, ranges, settle, start, stop
 from .timing import each, until
+
+# A peer knows of its absence only by the calendar, so the tests need not wait for hours.
+TWO_HOURS_LATER = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <sys/socket.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  static int (*real)(clockid_t, struct timespec*);
+  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+  int result = real(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += 7200;
+  return result;
+}
+// The kernel's stamps would make every datagram seem two hours old.
+int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
+  int (*real)(int, int, int, const void*, socklen_t) = dlsym(RTLD_NEXT, "setsockopt");
+  return level == SOL_SOCKET && name == SO_TIMESTAMP ? 0 : real(socket, level, name, value, size);
+}
+"""
 
 
 def statuses(peer, ids):
@@ -71,6 +92,34 @@ def test_losing_one_machine_of_three_loses_nothing_after_the_others_return_full(
         time.sleep(15)
         (start if absence == "stopped" else resume)(small)
         time.sleep(20)
+        kill(large)
+    time.sleep(12)
+    small[0].must("recover", "--accept-data-loss")
+    assert statuses(small[0], saved) == {200: 60}
+
+
+@takes_minutes(2)
+@pytest.mark.parametrize("disks", ["full", "roomy"])
+def test_losing_one_machine_of_three_loses_nothing_after_a_long_absence(site, disks):
+    large, small = site.new_peers(["a"] * 4), on_own_disks(site.new_peers(["b", "c"]))
+    peers = found(large + small)
+    saved = large[0].save_numbered(range(60))
+    settle(peers)
+    time.sleep(8)
+    (site.folder / "later.c").write_text(TWO_HOURS_LATER)
+    shell(f"gcc -shared -fPIC {site.folder}/later.c -o {site.folder}/later.so")
+    with ExitStack() as stack:
+        stop(small)
+        for peer in small:
+            if disks == "full":
+                stack.enter_context(peer.disk.full())
+            peer.launcher = ["env", f"LD_PRELOAD={site.folder}/later.so"]
+        time.sleep(15)
+        start(small)
+        # Somebody goes on publishing, so the ranges look for a holder on another machine.
+        for first in range(100, 220, 4):
+            each(lambda n: large[0].publish(descriptors(n), deadline_ms=1000), range(first, first + 4))
+            time.sleep(0.3)
         kill(large)
     time.sleep(12)
     small[0].must("recover", "--accept-data-loss")

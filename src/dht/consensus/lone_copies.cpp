@@ -41,4 +41,9 @@ bool must_keep_lone_copy(const Context& context, const Config& config) {
   return has_lone_copy(context, config) && !has_only_two_machines(context);
 }
 
+bool must_keep_stale_copy(const Context& context, const Config& config) {
+  const bool is_full = context.store.room_bytes() == 0 && context.store.bytes_until_full() == 0;
+  return (is_full || context.syncs_fail_since) && must_keep_lone_copy(context, config);
+}
+
 }  // namespace mosaic::dht

@@ -14,4 +14,7 @@ bool has_lone_copy(const Context& context, const Config& config);
 // this peer too full to be made a holder again.
 bool must_keep_lone_copy(const Context& context, const Config& config);
 
+// Whether a new holder's stale copy must stay, because it is such a copy and no fill could replace it now.
+bool must_keep_stale_copy(const Context& context, const Config& config);
+
 }  // namespace mosaic::dht

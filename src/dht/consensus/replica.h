@@ -134,6 +134,11 @@ class Replica {
   void set_overruled(bool is_overruled) { noted_.set_overruled(is_overruled); }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten.
   bool is_stale(std::chrono::sys_seconds calendar) const;
+  // Admitted with a stale copy that had to stay. Nothing is filled into it during this admission.
+  bool keeps_stale_copy() const { return holding_.keeps_stale_copy; }
+  void keep_stale_copy() { holding_.keeps_stale_copy = true; }
+  // Has the range admit this holder anew, as after damage, though the copy has lost nothing.
+  void ask_for_refill() { holding_.damaged |= holds(); }
   // Call it about once a second. Returns whether to save the note.
   bool tick(Time now, std::chrono::sys_seconds calendar);
 
@@ -167,6 +172,7 @@ class Replica {
     bool filled = false;
     bool damaged = false;
     bool unfit = false;
+    bool keeps_stale_copy = false;
     std::optional<Time> compare_at;
     uint64_t reads_since_tick = 0;
     // Of all the serving holders together.

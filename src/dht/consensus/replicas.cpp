@@ -149,10 +149,14 @@ void Replicas::adopt_if_newer(const Config& config) {
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
   replica.set_overruled(is_overruled && !replica.is_stale(context_.clock().calendar_time()));
   replica.set_leftover(replica.is_leftover() && !replica.is_overruled());
-  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten. A wrong
-  // calendar costs a longer fill or some dead postings, and nothing that recovery needs.
+  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
-    give_up_copy(replica);
+    if (!config.lists(context_.self) && must_keep_stale_copy(context_, config)) {
+      replica.keep_stale_copy();
+      replica.set_leftover(false);
+    } else {
+      give_up_copy(replica);
+    }
   }
   // Writes may come at once.
   if (replica.holds() && config.first_holder() != nullptr) {
@@ -221,7 +225,11 @@ void Replicas::tick() {
     // Such a fill never ends. A write would show that too, but first holders send few to a full peer.
     const bool fills_in_vain =
         replica.holds() && replica.me()->role == Role::filling && context_.unsynced_for() >= kFillsWithoutSyncFor;
-    replica.set_unfit(fills_in_vain || (replica.unfit() && context_.store_is_failing()));
+    replica.set_unfit(fills_in_vain || replica.keeps_stale_copy() || (replica.unfit() && context_.store_is_failing()));
+    // It may have acknowledged writes since, so only a new admission can erase the copy.
+    if (replica.keeps_stale_copy() && !must_keep_stale_copy(context_, replica.config())) {
+      replica.ask_for_refill();
+    }
     if (!replica.holds() && !replica.outdated() && (replica.place() || has_lone_copy(context_, replica.config()))) {
       drop_unneeded_data(replica);
     }

@@ -21,7 +21,7 @@ Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_fi
 
 void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
   const Range range = replica.config().range;
-  if (replica.is_newly_admitted()) {
+  if (replica.is_newly_admitted() && !replica.keeps_stale_copy()) {
     tasks_.spawn(fill(range, replica.me()->admitted));
   }
   if (!replica.is_whole()) {

@@ -245,13 +245,66 @@ TEST(Spread, OneOldCopyOutsideOneMachineStaysWhileTheOtherIsFilled) {
       [](TestPeer& b, TestPeer& c) { b.running->store.full = c.running->store.full = true; }));
 }
 
-// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
-TEST(Spread, TheOnlyOldCopyOutsideOneMachineStays) {
-  const bool stays = keeps_copies_after_an_hour_away([](TestPeer& b, TestPeer& c) {
+TEST(Spread, TheOnlyOldCopyOutsideOneMachineStaysOnAFullPeer) {
+  EXPECT_TRUE(keeps_copies_after_an_hour_away([](TestPeer& b, TestPeer& c) {
     b.running->store.full = c.running->store.full = true;
     c.disk.entries.clear();
-  });
+  }));
+}
+
+// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
+TEST(Spread, TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill) {
+  const bool stays = keeps_copies_after_an_hour_away([](TestPeer&, TestPeer& c) { c.kill(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
+}
+
+TEST(Spread, OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing) {
+  for (const bool fails_syncs : {false, true}) {
+    for (const size_t freed : {4, 5}) {
+      SCOPED_TRACE(::testing::Message() << "peer " << freed << (fails_syncs ? ", failing syncs" : ""));
+      TestNetwork network(machines("AAAABC"));
+      network.put_many(50, 2000);
+      ASSERT_TRUE(network.put(network.peers[0], kKey, "removed and forgotten"));
+      network.saved.erase(kKey);
+      network.world.run_for(5s);
+      network.peers[4].kill();
+      network.peers[5].kill();
+      network.world.run_for(kDeletionsKeptFor + 10min);
+      for (TestPeer* peer : network.live()) {
+        peer->running->store.drop(Range::around(kKey, 63));
+      }
+      for (const size_t lone : {4, 5}) {
+        network.peers[lone].start();
+        network.peers[lone].running->store.full = true;
+        network.peers[lone].running->store.fails_syncs = fails_syncs;
+      }
+      for (uint64_t range = 0; range < 32; ++range) {
+        network.put(network.peers[0], Key{range << 60}, "no room", 2s);
+        network.saved.erase(Key{range << 60});
+        network.world.run_for(2s);
+        expect_all_stored_outside(network, "A");
+      }
+      if (!fails_syncs) {
+        // The range is then short of serving holders for a moment, and lists the full one's disk.
+        for (size_t large = 0; large < 4; ++large) {
+          network.peers[large].kill();
+          network.peers[large].start();
+        }
+        network.world.run_for(60s);
+        expect_all_stored_outside(network, "A");
+      }
+
+      TestPeer& roomy = network.peers[freed];
+      roomy.running->store.full = roomy.running->store.fails_syncs = false;
+      network.world.run_for(120s);
+      EXPECT_EQ(confined_ranges(network.peers[0]), 0);
+      EXPECT_FALSE(roomy.stores(kKey) || network.peers[0].stores(kKey));
+      for (const auto& [key, value] : network.saved) {
+        ASSERT_TRUE(roomy.stores(key));
+      }
+      EXPECT_LT(highest_epoch(network.peers[0]), 40);
+    }
+  }
 }
 
 TEST(Spread, SuchCopiesGoOnceAnotherMachineServes) {
