@@ -190,7 +190,7 @@ The verdicts are from reading, except where a run is named. All 199 mutations ma
 | `a_restart_does_not_revive_an_invitation` | A peer is paused for 3 s, not 4.5. | Its set-up could outlast a round of invitations, and never reach the new root. | As strict. With the three mutations `invited-peers-…` it failed 4 runs of 4, missing 38 to 40 of 70 images. Without them it passed 3 of 3. |
 | `Leftovers::tear_another_publish` | It stores the torn record itself. | A full store [no longer tears one](bugs/refused-publish-erases-a-thumbnail.md), but older stores may hold some. | As strict. It still asserts the tear, and the first of its two tests failed when such a body was refused again, as before 7866cdd. |
 | `CopyRules.DroppedHolderKeepsItsData…` | The copy must stay for 30 s while no holder answers, and go within 5 s once one does. It had to go at once. | It asserted [a bug](bugs/recover-ignores-a-dropped-survivor.md). | Stricter on loss. It failed with `leftover-deleted-unasked`. |
-| `Invitations.WouldKeepASmallRecovery…` | It is now `SmallRecovery.KeepsWhat…`, and must pass. The fault is the same, with three seeds and ten more writes. | [a fix](bugs/small-recover-overrules-live-holders.md) | Stricter. The network now also gets to settle before it is read. |
+| `Invitations.WouldKeepASmallRecovery…` | It is now `SmallRecovery.KeepsWhat…`, and must pass. The fault is the same, with three seeds and ten more writes. | [a fix](bugs/small-recover-overrules-live-holders.md) | Stricter. The network now also gets to settle before it is read. The fix was later undone, and the expected failure is back. |
 | `removes_a_folder_by_what_its_files_hold_now` | A changed file's last picture must go too. | It asserted [a bug](bugs/remove-folder-leaves-changed-files.md). | As strict. The lead has since put the earlier test back, when that fix had to give way to a refusal. |
 | hard links, twins, second names, a dropped survivor, the catalogue on lossy lines | They are no longer expected to fail. Two tests of soft links also run with hard ones. | fixes | stricter |
 | `StoreLimit.StopsGrowthButNotRemovals` | More is asserted. | | stricter |
@@ -207,7 +207,6 @@ These parts of the README's known issues have no expected failure:
 | known issue | test |
 | --- | --- |
 | [a file that a manifest names, and that has another name](bugs/sync-under-the-other-name-forgets-a-removal.md) | None. The former expected failures took their names from paths, and now pass. The reviewer saw both the return and the skip on real peers, in one run each. |
-| [a small `recover`](bugs/small-recover-overrules-live-holders.md), where both sides changed one listing, and answers before the copies are handed in | None. Only the restart of all has one. |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 

@@ -32,7 +32,7 @@ A last round of calls waits until each survivor has the root on disk. Roots now 
 
 **What remains.** If the inviter and the missing peers return at the same moment, some invitees may follow and others not. Both sides can then be stuck until another `recover`, though no disk has lost anything.
 A recovery of under half of the ring draws no root. If it is cut off just as it rebuilds, the command fails, and its ranges still take effect when that peer returns.
-Writes that the returned peers had acknowledged there were then lost, until [their copies were merged](small-recover-overrules-live-holders.md).
+Writes that the returned peers have acknowledged there are then lost. `Invitations.WouldKeepASmallRecovery…` is the expected failure. [Merging the copies](small-recover-overrules-live-holders.md) was tried, and undone.
 
 **A failed attempt at that: a fence.** Before a small recovery rebuilt anything, it gossiped a route 999 epochs ahead for each stuck range, waited 5 s, and called the survivors again.
 A restarted member that knew such a route never voted in its old epoch. We tried it in the simulator, on 60 peers with 4 seeds for each row. Nine ranges were stuck.

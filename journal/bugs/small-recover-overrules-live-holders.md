@@ -1,18 +1,17 @@
-# A small `recover` erased what the missing peers had acknowledged since (fixed unless all of them restart)
+# A small `recover` erases what the missing peers have acknowledged since (open)
 
 **Found by** reading, while fixing [an unfinished recovery](restart-revives-an-unfinished-recover.md). A recovery of under half of the ring draws no root. If the missing peers return and work on before they hear of it,
-its epochs outrank theirs when they do, and they deleted their copies.
+its epochs outrank theirs when they do, and they delete their copies.
 
-**Fix.** Copies can be merged, so they now are. A peer that has served a range in this run, and learns an epoch that has leapt over its own, notes the copy as *overruled*.
-It writes the copy to the range in pages, and deletes it only afterwards. Versions begin with their epoch, so whatever was written after the recovery wins. [A fence](restart-revives-an-unfinished-recover.md) had been tried before, and failed.
+**The first attempt** was [a fence](restart-revives-an-unfinished-recover.md), which failed.
 
-**What remains.**
+**The second merged the copies,** in ff4241e. A peer that had served a range in this run, and learnt an epoch that had leapt over its own, wrote its copy to the range in pages, past the guards, and deleted it only afterwards.
+Versions begin with their epoch, so whatever was written after the recovery should have won. It passed in the simulator and on real peers, though not if all the holders restarted before they heard.
 
-- From the recovery's taking effect until the pages are saved, answers lack those writes. No rule can prevent that, since the recovered side cannot know of them.
-- A holder that has restarted since it served hands in nothing. It cannot be told from an old disk, which would bring back images whose removal was lost with the dead holders. So the writes are lost if all the holders restart before they hear.
-- A copy that is stale, an hour after it last served, is given up. That also bounds the wait for a full range.
+**That lost other data,** as the tester of the recoveries' fixes, a model, showed. Holders that were cut off in the middle of a word's split handed in its checkpoint too. The rebuilt word had none, so nothing outranked it.
+The split went on from there, and deleted what had been published below the checkpoint since the recovery: 22 of 30 acknowledged images were missing from complete answers, with the health `healthy`.
 
-**Cost.** Each overruled holder sends its whole copy once, as background writes. If both sides have served for over an hour, postings of removed images can return. The note of a range has a new field.
+**So it was undone.** The wrong guess was that any two copies can be merged. That holds for single entries, but a checkpoint speaks of the entries beside it, and so may other marks. Leaving out that one kind was not tried, since there was no time to check the others.
+The old loss at least follows a command whose operator has accepted loss, and spares what is written where the recovery is known.
 
-**Tests.** `Seeds/SmallRecovery.*`, whose first case was the expected failure `Invitations.WouldKeepASmallRecovery…`. `WouldKeepItIfAllOfThemRestart…` is the expected failure that remains.
-On real peers, `test_holders_that_a_recover_took_for_dead_hand_in_their_copies`, which I saw fail without the fix. The mutation is `overruled-copy-is-deleted`.
+**Tests.** `Invitations.WouldKeepASmallRecoveryThatFailedFromTakingEffectLater` is the expected failure. `test_overruled_holders.py` is the tester's script, which failed for it with the merging.

@@ -14,7 +14,6 @@
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
 #include "dht/replication/hubs.h"
-#include "dht/replication/overruled_copies.h"
 #include "dht/replication/replicator.h"
 #include "dht/replication/trials.h"
 #include "runtime/hash.h"
@@ -110,7 +109,6 @@ struct Dht::Parts {
                 }),
         replicator(context, replicas, lateness, detours),
         writer(context, detours),
-        overruled_copies(context, replicas, writer),
         hubs(context, writer, admission) {
     tasks.spawn(tick_forever());
     tasks.spawn(found_network(context, replicas));
@@ -172,7 +170,6 @@ struct Dht::Parts {
       self_check.tick();
       recovery.tick();
       leftovers.tick();
-      overruled_copies.tick();
       leases.beat();
       send_trials(replicas, lateness);
       filler.tick();
@@ -248,7 +245,6 @@ struct Dht::Parts {
   Detours detours;
   Replicator replicator;
   Writer writer;
-  OverruledCopies overruled_copies;
   Hubs hubs;
   bool was_ready = false;
   TaskScope tasks;

@@ -128,10 +128,6 @@ class Replica {
   // The range has no more use for the copy, but a forced recovery may. Until it is deleted, nothing is filled into it.
   bool is_leftover() const { return is_leftover_; }
   void set_leftover(bool is_leftover) { is_leftover_ = is_leftover; }
-  // A forced recovery has done without the copy while it was in service, so it may have writes that the range lacks.
-  // Save the note.
-  bool is_overruled() const { return noted_.overruled(); }
-  void set_overruled(bool is_overruled) { noted_.set_overruled(is_overruled); }
   // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten.
   bool is_stale(std::chrono::sys_seconds calendar) const;
   // Admitted with a stale copy that had to stay. Nothing is filled into it during this admission.

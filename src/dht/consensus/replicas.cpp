@@ -23,12 +23,6 @@ constexpr Duration kFillsWithoutSyncFor = 5s;
 
 std::string note_name(Key first) { return fmt::format("{}{:016x}", kNotePrefix, static_cast<uint64_t>(first)); }
 
-// The holders that a recovery missed may have decided some epochs of their own, which shortens its leap.
-bool is_overruled_by(const Replica& replica, const Config& config, const PeerInfo& self) {
-  return replica.whole_through() && config.epoch >= replica.config().epoch + (kEpochLeap / 2) &&
-         !(config.is_rebuilt() && config.lists(self));
-}
-
 }  // namespace
 
 Replicas::Replicas(Context& context, std::function<void(Replica&, const std::optional<Config>&)> on_change)
@@ -140,15 +134,10 @@ void Replicas::adopt_if_newer(const Config& config) {
                           [&](const Replica* replica) { return replica->config().epoch >= config.epoch; })) {
     return;
   }
-  const bool is_overruled = std::ranges::any_of(overlapping(config.range), [&](const Replica* replica) {
-    return replica->is_overruled() || is_overruled_by(*replica, config, context_.self);
-  });
   std::optional<Replica> earlier = carve(config.range);
   const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
   const bool has_handed_over = context_.leaving || (earlier && earlier->resigned());
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
-  replica.set_overruled(is_overruled && !replica.is_stale(context_.clock().calendar_time()));
-  replica.set_leftover(replica.is_leftover() && !replica.is_overruled());
   // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
     if (!config.lists(context_.self) && must_keep_stale_copy(context_, config)) {
@@ -275,8 +264,7 @@ void Replicas::drop_unneeded_data(Replica& replica) {
 }
 
 void Replicas::give_up_copy(Replica& replica) {
-  if (replica.config().lists(context_.self) || replica.is_overruled() ||
-      (!replica.holds() && must_keep_lone_copy(context_, replica.config()))) {
+  if (replica.config().lists(context_.self) || (!replica.holds() && must_keep_lone_copy(context_, replica.config()))) {
     replica.set_leftover(false);
     return;
   }
@@ -288,14 +276,6 @@ void Replicas::drop_leftover(Replica& replica) {
   if (replica.is_leftover()) {
     replica.set_leftover(false);
     context_.store.drop(replica.config().range);
-  }
-}
-
-void Replicas::release_overruled(Replica& replica) {
-  replica.set_overruled(false);
-  save(replica);
-  if (!replica.binds(context_.self)) {
-    give_up_copy(replica);
   }
 }
 

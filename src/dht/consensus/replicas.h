@@ -47,8 +47,6 @@ class Replicas : public ReplicaView {
   bool store(Replica& replica, const Batch& entries);
   // Deletes the copy, if it is a leftover.
   void drop_leftover(Replica& replica);
-  // Call it once the range has an overruled copy's entries, or must do without them.
-  void release_overruled(Replica& replica);
 
   // Call it about once a second.
   void tick();
@@ -72,7 +70,7 @@ class Replicas : public ReplicaView {
   // For a witness of a range that has three serving holders.
   Duration time_to_keep_copy(const Config& config) const;
   void drop_unneeded_data(Replica& replica);
-  // Makes it a leftover, unless it is listed, overruled or a lone copy.
+  // Makes it a leftover, unless the range's history lists it.
   void give_up_copy(Replica& replica);
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
