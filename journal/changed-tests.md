@@ -199,20 +199,22 @@ The verdicts are from reading, except where a run is named. All 199 mutations ma
 It also read what nobody else had checked: the third reviewer's changes to `test_histories_of_files.py`, and the tests of the four late finds. All are sound, but only their present form was at hand.
 The two in the catalogue's file aim at a race by their timing, and would also pass if every publish were `busy`.
 
+After that review, the lead made the hot range's test require that the range has become hot. These changed later too:
+
+| test | change | why |
+| --- | --- | --- |
+| `Spread.TheOnlyOldCopyOutsideOneMachineStays` | It passes as `…StaysOnAFullPeer`, and `…StaysDuringItsFill` is the expected failure. | [a fix](bugs/old-lone-copy-is-erased-before-its-fill.md) |
+| `test_a_file_has_changed_since_the_last_sync` and two beside it | They require a failure that names the listing, and no longer its removal. | [The removal was a guess.](bugs/remove-folder-leaves-changed-files.md) |
+| `test_holders_that_a_recover_took_for_dead_hand_in_their_copies`, `SmallRecovery.*` | They went with their fix. | [It lost other data.](bugs/small-recover-overrules-live-holders.md) |
+
 ## Known issues without an expected failure
 
-At 4e0a031 every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md).
+Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.
 These parts of the README's known issues have no expected failure:
 
 | known issue | test |
 | --- | --- |
-| [a file that a manifest names, and that has another name](bugs/sync-under-the-other-name-forgets-a-removal.md) | None. The former expected failures took their names from paths, and now pass. The reviewer saw both the return and the skip on real peers, in one run each. |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
-
-These are left over from fixes, and have neither an expected failure nor a line among the known issues:
-
-- [A removal is undone](bugs/sync-under-the-other-name-forgets-a-removal.md) if the file has two names and the folder that is given has itself moved.
-- [A new picture is skipped](bugs/a-sync-skips-what-nobody-removed.md) at the old path of one that was moved and removed between two syncs.
-- [A thumbnail stays](bugs/old-names-keep-serving-a-thumbnail.md) under the old name of a scan that the cache does not know as the file's.
-- [Both sides can be stuck](bugs/restart-revives-an-unfinished-recover.md) if the peer of an unfinished `recover` and the missing peers return at one moment.
+| [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |
+| [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |

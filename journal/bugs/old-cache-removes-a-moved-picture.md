@@ -6,9 +6,10 @@
 
 **Cause.** Both ask the cache which path had the image last, through entries that the earlier version never wrote. Two missing entries compared as equal.
 
-**Fix.** That cache does show the order in which paths held an image. A removal now spares an image that went to another path later. A replacement does so if the image has no other name, since the other path must then have given it this one.
-With a second name it may only have been renumbered, and loses nothing with the old one.
+**Fix.** That cache does show the order in which paths held an image. A removal now spares an image that went to another path later. A replacement does so unless that path belongs to another of the image's names in this folder, as after a renumbering.
+
+**A first attempt** took any second name for a renumbering. The tester of the clients' fixes, a model, showed that a picture which had once been renamed in the inbox was then still removed. That is the case `0.jpg`, which failed with it.
 
 **Cost.** One more read for each such image. `remove FOLDER` may leave, with a warning, the old name of a picture that was renumbered and then rescanned before the upgrade.
 
-**Tests.** Both cases of `test_a_picture_that_had_moved_to_another_folder_is_spared` failed without the fix. They imitate the earlier cache. The tester's script, which runs 9d7d5af itself, passed too.
+**Tests.** The first two cases of `test_a_picture_that_had_moved_to_another_folder_is_spared` failed without the fix. They imitate the earlier cache. The tester's script, which runs 9d7d5af itself, passed too.

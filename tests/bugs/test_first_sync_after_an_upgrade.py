@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from .marks import open_bug
 from .peers import sure
 from .pictures import picture, rescan, save
 from .vocabularies import hashed
@@ -88,8 +89,11 @@ def test_pictures_that_were_renumbered_before_get_their_texts(earlier, of_all, p
 
 
 @pytest.mark.parametrize("command", [("publish", "scans", "--replace"), ("remove", "scans")], ids=["replace", "remove"])
-def test_a_picture_that_had_moved_to_another_folder_is_spared(earlier, command):
-    save("scans/1.jpg", picture(1))
+@pytest.mark.parametrize("first_name", ["0.jpg", "1.jpg"])
+def test_a_picture_that_had_moved_to_another_folder_is_spared(earlier, command, first_name):
+    save(f"scans/{first_name}", picture(1))
+    earlier.sync(first_name)
+    Path("scans", first_name).rename("scans/1.jpg")
     image = earlier.sync("1.jpg", **WAVE)
     Path("archive").mkdir()
     Path("scans/1.jpg").rename("archive/1.jpg")
@@ -99,7 +103,7 @@ def test_a_picture_that_had_moved_to_another_folder_is_spared(earlier, command):
     earlier.upgrade()
     earlier.peer.must(*command)
     earlier.peer.must("publish", "archive")
-    assert earlier.peer.has(image)
+    assert [one["title"] for one in earlier.peer.catalogue(name="1.jpg") if one["id"] == image] == [WAVE["title"]]
 
 
 def test_removing_a_folder_takes_its_earlier_scans(earlier):
@@ -109,3 +113,31 @@ def test_removing_a_folder_takes_its_earlier_scans(earlier):
     earlier.upgrade()
     earlier.peer.must("remove", "scans")
     assert earlier.peer.catalogue() == []
+
+
+def test_pictures_that_are_renumbered_both_before_and_after_the_upgrade_keep_their_texts(earlier):
+    def insert_first(seed, *numbers):
+        for number in numbers:
+            Path(f"scans/{number}.jpg").rename(f"scans/{number + 1}.jpg")
+        save("scans/1.jpg", picture(seed))
+
+    for number in (1, 2):
+        save(f"scans/{number}.jpg", picture(number))
+        earlier.sync(f"{number}.jpg", title=f"Work {number}")
+    insert_first(3, 2, 1)
+    for number in (1, 2, 3):
+        earlier.sync(f"{number}.jpg")
+    earlier.upgrade()
+    insert_first(4, 3, 2, 1)
+    earlier.peer.run("publish", "scans", "--replace")
+    assert {"Work 1", "Work 2"} <= {one["title"] for one in earlier.peer.catalogue()}
+
+
+@open_bug("remove-folder-leaves-changed-files")
+def test_removing_a_folder_tells_of_what_an_overwritten_file_held(earlier):
+    for number in (1, 2):
+        save(f"scans/{number}.jpg", picture(number))
+        earlier.sync(f"{number}.jpg")
+    earlier.upgrade()
+    Path("scans/2.jpg").rename("scans/1.jpg")
+    assert earlier.peer.run("remove", "scans").returncode == 1 or earlier.peer.catalogue() == []

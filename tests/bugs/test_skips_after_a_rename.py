@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from .marks import open_bug
 from .pictures import picture, rescan, save
 from .test_histories_of_files import listed, sync
 
@@ -91,3 +92,15 @@ def test_a_name_that_was_replaced_once_can_still_be_removed_for_good(site):
     Path("scans/wave.jpg").rename("scans/sea.jpg")
     sync(peer, "scans")
     assert names(peer) == ["scan1.jpg", "z.jpg"]
+
+
+@open_bug("a-sync-skips-what-nobody-removed")
+def test_a_new_picture_is_published_where_one_was_moved_and_removed_between_two_syncs(site):
+    peer, *_ = site.found(3)
+    save("scans/scan1.jpg", picture(1)), save("scans/z.jpg", picture(9))
+    sync(peer, "scans", "--replace")
+    Path("scans/scan1.jpg").rename("wave.jpg")
+    peer.must("remove", "wave.jpg")
+    save("scans/scan1.jpg", picture(2))
+    sync(peer, "scans", "--replace")
+    assert "scan1.jpg" in names(peer)

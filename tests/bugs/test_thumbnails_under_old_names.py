@@ -1,10 +1,11 @@
 """`--no-thumbnails` "withdraws an earlier one, also under the file's old names" (docs/commands.md)."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 
-from .marks import require
+from .marks import open_bug, require
 from .pictures import picture, rescan, save
 from .test_histories_of_files import sync
 
@@ -81,3 +82,13 @@ def test_other_files_keep_their_thumbnails(site):
     Path("scans/b.jpg").rename("scans/c.jpg")
     sync(peer, "scans")
     assert {"c.jpg", "twin.jpg"} <= set(served(peer))
+
+
+@open_bug("old-names-keep-serving-a-thumbnail")
+def test_no_thumbnail_is_left_of_a_scan_that_the_cache_has_forgotten(site):
+    peer, _ = renamed(site)
+    save("scans/b.jpg", rescan(picture(1)))
+    sync(peer, "scans", "--replace")
+    shutil.rmtree(Path.home() / ".cache/mosaic")
+    sync(peer, "scans", "--replace", "--no-thumbnails")
+    assert served(peer) == []

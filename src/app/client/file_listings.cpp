@@ -179,9 +179,15 @@ bool FileListings::is_earlier(const std::string& id) const {
   if (published_.state_with(file_.path, id) == nullptr || published_.is_listed_from_elsewhere(file_.path, id, name_)) {
     return false;
   }
-  // If it has no other name, the other path gave it this one.
-  return !published_.went_elsewhere_before_upgrade(file_.path, id) ||
-         worker_.peer.own_record(id).at("listings").size() > 1;
+  if (!published_.went_elsewhere_before_upgrade(file_.path, id)) {
+    return true;
+  }
+  // The other path may have given it this very name, unless it is the path of another name in this folder.
+  const Json listings = worker_.peer.own_record(id).at("listings");
+  return std::any_of(listings.begin(), listings.end(), [&](const Json& listing) {
+    const std::optional<std::filesystem::path> path = path_named(listing["name"]);
+    return path && published_.state_with(*path, id) != nullptr && !published_.went_elsewhere_before_upgrade(*path, id);
+  });
 }
 
 const std::vector<FormerId>& FileListings::read_former_ids() {

@@ -41,11 +41,30 @@ void withdraw_thumbnail(PeerClient& peer, const Json& listing) {
   }
 }
 
+// An earlier version moved no texts with a picture, so they may lie under any name that it has had.
+bool has_texts_that_its_files_lack(PeerClient& peer, const PublishRun& run, const Json& old) {
+  const std::string id = old["id"];
+  if (!run.published.had_heard_of_before_upgrade(id)) {
+    return false;
+  }
+  std::vector<Json> held = peer.own_record(id).at("listings");
+  std::erase_if(held, [&](const Json& listing) { return !run.survey.is_held(id, listing["name"]); });
+  return !held.empty() && std::ranges::any_of(kLabelTexts, [&](const auto& text) {
+    const auto has_it = [&](const Json& listing) { return !text_of(listing, text.first).empty(); };
+    return has_it(old) && std::ranges::none_of(held, has_it);
+  });
+}
+
 Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress& progress) {
   Json& result = progress.result;
   for (Json& listing : progress.vacated) {
     if (run.survey.needs_old_names(listing["id"])) {
       listing["reason"] = "the file that now holds it has failed or is skipped";
+      result["keeps"].push_back(listing);
+      continue;
+    }
+    if (!run.options.dry_run && has_texts_that_its_files_lack(peer, run, listing)) {
+      listing["reason"] = "its new name lacks these texts. Give that file alone with them, or remove this name by hand";
       result["keeps"].push_back(listing);
       continue;
     }

@@ -58,6 +58,9 @@ class PublishedFiles {
   // The latest state of any file that had the image, or null.
   const State* latest_state_with(const std::string& id) const;
   bool has_heard_of(const std::string& id) const { return first_by_image_.contains(hash64(id)); }
+  bool had_heard_of_before_upgrade(const std::string& id) const {
+    return by_image_before_upgrade_.contains(hash64(id));
+  }
   // The last state of the file that is now at this path, wherever it or its folder was then. Null if the file system
   // cannot tell, or if it is still there too.
   const State* last_state_of_moved(const std::filesystem::path& file) const;
