@@ -205,6 +205,7 @@ After that review, the lead made the hot range's test require that the range has
 | --- | --- | --- |
 | `Spread.TheOnlyOldCopyOutsideOneMachineStays` | It passes as `…StaysOnAFullPeer`, and `…StaysDuringItsFill` is the expected failure. | [a fix](bugs/old-lone-copy-is-erased-before-its-fill.md) |
 | `test_a_file_has_changed_since_the_last_sync` and two beside it | They require a failure that names the listing, and no longer its removal. | [The removal was a guess.](bugs/remove-folder-leaves-changed-files.md) |
+| `test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks` | It chooses three survivors that serve every range, and no longer takes the first three. It then requires all 40 images, where 30 were enough. | It failed in CI, and in 6 of 24 runs both at b5476f6 and later. It assumed such survivors, but ranges then have only three holders. Each failure had also lost images, so all three had died, and with them the removals. It passed all 36 runs since. |
 | `test_holders_that_a_recover_took_for_dead_hand_in_their_copies`, `SmallRecovery.*` | They went with their fix. | [It lost other data.](bugs/small-recover-overrules-live-holders.md) |
 
 ## Known issues without an expected failure

@@ -14,6 +14,9 @@ Beside texts of its own, only a name that another picture has taken counts.
 **A gap,** shown by the tester of the clients' fixes, a model: if the files were renumbered again, or their folder renamed, before that first sync, all titles still went. So `--replace` now keeps the old name of an image that the earlier cache knows,
 and says so, if that name has a text which the image's files lack. The user must carry those texts over. `test_pictures_that_are_renumbered_both_before_and_after_the_upgrade_keep_their_texts` failed without this.
 
+**A regression,** by the same tester: a picture that went back to an earlier name after the upgrade kept that name's stale title, and `--replace` removed the true one. It now counts as moved if the earlier cache saw it at another path later,
+the file has been touched since, and another picture has taken the name with its texts. `test_a_picture_that_goes_back_to_its_first_name_brings_its_texts` failed without this.
+
 **Cost.** A text that was cleared on purpose under 9d7d5af returns once, if such an old name still has it.
 
 **Tests.** `test_first_sync_after_an_upgrade.py`, whose seven cases I saw fail without the fix. It imitates that version's listings and cache. The tester's script, which runs 9d7d5af itself, passed too.

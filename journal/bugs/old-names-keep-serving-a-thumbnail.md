@@ -12,7 +12,7 @@ They are its pages' under names that they have left, and its earlier scans' unde
 **The fix withdrew too much,** as the tester of the clients' fixes, a model, showed. Where a folder or a path served for one batch after another, the earlier works passed for earlier scans, and lost their thumbnails.
 The file must now also be a `copy` of the scan, which costs a search for each that still has a thumbnail. The three tests of thumbnails in `test_paths_that_serve_many_works.py` failed for the tester.
 
-**What is left.** A scan that was replaced before the fix, or before the cache was deleted, or of which the file is no `copy`, is not known as the file's. Remove its old name, or withdraw its thumbnail on the page.
+**What is left.** A scan that was replaced before the fix, or before the cache was deleted, or of which the file is no `copy`, is not known as the file's. Nor is one whose rescan was removed, since no search returns that, as the same tester showed. Two tests are expected to fail. Remove its old name, or withdraw its thumbnail on the page.
 
 **Cost.** One line in the cache for each rescan. A sync with `--no-thumbnails` reads one more record for each earlier scan, and also withdraws the thumbnail of one that stays for want of `--replace`.
 

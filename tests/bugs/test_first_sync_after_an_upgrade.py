@@ -133,6 +133,18 @@ def test_pictures_that_are_renumbered_both_before_and_after_the_upgrade_keep_the
     assert {"Work 1", "Work 2"} <= {one["title"] for one in earlier.peer.catalogue()}
 
 
+def test_a_picture_that_goes_back_to_its_first_name_brings_its_texts(earlier):
+    save("scans/1.jpg", picture(1))
+    earlier.sync("1.jpg", title="untitled")
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    earlier.sync("2.jpg", **WAVE)
+    earlier.upgrade()
+    Path("scans/2.jpg").rename("scans/1.jpg")
+    save("scans/2.jpg", picture(2))
+    earlier.peer.must("publish", "scans", "--replace")
+    assert texts(earlier.peer)["1.jpg"] == WAVE
+
+
 @open_bug("remove-folder-leaves-changed-files")
 def test_removing_a_folder_tells_of_what_an_overwritten_file_held(earlier):
     for number in (1, 2):

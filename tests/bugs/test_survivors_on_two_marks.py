@@ -4,6 +4,7 @@ import re
 import shutil
 import time
 from collections import Counter
+from itertools import combinations
 
 import pytest
 
@@ -20,6 +21,14 @@ def statuses(peer, ids):
     return ask()
 
 
+def three_that_serve_every_range(peers):
+    views = ranges(peers)
+    for three in combinations(peers, 3):
+        if all(any(peer.address in view["serving"] for peer in three) for view in views):
+            return three
+    return None
+
+
 @takes_minutes(1)
 @pytest.mark.parametrize("is_late", [True, False], ids=["late", "control"])
 def test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks(site, is_late):
@@ -31,14 +40,16 @@ def test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks(site, is_
     saved = others[0].save_numbered(range(20, 60))
     each(others[0].erase, removed.values())
     # A second power cut, which three peers do not survive. Every range has a holder among the others.
+    survivors = three_that_serve_every_range(others)
+    require(survivors, "any three deaths would lose a range")
     kill(others if is_late else peers)
-    start([*others[:3], last])
+    start([*survivors, last])
     time.sleep(12)
     if last.run("recover", "--accept-data-loss").returncode != 0:
-        others[0].must("recover", "--accept-data-loss")
+        survivors[0].must("recover", "--accept-data-loss")
     time.sleep(5)
     seen = statuses(last, saved), statuses(last, removed)
-    assert "with the 1 peers" not in last.log() and seen[1] == {404: 20} and seen[0][200] >= 30, seen
+    assert "with the 1 peers" not in last.log() and seen == ({200: 40}, {404: 20}), seen
 
 
 @takes_minutes(1)

@@ -92,3 +92,14 @@ def test_no_thumbnail_is_left_of_a_scan_that_the_cache_has_forgotten(site):
     shutil.rmtree(Path.home() / ".cache/mosaic")
     sync(peer, "scans", "--replace", "--no-thumbnails")
     assert served(peer) == []
+
+
+@open_bug("old-names-keep-serving-a-thumbnail")
+def test_no_thumbnail_is_left_of_the_scan_before_a_removed_rescan(site):
+    peer, *_ = site.found(3)
+    for scan in (picture(1), rescan(picture(1))):
+        save("scans/a.jpg", scan)
+        sync(peer, "scans")
+    peer.must("remove", "scans/a.jpg")
+    sync(peer, "scans", "--no-thumbnails")
+    assert served(peer) == []

@@ -182,6 +182,7 @@ class FileListings : public FileContents {
   void follow_document(const FolderSurvey& survey);
   bool differ_in_texts(const Json& listing, const Json& other) const;
   bool may_hand_on_texts() const;
+  bool has_returned_since_upgrade(const Page& page, const FolderSurvey& survey) const;
   bool has_copy_of(search::ImageId image) const;
   std::string name_of_file_with_copy_of(const EarlierImage& image, const FolderSurvey& survey) const;
   std::string name_left_by_original_of_a_page(const FolderSurvey& survey) const;

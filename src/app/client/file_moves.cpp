@@ -263,6 +263,15 @@ Json FileListings::find_texts_left_behind(const Page& page, const FolderSurvey& 
   return found == page.other_listings.end() ? Json() : *found;
 }
 
+// Its listing here is then a leftover, and the one that it has left to another picture has its texts.
+bool FileListings::has_returned_since_upgrade(const Page& page, const FolderSurvey& survey) const {
+  return !published_.is_untouched_since_upgrade(fingerprint) &&
+         published_.went_elsewhere_before_upgrade(file_.path, page.id) &&
+         std::ranges::any_of(page.other_listings, [&](const Json& listing) {
+           return survey.is_vacated(page.id, listing["name"]) && differ_in_texts(listing, nullptr);
+         });
+}
+
 void FileListings::find_moves(const FolderSurvey& survey) {
   for (EarlierImage& image : earlier) {
     const std::string id = image.id();
@@ -286,6 +295,7 @@ void FileListings::find_moves(const FolderSurvey& survey) {
         page.names_left.push_back(name);
       }
     }
+    page.predates_moves = page.predates_moves && !has_returned_since_upgrade(page, survey);
     page.source = find_source(page, survey);
   }
   follow_document(survey);

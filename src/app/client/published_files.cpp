@@ -141,7 +141,9 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
         }
         state = states_.size();
       }
-      if (has_current_ids && key != kNoFingerprint) {
+      if (!has_current_ids) {
+        earlier_fingerprints_.insert(key);
+      } else if (key != kNoFingerprint) {
         by_fingerprint_[key] = states_.size();
       }
       for (const search::ImageId id : ids) {

@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "app/client/file_trails.h"
@@ -61,6 +62,7 @@ class PublishedFiles {
   bool had_heard_of_before_upgrade(const std::string& id) const {
     return by_image_before_upgrade_.contains(hash64(id));
   }
+  bool is_untouched_since_upgrade(uint64_t fingerprint) const { return earlier_fingerprints_.contains(fingerprint); }
   // The last state of the file that is now at this path, wherever it or its folder was then. Null if the file system
   // cannot tell, or if it is still there too.
   const State* last_state_of_moved(const std::filesystem::path& file) const;
@@ -161,6 +163,7 @@ class PublishedFiles {
   std::unordered_map<uint64_t, size_t> by_image_;
   std::unordered_map<uint64_t, size_t> first_by_image_;
   std::unordered_map<uint64_t, size_t> by_image_before_upgrade_;
+  std::unordered_set<uint64_t> earlier_fingerprints_;
   FileTrails trails_;
   std::filesystem::file_time_type upgraded_after_ = std::filesystem::file_time_type::min();
   mutable std::recursive_mutex mutex_;
