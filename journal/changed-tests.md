@@ -199,13 +199,13 @@ The verdicts are from reading, except where a run is named. All 199 mutations ma
 It also read what nobody else had checked: the third reviewer's changes to `test_histories_of_files.py`, and the tests of the four late finds. All are sound, but only their present form was at hand.
 The two in the catalogue's file aim at a race by their timing, and would also pass if every publish were `busy`.
 
-After that review, the lead made the hot range's test require that the range has become hot. These changed later too:
+After that review, the lead made the hot range's test require that the range has become hot. These changed later too. The tester of the last fixes, a model, read all but the second, and found them as strict as their reasons allow.
 
 | test | change | why |
 | --- | --- | --- |
 | `Spread.TheOnlyOldCopyOutsideOneMachineStays` | It passes as `…StaysOnAFullPeer`, and `…StaysDuringItsFill` is the expected failure. | [a fix](bugs/old-lone-copy-is-erased-before-its-fill.md) |
 | `test_a_file_has_changed_since_the_last_sync` and two beside it | They require a failure that names the listing, and no longer its removal. | [The removal was a guess.](bugs/remove-folder-leaves-changed-files.md) |
-| `test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks` | It chooses three survivors that serve every range, and no longer takes the first three. It then requires all 40 images, where 30 were enough. | It failed in CI, and in 6 of 24 runs both at b5476f6 and later. It assumed such survivors, but ranges then have only three holders. Each failure had also lost images, so all three had died, and with them the removals. It passed all 36 runs since. |
+| `test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks` | It chooses three survivors that serve every range, and no longer takes the first three. It then requires all 40 images, where 30 were enough. | It failed in CI, and in 6 of 24 runs both at b5476f6 and later. It assumed such survivors, but ranges then have only three holders. Each failure had also lost images, so all three had died, and with them the removals. A reviewer, a model, agreed, saw it fail with the fix's rules broken, and had it wait for three holders first. |
 | `test_holders_that_a_recover_took_for_dead_hand_in_their_copies`, `SmallRecovery.*` | They went with their fix. | [It lost other data.](bugs/small-recover-overrules-live-holders.md) |
 
 ## Known issues without an expected failure

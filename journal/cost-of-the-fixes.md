@@ -19,6 +19,10 @@ At 865b588 the three runs had a p99 of 4.23, 4.52 and 4.42 ms, and 41, 40 and 41
 At c67f926, by the same method, the medians were 4.01 ms against 2.36 for a search's p50, 6.60 against 4.23 for its p99, 7.9 against 4.4 for its CPU, and 91 datagrams against 29. So the ratios are about those of aee2d8a,
 and the later changes to admission and resends add nothing that this shows. A publish's p99 was level. Its CPU was 15.5 ms against 14.5, with overlapping ranges, and it sent 252 datagrams against 248.
 
+## After the last fixes
+
+At 9c7e0f4, by the same method, the medians were 4.05 ms against 2.26 for a search's p50, 7.04 against 3.97 for its p99, 7.8 against 4.6 for its CPU, and 91 datagrams against 29. Publishes were level.
+
 ## Earlier
 
 The manual's earlier table, of 9d7d5af beside 0.4.0, is kept here.

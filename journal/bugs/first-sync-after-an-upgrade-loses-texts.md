@@ -17,6 +17,15 @@ and says so, if that name has a text which the image's files lack. The user must
 **A regression,** by the same tester: a picture that went back to an earlier name after the upgrade kept that name's stale title, and `--replace` removed the true one. It now counts as moved if the earlier cache saw it at another path later,
 the file has been touched since, and another picture has taken the name with its texts. `test_a_picture_that_goes_back_to_its_first_name_brings_its_texts` failed without this.
 
+**Three more,** by the tester of the last fixes, a model.
+
+- A picture that went back to a name which another had held meanwhile lost its title to the empty one of its later name. An empty text now overrides none until this version has seen the image. Its test failed without that.
+- **Open:** a picture that the earlier version renumbered loses its title to `--replace` if it moves to another folder before the first sync, or is rescanned after its old name was kept. Its old listing then passes for an earlier scan of the picture at that path.
+  No fix was tried, since each of the last ones here had uncovered or caused another case, and there was no time for a further test.
+- **Open:** the guard also keeps an old name whose text the command has just cleared, though `--dry-run` plans its removal. It cannot know what the user gave for the other file. We left it, since it keeps data and says so.
+
+Both open ones have an expected failure. In all, patching case by case did not converge. The earlier cache lacks the names, and one pass at the upgrade that gathers each image's texts would have been the better fix.
+
 **Cost.** A text that was cleared on purpose under 9d7d5af returns once, if such an old name still has it.
 
 **Tests.** `test_first_sync_after_an_upgrade.py`, whose seven cases I saw fail without the fix. It imitates that version's listings and cache. The tester's script, which runs 9d7d5af itself, passed too.

@@ -145,6 +145,53 @@ def test_a_picture_that_goes_back_to_its_first_name_brings_its_texts(earlier):
     assert texts(earlier.peer)["1.jpg"] == WAVE
 
 
+def test_a_picture_that_goes_back_to_a_name_that_another_has_had_keeps_its_texts(earlier):
+    save("scans/1.jpg", picture(1))
+    earlier.sync("1.jpg", **WAVE)
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    earlier.sync("2.jpg")
+    save("scans/1.jpg", picture(2))
+    earlier.sync("1.jpg")
+    Path("scans/1.jpg").rename("scans/0.jpg")
+    earlier.sync("0.jpg")
+    earlier.upgrade()
+    Path("scans/2.jpg").rename("scans/1.jpg")
+    earlier.peer.must("publish", "scans")
+    assert WAVE["title"] in [one["title"] for one in earlier.peer.catalogue()]
+
+
+def swap_two():
+    for old, new in ("1t", "21", "t2"):
+        Path(f"scans/{old}.jpg").rename(f"scans/{new}.jpg")
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder(earlier):
+    for number in (1, 2):
+        save(f"scans/{number}.jpg", picture(number))
+        earlier.sync(f"{number}.jpg", title=f"Work {number}")
+    swap_two()
+    earlier.sync("1.jpg"), earlier.sync("2.jpg")
+    earlier.upgrade()
+    Path("archive").mkdir()
+    Path("scans/2.jpg").rename("archive/2.jpg")
+    earlier.peer.must("publish", "archive")
+    earlier.peer.run("publish", "scans", "--replace")
+    assert "Work 1" in [one["title"] for one in earlier.peer.catalogue()]
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_a_replacement_that_clears_a_text_ends_the_old_names(earlier):
+    for number in (1, 2):
+        save(f"scans/{number}.jpg", picture(number))
+        earlier.sync(f"{number}.jpg", **WAVE)
+    earlier.upgrade()
+    earlier.peer.must("publish", "scans")
+    swap_two()
+    earlier.peer.must("publish", "scans", "--replace", "--rights", "")
+    assert len(earlier.peer.catalogue()) == 2
+
+
 @open_bug("remove-folder-leaves-changed-files")
 def test_removing_a_folder_tells_of_what_an_overwritten_file_held(earlier):
     for number in (1, 2):

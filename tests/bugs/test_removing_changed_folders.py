@@ -1,5 +1,6 @@
 """Removing a folder takes what was published from its files, and no more. In doubt, it fails and says so."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -27,8 +28,9 @@ def left_after_removal(peer, folder="scans"):
 def left_after_refusal(peer, name, folder="scans"):
     """It follows the advice."""
     done = peer.run("remove", folder)
-    assert done.returncode == 1 and f'remove it by --name "{name}"' in done.stderr
-    peer.must("remove", "--name", name)
+    named = re.search(f'so (\\w+) stays as "{name}".*remove it by that id', done.stderr)
+    assert done.returncode == 1 and named
+    peer.must("remove", named[1])
     return sorted(listing["name"] for listing in peer.catalogue())
 
 
@@ -100,7 +102,16 @@ def test_a_changed_file_spares_a_copy_from_elsewhere(site):
     for file in ("archive/kept.jpg", "scans/b.jpg"):
         peer.must("publish", save(file, picture(2)))
     retouch()
-    assert left_after_refusal(peer, "b.jpg") == ["kept.jpg"]
+    assert peer.run("remove", "scans").returncode == 1
+    assert sorted(listing["name"] for listing in peer.catalogue()) == ["b.jpg", "kept.jpg"]
+
+
+def test_the_advice_spares_a_namesake_from_another_folder(site):
+    peer = synced(site)
+    save("archive/b.jpg", picture(3))
+    peer.must("publish", "archive")
+    retouch()
+    assert left_after_refusal(peer, "b.jpg") == ["b.jpg"]
 
 
 def test_a_changed_file_spares_what_has_been_published_from_another_path_since(site):

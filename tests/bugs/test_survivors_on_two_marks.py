@@ -22,11 +22,15 @@ def statuses(peer, ids):
 
 
 def three_that_serve_every_range(peers):
-    views = ranges(peers)
-    for three in combinations(peers, 3):
-        if all(any(peer.address in view["serving"] for peer in three) for view in views):
-            return three
-    return None
+    """REQUIRES: six peers. Each of the 16 ranges then rules out at most one of the 20 choices."""
+    holders = []
+
+    def all_have_three():
+        holders[:] = [{peer for peer in peers if peer.address in view["serving"]} for view in ranges(peers)]
+        return all(len(serving) >= 3 for serving in holders)
+
+    require(until(all_have_three, 30), "a range lacks holders")
+    return next(three for three in combinations(peers, 3) if all(serving & {*three} for serving in holders))
 
 
 @takes_minutes(1)
@@ -41,7 +45,6 @@ def test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks(site, is_
     each(others[0].erase, removed.values())
     # A second power cut, which three peers do not survive. Every range has a holder among the others.
     survivors = three_that_serve_every_range(others)
-    require(survivors, "any three deaths would lose a range")
     kill(others if is_late else peers)
     start([*survivors, last])
     time.sleep(12)

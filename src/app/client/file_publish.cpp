@@ -414,8 +414,13 @@ class FilePublish {
   // What the page has unless the user says otherwise.
   std::string inherited_text(const Page& page, const char* key) const {
     const std::vector<EarlierImage> predecessors = predecessors_of(page);
+    // An earlier version left a text empty where it had not moved it.
+    const bool source_was_never_given_it = page.is_listed() && text_of(page.source, key).empty() &&
+                                           published_.had_heard_of_before_upgrade(page.id) &&
+                                           published_.latest_state_with(page.id) == nullptr;
     const bool brings_texts = !page.source.is_null() && (predecessors.empty() || page.has_arrived) &&
-                              (!page.predates_moves || text_of(page.listing, key).empty());
+                              (!page.predates_moves || text_of(page.listing, key).empty()) &&
+                              !source_was_never_given_it;
     std::string text = text_of(brings_texts ? page.source : page.is_listed() ? page.listing : page.in_catalogue, key);
     for (const EarlierImage& image : predecessors) {
       text = text.empty() ? text_of(image.listing, key) : text;

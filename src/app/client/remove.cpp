@@ -143,8 +143,8 @@ void require_nothing_left_by(PeerClient& peer, const InputFile& file, const std:
       if (!is_for_another && is_earlier_scan(id, file, published)) {
         throw Rejected(
             "bad_request",
-            fmt::format("it has changed since it was published, so {} stays. That may be its earlier scan, or a "
-                        "picture that has moved out. If it should go, remove it by --name \"{}\"",
+            fmt::format("it has changed since it was published, so {} stays as \"{}\". That may be its earlier scan, "
+                        "or a picture that has moved out. If it should go under all its names, remove it by that id",
                         id, name));
       }
     }
