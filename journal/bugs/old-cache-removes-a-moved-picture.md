@@ -10,6 +10,8 @@
 
 **A first attempt** took any second name for a renumbering. The tester of the clients' fixes, a model, showed that a picture which had once been renamed in the inbox was then still removed. That is the case `0.jpg`, which failed with it.
 
+**CI then failed** in `test_an_earlier_versions_cache_still_tells_a_rescan_from_a_namesake`. The rule also took an older cache in today's form for one without names, and its two lines for one publish for a move. It now leaves those alone.
+
 **Cost.** One more read for each such image. `remove FOLDER` may leave, with a warning, the old name of a picture that was renumbered and then rescanned before the upgrade.
 
 **Tests.** The first two cases of `test_a_picture_that_had_moved_to_another_folder_is_spared` failed without the fix. They imitate the earlier cache. The tester's script, which runs 9d7d5af itself, passed too.

@@ -152,7 +152,8 @@ void PublishedFiles::load(const fs::path& log, bool has_current_ids) {
         if (key == kNoFingerprint) {
           by_image_[image] = states_.size();
         }
-        if (!has_current_ids) {
+        // A log that notes where a publish begins has names too, and needs no such help.
+        if (!has_current_ids && !by_image_.contains(image)) {
           by_image_before_upgrade_[image] = states_.size();
         }
       }
