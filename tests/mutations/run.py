@@ -51,7 +51,7 @@ class Test:
     def failure(self) -> str | None:
         started = time.monotonic()
         limit = ["timeout", "--verbose", str(SECONDS_FOR_TEST)]
-        output = output_if_failed([*limit, self.program, f"--gtest_filter={self.name}", "--gtest_break_on_failure"])
+        output = output_if_failed([*limit, self.program, f"--gtest_filter={self.name}"])
         self.seconds = self.seconds or time.monotonic() - started
         if output is None:
             return None
