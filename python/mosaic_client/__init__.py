@@ -157,6 +157,13 @@ def _response_of(response: http.client.HTTPResponse) -> _Response:
     )
 
 
+def _field_of_success(method: str, path: str) -> str:
+    """What a peer's answer has, and a proxy's own JSON does not."""
+    if method == "DELETE":
+        return "removed"
+    return {"/v1/search": "results", "/v1/listings": "listings", "/v1/status": "ready"}.get(path, "id")
+
+
 def _listing_parameters(
     name: str | None, title: str | None, url: str | None, rights: str | None, thumbnail: bool | None
 ) -> _Parameters:
@@ -313,7 +320,7 @@ class Client:
             began = time.monotonic()
             response = self._write(method, target, body, write_time_s) if is_write else self._send(method, target, body)
             fields = response.fields or {}
-            if response.status == 200 and response.fields is not None:
+            if response.status == 200 and _field_of_success(method, path) in fields:
                 return {**fields, "at_least": True} if is_repeated and method == "DELETE" else fields
             if response.status != 503:
                 raise self._error_of(response, is_repeated)

@@ -80,6 +80,7 @@ Task<ClientResponse> exchange_over(Layer& connection, std::string_view head, std
   co_return ClientResponse{.status = static_cast<int>(response.result_int()),
                            .has_retry_after = response.count(beast::http::field::retry_after) > 0,
                            .clock = std::string(response["Mosaic-Clock"]),
+                           .has_open_end = !parser.content_length() && !parser.chunked(),
                            .body = std::move(response.body())};
 }
 

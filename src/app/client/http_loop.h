@@ -64,6 +64,8 @@ struct ClientResponse {
   std::string clock;
   // A kept connection broke, so this answers a second copy. The peer may have acted on the first, or may yet.
   bool was_sent_twice = false;
+  // Only the end of the connection ended the body, so it may be cut off.
+  bool has_open_end = false;
   // After a failure, its cause.
   std::string body;
 

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "app/client/output.h"
+#include "index/vocabulary/vocabulary_file.h"
 #include "runtime/clock.h"
 
 namespace mosaic::app::client {
@@ -88,10 +89,14 @@ std::string describe_words(const Json& report) {
   return text;
 }
 
+bool is_whole_vocabulary(std::string_view file) {
+  return index::read_vocabulary_file(file, [](const index::Plan&) {});
+}
+
 }  // namespace
 
 void show_status(const PeerOptions& peer, bool with_ranges) {
-  const Json status = PeerClient(peer).get(with_ranges ? "/v1/status?detail=true" : "/v1/status");
+  const Json status = PeerClient(peer).call({.target = with_ranges ? "/v1/status?detail=true" : "/v1/status"}, "ready");
   print_answer(peer, status, describe_status(status));
   if (const std::string health = status.value("/health/state"_json_pointer, "healthy"); health != "healthy") {
     throw CLI::RuntimeError(health == "degraded" ? kExitDegraded : kExitUnavailable);
@@ -101,7 +106,7 @@ void show_status(const PeerOptions& peer, bool with_ranges) {
 void show_words(const PeerOptions& peer, const WordsOptions& options) {
   PeerClient client(peer);
   if (!options.export_to.empty()) {
-    const std::string vocabulary = client.fetch({.target = "/v1/vocabulary"});
+    const std::string vocabulary = client.download("/v1/vocabulary", "vocabulary", is_whole_vocabulary);
     write_file(options.export_to, vocabulary);
     print_answer(peer, {{"bytes", vocabulary.size()}}, fmt::format("Wrote {}.\n", counted(vocabulary.size(), "byte")));
   } else if (!options.import_from.empty()) {
@@ -119,17 +124,17 @@ void show_words(const PeerOptions& peer, const WordsOptions& options) {
 }
 
 void show_invite(const PeerOptions& peer) {
-  const Json answer = PeerClient(peer).call(operation("/v1/invite"));
+  const Json answer = PeerClient(peer).call(operation("/v1/invite"), "invite");
   print_answer(peer, answer, shown(answer.at("invite")) + "\n");
 }
 
 void request_leave(const PeerOptions& peer) {
-  print_answer(peer, PeerClient(peer).call(operation("/v1/leave")),
+  print_answer(peer, PeerClient(peer).call(operation("/v1/leave"), "left"),
                "The peer has handed over all that it held, and is stopping.\n");
 }
 
 void request_recovery(const PeerOptions& peer) {
-  const Json answer = PeerClient(peer).call(operation("/v1/recover"));
+  const Json answer = PeerClient(peer).call(operation("/v1/recover"), "ranges");
   print_answer(peer, answer,
                fmt::format("Rebuilt {}. {}\n", counted(answer.at("ranges").size(), "range"), joined(answer["ranges"])));
   if (!answer["ranges"].empty()) {

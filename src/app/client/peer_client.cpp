@@ -92,7 +92,7 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
   return response;
 }
 
-std::string PeerClient::fetch(const ClientRequest& request) {
+ClientResponse PeerClient::fetch(const ClientRequest& request) {
   const auto deadline = [this, began = SteadyClock::now()] {
     return (progress_ != nullptr ? std::max(began, progress_->load()) : began) +
            std::chrono::duration<double>(options_.patience_s);
@@ -107,7 +107,7 @@ std::string PeerClient::fetch(const ClientRequest& request) {
     response = try_once();
   }
   if (response.ok()) {
-    return std::move(response.body);
+    return response;
   }
   if (response.failure != ClientResponse::Failure::none) {
     throw CommandError("no_answer",
@@ -132,9 +132,24 @@ std::string PeerClient::fetch(const ClientRequest& request) {
   throw Rejected(code, message);
 }
 
-Json PeerClient::call(const ClientRequest& request) {
-  Json answer = Json::parse(fetch(request), nullptr, false);
-  if (!answer.is_object()) {
+std::string PeerClient::download(std::string target, std::string_view kind, bool (*is_whole)(std::string_view)) {
+  ClientResponse response = fetch({.target = std::move(target)});
+  if (!is_whole(response.body)) {
+    throw CommandError("no_answer", fmt::format("the answer of {} is not a whole {}. A proxy may have cut it off, or "
+                                                "sent a page of its own",
+                                                options_.url, kind));
+  }
+  if (response.has_open_end) {
+    throw CommandError("no_answer", fmt::format("the answer of {} states no length, so the {} may be cut off. Let the "
+                                                "proxy pass on Content-Length",
+                                                options_.url, kind));
+  }
+  return std::move(response.body);
+}
+
+Json PeerClient::call(const ClientRequest& request, const char* field) {
+  Json answer = Json::parse(fetch(request).body, nullptr, false);
+  if (!answer.is_object() || (field != nullptr && !answer.contains(field))) {
     throw CommandError("no_answer", fmt::format("{} does not answer as a Mosaic peer does", options_.url));
   }
   return answer;

@@ -64,9 +64,11 @@ class PeerClient {
   explicit PeerClient(const PeerOptions& options, const Progress* progress = nullptr);
 
   bool answers();
-  // The body of a 200 answer. Once it has returned or thrown, no try of a write to listings can override a later write.
-  std::string fetch(const ClientRequest& request);
-  Json call(const ClientRequest& request);
+  // The body of a 200 answer, which must have `field` if that is given, since a proxy may answer with JSON of its own.
+  // Once it has returned or thrown, no try of a write to listings can override a later write.
+  Json call(const ClientRequest& request, const char* field = nullptr);
+  // A file that is known to have come to its end, and that passes `is_whole`. `kind` names it in the error.
+  std::string download(std::string target, std::string_view kind, bool (*is_whole)(std::string_view));
   Json get(std::string target) { return call({.target = std::move(target)}); }
   // Whether the last call was sent more than once. An earlier try may have taken effect.
   bool was_repeated() const { return was_repeated_; }
@@ -83,6 +85,8 @@ class PeerClient {
   Json own_record(const std::string& id, const std::string& name = "");
 
  private:
+  // Throws unless the status is 200.
+  ClientResponse fetch(const ClientRequest& request);
   ClientResponse exchange(const ClientRequest& request);
   ClientResponse try_write(ClientRequest request);
   Json all_pages(std::vector<Parameter> parameters);

@@ -61,7 +61,7 @@ Json ask(BatchWorker& worker, const InputFile& file, const SearchOptions& option
     request.content_type = vision::kFeaturesMediaType;
     request.body = vision::serialize_features(features);
   }
-  return worker.peer.call(request);
+  return worker.peer.call(request, "results");
 }
 
 }  // namespace

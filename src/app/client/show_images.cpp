@@ -16,15 +16,20 @@ std::string target_of(const std::filesystem::path& id_or_path) {
   }
 }
 
+// Its last scan is followed by the marker of the end.
+bool is_whole_jpeg(std::string_view file) {
+  return file.starts_with("\xFF\xD8") && file.find("\xFF\xD9", file.rfind("\xFF\xDA")) != std::string_view::npos;
+}
+
 }  // namespace
 
 void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path,
                 const std::filesystem::path& thumbnail_file) {
   const std::string target = target_of(id_or_path);
   PeerClient client(peer);
-  const Json image = client.get(target);
+  const Json image = client.call({.target = target}, "listings");
   if (!thumbnail_file.empty()) {
-    write_file(thumbnail_file, client.fetch({.target = target + "/thumbnail"}));
+    write_file(thumbnail_file, client.download(target + "/thumbnail", "JPEG", is_whole_jpeg));
   }
   std::string text = fmt::format("{}  {} descriptors", shown(image["id"]), shown(image["descriptors"]));
   if (image["width"] > 0) {

@@ -70,7 +70,10 @@ async function writeWithin(milliseconds, method, path, options) {
   const limit = performance.now() + milliseconds;
   const header = notAfter(limit);
   try {
-    return await request(method, path, { ...options, headers: header ? { "Mosaic-Not-After": header } : {} });
+    const answer = await request(method, path, { ...options, headers: header ? { "Mosaic-Not-After": header } : {} });
+    // A proxy may answer with JSON of its own.
+    if (answer?.[method === "DELETE" ? "removed" : "id"] === undefined) throw unanswered("unreachable");
+    return answer;
   } catch (error) {
     if (header && error.mayBeUnderWay) {
       unsettledUntil = Math.max(unsettledUntil, limit);

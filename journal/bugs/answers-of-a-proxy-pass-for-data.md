@@ -1,0 +1,17 @@
+# A proxy's own answer passed for data, or for an acknowledgement
+
+**Found by** a tester of the clients, a model, in an earlier attempt whose code was lost. The fixer, a model, reproduced it, and found the case of JSON.
+
+**How it showed.** `words --export` and `get --thumbnail` overwrote their file with a proxy's page, or with a body that it had cut off, and exited with 0.
+`publish`, `leave` and Python's `edit` reported success for any JSON object with the status 200.
+
+**Cause.** Only the status was checked, and that JSON was an object.
+
+**Fix.** A download must be a whole vocabulary or JPEG, and have a stated length or end, before its file is touched. An answer to a write must have the field that a peer's has, in the commands, Python and the page.
+`Mosaic-Clock` is not required, since a proxy may drop that header.
+
+**What cannot be told.** A vocabulary that is cut exactly between two records, by a proxy which then states the shorter length. It is a valid, smaller seed.
+
+**Tests.** `tests/bugs/test_answers_of_proxies.py`. Eight cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
+
+**Cost.** Downloads fail behind a proxy that ends its bodies only by closing the connection.
