@@ -165,19 +165,88 @@ def swap_two():
         Path(f"scans/{old}.jpg").rename(f"scans/{new}.jpg")
 
 
-@open_bug("first-sync-after-an-upgrade-loses-texts")
-def test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder(earlier):
+def swapped_before_the_upgrade(earlier):
+    """Returns the id of Work 1, which is in 2.jpg, and has its title only under 1.jpg."""
+    ids = []
     for number in (1, 2):
         save(f"scans/{number}.jpg", picture(number))
-        earlier.sync(f"{number}.jpg", title=f"Work {number}")
+        ids.append(earlier.sync(f"{number}.jpg", title=f"Work {number}"))
     swap_two()
     earlier.sync("1.jpg"), earlier.sync("2.jpg")
     earlier.upgrade()
+    return ids[0]
+
+
+def titles_of(peer, image):
+    return {one["title"] for one in peer.catalogue() if one["id"] == image}
+
+
+def test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder(earlier):
+    swapped_before_the_upgrade(earlier)
     Path("archive").mkdir()
     Path("scans/2.jpg").rename("archive/2.jpg")
     earlier.peer.must("publish", "archive")
     earlier.peer.run("publish", "scans", "--replace")
     assert "Work 1" in [one["title"] for one in earlier.peer.catalogue()]
+
+
+def test_a_new_picture_does_not_take_the_texts_of_one_that_was_renumbered_before_and_has_left(earlier):
+    work = swapped_before_the_upgrade(earlier)
+    Path("scans/2.jpg").unlink()
+    save("scans/1.jpg", picture(3))
+    for options in (["--dry-run"], [], []):
+        (file,) = earlier.peer.ask("publish", "scans", "--replace", *options)["files"]
+        assert [one["id"] for one in file.get("keeps", [])] == [work]
+    assert "Work 1" in titles_of(earlier.peer, work)
+    assert titles_of(earlier.peer, file["id"]) == {""}
+
+
+@pytest.mark.parametrize("syncs_before", [0, 1])
+def test_a_picture_that_was_renumbered_before_keeps_its_texts_through_a_rescan(earlier, syncs_before):
+    work = swapped_before_the_upgrade(earlier)
+    Path("scans/2.jpg").rename("scans/3.jpg")
+    for _ in range(syncs_before):
+        earlier.peer.run("publish", "scans", "--replace")
+    save("scans/3.jpg", rescan(picture(1)))
+    for _ in range(2):
+        earlier.peer.run("publish", "scans", "--replace")
+    titled = [(one["id"], one["name"]) for one in earlier.peer.catalogue() if one["title"] == "Work 1"]
+    assert (work, "1.jpg") in titled or [name for _, name in titled] == ["3.jpg"]
+
+
+def test_pictures_that_were_renumbered_before_keep_their_texts_without_the_cache(earlier):
+    swapped_before_the_upgrade(earlier)
+    shutil.rmtree(Path.home() / ".cache/mosaic")
+    Path("m.csv").write_text("file,listing name\n1.jpg,1.jpg\n2.jpg,2.jpg\n")
+    for _ in range(2):
+        earlier.peer.run("publish", "scans", "--manifest", "m.csv", "--replace")
+    assert {"Work 1", "Work 2"} <= {one["title"] for one in earlier.peer.catalogue()}
+
+
+@pytest.mark.parametrize("wants_texts", [True, False])
+def test_the_advice_ends_a_name_that_was_kept_for_its_texts(earlier, wants_texts):
+    work = swapped_before_the_upgrade(earlier)
+    Path("archive").mkdir()
+    Path("scans/2.jpg").rename("archive/2.jpg")
+    assert "keeps" in earlier.peer.must("publish", "scans", "--replace").stdout
+    if wants_texts:
+        earlier.peer.must("publish", "archive/2.jpg", "--title", "Work 1")
+    else:
+        earlier.peer.must("publish", "scans/1.jpg", "--replace", "--title", "Work 2", "--url", "", "--rights", "")
+    assert "keeps" not in earlier.peer.must("publish", "scans", "--replace").stdout
+    assert [one["title"] for one in earlier.peer.catalogue(name="1.jpg")] == ["Work 2"]
+    assert titles_of(earlier.peer, work) == {"Work 1" if wants_texts else ""}
+
+
+def test_a_rescan_takes_the_texts_of_a_picture_that_had_another_name_before(earlier):
+    save("scans/0042.jpg", picture(1))
+    earlier.sync("0042.jpg")
+    Path("scans/0042.jpg").rename("scans/wave.jpg")
+    earlier.sync("wave.jpg", **WAVE)
+    earlier.upgrade()
+    save("scans/wave.jpg", rescan(picture(1)))
+    earlier.peer.must("publish", "scans", "--replace")
+    assert [one["title"] for one in earlier.peer.catalogue(name="wave.jpg")] == [WAVE["title"]]
 
 
 @open_bug("first-sync-after-an-upgrade-loses-texts")

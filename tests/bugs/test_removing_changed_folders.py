@@ -1,11 +1,15 @@
 """Removing a folder takes what was published from its files, and no more. In doubt, it fails and says so."""
 
 import re
+import shlex
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 from end_to_end.proxy import BUSY, proxying
+
+from local_network import PROGRAM
 
 from .marks import require
 from .peers import command
@@ -25,12 +29,16 @@ def left_after_removal(peer, folder="scans"):
     return sorted(listing["name"] for listing in peer.catalogue())
 
 
+def paste(peer, words):
+    subprocess.run(["bash", "-c", f"{shlex.quote(str(PROGRAM))} {words} --peer {peer.url}"], check=True)
+
+
 def left_after_refusal(peer, name, folder="scans"):
     """It follows the advice."""
     done = peer.run("remove", folder)
-    named = re.search(f'so (\\w+) stays as "{name}".*remove it by that id', done.stderr)
+    named = re.search(f'stays as "{re.escape(name)}".*run `mosaic (remove .*)`', done.stderr)
     assert done.returncode == 1 and named
-    peer.must("remove", named[1])
+    paste(peer, named[1])
     return sorted(listing["name"] for listing in peer.catalogue())
 
 
@@ -104,6 +112,25 @@ def test_a_changed_file_spares_a_copy_from_elsewhere(site):
     retouch()
     assert peer.run("remove", "scans").returncode == 1
     assert sorted(listing["name"] for listing in peer.catalogue()) == ["b.jpg", "kept.jpg"]
+    assert left_after_refusal(peer, "b.jpg") == ["kept.jpg"]
+
+
+@pytest.mark.parametrize("name", ['-a "b" $HOME\'s *.jpg', "two\nlines.jpg"], ids=["quotes", "line break"])
+def test_the_advice_can_be_pasted_into_a_shell(site, name):
+    peer, *_ = site.found(3)
+    for file in ("archive/kept.jpg", f"scans/{name}"):
+        peer.must("publish", save(file, picture(2)))
+    save(f"scans/{name}", rescan(picture(2)))
+    assert left_after_refusal(peer, name.replace("\n", "\\n")) == ["kept.jpg"]
+
+
+def test_no_command_is_advised_where_each_would_take_a_sound_picture(site):
+    peer, *_ = site.found(3)
+    for file, seed in (("archive/kept.jpg", 2), ("archive/b.jpg", 3), ("scans/b.jpg", 2)):
+        peer.must("publish", save(file, picture(seed)))
+    retouch()
+    done = peer.run("remove", "scans")
+    assert done.returncode == 1 and "on the web page" in done.stderr and "mosaic remove" not in done.stderr
 
 
 def test_the_advice_spares_a_namesake_from_another_folder(site):

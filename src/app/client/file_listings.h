@@ -120,6 +120,7 @@ class FileListings : public FileContents {
   // REQUIRES: `find_moves`, and the file has been read if a page is new.
   [[nodiscard]] std::string find_rescans_of_removed_pages(const FolderSurvey& survey);
   void find_heirs(std::span<EarlierImage> images) const;
+  bool has_copy_of(search::ImageId image) const;
   // What the file has held in place of its pages, as far as this look shows. REQUIRES: `find_moves`.
   std::vector<search::ImageId> latest_scans() const;
   // Those that the file has outgrown, and whose thumbnails are not withdrawn: of its pages under names that they have
@@ -183,7 +184,6 @@ class FileListings : public FileContents {
   bool differ_in_texts(const Json& listing, const Json& other) const;
   bool may_hand_on_texts() const;
   bool has_returned_since_upgrade(const Page& page, const FolderSurvey& survey) const;
-  bool has_copy_of(search::ImageId image) const;
   std::string name_of_file_with_copy_of(const EarlierImage& image, const FolderSurvey& survey) const;
   std::string name_left_by_original_of_a_page(const FolderSurvey& survey) const;
   void require_own_texts_of_shared_pages(const FolderSurvey& survey) const;

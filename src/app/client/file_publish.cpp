@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "app/client/stranded_texts.h"
+#include "app/shell_word.h"
 #include "vision/features_format.h"
 
 namespace mosaic::app::client {
@@ -11,6 +13,11 @@ namespace {
 
 // Some 200 MB. Further files are read again.
 constexpr size_t kMostPagesInHand = 4096;
+
+// A removal by name would take the file's own picture too, and one by id the image's other names.
+constexpr const char* kStrandedTextsReason =
+    "its picture has had another name, which may lack these texts. Give them to the picture's own file. To do without "
+    "them, give this file alone with --replace, its --title, --url and --rights";
 
 std::vector<const char*> texts_left_out(const LabelChange& label) {
   std::vector<const char*> keys;
@@ -25,7 +32,7 @@ std::vector<const char*> texts_left_out(const LabelChange& label) {
 size_t remove_listing(PeerClient& peer, const Json& listing) {
   const std::string target =
       with_parameters("/v1/images/" + text_of(listing, "id"), {{"name", text_of(listing, "name")}});
-  const size_t removed = peer.call({.method = "DELETE", .target = target}).at("removed");
+  const size_t removed = peer.call({.method = "DELETE", .target = target}, "removed").at("removed");
   return peer.was_repeated() ? 1 : removed;
 }
 
@@ -33,7 +40,8 @@ void withdraw_thumbnail(PeerClient& peer, const Json& listing) {
   try {
     peer.call({.method = "PATCH",
                .target = with_parameters("/v1/images/" + text_of(listing, "id"),
-                                         {{"name", text_of(listing, "name")}, {"thumbnail", std::string("false")}})});
+                                         {{"name", text_of(listing, "name")}, {"thumbnail", std::string("false")}})},
+              "id");
   } catch (const Rejected& rejected) {
     if (rejected.code != "not_found") {
       throw;
@@ -41,21 +49,11 @@ void withdraw_thumbnail(PeerClient& peer, const Json& listing) {
   }
 }
 
-// An earlier version moved no texts with a picture, so they may lie under any name that it has had.
-bool has_texts_that_its_files_lack(PeerClient& peer, const PublishRun& run, const Json& old) {
-  const std::string id = old["id"];
-  if (!run.published.had_heard_of_before_upgrade(id)) {
-    return false;
-  }
-  std::vector<Json> held = peer.own_record(id).at("listings");
-  std::erase_if(held, [&](const Json& listing) { return !run.survey.is_held(id, listing["name"]); });
-  return !held.empty() && std::ranges::any_of(kLabelTexts, [&](const auto& text) {
-    const auto has_it = [&](const Json& listing) { return !text_of(listing, text.first).empty(); };
-    return has_it(old) && std::ranges::none_of(held, has_it);
-  });
+bool overrides_all_texts(const PublishRun& run, const LabelChange& label) {
+  return !run.is_sync && texts_left_out(label).empty();
 }
 
-Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress& progress) {
+Json end_vacated_listings(PeerClient& peer, const PublishRun& run, const LabelChange& label, FileProgress& progress) {
   Json& result = progress.result;
   for (Json& listing : progress.vacated) {
     if (run.survey.needs_old_names(listing["id"])) {
@@ -63,8 +61,11 @@ Json end_vacated_listings(PeerClient& peer, const PublishRun& run, FileProgress&
       result["keeps"].push_back(listing);
       continue;
     }
-    if (!run.options.dry_run && has_texts_that_its_files_lack(peer, run, listing)) {
-      listing["reason"] = "its new name lacks these texts. Give that file alone with them, or remove this name by hand";
+    // A dry run has not written the texts that move with the picture.
+    const bool is_written = !run.options.dry_run || run.survey.holders(listing["id"]) == 0;
+    if (is_written && !overrides_all_texts(run, label) &&
+        has_stranded_texts(peer, run.published, run.survey, listing)) {
+      listing["reason"] = kStrandedTextsReason;
       result["keeps"].push_back(listing);
       continue;
     }
@@ -91,6 +92,7 @@ class FilePublish {
         survey_(run.survey),
         name_source_(name_source),
         is_careful_(run.is_sync && !options_.force),
+        overrides_all_texts_(overrides_all_texts(run, label)),
         restores_thumbnails_(options_.force && !options_.replace),
         seen_(worker, file, label.name, published_,
               {.name_is_chosen = name_source != NameSource::file,
@@ -262,8 +264,8 @@ class FilePublish {
     if (seen_.earlier.size() > 1 && name_source_ == NameSource::listing_name_column) {
       throw Rejected("bad_request",
                      fmt::format("{} other images are named \"{}\", and may be unrelated works. If they are all to "
-                                 "go, run `mosaic remove --name`, and then publish this file alone",
-                                 seen_.earlier.size(), label_.name));
+                                 "go, run `mosaic remove --name={}`, and then publish this file alone",
+                                 seen_.earlier.size(), label_.name, shell_word(label_.name)));
     }
   }
 
@@ -374,20 +376,35 @@ class FilePublish {
     return nullptr;
   }
 
+  // Only its rescan may take such texts. Any other picture has just got its path.
+  bool would_lose_stranded_texts(const EarlierImage& image) const {
+    return !image.has_moved_on && !overrides_all_texts_ &&
+           has_stranded_texts(worker_.peer, published_, survey_, image.listing) &&
+           !((image.heir || !has_texts_of_its_own(image)) && seen_.has_copy_of(*search::ImageId::parse(image.id())));
+  }
+
   void choose_what_is_replaced() {
     if (!is_all_removed()) {
       require_name_of_one_work();
       require_sound_file();
     }
-    for (const EarlierImage& image : seen_.earlier) {
+    std::vector<EarlierImage*> stranded;
+    for (EarlierImage& image : seen_.earlier) {
       if (is_all_removed() && !image.has_moved_on) {
         continue;
       }
       if (const char* reason = reason_to_keep(image)) {
         kept_.emplace_back(image.listing)["reason"] = reason;
+      } else if (would_lose_stranded_texts(image)) {
+        kept_.emplace_back(image.listing)["reason"] = kStrandedTextsReason;
+        stranded.push_back(&image);
       } else {
         (image.has_moved_on ? vacated_ : replaced_).push_back(image);
       }
+    }
+    // So they hand nothing on. It comes last, since it changes what the others seem to share.
+    for (EarlierImage* image : stranded) {
+      image->may_have_moved_on = true;
     }
   }
 
@@ -545,7 +562,7 @@ class FilePublish {
     const bool has_no_thumbnail = !seen_.features.empty() && seen_.features[index].thumbnail.empty();
     const bool is_bare = has_no_thumbnail ? options_.no_thumbnails : withdraws(seen_.pages[index]);
     try {
-      const size_t replaced = worker_.peer.call(request_for(index, is_bare)).value("replaced", 0);
+      const size_t replaced = worker_.peer.call(request_for(index, is_bare), "id").value("replaced", 0);
       published_.note_saved(seen_.pages[index].id);
       if (restores_thumbnails_ || is_bare) {
         published_.note_thumbnail(seen_.pages[index].id, is_bare);
@@ -629,6 +646,7 @@ class FilePublish {
   const NameSource name_source_;
   // The user did not ask for this very file, so nothing that was removed comes back, and no page is dropped.
   const bool is_careful_;
+  const bool overrides_all_texts_;
   // With --replace, --force may only be meant to say that the file is sound.
   const bool restores_thumbnails_;
   FileListings seen_;
@@ -644,7 +662,7 @@ Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange&
                   PublishRun& run, std::unique_ptr<FileProgress>& progress) {
   const std::unique_ptr<FileProgress> so_far = std::move(progress);
   if (so_far && !so_far->result.is_null()) {
-    return end_vacated_listings(worker.peer, run, *so_far);
+    return end_vacated_listings(worker.peer, run, label, *so_far);
   }
   FilePublish publish(worker, file, label, name_source, run,
                       so_far ? std::move(so_far->contents) : known_contents(file, run.published));

@@ -9,6 +9,7 @@
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
 #include "app/client/published_files.h"
+#include "app/shell_word.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -38,7 +39,7 @@ std::string describe(const Json& result) {
 
 // `listed` is how many listings it is known to be for. A try that was repeated may have removed them uncounted.
 Json remove_at(PeerClient& peer, const std::string& target, size_t listed) {
-  Json result = peer.call({.method = "DELETE", .target = target});
+  Json result = peer.call({.method = "DELETE", .target = target}, "removed");
   if (peer.was_repeated()) {
     result["removed"] = std::max(result.at("removed").get<size_t>(), listed);
     result["at_least"] = true;
@@ -131,6 +132,19 @@ std::set<search::ImageId> images_of_renamed(std::span<const InputFile> files, co
   return images;
 }
 
+// A removal by id takes the image's other names, which a twin may have. One by name takes the name's other images.
+std::string advice_to_end_only(PeerClient& peer, const std::string& id, const std::string& name) {
+  if (peer.own_record(id).at("listings").size() <= 1) {
+    return fmt::format("If it should go, run `mosaic remove {}`", id);
+  }
+  const char* others = "It has other names too, which other files may need";
+  if (peer.listings_named_like(name).size() <= 1) {
+    return fmt::format("{}. If this one should go, run `mosaic remove --name={}`", others, shell_word(name));
+  }
+  return fmt::format("{}, and other images have this one. If it should go, remove that listing on the web page",
+                     others);
+}
+
 // A file that has changed cannot be told from another that took the path of a picture which has moved out. Images in
 // `renamed` are for the files that they have gone to.
 void require_nothing_left_by(PeerClient& peer, const InputFile& file, const std::set<std::string>& last_names,
@@ -144,8 +158,8 @@ void require_nothing_left_by(PeerClient& peer, const InputFile& file, const std:
         throw Rejected(
             "bad_request",
             fmt::format("it has changed since it was published, so {} stays as \"{}\". That may be its earlier scan, "
-                        "or a picture that has moved out. If it should go under all its names, remove it by that id",
-                        id, name));
+                        "or a picture that has moved out. {}",
+                        id, name, advice_to_end_only(peer, id, name)));
       }
     }
   }
@@ -197,7 +211,9 @@ void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::se
 Rejected not_listed(const InputFile& file, size_t other_listings) {
   std::string message = "nothing was removed: you have no listing of this image";
   if (!id_in_place_of(file)) {
-    message += ". If the file has changed since, remove it by --name";
+    message +=
+        ". If the file has changed since, remove it by the id that `mosaic list` shows, or by --name, which takes "
+        "every image of that name";
   }
   if (other_listings > 0) {
     message += fmt::format(". It has {} that only other publishers can remove", counted(other_listings, "listing"));
@@ -267,11 +283,11 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
     const Json record = peer.own_record(id.text());
     for (const Json& listing : record.at("listings")) {
       const std::string name = listing["name"];
-      if (!name.empty() && peer.listings(name).size() > 1) {
-        throw Rejected(
-            possible.unread->code,
-            fmt::format("nothing was removed, since not all its pages can be told ({}). Remove it by --name \"{}\"",
-                        possible.unread->what(), name));
+      if (const size_t images = name.empty() ? 0 : peer.listings(name).size(); images > 1) {
+        throw Rejected(possible.unread->code,
+                       fmt::format("nothing was removed, since not all its pages can be told ({}). If all {} images of "
+                                   "its name are its pages, and none is another file's, run `mosaic remove --name={}`",
+                                   possible.unread->what(), images, shell_word(name)));
       }
     }
   }
@@ -371,7 +387,8 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     }
     if (possible.unread) {
       throw Rejected(possible.unread->code,
-                     fmt::format("nothing was removed: {}. Remove it by --name", possible.unread->what()));
+                     fmt::format("nothing was removed: {}. Remove it by --name, which takes every image of that name",
+                                 possible.unread->what()));
     }
     if (!id_in_place_of(file) &&
         (published ? published->was_refused(file.path) : PublishedFiles().was_refused(file.path))) {

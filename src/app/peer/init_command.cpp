@@ -7,6 +7,7 @@
 #include "app/peer/commands.h"
 #include "app/peer/defaults.h"
 #include "app/peer/membership.h"
+#include "app/shell_word.h"
 #include "dht/config.h"
 
 namespace mosaic::app {
@@ -74,7 +75,7 @@ void init(const InitSettings& settings) {
              "That is the invite. Keep it secret: whoever has it can join.\n"
              "Within {} minutes run `mosaic peer --data {}`. The network begins once {} more peers have joined with\n"
              "`mosaic peer --data DIR --listen HOST:PORT --join INVITE`.\n",
-             RightToFound::kLifetime.count(), settings.data.string(), settings.peers - 1);
+             RightToFound::kLifetime.count(), shell_word(settings.data.string()), settings.peers - 1);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "app/peer/secret_files.h"
+#include "app/shell_word.h"
 #include "search/hex.h"
 
 namespace mosaic::app {
@@ -40,7 +41,7 @@ void require_earlier_key(const fs::path& file, const Membership& membership) {
         "{} {}, and only the publisher key that this peer had{} can change or remove its listings. Restore that with "
         "`mosaic key import COPY --publisher-key {}`, or give it up with --new-publisher",
         file.string(), found.empty() ? "is missing" : "holds another key",
-        known ? fmt::format(" ({:.16}, in {})", known->id, known->key_file.string()) : "", file.string()));
+        known ? fmt::format(" ({:.16}, in {})", known->id, known->key_file.string()) : "", shell_word(file.string())));
   }
 }
 
