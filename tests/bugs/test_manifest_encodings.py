@@ -79,3 +79,22 @@ def test_a_row_that_fits_two_spellings_is_refused(site):
     done = peer.run("publish", "scans", "--manifest", "scans/all.csv")
     assert titles(peer) == []
     assert "rename one" in done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(
+    ("encoding", "title", "added", "added_as", "is_read"),
+    [
+        ("windows-1252", "Étude", "Café", "utf-8", False),
+        ("windows-1251", "Утро", "Вечер", "utf-8", False),
+        ("gbk", "风景", "北京", "utf-8", False),
+        ("gbk", "风景", "图1", "gbk", True),
+        ("windows-1252", "Étude", "„Hand, Fuß“", "windows-1252", True),
+    ],
+)
+def test_rows_in_two_encodings_are_refused(site, encoding, title, added, added_as, is_read):
+    peer, *_ = site.found(3)
+    save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
+    rows = f"file,title\r\na.jpg,{title}\r\n".encode(encoding) + f'b.jpg,"{added}"\r\n'.encode(added_as)
+    Path("m.csv").write_bytes(rows)
+    done = peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", encoding)
+    assert (titles(peer), "line 3" in done.stderr) == ((sorted([title, added]), False) if is_read else ([], True))

@@ -203,6 +203,35 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
   return text;
 }
 
+// Whether a cell that is valid UTF-8 is unlikely to be so by chance. In an encoding of Chinese, Japanese or Korean,
+// many a character passes for one of two bytes. So does a German "ß" before a quotation mark.
+bool is_meant_as_utf8(std::string_view cell, const std::string& encoding) {
+  if (std::ranges::none_of(cell, [](unsigned char byte) { return byte >= 0xc2 && byte != 0xdf; }) ||
+      as_utf8(cell) != cell) {
+    return false;
+  }
+  const auto is_accent_in_word = [](unsigned char first, unsigned char second) {
+    return first >= 'a' && first <= 'z' && second == 0xc3;
+  };
+  const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
+  return std::ranges::any_of(cell, [](unsigned char byte) { return byte >= 0xe0; }) ||
+         std::ranges::adjacent_find(cell, is_accent_in_word) != cell.end() ||
+         std::ranges::count_if(to_utf8(std::string(cell), encoding), begins_character) == std::ssize(cell);
+}
+
+// Sheets that were joined, or rows that another program added, may each have an encoding of their own.
+void require_no_utf8_cells(std::string_view bytes, const std::string& encoding) {
+  for (size_t begin = 0, end = 0; begin < bytes.size(); begin = end + 1) {
+    end = std::min(bytes.find_first_of("\r\n,;\t", begin), bytes.size());
+    if (is_meant_as_utf8(bytes.substr(begin, end - begin), encoding)) {
+      throw std::runtime_error(fmt::format(
+          "line {} has UTF-8 text, and others do not, so {} would garble it. Correct the rows, and save the "
+          "whole sheet as \"CSV UTF-8\"",
+          1 + std::ranges::count(bytes.substr(0, begin), '\n'), encoding));
+    }
+  }
+}
+
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
 // from an older system, which wrote them in the manifest's own encoding or in Windows' western one.
 std::set<std::string> spellings_of(const fs::path& path, const std::string& encoding) {
@@ -316,6 +345,7 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
       if (as_utf8(bytes.view()) == bytes.view()) {
         throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
       }
+      require_no_utf8_cells(bytes.view(), encoding);
       require_no_upper_controls(text, encoding);
     }
     Manifest manifest = parse_manifest(text);
