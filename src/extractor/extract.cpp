@@ -72,8 +72,22 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
     page = telling_frame(file, picture);
     picture = page == 0 ? picture : read(page);
   }
-  std::optional<vision::Features> features = features_of(picture, reading);
-  for (uint32_t blank = 1; !features && may_choose && ++page < picture.pages; ++blank) {
+  const bool has_region =
+      reading.purpose != vision::Reading::Purpose::identity && reading.region != vision::Region::whole();
+  const auto paging = [&] {
+    return vision::Paging{.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
+  };
+  // A page that is blank as a whole may have a small picture, which shows only in the region.
+  std::optional<vision::Features> region_of_blank_page;
+  const auto describe_page = [&] {
+    std::optional<vision::Features> whole = features_of(picture, reading);
+    if (!whole && has_region) {
+      region_of_blank_page = as_query(file, picture, {.paging = paging()}, reading);
+    }
+    return whole;
+  };
+  std::optional<vision::Features> features = describe_page();
+  for (uint32_t blank = 1; !features && !region_of_blank_page && may_choose && ++page < picture.pages; ++blank) {
     if (picture.animated && blank == kMostBlankFrames && reading.version > 2) {
       throw Refused(Refused::Kind::no_features,
                     fmt::format("the {} frames of this animation that were tried are blank, or have too little "
@@ -81,12 +95,12 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
                                 kMostBlankFrames));
     }
     picture = read(page);
-    features = features_of(picture, reading);
+    features = describe_page();
   }
   if (!features) {
-    return std::nullopt;
+    return region_of_blank_page;
   }
-  features->paging = {.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
+  features->paging = paging();
   if (reading.purpose == vision::Reading::Purpose::identity) {
     return features;
   }

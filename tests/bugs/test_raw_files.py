@@ -1,6 +1,7 @@
 """A camera's raw file is refused with its cause, and is not called damaged."""
 
 import struct
+from pathlib import Path
 
 import pytest
 
@@ -53,3 +54,29 @@ def test_a_ring_of_directories_without_sensor_data_is_still_damaged(site):
     peer, *_ = site.found(3)
     ring = b"MM\0*" + struct.pack(">IHHHIII", 8, 1, 330, 4, 1, 8, 8)
     assert "damaged" in peer.publish(ring).body["message"]
+
+
+def phase_one_file():
+    """Laid out as an IIQ is: the maker's header follows the TIFF's, and the only directory is the preview's."""
+    preview = picture(1).convert("L")
+    data = b"IIIICwaR" + PIXELS
+    tags = {254: 1, 256: preview.width, 257: preview.height, 258: 8, 259: 1, 262: 1, 273: 8 + len(data), 277: 1}
+    tags |= {278: preview.height, 279: preview.width * preview.height}
+    entries = b"".join(struct.pack("<HHII", tag, 4, 1, value) for tag, value in tags.items())
+    data += preview.tobytes()
+    return b"II*\0" + struct.pack("<I", 8 + len(data)) + data + struct.pack("<H", len(tags)) + entries + bytes(4)
+
+
+def test_a_phase_one_file_is_not_taken_for_its_preview(site):
+    peer, *_ = site.found(3)
+    whole = phase_one_file()
+    for file in (whole, whole[:-20]):
+        assert "raw" in peer.publish(file).body.get("message", "")
+
+
+def test_a_phase_one_file_still_removes_the_preview_that_was_published_from_it(site):
+    peer, *_ = site.found(3)
+    Path("a.iiq").write_bytes(phase_one_file())
+    preview = peer.save(phase_one_file().replace(b"IIIICwaR", bytes(8)), name="a.iiq")
+    peer.must("remove", "a.iiq")
+    assert not peer.has(preview)

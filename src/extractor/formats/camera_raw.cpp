@@ -2,6 +2,7 @@
 
 #include <tiff.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace mosaic::extractor {
@@ -25,6 +26,11 @@ uint32_t number_at(std::string_view tiff, uint64_t offset, size_t bytes) {
 
 bool is_sensor_data(uint32_t photometric) {
   return photometric == PHOTOMETRIC_CFA || photometric == kPhotometricLinearRaw;
+}
+
+bool is_phase_one_raw(std::string_view tiff) {
+  const std::string_view header = tiff.substr(std::min<size_t>(8, tiff.size()), 8);
+  return (header.starts_with("IIII") && header.ends_with("waR")) || header.starts_with("MMMMRaw");
 }
 
 bool has_sensor_data(std::string_view tiff) {

@@ -395,6 +395,10 @@ void require_readable(const Tiff& tiff) {
 }  // namespace
 
 Picture read_tiff(std::string_view file, Wish wish) {
+  // Earlier versions published its preview, whose id a removal needs.
+  if (wish.version > 2 && is_phase_one_raw(file)) {
+    throw Refused::rare(kCameraRaw);
+  }
   Tiff tiff(file);
   std::vector<Directory> directories = tiff.directories();
   if (std::ranges::any_of(directories, &Directory::is_raw)) {

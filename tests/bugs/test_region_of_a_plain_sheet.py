@@ -1,0 +1,25 @@
+"""A `region` works like cropping by hand, also where the rest of the page is blank."""
+
+import pytest
+from PIL import Image
+
+from .marks import require
+from .pictures import detailed, save
+
+SIDE = 8000
+STAMP = (96, 72)
+REGION = f"0.5,0.5,{STAMP[0] / SIDE},{STAMP[1] / SIDE}"
+
+
+@pytest.mark.parametrize("has_second_page", [False, True])
+def test_a_small_picture_on_a_plain_sheet_is_found_by_its_region(site, has_second_page):
+    peer, *_ = site.found(3)
+    stamp = detailed(1).convert("L").resize(STAMP)
+    image = peer.ask("publish", save("stamp.png", stamp))["files"][0]["id"]
+    sheet = Image.new("L", (SIDE, SIDE), 128)
+    sheet.paste(stamp, (SIDE // 2, SIDE // 2))
+    save("sheet.tif", sheet, *[detailed(2)] * has_second_page, compression="tiff_adobe_deflate")
+    require("blank" in peer.run("search", "sheet.tif", "--page", 1).stderr, "the sheet has features of its own")
+    done = peer.run("search", "sheet.tif", "--region", REGION, "--deadline-ms", 20000)
+    assert image in done.stdout
+    assert "no detail" in peer.run("search", "sheet.tif", "--page", 1, "--region", "0,0,0.2,0.2").stderr
