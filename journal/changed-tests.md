@@ -208,6 +208,14 @@ After that review, the lead made the hot range's test require that the range has
 | `test_recover_at_a_peer_that_missed_a_restart_reads_the_other_disks` | It chooses three survivors that serve every range, and no longer takes the first three. It then requires all 40 images, where 30 were enough. | It failed in CI, and in 6 of 24 runs both at b5476f6 and later. It assumed such survivors, but ranges then have only three holders. Each failure had also lost images, so all three had died, and with them the removals. A reviewer, a model, agreed, saw it fail with the fix's rules broken, and had it wait for three holders first. |
 | `test_holders_that_a_recover_took_for_dead_hand_in_their_copies`, `SmallRecovery.*` | They went with their fix. | [It lost other data.](bugs/small-recover-overrules-live-holders.md) |
 
+These changed with [the advice to remove](bugs/advice-is-not-safe-to-paste.md). Their writer, a model, gives the verdicts.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_changed_file_spares_a_copy_from_elsewhere` | Since ec42c85 it no longer followed the advice, which would have removed the copy. It follows it again, and only the copy may be left. | That was **looser**. It is now as strict as before, and keeps the later checks. |
+| `left_after_refusal`, in the same file | It runs the advised command in a shell, where it took the id from the message. | as strict |
+| `test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder` | It is no longer expected to fail. Its set-up is shared. | stricter |
+
 ## Known issues without an expected failure
 
 Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.

@@ -20,12 +20,31 @@ the file has been touched since, and another picture has taken the name with its
 **Three more,** by the tester of the last fixes, a model.
 
 - A picture that went back to a name which another had held meanwhile lost its title to the empty one of its later name. An empty text now overrides none until this version has seen the image. Its test failed without that.
-- **Open:** a picture that the earlier version renumbered loses its title to `--replace` if it moves to another folder before the first sync, or is rescanned after its old name was kept. Its old listing then passes for an earlier scan of the picture at that path.
-  No fix was tried, since each of the last ones here had uncovered or caused another case, and there was no time for a further test.
+- A picture that the earlier version renumbered lost its title to `--replace` if it moved to another folder before the first sync, or was rescanned after its old name was kept. Its old listing then passed for an earlier scan of the picture at that path.
+  See [the rule](#the-rule-for-stranded-texts) below.
 - **Open:** the guard also keeps an old name whose text the command has just cleared, though `--dry-run` plans its removal. It cannot know what the user gave for the other file. We left it, since it keeps data and says so.
 
-Both open ones have an expected failure. In all, patching case by case did not converge. The earlier cache lacks the names, and one pass at the upgrade that gathers each image's texts would have been the better fix.
+The open one has an expected failure. In all, patching case by case did not converge. The earlier cache lacks the names, and one pass at the upgrade that gathers each image's texts would have been the better fix.
 
 **Cost.** A text that was cleared on purpose under 9d7d5af returns once, if such an old name still has it.
 
 **Tests.** `test_first_sync_after_an_upgrade.py`, whose seven cases I saw fail without the fix. It imitates that version's listings and cache. The tester's script, which runs 9d7d5af itself, passed too.
+
+## The rule for stranded texts
+
+The guard had asked only about images that a file of the sync holds. The fixer, a model, also found that a sync without the cache lost all such titles, if the user had chosen the names.
+
+`has_stranded_texts` is now asked before `--replace` ends any listing that an earlier version may have made, of an image that has or had another name. The listing stays, and hands nothing on, unless one of these holds:
+
+- Each of its texts is filled in a listing that stays. That is one of a file which holds the image, or else a later one, so that two old names cannot vouch for each other.
+- The file is a `copy` of the image, and so takes the texts.
+- The user gives the file alone with all three texts.
+- The earlier cache does not know the image, and all its names have the texts.
+
+The change only keeps more. An image that has had one name only is replaced as before, also by an unrelated picture: the texts of a picture that was deleted or overwritten must be able to go.
+
+**Failed attempts,** in an earlier attempt whose code was lost: letting a sync's texts outdate old names, a rule for placeholder pictures, and removing listings from a path that a picture had left. Each caused a new loss.
+
+**Cost.** One more read for such a listing, and a search for each page. A picture that once had another name, and that was really given up for a different one, stays until the user follows the advice.
+
+**Tests.** In the same file, those of another folder, of a new picture, of a rescan after a sync, of a lost cache and of the advice failed without the rule. The rescan before any sync, and that of a picture with its texts in place, are controls.

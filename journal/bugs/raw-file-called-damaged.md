@@ -11,3 +11,9 @@
 **Tests.** `tests/bugs/test_raw_files.py`. Both makes failed before the fix.
 
 **Cost.** None for files that are read.
+
+## Phase One's IIQ
+
+**Found by** a tester of the clients, a model, in an earlier attempt whose code was lost. No directory of an IIQ describes the sensor's data, so the file was published by its small preview, or called damaged.
+It is now known by the maker's header, which follows the TIFF's. The readings of earlier versions still take the preview, so `remove` finds what they published.
+`test_a_phase_one_file_is_not_taken_for_its_preview` failed without the fix. Its file is built by the test; no camera's own was tried.

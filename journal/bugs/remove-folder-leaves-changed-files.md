@@ -9,7 +9,7 @@
 **Fix.** They are also looked for under the name with which the file was last published. The cache has only hashes of names, so that name is found in the records of the images that the path has held. Earlier names do not count, since one path may serve for many works. What has been published from another path since is spared, as before.
 
 **That fix deleted on a guess,** as the tester of the clients' fixes, a model, showed within the hour. A picture that had been moved out to keep it went with its folder once the rest were renumbered, and so did a work of an earlier batch whose folder had been renamed.
-A file that was overwritten cannot be told from one that took the path of another. So the last name now counts only for a file that still holds what was last published from it. A changed file fails instead, with the id that stays. At first it advised `--name`, which two testers, both models, showed to leave older names and to remove other folders' namesakes.
+A file that was overwritten cannot be told from one that took the path of another. So the last name now counts only for a file that still holds what was last published from it. A changed file fails instead, with the id that stays. At first it advised `--name`, which two testers, both models, showed to leave older names and to remove other folders' namesakes. The id [could take a twin](advice-is-not-safe-to-paste.md), so the advice now depends on the case.
 Files that have only swapped or shifted names within the folder do not fail.
 
 **What remains.** The cache of 9d7d5af has no names, so until the first sync after the upgrade an overwritten file's picture still stays with no remark. `test_removing_a_folder_tells_of_what_an_overwritten_file_held` is expected to fail. No fix was tried.
