@@ -5,22 +5,14 @@
 #include <algorithm>
 #include <vector>
 
+#include "extractor/formats/tiff_numbers.h"
+
 namespace mosaic::extractor {
 namespace {
 
 constexpr uint32_t kPhotometricLinearRaw = 34892;
 // A camera writes a handful, and damage may link them in a ring.
 constexpr size_t kMostDirectories = 64;
-constexpr uint64_t kEntryBytes = 12;
-
-// Zero beyond the end of the file.
-uint32_t number_at(std::string_view tiff, uint64_t offset, size_t bytes) {
-  uint32_t number = 0;
-  for (size_t i = 0; i < bytes && offset + bytes <= tiff.size(); ++i) {
-    number = (number << 8) | static_cast<uint8_t>(tiff[offset + (tiff.starts_with("MM") ? i : bytes - 1 - i)]);
-  }
-  return number;
-}
 
 }  // namespace
 
@@ -46,8 +38,8 @@ bool has_sensor_data(std::string_view tiff) {
   follow_link_at(4);
   for (size_t next = 0; next < directories.size() && next < kMostDirectories; ++next) {
     const uint64_t first = directories[next] + 2;
-    const uint64_t end = first + (kEntryBytes * number_at(tiff, directories[next], 2));
-    for (uint64_t entry = first; entry < end; entry += kEntryBytes) {
+    const uint64_t end = first + (kTiffEntryBytes * number_at(tiff, directories[next], 2));
+    for (uint64_t entry = first; entry < end; entry += kTiffEntryBytes) {
       const uint32_t tag = number_at(tiff, entry, 2);
       const uint32_t count = number_at(tiff, entry + 4, 4);
       const uint64_t values = count == 1 ? entry + 8 : number_at(tiff, entry + 8, 4);

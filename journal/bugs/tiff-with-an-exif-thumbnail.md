@@ -1,0 +1,16 @@
+# A TIFF with an EXIF thumbnail was called damaged, or got a second page
+
+**Found by** the tester of the clients, a model, with files that exiv2 had written.
+
+**How it showed.** A sound TIFF that 0.4.0 read was refused as damaged. If the thumbnail's directory stated a size, the thumbnail was published as a page, and could show what a crop had cut off.
+
+**Cause.** Every directory of the chain counted as a page, and libtiff refuses one that has no size.
+
+**Fix.** A last directory is no page if it is whole, has neither strips nor tiles, and holds a JPEG or only a C2PA manifest. One that states a size must also follow a single page that is not itself
+in old-style JPEG, and be at most 512 pixels long. Any other that cannot be read is still damage, since it may be a lost page. The readings of earlier versions keep the second page, so `remove` finds it.
+
+**What is left.** BigTIFFs, and other directories of metadata, are refused as before.
+
+**Tests.** `tests/bugs/test_tiff_trailers.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
+
+**Cost.** The page's id is the same, and no format changes.
