@@ -373,11 +373,14 @@ class Client:
             # The peer tells pictures from arrays by their content.
             usual = {
                 "Content-Type": "application/octet-stream",
+                "Content-Length": str(len(body)),
                 "Authorization": f"Bearer {self._token_for(connection.sock)}",
             }
+            # The timeout is for each piece of a stream, where it would be for the whole of `bytes`.
+            stream = io.BytesIO(body) if body else None
             # A peer may refuse a body before taking all of it, so a failed write can still have an answer.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                connection.request(method, self._url.path.rstrip("/") + target, body, {**usual, **(headers or {})})
+                connection.request(method, self._url.path.rstrip("/") + target, stream, {**usual, **(headers or {})})
             response = connection.getresponse()
             self._clocks.note(response.getheader("Mosaic-Clock", ""))
             return _response_of(response)

@@ -1,0 +1,34 @@
+"""The Python client gives up on an upload that stalls, and not on one that takes long."""
+
+import json
+import socket
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import mosaic_client
+
+TIMEOUT_S = 8
+PIECE = 1 << 20
+PIECES = 128
+
+
+class SlowReader(BaseHTTPRequestHandler):
+    def do_POST(self):
+        for _ in range(PIECES):
+            time.sleep(1.5 * TIMEOUT_S / PIECES)
+            self.rfile.read(PIECE)
+        answer = json.dumps({"results": [], "partial": False, "coverage": 1}).encode()
+        self.send_response_only(200)
+        self.send_header("Content-Length", len(answer))
+        self.end_headers()
+        self.wfile.write(answer)
+
+
+def test_an_upload_may_take_longer_than_the_timeout(monkeypatch):
+    monkeypatch.setattr(mosaic_client, "_TIMEOUT_S", TIMEOUT_S)
+    with HTTPServer(("127.0.0.1", 0), SlowReader) as server:
+        server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, PIECE)
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        client = mosaic_client.Client(f"http://127.0.0.1:{server.server_port}", "")
+        assert client.search(bytes(PIECE * PIECES)).results == []
