@@ -1,4 +1,4 @@
-# The only copy outside one machine is erased before its fill, if it is over an hour old (fixed for full peers, open otherwise)
+# The only copy outside one machine is erased before its fill, if it is over an hour old (fixed but for two narrow cases)
 
 **Found by** a fixer, a model, in the simulator, while it fixed [a wider bug](returning-holders-erase-the-only-copies-elsewhere.md). The tester of the core's fixes, a model, then showed it on real peers.
 
@@ -7,17 +7,31 @@ then lost 32 to 34 of 60 images.
 
 **Cause.** A fill only adds, and the other holders forget deletions after an hour. So a new holder erases such a copy first, even if it cannot be filled. On a disk that saves nothing it then made way for the other peer, which did the same.
 
-**Fix.** A new holder that is full, or whose syncs fail, keeps a stale copy while all serving holders share another machine. It takes removals, but is not filled, and so never serves that copy.
-It makes way for a peer with room. Once it has room itself, it asks to be admitted anew, and erases the copy then. Erasing within the same admission could lose a write that it has acknowledged.
+**Fix for full peers.** A new holder that is full, or whose syncs fail, keeps a stale copy while all serving holders share another machine. It takes removals, but is not filled, and so never serves that copy.
+It makes way for a peer with room. Once it has room itself, it asks to be admitted anew, and is pruned then.
+
+**Fix for the others.** A peer with room still erased such a copy. On real peers, losing the large machine during the fill then lost 35 of 60 images. It now **prunes** the copy in place. It takes all of a serving holder's
+entries page by page, and erases those of its own that a page lacks. It spares whatever it has been sent in this admission, since it may have acknowledged that before the other holder has it.
+The store can only drop ranges, so the two keys around such an entry are dropped and the rest is stored again in the same step, once for each list however many pages that has.
+The copy counts as stale until it serves, so after a crash it is pruned again. The idea is from an earlier attempt, whose code was lost.
 
 **Failed attempts.** At first such a holder did not count as unfit, and kept a peer with room from being filled. The first test shifted the calendar but not the kernel's stamps on datagrams,
 so the two peers could not hear each other, and `recover` missed one even on disks with room.
+Local tombstones in place of the drop were rejected: one would outrank a later retry of an unfinished write, and spread to the other holders.
 
 **Cost.** A peer at its `--max-disk` no longer makes room by erasing such a copy, so publishes wait until a peer outside the large machine is given room. While fewer than three holders serve, the range lists that disk.
 If the range must then be read from its listed disks, removed postings can come back. Neither was measured. No format or protocol changes.
 
-**Still open.** A peer that has any room erases its stale copy before the fill. If no other peer outside the large machine has one, losing that machine before the fill ends loses images.
-The health is not `healthy` meanwhile. A fix needs a fill that also deletes what its source lacks.
+A pruning receives the whole range, as the fill after erasing did, and rewrites each list that has a forgotten entry. That holds the list in memory, and waits until the disk has room for three times its size.
+It starts over if a million entries are written to the range meanwhile. If the serving holders fall below three and then all restart before it ends, the range is read from its listed disks, this one included.
+Forgotten postings can then come back, though no search returns their images. None of this was measured.
+
+**Still open.** Both cases lose something only if the large machine is lost too before the fill ends.
+
+- A power cut that tears the log between a drop and the entries that follow it loses those keys from this copy. Closing that needs a log frame that does both.
+  `StoreSurplus.APowerCutBeforeTheSyncLosesNothingElse` is expected to fail.
+- If no holder serves and none is a listed disk, there is nothing to prune by. The copy is then a leftover as before, and is erased once enough listed disks answer. This comes from reading the code, and has no test.
 
 **Tests.** `Spread.TheOnlyOldCopyOutsideOneMachineStaysOnAFullPeer`, `Spread.OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing` and `test_losing_one_machine_of_three_loses_nothing_after_a_long_absence`.
-`Spread.TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill` is expected to fail.
+For the pruning: `Spread.TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill` and `test_losing_one_machine_of_three_loses_nothing_while_old_copies_are_filled`, which both failed without it,
+the suites `Pruning` and `StoreSurplus`, and the mutations `lone-stale-copy-erased`, `lone-stale-copy-not-pruned` and `pruning-erases-new-writes`.

@@ -75,7 +75,15 @@ void ValueTable::for_each_in(dht::Range range, Visit visit) const {
 }
 
 void ValueTable::drop(dht::Range range) {
-  for_each_in(range, [this](NameIndex::Position position) { assign(position, {}); });
+  bool has_any = false;
+  for_each_in(range, [&](NameIndex::Position position) {
+    has_any = true;
+    assign(position, {});
+  });
+  // A pruning drops thousands of words, and each would cost a file and a row of the manifest.
+  if (!has_any) {
+    return;
+  }
   for (auto& [kind, index] : indexes_) {
     index.erase(range);
   }

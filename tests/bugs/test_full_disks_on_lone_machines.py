@@ -6,7 +6,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from .faults import on_own_disks, shell
+from local_network import wait_for
+
+from .faults import drop, heal, on_own_disks, shell
 from .images import descriptors
 from .marks import takes_minutes
 from .peers import found, kill, ranges, settle, start, stop
@@ -39,6 +41,22 @@ def statuses(peer, ids):
 
     until(lambda: 503 not in ask(), 30)
     return ask()
+
+
+def run_two_hours_later(site, peers):
+    """From their next start on."""
+    (site.folder / "later.c").write_text(TWO_HOURS_LATER)
+    shell(f"gcc -shared -fPIC {site.folder}/later.c -o {site.folder}/later.so")
+    for peer in peers:
+        peer.launcher = ["env", f"LD_PRELOAD={site.folder}/later.so"]
+
+
+def holders(view):
+    return {*view["serving"], *view["filling"]}
+
+
+def count_held_by(peer):
+    return sum(peer.address in holders(view) for view in ranges([peer]))
 
 
 def pause(peers):
@@ -106,14 +124,12 @@ def test_losing_one_machine_of_three_loses_nothing_after_a_long_absence(site, di
     saved = large[0].save_numbered(range(60))
     settle(peers)
     time.sleep(8)
-    (site.folder / "later.c").write_text(TWO_HOURS_LATER)
-    shell(f"gcc -shared -fPIC {site.folder}/later.c -o {site.folder}/later.so")
+    run_two_hours_later(site, small)
     with ExitStack() as stack:
         stop(small)
         for peer in small:
             if disks == "full":
                 stack.enter_context(peer.disk.full())
-            peer.launcher = ["env", f"LD_PRELOAD={site.folder}/later.so"]
         time.sleep(15)
         start(small)
         # Somebody goes on publishing, so the ranges look for a holder on another machine.
@@ -124,3 +140,27 @@ def test_losing_one_machine_of_three_loses_nothing_after_a_long_absence(site, di
     time.sleep(12)
     small[0].must("recover", "--accept-data-loss")
     assert statuses(small[0], saved) == {200: 60}
+
+
+@takes_minutes(2)
+def test_losing_one_machine_of_three_loses_nothing_while_old_copies_are_filled(site):
+    large, small = site.new_peers(["a"] * 4), site.new_peers(["b", "c"])
+    peers = found(large + small)
+    saved = large[0].save_numbered(range(60))
+    settle(peers)
+    # A holder dates its copy within a second of its first lease, and shows that nowhere.
+    time.sleep(8)
+    stop(small)
+    lone = small[0]
+    run_two_hours_later(site, [lone])
+    wait_for(lambda: all(holders(view) == {peer.address for peer in large} for view in ranges(large)), "new holders")
+    # Votes pass, and the pages of a fill do not.
+    for sender in large:
+        drop(sender, lone, "meta length gt 1200")
+    lone.start()
+    # Its bad line can keep it out of some ranges. Those copies must stay all the same.
+    until(lambda: count_held_by(lone) >= 8, 20)
+    kill(large)
+    heal()
+    wait_for(lambda: lone.run("recover", "--accept-data-loss").returncode == 0, "a recovery")
+    assert statuses(lone, saved) == {200: 60}

@@ -46,4 +46,10 @@ bool must_keep_stale_copy(const Context& context, const Config& config) {
   return (is_full || context.syncs_fail_since) && must_keep_lone_copy(context, config);
 }
 
+bool can_prune(const Context& context, const Config& config) {
+  const auto rebuilds_range = [&](const Member& member) { return member.holds() && config.lists(member.peer); };
+  return config.first_holder() != nullptr ||
+         (!config.lists(context.self) && std::ranges::any_of(config.members, rebuilds_range));
+}
+
 }  // namespace mosaic::dht

@@ -17,4 +17,7 @@ bool must_keep_lone_copy(const Context& context, const Config& config);
 // Whether a new holder's stale copy must stay, because it is such a copy and no fill could replace it now.
 bool must_keep_stale_copy(const Context& context, const Config& config);
 
+// Whether a serving holder is there to prune a stale copy by, or one can come about without that copy.
+bool can_prune(const Context& context, const Config& config);
+
 }  // namespace mosaic::dht

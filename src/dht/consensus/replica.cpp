@@ -2,12 +2,15 @@
 
 #include <utility>
 
+#include "dht/entry_hash.h"
 #include "dht/store.h"
 
 namespace mosaic::dht {
 namespace {
 
 constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
+// About 40 MB. A pruning that has outlasted so many writes starts over.
+constexpr size_t kMaxArrivals = size_t{1} << 20;
 
 bool keeps_holding(const wire::Successors& value, Incarnation holder) {
   return std::ranges::all_of(value.configs(), [&](const wire::Config& successor) {
@@ -50,7 +53,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
-    holding_ = earlier->holding_;
+    holding_ = std::move(earlier->holding_);
   } else if (holds()) {
     is_newly_admitted_ = true;
     recent_.start_at(me()->admitted);
@@ -176,6 +179,20 @@ void Replica::note_batch(Epoch epoch, const Batch& batch, Time now) {
     return member.suspended || (member.role == Role::filling && member.suspensions > 0);
   });
   recent_.add(epoch, now, batch, awaits_holder ? RecentWrites::kMostBytes : RecentWrites::kUsualBytes);
+  if (is_pruning() && !damaged()) {
+    for (const Entry& entry : batch) {
+      holding_.arrivals->insert(hash_of(entry));
+    }
+    if (arrivals().size() > kMaxArrivals) {
+      ask_for_refill();
+    }
+  }
+}
+
+void Replica::begin_pruning() {
+  note_deletion();
+  is_leftover_ = false;
+  holding_.arrivals.emplace();
 }
 
 void Replica::note_damage() {

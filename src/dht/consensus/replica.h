@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "dht/config.h"
@@ -133,6 +134,13 @@ class Replica {
   // Admitted with a stale copy that had to stay. Nothing is filled into it during this admission.
   bool keeps_stale_copy() const { return holding_.keeps_stale_copy; }
   void keep_stale_copy() { holding_.keeps_stale_copy = true; }
+  // Admitted with a stale copy that stays until its fill has erased what a serving holder lacks.
+  bool is_pruning() const { return holding_.arrivals.has_value(); }
+  void begin_pruning();
+  void end_pruning() { holding_.arrivals.reset(); }
+  // The hashes of the entries that it has been sent in this admission. It may have acknowledged one that another holder
+  // has yet to get. REQUIRES: `is_pruning`.
+  const std::unordered_set<uint64_t>& arrivals() const { return *holding_.arrivals; }
   // Has the range admit this holder anew, as after damage, though the copy has lost nothing.
   void ask_for_refill() { holding_.damaged |= holds(); }
   // Call it about once a second. Returns whether to save the note.
@@ -169,6 +177,7 @@ class Replica {
     bool damaged = false;
     bool unfit = false;
     bool keeps_stale_copy = false;
+    std::optional<std::unordered_set<uint64_t>> arrivals;
     std::optional<Time> compare_at;
     uint64_t reads_since_tick = 0;
     // Of all the serving holders together.

@@ -138,11 +138,13 @@ void Replicas::adopt_if_newer(const Config& config) {
   const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
   const bool has_handed_over = context_.leaving || (earlier && earlier->resigned());
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
-  // A fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
+  // A plain fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
     if (!config.lists(context_.self) && must_keep_stale_copy(context_, config)) {
       replica.keep_stale_copy();
       replica.set_leftover(false);
+    } else if (must_keep_lone_copy(context_, config) && can_prune(context_, config)) {
+      replica.begin_pruning();
     } else {
       give_up_copy(replica);
     }

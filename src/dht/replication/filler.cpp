@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dht/consensus/lone_copies.h"
+
 namespace mosaic::dht {
 namespace {
 
@@ -96,9 +98,42 @@ Replica* Filler::filling(Range range, Epoch admitted) {
   return goes_on ? replica : nullptr;
 }
 
+Task<> Filler::prune(Range range, Epoch admitted) {
+  Difference::Pruning pruning;
+  Duration pause = kFirstRetryPause;
+  while (Replica* replica = filling(range, admitted)) {
+    if (!replica->is_pruning()) {
+      break;
+    }
+    const Config config = replica->config();
+    if (!can_prune(context_, config)) {
+      // Only a new admission can erase the copy, or leave it to be read as a listed disk.
+      replica->ask_for_refill();
+      break;
+    }
+    const std::vector<PeerInfo> sources = sources_of(config);
+    if (!sources.empty() && co_await difference_.prune(config, sources.front().contact(), pruning)) {
+      if (Replica* pruned = filling(range, admitted)) {
+        pruned->end_pruning();
+      }
+      break;
+    }
+    co_await Sleep(context_.clock(), context_.runtime.random.jitter(pause));
+    pause = std::min(pause * 3 / 2, kLongestRetryPause);
+  }
+}
+
+std::vector<PeerInfo> Filler::sources_of(const Config& config) {
+  std::vector<PeerInfo> sources = config.peers(Role::serving);
+  std::ranges::shuffle(sources, context_.runtime.random);
+  std::ranges::partition(sources, [this](const PeerInfo& one) { return !context_.rpc.is_silent(one.address); });
+  return sources;
+}
+
 Task<> Filler::fill(Range range, Epoch admitted) {
   // The caller is in the middle of adopting the epoch.
   co_await Sleep(context_.clock(), 0s);
+  co_await prune(range, admitted);
   bool may_catch_up = true;
   Duration pause = kFirstRetryPause;
   wire::Position cursor;
@@ -111,18 +146,17 @@ Task<> Filler::fill(Range range, Epoch admitted) {
       continue;
     }
     const Config config = replica->config();
-    std::vector<PeerInfo> sources = config.peers(Role::serving);
+    const bool has_source = config.first_holder() != nullptr;
     bool complete = false;
-    if (std::exchange(may_catch_up, false) && replica->whole_through() && !sources.empty()) {
+    if (std::exchange(may_catch_up, false) && replica->whole_through() && has_source) {
       complete = co_await catch_up(config, *replica->whole_through());
-    } else if (sources.empty()) {
+    } else if (!has_source) {
       if (std::exchange(disks_read_in, config.epoch) != config.epoch) {
         disks_read.clear();
       }
       complete = co_await read_history(config, disks_read);
     } else {
-      std::ranges::shuffle(sources, context_.runtime.random);
-      std::ranges::partition(sources, [this](const PeerInfo& one) { return !context_.rpc.is_silent(one.address); });
+      std::vector<PeerInfo> sources = sources_of(config);
       // One that cannot be reached spoils every pull that it is part of, so later tries do without the last few.
       sources.resize(++tries > kTriesWithAllSources ? 1 + context_.runtime.random.below(sources.size())
                                                     : sources.size());

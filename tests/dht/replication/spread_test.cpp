@@ -1,4 +1,5 @@
 // Copies on uneven and distant machines, and in regions.
+
 #include <gtest/gtest-spi.h>
 
 #include "dht/directory/copy_counter.h"
@@ -182,6 +183,32 @@ TEST(Spread, OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn) {
   expect_all_stored_outside(network, "A");
 }
 
+// Whether no write is saved on the first machine alone while this befalls what passes between it and the other two.
+bool spreads_writes_despite(simulated::Link bad_link) {
+  TestNetwork network(machines("AAAAABC"));
+  const std::set<Address> small{network.peers[5].host.address(), network.peers[6].host.address()};
+  network.world.fabric().set_links([small, bad_link](Address from, Address to) {
+    return small.contains(from) == small.contains(to) ? simulated::Link{} : bad_link;
+  });
+  for (uint64_t turn = 0; turn < 32; ++turn) {
+    const Key key{(turn << 60) + turn};
+    if (network.put(network.peers[0], key, std::string(2000, '.')) && !is_stored_outside(network, key, "A")) {
+      return false;
+    }
+    network.world.run_for(2s);
+  }
+  return true;
+}
+
+// An open bug: journal/bugs/cut-off-machine-saves-writes-alone.md.
+TEST(Spread, ALargeMachineThatIsCutOffSavesNoWriteAlone) {
+  EXPECT_TRUE(spreads_writes_despite({}));
+  for (const simulated::Link bad_link : {simulated::Link{.loss = 1}, simulated::Link{.delay = 5s}}) {
+    const bool spreads = spreads_writes_despite(bad_link);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spreads), "spreads");
+  }
+}
+
 TEST(Spread, TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull) {
   TestNetwork network(machines("AAAAABC"));
   network.put_many(100);
@@ -252,10 +279,8 @@ TEST(Spread, TheOnlyOldCopyOutsideOneMachineStaysOnAFullPeer) {
   }));
 }
 
-// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
 TEST(Spread, TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill) {
-  const bool stays = keeps_copies_after_an_hour_away([](TestPeer&, TestPeer& c) { c.kill(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
+  EXPECT_TRUE(keeps_copies_after_an_hour_away([](TestPeer&, TestPeer& c) { c.kill(); }));
 }
 
 TEST(Spread, OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing) {
