@@ -25,8 +25,8 @@ We ran six peers with that fault under load, and counted the runs in which a sou
 **Rejected, by reasoning.** Never letting a peer of the same machine set the pace: with two machines, a slow disk on the other would go unnoticed. Distrusting a judge that has strikes against
 every other machine: so has a sound one beside two slow disks.
 
-**What remains.** Two holders behind one bad line still outvote a sound one where they are the range's only other holders, as after a death. That may be the cause of [an open bug](bad-machine-after-a-death.md).
-And a first holder sends the trials, so while its line loses large packets no suspended holder returns. If no other peer can step in, it cannot be suspended either. That kept seed 500782 stuck, and now takes a second fault.
+**What remains.** Two holders behind one bad line could outvote a sound one until [a later fix](bad-machine-after-a-death.md).
+A first holder sends the trials, so while its line loses large packets no suspended holder returns. If no other peer can step in, it cannot be suspended either. That kept seed 500782 stuck, and now takes a second fault.
 
 **Cost.** A slow holder gets no strike for a flush in which all others' messages were smaller than its own and than a datagram. No format or protocol changes.
 

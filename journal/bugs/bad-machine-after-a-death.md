@@ -1,15 +1,37 @@
 # A bad line just after a death keeps searches at the sound peers partial
 
-**Open. Found by** the tester of the fixes to overload, a model. 9d7d5af has it too.
+**Fixed in part. Found by** the tester of the fixes to overload, a model. 9d7d5af has it too.
 
-**How it shows.** Six peers run on three machines, two on each, under publishes. One is killed, and 5 s later another machine begins to lose datagrams of over 831 bytes.
-In 2 of the tester's 3 runs, searches at the three sound peers stayed partial to the end, up to 50 s later. In one of them a third of the publishes were `busy`. No answer was wrong, and either fault alone does no such harm.
+**How it showed.** Six peers run on three machines, two on each, under publishes. One is killed, and 5 s later another machine begins to lose datagrams of over 831 bytes.
+Searches at the three sound peers then often stayed partial for as long as the line was bad. No answer was wrong. Now and then it took no death at all, which made the test's control fail.
 
-**Cause: not established.** The run that passed had no range that was served by just the bad machine's two peers and one other. By reading, those two are the best pair in `Lateness::is_late`, since their messages never cross the line.
-They would then find the sound holder slow, as [an earlier fix](bad-line-gets-sound-holders-suspended.md) foresaw.
+**Causes.** The peers behind the bad line got sound holders suspended, until some range was served only from behind it. They did so in three ways.
 
-**Not tried.** Letting no two peers of one machine convict a holder elsewhere. In a network of two machines, a slow peer would then often have no judges. A sound rule needs the other voters' word on whose line is bad, as `is_shown_late` takes it.
+1. *A stale pace.* The line turned bad in the middle of a flush, which one holder had answered and another had not. That flush gave a strike every 0.5 s, and three convict.
+   No later flush showed the first holder's own fault, since all publishes were waiting. A build that logged its strikes showed this in all 5 of its wrong suspensions without a death.
+2. *Two against one.* After a death, the machine's two peers were a range's only other holders. They got on well with each other, and both found the third late.
+3. *A pace that crossed no line.* In such a range, the first holder timed the third against its neighbour on the machine.
 
-**Cost.** Nothing was changed.
+**Fix.**
 
-**Tests.** `tests/bugs/test_bad_machine_after_a_death.py` is expected to fail in some runs. Outside the mark, it requires complete searches within a minute of the line's mending.
+1. A flush gives a second strike only once a probe to the holder that set the pace has passed.
+2. Judges that share one machine convict a holder elsewhere for its line only once they have passed a probe to another voter elsewhere, after the trouble began. That applies only if a third machine has a voter.
+3. With three machines or more, a pace from the first holder's own machine gives a strike elsewhere only once a probe to the straggler has passed.
+
+| real peers: runs that failed | before | after |
+| --- | --- | --- |
+| the test without a death | 1 of 24 | 0 of 24 |
+| the test with a death | 5 of 8 | 0 of 8 |
+| a short script without a death, which fails at any suspension of a sound peer | 3 of 50 | 0 of 80 |
+
+**A wrong guess.** We first let a pace lapse when its setter fell behind with a later flush. There is no later flush, and the short script still failed in 6 of 50 runs.
+
+**What remains.** With a death and a bad machine, only three of six voters get large datagrams. In the simulator, no sound peer was then suspended, but in all 60 runs the bad ones went on serving, so publishes wait for them.
+They are suspended far more often if datagrams of 1,100 bytes pass, so we think that the proposals do not fit. Even then, 11 of 15 runs left a bad holder serving in some range.
+A lone sound holder needs two voters on other machines to convict. Letting one of them be on its own machine brought that to 4 of 15. We left it out, since it ends neither case and could leave a range with one serving holder.
+
+**Cost.** While a holder is late with a batch, its first holder sends up to two probes a second to another holder. Where a round trip takes over 0.5 s, or under the third rule, a slow disk is found one strike later.
+Under the second rule a verdict can wait up to 4 s for the next probe. No format or protocol changes.
+
+**Tests.** We saw `BadMachine.ThatTurnsBadInTheMiddle…`, `…DoesNotOutvote…` and `…DoesNotTime…` each fail without its rule, and `Race.APaceGivesOneStrike…` without the first.
+`…IsNoExcuseForASlowPeer…` requires that a slow peer is still suspended on one, two and three machines. The case with a death in `tests/bugs/test_bad_machine_after_a_death.py` keeps its mark, and may fail.

@@ -52,7 +52,7 @@ const wire::Strikes::Count& count_of(const wire::Strikes& strikes, const Member&
 }  // namespace
 
 void Lateness::Race::enter(const PeerInfo& holder, size_t bytes) {
-  running_.emplace(holder.incarnation, bytes);
+  running_.emplace_back(holder, bytes);
   if (holder.machine != lateness_.context_.self.machine) {
     other_machines_.insert(holder.machine);
   }
@@ -66,30 +66,50 @@ bool Lateness::Race::sets_pace(const PeerInfo& holder) const {
 }
 
 void Lateness::Race::finish(const PeerInfo& holder, size_t bytes, bool synced) {
-  running_.erase(running_.find({holder.incarnation, bytes}));
+  running_.erase(std::ranges::find(running_, std::pair(holder, bytes)));
   if (!synced || !sets_pace(holder)) {
     return;
   }
   bytes_passed_ = std::max(bytes_passed_, bytes);
+  if (!pacer_ || pacer_->machine == lateness_.context_.self.machine) {
+    pacer_ = holder;
+  }
   if (!overdue_.pending()) {
-    strike_the_rest_after(kLate + (lateness_.context_.now() - began_));
+    const Duration wait = kLate + (lateness_.context_.now() - began_);
+    late_from_ = lateness_.context_.now() + wait;
+    strike_the_rest_after(wait, true);
   }
 }
 
-void Lateness::Race::strike_the_rest_after(Duration wait) {
-  overdue_.set(lateness_.context_.now() + wait, [this] {
+// The line may have turned bad in the middle of the flush, so the pace alone is good for one strike.
+void Lateness::Race::strike_if_own_line_works(const PeerInfo& holder, bool is_pace_fresh) {
+  const Context& context = lateness_.context_;
+  const bool pace_skips_line = pacer_->machine == context.self.machine && holder.machine != context.self.machine &&
+                               context.directory.peers().machine_count() >= kMachinesToSpareOne;
+  const PeerInfo& far_end = pace_skips_line ? holder : *pacer_;
+  const bool is_proven = lateness_.known(far_end.incarnation).probe_passed_at >= late_from_;
+  if (!is_proven) {
+    lateness_.probe_unless_under_way(far_end);
+  }
+  if (is_proven || (is_pace_fresh && !pace_skips_line)) {
+    lateness_.strike(holder.incarnation, &Neighbour::batches);
+  }
+}
+
+void Lateness::Race::strike_the_rest_after(Duration wait, bool is_pace_fresh) {
+  overdue_.set(lateness_.context_.now() + wait, [this, is_pace_fresh] {
     for (const auto& [holder, bytes] : running_) {
       // This peer's own line may be losing datagrams of that size.
       if (std::min(bytes, transport::kFragmentBytes) > bytes_passed_) {
         continue;
       }
       // Strikes measure the time for which writes were held up, however many flushes there were.
-      const std::deque<Time>& earlier = lateness_.neighbour(holder).batches;
+      const std::deque<Time>& earlier = lateness_.neighbour(holder.incarnation).batches;
       if (earlier.empty() || lateness_.context_.now() - earlier.back() >= kLate) {
-        lateness_.strike(holder, &Neighbour::batches);
+        strike_if_own_line_works(holder, is_pace_fresh);
       }
     }
-    strike_the_rest_after(kLate);
+    strike_the_rest_after(kLate, false);
   });
 }
 
@@ -198,6 +218,14 @@ void Lateness::probe_for_dispute(const Member& member) {
 void Lateness::probe_if_due(const Member& member) {
   if (context_.now() >= known(member.peer.incarnation).next_probe) {
     tasks_.spawn(send_probe(member.peer.contact()));
+  }
+}
+
+void Lateness::probe_unless_under_way(const PeerInfo& peer) {
+  const Neighbour& other = known(peer.incarnation);
+  const bool has_last_passed = other.next_probe == other.probe_passed_at + kProbeInterval;
+  if (has_last_passed || context_.now() >= other.next_probe) {
+    tasks_.spawn(send_probe(peer.contact()));
   }
 }
 
@@ -396,6 +424,49 @@ bool Lateness::is_late(const Member& holder, const std::vector<Judge>& judges) {
          (std::ranges::all_of(others, blames_line) || (*best_pair == 0 && std::ranges::any_of(judges, blames_batches)));
 }
 
+bool Lateness::is_line_proven(const Member& voter) const {
+  const Neighbour& other = known(voter.peer.incarnation);
+  return other.line.empty() && context_.now() < other.probe_passed_at + kProbeInterval + kOpinionLife;
+}
+
+Time Lateness::start_of_dispute_with(const Member& holder, const Config& config) const {
+  const std::deque<Time>& own = known(holder.peer.incarnation).line;
+  const std::optional<size_t> me = config.place_of(context_.self.incarnation);
+  if (!own.empty()) {
+    return own.front();
+  }
+  return me ? spell_between(config.members[*me], holder).from : Time::max();
+}
+
+bool Lateness::may_be_fault_of_judges(const Member& holder, const std::vector<Judge>& judges,
+                                      const Config& config) const {
+  const auto accused = std::ranges::find(judges, &holder, &Judge::member);
+  std::set<uint32_t> machines;
+  bool is_about_a_line = false;
+  for (const Judge& judge : judges) {
+    if (judge.member != &holder) {
+      machines.insert(judge.member->peer.machine);
+      is_about_a_line |= count_of(judge.said, holder).line() > 0 ||
+                         (accused != judges.end() && count_of(accused->said, *judge.member).line() > 0);
+    }
+  }
+  if (!is_about_a_line || machines.size() != 1 || machines.contains(holder.peer.machine)) {
+    return false;
+  }
+  const bool is_among_judges = machines.contains(context_.self.machine);
+  const Time proof_counts_from = is_among_judges ? start_of_dispute_with(holder, config) : Time::min();
+  bool has_third_machine = false;
+  bool own_line_works = false;
+  for (const Member& voter : config.members) {
+    if (voter.votes && !voter.suspended && &voter != &holder && !machines.contains(voter.peer.machine)) {
+      has_third_machine |= voter.peer.machine != holder.peer.machine;
+      own_line_works |= voter.peer.machine != context_.self.machine && is_line_proven(voter) &&
+                        known(voter.peer.incarnation).probe_passed_at >= proof_counts_from;
+    }
+  }
+  return has_third_machine && (is_among_judges ? !own_line_works : own_line_works);
+}
+
 bool Lateness::is_shown_late(const Member& holder, const Config& config) const {
   const Neighbour& accused = known(holder.peer.incarnation);
   if (accused.line.size() < 2 * kStrikesOnLine || accused.line.back() - accused.line.front() < kStallAlwaysExcused) {
@@ -409,8 +480,7 @@ bool Lateness::is_shown_late(const Member& holder, const Config& config) const {
     // A peer of this machine says nothing of the machine's line.
     const bool tries_the_line =
         member.peer.machine != context_.self.machine || holder.peer.machine == context_.self.machine;
-    if (tries_the_line && other.line.empty() && other.stall == 0s &&
-        now < other.probe_passed_at + kProbeInterval + kOpinionLife) {
+    if (tries_the_line && other.stall == 0s && is_line_proven(member)) {
       ++references;
       // A peer whose every call is late stops counting strikes, but still tells how long the replies take.
       const wire::Strikes::Count& admitted = count_of(accused.said, member);
@@ -435,7 +505,8 @@ std::vector<size_t> Lateness::late_holders(const Config& config) const {
       const Duration stall = common_stall(config, panel);
       return stall > 0s && !outlasts(stall, member, config);
     };
-    if (((is_late(member, panel) && !is_excused()) || is_shown_late(member, config)) && !shares_upload_limit(member)) {
+    const bool is_convicted = is_late(member, panel) && !is_excused() && !may_be_fault_of_judges(member, panel, config);
+    if ((is_convicted || is_shown_late(member, config)) && !shares_upload_limit(member)) {
       late.push_back(holder);
     }
   }

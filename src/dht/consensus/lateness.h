@@ -29,12 +29,17 @@ class Lateness {
 
    private:
     bool sets_pace(const PeerInfo& holder) const;
-    void strike_the_rest_after(Duration wait);
+    void strike_if_own_line_works(const PeerInfo& holder, bool is_pace_fresh);
+    void strike_the_rest_after(Duration wait, bool is_pace_fresh);
 
     Lateness& lateness_;
     Time began_ = lateness_.context_.now();
-    std::multiset<std::pair<Incarnation, size_t>> running_;
+    // With the sizes of their messages.
+    std::vector<std::pair<PeerInfo, size_t>> running_;
     std::set<uint32_t> other_machines_;
+    // The first to have set the pace, and one of another machine if there is any.
+    std::optional<PeerInfo> pacer_;
+    Time late_from_{};
     // The largest message that has set the pace.
     size_t bytes_passed_ = 0;
     Timer overdue_{lateness_.context_.clock()};
@@ -132,11 +137,18 @@ class Lateness {
   const Neighbour& known(Incarnation run) const;
   void strike(Incarnation run, std::deque<Time> Neighbour::* kind);
   void probe_if_due(const Member& member);
+  void probe_unless_under_way(const PeerInfo& peer);
   Task<> send_probe(transport::Contact to);
   Task<> send_trial(transport::Contact suspended, std::string trial);
   // None if nobody has counted anything.
   std::vector<Judge> judges(const Config& config) const;
   static bool is_late(const Member& holder, const std::vector<Judge>& judges);
+  // Whether the other judges share one machine, whose own line may be at fault for all that this peer has seen of the
+  // voters elsewhere. Never without a voter on a third machine, since nothing else tells the two ends of a path apart.
+  bool may_be_fault_of_judges(const Member& holder, const std::vector<Judge>& judges, const Config& config) const;
+  Time start_of_dispute_with(const Member& holder, const Config& config) const;
+  // Whether it has lately passed a probe, and has no strikes on its line.
+  bool is_line_proven(const Member& voter) const;
   // Whether the holder has long been late for this peer, and itself has strikes against voters that this peer finds on
   // time. That needs no second sound holder, and no holder on the same bad line can vouch for it.
   bool is_shown_late(const Member& holder, const Config& config) const;

@@ -15,8 +15,8 @@ struct Entrant {
   size_t bytes;
 };
 
-// The first entrant syncs at once, and the others never do. Returns how many are given strikes.
-int struck(const std::vector<Entrant>& entrants) {
+// The first entrant syncs at once, and the others never do. Nobody answers a probe.
+wire::Strikes strikes_after(const std::vector<Entrant>& entrants) {
   simulated::World world(1);
   simulated::Host& host = world.add_host();
   transport::Rpc rpc(host.runtime(), {}, host.address());
@@ -40,7 +40,12 @@ int struck(const std::vector<Entrant>& entrants) {
   }
   race.finish(holders.front(), entrants.front().bytes, true);
   world.run_for(2s);
-  return lateness.own_strikes().counts_size();
+  return lateness.own_strikes();
+}
+
+// How many are given strikes for their batches.
+ptrdiff_t struck(const std::vector<Entrant>& entrants) {
+  return std::ranges::count_if(strikes_after(entrants).counts(), [](const auto& count) { return count.batches() > 0; });
 }
 
 TEST(Race, APeerOfTheSameMachineSetsThePaceOnlyBesideOneOtherMachine) {
@@ -54,6 +59,12 @@ TEST(Race, ASmallMessageSetsNoPaceForLargerDatagrams) {
   EXPECT_EQ(struck({{2, kSmall}, {3, kLarge}, {4, kLarge}}), 0);
   EXPECT_EQ(struck({{2, kSmall}, {3, kSmall}, {4, kLarge}}), 1);
   EXPECT_EQ(struck({{2, kLarge}, {3, 10 * kLarge}, {4, kSmall}}), 2);
+}
+
+TEST(Race, APaceGivesOneStrikeUnlessTheOwnLineStillWorks) {
+  const wire::Strikes strikes = strikes_after({{2, kLarge}, {3, kLarge}});
+  ASSERT_FALSE(strikes.counts().empty());
+  EXPECT_EQ(std::ranges::max(strikes.counts(), {}, &wire::Strikes::Count::batches).batches(), 1);
 }
 
 }  // namespace
