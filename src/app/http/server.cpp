@@ -381,10 +381,18 @@ struct HttpServer::Listener {
   tcp::acceptor acceptor;
 };
 
-HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpLimits limits) {
+HttpServer::HttpServer(asio::io_context& io, Clock& clock, Address address, HttpLimits limits, IfAbsent if_absent) {
   try {
-    listener_ = std::make_unique<Listener>(
-        Listener{clock, limits, tcp::acceptor(io, {asio::ip::address_v4(address.host), address.port})});
+    tcp::acceptor acceptor(io, tcp::v4());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    if (if_absent == IfAbsent::wait) {
+      // If this fails, so does the bind.
+      const int on = 1;
+      setsockopt(acceptor.native_handle(), IPPROTO_IP, IP_FREEBIND, &on, sizeof on);
+    }
+    acceptor.bind({asio::ip::address_v4(address.host), address.port});
+    acceptor.listen();
+    listener_ = std::make_unique<Listener>(Listener{clock, limits, std::move(acceptor)});
     listener_->acceptor.non_blocking(true);
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}. Choose another address with --http",

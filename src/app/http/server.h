@@ -44,8 +44,12 @@ struct HttpLimits {
 
 class HttpServer {
  public:
+  // Whether the machine must have the address now, or the server may wait for it to come back.
+  enum class IfAbsent : uint8_t { fail, wait };
+
   // Takes the address at once. Throws std::runtime_error if it cannot.
-  HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpLimits limits = {});
+  HttpServer(boost::asio::io_context& io, Clock& clock, Address address, HttpLimits limits = {},
+             IfAbsent if_absent = IfAbsent::fail);
   ~HttpServer();
 
   // Tells the port if 0 was asked for.

@@ -7,6 +7,7 @@
 #include "app/peer/probes.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/address_book.h"
+#include "dht/gossip/gossip.h"
 #include "runtime/real/udp_socket.h"
 
 namespace mosaic::app {
@@ -17,6 +18,8 @@ constexpr transport::Method kLocate{77, transport::Priority::control};
 
 // A holder gets several heartbeats in this time.
 constexpr Duration kSilence = 2s;
+// Calls to several peers have failed in this time.
+constexpr Duration kUnanswered = 8s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kPingTime = 1s;
 constexpr Duration kLocateTime = 2 * kPingTime;
@@ -61,7 +64,9 @@ Task<> AddressWatch::watch() {
     const uint64_t received = datagrams(counters.received);
     co_await Sleep(runtime_.clock, runtime_.random.jitter(pause), kSlackOfChores);
     // A spare may well neither send nor receive for this long.
-    if (datagrams(counters.received) != received || datagrams(counters.sent) == sent) {
+    const bool hears_nothing = datagrams(counters.received) == received && datagrams(counters.sent) != sent;
+    // At another peer's former address it gets that one's mail, but still no replies.
+    if (!hears_nothing && node_.dht().gossip().unanswered_for() < kUnanswered) {
       pause = kSilence;
     } else if (const std::optional<Place> found = co_await locate(choose_helpers())) {
       on_move_(*found);

@@ -15,7 +15,7 @@ struct Place {
   Address advertise;
 };
 
-// A holder is answered at the address that it advertises, so after a change it hears nothing at all. It then asks other
+// A holder is answered at the address that it advertises, so after a change it gets no replies. It then asks other
 // peers, from a second socket and as a client, where its packets come from. They answer only if they reach this very
 // process there, at its advertised port.
 class AddressWatch {

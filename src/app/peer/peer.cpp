@@ -98,6 +98,13 @@ Address choose_http_address(const PeerSettings& settings, Address listen) {
                           : Address{kLoopbackHost, static_cast<uint16_t>(listen.port + 1)};
 }
 
+// An address that served at the last start must not keep the network's data offline once the machine has lost it.
+bool has_lost_http_address(const PeerSettings& settings, const Membership& membership, Address http) {
+  const auto earlier = membership.options.find("http");
+  return earlier != membership.options.end() && earlier->second.values == std::vector{settings.http} &&
+         !is_this_machine(http);
+}
+
 // Hashed, since systemd asks programs not to reveal the machine's id.
 std::string this_machine() {
   const std::string id = read_trimmed("/etc/machine-id").value_or("");
@@ -287,7 +294,9 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
     options.dht.machine = this_machine();
   }
   // Whatever may still stop this start comes before the right to found is used up.
-  HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files));
+  const bool is_http_lost = has_lost_http_address(settings, membership, http_address);
+  HttpServer server(process.io(), runtime.clock, http_address, limits_within(open_files),
+                    is_http_lost ? HttpServer::IfAbsent::wait : HttpServer::IfAbsent::fail);
   membership.options = settings.kept;
   if (membership.right_to_found && !options.dht.client_only) {
     options.dht.founding_peers = use_right_to_found(membership, settings.data, runtime);
@@ -336,6 +345,10 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   if (has_moved) {
     runtime.log.warn(
         fmt::format("this machine no longer has the address {}, so the peer listens on all", wanted.text()));
+  }
+  if (is_http_lost) {
+    runtime.log.warn(fmt::format("this machine no longer has the address {}, so HTTP waits for it. Give another --http",
+                                 http_address.text()));
   }
   runtime.log.info("options, which later starts keep:" + describe(settings.kept));
   if (!is_loopback(http_address)) {
