@@ -216,6 +216,13 @@ These changed with [the advice to remove](bugs/advice-is-not-safe-to-paste.md). 
 | `left_after_refusal`, in the same file | It runs the advised command in a shell, where it took the id from the message. | as strict |
 | `test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder` | It is no longer expected to fail. Its set-up is shared. | stricter |
 
+These changed with [the bad machine](bugs/bad-machine-after-a-death.md) and [the network of three](bugs/three-stay-degraded.md). Their writer, a model, gives the verdicts.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the two of `Race` | They count the holders that have strikes for batches, and no longer those with any. Nobody in them answers the probe that a race now sends. | As strict: all expected numbers are the same. |
+| `test_three_peers_are_healthy_once_a_dead_one_is_replaced` | It is no longer expected to fail. | stricter |
+
 ## Known issues without an expected failure
 
 Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.

@@ -1,13 +1,19 @@
 # A network of three stays `degraded` after its dead peer was replaced
 
-**Open. Found by** the tester of the operator's tools, a model. The last release has it too.
+**Fixed, except at clients. Found by** the tester of the operator's tools, a model. The last release has it too.
 
 **How it showed.** One of three peers died, and a new one joined at another address. Everything had three copies again, but the health stayed `degraded` for the 90 s that it was watched, and named the dead peer.
 A replacement at the same address passes. Conversely, of four peers with one dead, a survivor that is restarted says `healthy`.
 
 **Cause.** `CopyCounter` wants four copies while it knows of a gone peer that has no successor at its address. It cannot tell three peers of which one was replaced from four of which one is missing. Gone peers are remembered in memory only, for 7 days.
 
-**No fix was built.** We thought of counting the most peers that were ever alive at once. But a dead peer counts as alive for some seconds, and a quick replacement would still make four.
-Calling every network of three live peers `healthy` would hide the state of four with one missing, in which [the next loss needs `recover`](second-of-four-stops.md). The warning errs on the safe side, and its advice, to add a peer, is sound.
+**Fix.** The votes tell the two apart. In a network of three, a newcomer takes the dead peer's vote, and two of three still decide. Four that miss one keep four voters, or three that must all agree.
+A peer that has a part in some range now wants three copies only if all its ranges are of the first kind. That also lasts through a restart.
 
-**Test.** `tests/bugs/test_replaced_third_peer.py`, the tester's script, is an expected failure.
+**What remains.** A client knows routes but no votes, so it still goes by the gone peers that it remembers. Telling it would change the directory's format.
+
+**Rejected.** Counting the most peers that were ever alive at once: a dead peer counts as alive for some seconds, so a quick replacement would still make four.
+
+**Cost.** None in speed, and no format changes.
+
+**Tests.** `tests/bugs/test_replaced_third_peer.py`, the tester's script, which was an expected failure. The two of `WantedCopies` cover both directions.

@@ -40,6 +40,14 @@ struct Identity {
   std::string new_at;
 };
 
+bool is_of_three(const Config& config, const PeerTable& peers) {
+  const size_t staying_voters = std::ranges::count_if(config.members, [&](const Member& member) {
+    const PeerRow* row = peers.find(member.peer.id);
+    return member.votes && (row == nullptr || !row->condition.leaving);
+  });
+  return staying_voters <= kMinCopies && !config.unanimous;
+}
+
 PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
   const std::string address = rpc.self().address.text();
   if (!store.notes().contains(kIdNote)) {
@@ -334,6 +342,9 @@ Status Dht::status() const {
         replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_silent_voter(replica);
     status.repairs_in_progress += short_of_copies || short_of_voters || !replica.place() || replica.damaged() ? 1 : 0;
     parts_->add_troubles(status.troubles, replica);
+    if (!replica.outdated()) {
+      status.is_of_three = status.is_of_three.value_or(true) && is_of_three(config, parts_->directory.peers());
+    }
     std::vector<PeerInfo> suspended;
     for (const Member& member : config.members | std::views::filter(&Member::suspended)) {
       suspended.push_back(member.peer);

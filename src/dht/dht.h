@@ -160,6 +160,9 @@ struct Status {
   std::vector<PeerInfo> behind_broken_paths;
   // At most one of each kind for a peer.
   std::vector<Trouble> troubles;
+  // Whether the network is one of three peers, as opposed to a larger one that misses some. The votes of this peer's
+  // ranges tell, so nothing if it has a part in none.
+  std::optional<bool> is_of_three;
 };
 
 class Dht {

@@ -122,6 +122,7 @@ std::optional<std::string> HealthWatch::why_not_ready(const dht::Status& status)
 
 Health HealthWatch::assess() {
   const dht::Status status = node_.dht().status();
+  counter_.set_of_three(status.is_of_three);
   return judge(status, counter_.count_now(silent_peers(status)));
 }
 
@@ -270,6 +271,7 @@ Task<> HealthWatch::keep_watching() {
       continue;
     }
     const dht::Status status = node_.dht().status();
+    counter_.set_of_three(status.is_of_three);
     Health health = judge(status, counter_.look(silent_peers(status)));
     const Time now = runtime_.clock.now();
     if (logged && health.state == logged->state &&

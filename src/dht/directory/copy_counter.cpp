@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "dht/config.h"
 
@@ -11,6 +12,12 @@ namespace {
 constexpr size_t kRoutesForEachLook = 4096;
 
 }  // namespace
+
+void CopyCounter::set_of_three(std::optional<bool> is_of_three) {
+  if (std::exchange(is_of_three_, is_of_three) != is_of_three) {
+    changes_.reset();
+  }
+}
 
 const CopyCounter::Count& CopyCounter::look(std::vector<PeerInfo> silent) {
   const bool all_is_well = count_.fewest_copies >= kHolders && count_.full.empty() && count_.confined_ranges == 0;
@@ -100,10 +107,16 @@ void CopyCounter::count_peers() {
     }
     return true;
   });
+  // After a restart, only the configurations name a missing peer that holds nothing.
+  for (const PeerInfo& peer : silent_) {
+    if (peers_.find(peer.id) == nullptr && unwell_.try_emplace(peer.id, count_.lost.size()).second) {
+      count_.lost.push_back({{.info = peer}});
+    }
+  }
   find_successors();
   const bool any_gone =
       std::ranges::any_of(count_.lost, [this](const Lost& lost) { return lost.row.gone() && !has_successor(lost); });
-  count_.wanted_copies = peers_.count() < kHolders && !any_gone ? kMinCopies : kHolders;
+  count_.wanted_copies = peers_.count() < kHolders && is_of_three_.value_or(!any_gone) ? kMinCopies : kHolders;
 }
 
 void CopyCounter::count(const RouteRow& route) {

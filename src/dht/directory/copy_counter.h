@@ -24,7 +24,7 @@ class CopyCounter {
   struct Count {
     size_t ranges = 0;
     size_t fewest_copies = 0;
-    // Three if no fourth peer is alive or lost.
+    // Three if no fourth peer is alive or missed.
     size_t wanted_copies = 0;
     size_t short_ranges = 0;
     // The slow peers' usual share of the ranges is about as many. Routes do not say whom they lack.
@@ -43,6 +43,8 @@ class CopyCounter {
 
   CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
 
+  // See Status::is_of_three. Without it, any lost peer that has no successor at its address is taken for a fourth.
+  void set_of_three(std::optional<bool> is_of_three);
   // For a watcher that looks once a second. While all is well only news of trouble begins a new count, and a large
   // directory is counted at most once in many looks. `silent` peers count as lost.
   const Count& look(std::vector<PeerInfo> silent);
@@ -65,6 +67,7 @@ class CopyCounter {
   const RouteTable& routes_;
   Count count_;
   size_t looks_to_skip_ = 0;
+  std::optional<bool> is_of_three_;
   // What the latest count began with.
   std::optional<uint64_t> changes_;
   uint64_t alarms_ = 0;

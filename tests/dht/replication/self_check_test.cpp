@@ -19,6 +19,38 @@ void expect_no_alarm_for(TestNetwork& network, Duration time) {
   }
 }
 
+size_t copies_wanted_at(const TestPeer& peer) {
+  const Directory& directory = peer.dht().directory();
+  CopyCounter counter(directory.peers(), directory.routes());
+  counter.set_of_three(peer.dht().status().is_of_three);
+  return counter.count_now({}).wanted_copies;
+}
+
+TEST(WantedCopies, AreThreeOnceOneOfThreePeersIsReplacedElsewhere) {
+  TestNetwork network(3);
+  network.peers[2].kill();
+  network.add();
+  network.world.run_for(90s);
+  for (const TestPeer* peer : network.live()) {
+    EXPECT_EQ(copies_wanted_at(*peer), 3);
+  }
+}
+
+TEST(WantedCopies, StayFourWhileOneOfFourPeersIsMissingEvenAfterRestarts) {
+  TestNetwork network(4);
+  network.peers[3].kill();
+  for (int round = 0; round < 2; ++round) {
+    for (int look = 0; look < 9; ++look) {
+      network.world.run_for(10s);
+      for (const TestPeer* peer : network.live()) {
+        EXPECT_EQ(copies_wanted_at(*peer), 4) << round << " " << look;
+      }
+    }
+    network.peers[0].kill();
+    network.peers[0].start();
+  }
+}
+
 TEST(Stalls, BrokenPathsAreNoStallAndAreNamed) {
   for (const size_t paths : {1, 2}) {
     TestNetwork network(5);

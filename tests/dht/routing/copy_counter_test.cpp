@@ -83,6 +83,19 @@ TEST(CopyCounter, APeerThatOnlyAnOutdatedRouteNamedIsNotMissed) {
   EXPECT_EQ(count_at(network[0]).short_ranges, 0);
 }
 
+TEST(CopyCounter, ASilentPeerIsLostThoughNoRouteNamesIt) {
+  RoutingNetwork network(4);
+  ASSERT_TRUE(network.grow(4));
+  network.assign(Range{}, 1, {0, 1, 2, 3});
+  const PeerInfo witness{.id = PeerId{7}, .address = {7, 7}};
+  const PeerInfo succeeded{.id = PeerId{8}, .address = network.info(3).address};
+  CopyCounter counter(network[0].directory.peers(), network[0].directory.routes());
+  const CopyCounter::Count& count = counter.count_now({witness, succeeded, witness});
+  ASSERT_EQ(count.lost.size(), 1);
+  EXPECT_EQ(count.lost[0].row.info, witness);
+  EXPECT_EQ(count.short_ranges, 0);
+}
+
 TEST(CopyCounter, AHealthyNetworkIsCountedAgainOnlyForNewsOfTrouble) {
   RoutingNetwork network(5);
   ASSERT_TRUE(network.grow(5));
