@@ -1,6 +1,6 @@
 # A peer stopped for good when its machine lost the address of `--http`
 
-**Found by** a tester of the operator's tools, a model, in an earlier attempt whose code was lost.
+**Found by** a tester of the operator's tools, a model, in an earlier attempt whose code was lost. A later tester found it again.
 
 **Cause.** A peer follows its machine to a new address by starting again. Each start bound the kept `--http` address, and failed since that was gone too.
 
