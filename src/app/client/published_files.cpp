@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Over a million files. A larger cache is begun again.
-constexpr uintmax_t kMaxCacheBytes = uintmax_t{256} << 20;
 constexpr uint64_t kNoFingerprint = 0;
 
 uint64_t origin_of(const fs::path& file, const std::string& id) {
@@ -98,9 +96,6 @@ PublishedFiles::PublishedFiles() {
     return;
   }
   const auto log_of = [&](uint32_t version) { return folder / fmt::format("published-files-{}", version); };
-  if (fs::file_size(log_of(vision::kFeaturesVersion), error) > kMaxCacheBytes) {
-    fs::remove(log_of(vision::kFeaturesVersion), error);
-  }
   for (uint32_t version = 1; version <= vision::kFeaturesVersion; ++version) {
     load(log_of(version), version == vision::kFeaturesVersion);
     if (version < vision::kFeaturesVersion) {
