@@ -160,6 +160,24 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
   }
 }
 
+// A line break in a cell without quotes leaves two parts that fit into one row, of which only one names a file.
+void require_no_broken_rows(std::span<const CsvRow> table, size_t file_position) {
+  const auto names_a_file = [&](const CsvRow& row) {
+    return file_position < row.cells.size() && has_image_ending(row.cells[file_position]);
+  };
+  for (size_t index = 2; index < table.size(); ++index) {
+    const CsvRow& first = table[index - 1];
+    const CsvRow& second = table[index];
+    const bool fit = first.cells.size() + second.cells.size() - 1 <= table.front().cells.size();
+    const bool has_one_file = names_a_file(first) ? !names_a_file(second) : file_position > 0 && names_a_file(second);
+    if (fit && has_one_file && !is_header(first) && !is_header(second)) {
+      throw std::runtime_error(fmt::format(
+          "lines {} and {} may be one row; quote a cell that holds a line break, or delete a line that is no row",
+          first.line, second.line));
+    }
+  }
+}
+
 // Programs that say Shift JIS mean Windows' kind. iconv's own has no tilde and no backslash.
 std::string as_commonly_meant(const std::string& encoding) {
   static constexpr std::array kShiftJis{"shift_jis", "shift-jis", "sjis", "ms_kanji", "csshiftjis"};
@@ -321,6 +339,7 @@ Manifest parse_manifest(std::string_view utf8) {
     }
   }
   require_no_surplus_cells(table.rows);
+  require_no_broken_rows(table.rows, positions.at(Column::file));
   if (manifest.rows.empty()) {
     throw std::runtime_error("there is no row below the headings, and only files with a row are published");
   }

@@ -1,0 +1,27 @@
+"""A row that a line break has cut in two is not published with half of its texts."""
+
+from pathlib import Path
+
+import pytest
+
+from .pictures import picture, save
+
+
+@pytest.mark.parametrize(
+    ("table", "rights"),
+    [
+        ("file\ttitle\trights\n1.jpg\tA view\nof Delft\tReserved\n", []),
+        ("file\ttitle\trights\n1.jpg\tA view\tFree\nfor schools only\n", []),
+        ("title\tfile\trights\nA view\nof Delft\t1.jpg\tReserved\n", []),
+        ('file\ttitle\trights\n1.jpg\t"A view\nof Delft"\tReserved\n', ["Reserved"]),
+        ("file\ttitle\trights\n1.jpg\tA view\n2.jpg\n", ["CC0", "CC0"]),
+    ],
+    ids=["middle", "last", "first", "quoted", "short rows"],
+)
+def test_a_line_break_in_a_text(site, table, rights):
+    peer, *_ = site.found(3)
+    save("scans/1.jpg", picture(1)), save("scans/2.jpg", picture(2))
+    Path("list.tsv").write_text(table)
+    done = peer.run("publish", "scans", "--manifest", "list.tsv", "--rights", "CC0")
+    assert [listing["rights"] for listing in peer.catalogue()] == rights
+    assert ("lines 2 and 3" in done.stderr) == (not rights)
