@@ -77,12 +77,13 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
       clocks_.note_none(SteadyClock::now());
     }
   }
-  const SteadyClock::time_point limit = SteadyClock::now() + write_time_;
+  const SteadyClock::time_point began = SteadyClock::now();
+  const SteadyClock::time_point limit = began + write_time_;
   request.not_after = clocks_.not_after(limit);
   ClientResponse response = exchange(request);
   if (response.busy() && SteadyClock::now() > limit) {
     // The line may be too slow for that time.
-    write_time_ = std::min<SteadyClock::duration>(2 * write_time_, request.timeout);
+    write_time_ = std::min<SteadyClock::duration>(2 * (SteadyClock::now() - began), request.timeout);
   }
   const bool may_be_under_way =
       response.was_sent_twice || (response.clock.empty() && response.failure != ClientResponse::Failure::not_connected);
@@ -93,11 +94,18 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
 }
 
 ClientResponse PeerClient::fetch(const ClientRequest& request) {
-  const auto deadline = [this, began = SteadyClock::now()] {
+  SteadyClock::time_point began = SteadyClock::now();
+  const auto deadline = [&] {
     return (progress_ != nullptr ? std::max(began, progress_->load()) : began) +
            std::chrono::duration<double>(options_.patience_s);
   };
-  const auto try_once = [&] { return writes_listings(request) ? try_write(request) : exchange(request); };
+  const auto try_once = [&] {
+    const SteadyClock::duration allowed = write_time_;
+    ClientResponse response = writes_listings(request) ? try_write(request) : exchange(request);
+    // A write that was given too little time says nothing of the network. That time has a bound, so this ends.
+    began = write_time_ > allowed ? SteadyClock::now() : began;
+    return response;
+  };
   ClientResponse response = try_once();
   was_repeated_ = response.was_sent_twice;
   for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline();
@@ -108,6 +116,11 @@ ClientResponse PeerClient::fetch(const ClientRequest& request) {
   }
   if (response.ok()) {
     return response;
+  }
+  if (response.failure == ClientResponse::Failure::timed_out && progress_ != nullptr && !request.body.empty()) {
+    throw CommandError(
+        "no_answer",
+        fmt::format("no answer from {} in time. If the line to it is slow, give fewer --jobs", options_.url));
   }
   if (response.failure != ClientResponse::Failure::none) {
     throw CommandError("no_answer",
