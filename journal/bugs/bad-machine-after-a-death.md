@@ -20,14 +20,14 @@ Searches at the three sound peers then often stayed partial for as long as the l
 
 | real peers: runs that failed | before | after |
 | --- | --- | --- |
-| the test without a death | 1 of 24 | 0 of 24 |
+| the test without a death | 1 of 24 | 0 of 64 |
 | the test with a death | 5 of 8 | 0 of 8 |
 | a short script without a death, which fails at any suspension of a sound peer | 3 of 50 | 0 of 80 |
 
 **A wrong guess.** We first let a pace lapse when its setter fell behind with a later flush. There is no later flush, and the short script still failed in 6 of 50 runs.
 
-**What remains.** With a death and a bad machine, only three of six voters get large datagrams. In the simulator, no sound peer was then suspended, but in all 60 runs the bad ones went on serving, so publishes wait for them.
-They are suspended far more often if datagrams of 1,100 bytes pass, so we think that the proposals do not fit. Even then, 11 of 15 runs left a bad holder serving in some range.
+**What remains.** With a death and a bad machine, only three of six voters get large datagrams. In the simulator, before the fix, no sound peer was then suspended, but in all 60 runs the bad ones went on serving, so publishes wait for them.
+They are suspended far more often if datagrams of 1,100 bytes pass, so we think that the proposals do not fit. Even then, with a draft of the fix, 11 of 15 runs left a bad holder serving in some range.
 A lone sound holder needs two voters on other machines to convict. Letting one of them be on its own machine brought that to 4 of 15. We left it out, since it ends neither case and could leave a range with one serving holder.
 
 **Cost.** While a holder is late with a batch, its first holder sends up to two probes a second to another holder. Where a round trip takes over 0.5 s, or under the third rule, a slow disk is found one strike later.
