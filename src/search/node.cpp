@@ -4,6 +4,7 @@
 #include "dht/directory/directory.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
+#include "search/records/recovery_repair.h"
 
 namespace mosaic::search {
 
@@ -16,7 +17,9 @@ struct Node::Parts {
         records(dht.reads(), store),
         catalogues(dht.reads(), store),
         finisher(runtime, dht, store, index),
-        publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
+        repair_marks(runtime.clock, dht, store),
+        recovery_repair(runtime, dht, store, index, records, repair_marks),
+        publisher(runtime, dht, index, records, catalogues, repair_marks, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
@@ -30,6 +33,8 @@ struct Node::Parts {
   RecordReader records;
   CatalogueReader catalogues;
   Finisher finisher;
+  RepairMarks repair_marks;
+  RecoveryRepair recovery_repair;
   Publisher publisher;
   Searcher searcher;
   TaskScope sweeping;

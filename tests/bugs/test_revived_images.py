@@ -3,7 +3,7 @@
 import time
 
 from .images import descriptors
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import kill, patiently, ranges, settle, start
 from .timing import each, until
 
@@ -19,7 +19,6 @@ def remove_by_name(peer, numbers):
     return {answer.status for answer in each(lambda n: patiently(lambda: peer.remove_named(f"n{n}")), numbers)}
 
 
-@open_bug("revived-images-cannot-be-removed-by-name", sometimes=True)
 @takes_minutes(2)
 def test_a_removal_by_name_can_be_repeated_after_recover(site):
     *others, away = peers = site.found(7)
@@ -35,8 +34,6 @@ def test_a_removal_by_name_can_be_repeated_after_recover(site):
     start([newer, away])
     time.sleep(12)
     newer.must("recover", "--accept-data-loss")
-    site.join(newer, 2)
-    time.sleep(35)
-    remove_by_name(newer, found(newer, saved))
-    time.sleep(5)
+    settle([newer, away, *site.join(newer, 2)])
+    assert remove_by_name(newer, saved) <= {200, 404}
     assert not found(newer, saved)

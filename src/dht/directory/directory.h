@@ -36,6 +36,8 @@ class Directory {
   Task<> refresh(Key key, Time deadline);
   // Starts the same search without waiting for it.
   void refresh_in_background(Key key);
+  // See RouteTable::on_later_era.
+  void on_later_era(std::function<void()> handler) { routes_.on_later_era(std::move(handler)); }
 
   // The key's route and its holders' addresses, for another peer to `absorb`. Empty if there is no route.
   std::string describe_route(Key key) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "dht/config.h"
+#include "dht/era.h"
 #include "runtime/bytes.h"
 
 namespace mosaic::dht {
@@ -60,7 +61,8 @@ void RouteTable::scan(Range places, const Visitor& visit) const {
 
 bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
   ids = ids.first(std::min(ids.size(), kMaxRouteHolders));
-  if (const RouteRow* outer = deepest_around(range.first, range.depth)) {
+  const RouteRow* outer = deepest_around(range.first, range.depth);
+  if (outer != nullptr) {
     // Rival routes of one epoch can only follow a forced recovery. Any rule will do, if all peers share it.
     const bool loses_tie = outer->depth == range.depth && !std::ranges::lexicographical_compare(holders(*outer), ids);
     if (outer->epoch > epoch || (outer->epoch == epoch && loses_tie)) {
@@ -69,6 +71,12 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
   }
   if (covered(range, range.depth + 1, epoch)) {
     return false;
+  }
+  if (era_of(epoch) > era_of(outer != nullptr ? outer->epoch : 0)) {
+    ++eras_learned_;
+    if (on_later_era_) {
+      on_later_era_();
+    }
   }
   erase_older_inside(range, epoch);
   RouteRow row{range.first, epoch, range.depth, static_cast<uint8_t>(ids.size())};

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "dht/common_wire.h"
+#include "dht/era.h"
 #include "dht/placement/shape.h"
 
 namespace mosaic::dht {
@@ -172,8 +173,10 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
   if (survivors.empty()) {
     survivors = neighbours_of(config.range, findings.present);
   }
+  const Era next_era = std::min<int>(era_of(config.epoch + kEpochLeap) + 1, kLastEraOfRecoveries);
+  const Epoch least = std::max(config.epoch + kEpochLeap, first_epoch_of(next_era));
   // Random, so that two operators do not give one epoch two meanings.
-  const Epoch epoch = config.epoch + kEpochLeap + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
+  const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
   wire::Configs rebuilt;
   *rebuilt.add_configs() = to_wire(rebuilt_from(config.range, survivors, epoch));
   replicas_.announce(rebuilt, survivors);

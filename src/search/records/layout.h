@@ -22,6 +22,8 @@ inline constexpr char kListingKind = 'l';
 inline constexpr char kClaimKind = 'o';
 // Never stored. It asks whether a listing with this label would have room.
 inline constexpr char kProbeKind = 'q';
+// No part of a record. It marks a step of the repair after a forced recovery as taken.
+inline constexpr char kRepairKind = 'r';
 inline constexpr char kSummaryKind = 's';
 // One for the whole image, as 0.4.0 and earlier stored it. It is only read and deleted.
 inline constexpr char kSharedThumbnailKind = 't';
@@ -105,6 +107,8 @@ dht::Key catalogue_key(Tag publisher, size_t shard);
 size_t catalogue_shard(Tag name);
 // `kind` is that of catalogue entries, of intents or of claims.
 std::string catalogue_prefix(char kind, Tag name);
+// The value of an entry whose record a recovery has lost. It is not listed, but a sync must not take it for a removal.
+inline constexpr std::string_view kLostListing = "\2";
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);

@@ -10,6 +10,7 @@
 #include "dht/dht.h"
 #include "search/records/catalogue.h"
 #include "search/records/record_reader.h"
+#include "search/records/repair_marks.h"
 
 namespace mosaic::search {
 
@@ -52,8 +53,9 @@ struct Winner {
 
 class Names {
  public:
-  Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, const PublisherKey& key)
-      : clock_(clock), dht_(dht), records_(records), catalogues_(catalogues), key_(key) {}
+  Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, RepairMarks& repairs,
+        const PublisherKey& key)
+      : clock_(clock), dht_(dht), records_(records), catalogues_(catalogues), repairs_(repairs), key_(key) {}
 
   // Versions of different records cannot be compared, so a replacement first saves a claim at the name's own key. It
   // then saves its intent, and goes ahead only if `find` shows no later claim. Of two that go ahead, the later
@@ -62,6 +64,7 @@ class Names {
   Task<std::optional<dht::Version>> claim(std::string name, Time deadline);
   // The one with the latest claim, if that is later than `claim`. Nothing if it finds none, or cannot read.
   Task<std::optional<Winner>> find_winner(std::string name, dht::Version claim, Time deadline);
+  // After a forced recovery, it waits until the catalogue has heard of every listing again.
   Task<Outcome<Namesakes>> find(std::string name, Time deadline);
   // Afterwards, no write that `end` would cover can be acknowledged unless the result reflects it. Nothing if the
   // deadline passed. `heirs_own` is the listing that the write will amend, and so one that its first holder will check.
@@ -74,6 +77,7 @@ class Names {
   dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes) const;
 
  private:
+  Task<Outcome<Namesakes>> read_catalogue(std::string name, Time deadline);
   // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
   Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, Time deadline);
 
@@ -81,6 +85,7 @@ class Names {
   dht::Dht& dht_;
   RecordReader& records_;
   CatalogueReader& catalogues_;
+  RepairMarks& repairs_;
   const PublisherKey& key_;
 };
 

@@ -43,6 +43,19 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
 
 }  // namespace
 
+dht::Version StoredListing::version_in_catalogue(dht::Era era) const {
+  const dht::Version dawn = dht::dawn_of(era);
+  if (version >= dawn) {
+    return version;
+  }
+  return live ? dawn : dht::just_after(dawn);
+}
+
+void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id, dht::Era era) const {
+  layout::add_catalogue_entry(batch, id, slot, version_in_catalogue(era),
+                              live ? std::optional<std::string_view>(encoded_label) : std::nullopt);
+}
+
 StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
   StoredRecord record{.id = id};
   record.fence = store.version_of(id.key, layout::part_name(layout::kFenceKind, id)).value_or(dht::Version::none);

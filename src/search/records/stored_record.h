@@ -1,10 +1,12 @@
 // A record as one holder's store has it. This is the only place that decides whether a listing is live.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "dht/era.h"
 #include "search/records/layout.h"
 #include "storage/disk_store.h"
 
@@ -31,11 +33,18 @@ struct StoredListing {
   bool unless_removed = false;
   Turn turn;
   Edits edits;
+
+  // If it is from before its range's era, the catalogue may have a later version, which the record has lost.
+  dht::Version version_in_catalogue(dht::Era era) const;
+  void add_to_catalogue(dht::Batch& batch, ImageId id, dht::Era era) const;
 };
 
 struct StoredBody {
   dht::Version version{};
   Body body;
+
+  // Likewise, the words may have the tombstones of a clean-up that the record has lost.
+  dht::Version version_of_postings(dht::Era era) const { return std::max(version, dht::dawn_of(era)); }
 };
 
 // Damaged entries look missing, so make sure afterwards that this peer still serves the key.

@@ -1,0 +1,264 @@
+#include <numeric>
+#include <set>
+
+#include "dht/directory/directory.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr size_t kPostingsPerImage = 20;
+constexpr Duration kRepairTime = 3min;
+
+std::string name_of(uint32_t number) { return "n" + std::to_string(number); }
+
+// Three of seven peers survive, and none of them was a holder of the `doomed` range at the end.
+class AfterRecovery : public testing::TestWithParam<uint64_t> {
+ protected:
+  dht::Range range_of(dht::Key key) { return network.node(kOurs).dht().directory().route(key).value().range; }
+
+  std::vector<size_t> strangers_to(dht::Key key) {
+    std::vector<size_t> peers(RecordNetwork::kHolders);
+    std::iota(peers.begin(), peers.end(), 0);
+    for (const size_t holder : network.holders_of({key})) {
+      std::erase(peers, holder);
+    }
+    return peers;
+  }
+
+  // A range that can be lost without the first word, which has all postings.
+  dht::Range range_apart_from_postings() {
+    for (uint32_t number = 0;; ++number) {
+      if (const dht::Key key = id_of(made_up_image(number)).key; strangers_to(key) != strangers_to(index::kFirstWord)) {
+        return range_of(key);
+      }
+    }
+  }
+
+  dht::Key shard_of(uint32_t number) {
+    const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), name_of(number));
+    return layout::catalogue_key(slot.publisher, layout::catalogue_shard(slot.name));
+  }
+
+  bool survives(dht::Key key) { return strangers_to(key) != strangers_to(doomed.first); }
+
+  // Eight images whose records and catalogue entries lie in the doomed range, or else outlive it.
+  std::vector<uint32_t> publish(bool records_doomed, bool entries_doomed) {
+    const auto fits = [&](dht::Key key, bool is_doomed) { return is_doomed ? doomed.contains(key) : survives(key); };
+    std::vector<uint32_t> numbers;
+    for (; numbers.size() < 8; ++next_number) {
+      if (fits(shard_of(next_number), entries_doomed) && fits(id_of(made_up_image(next_number)).key, records_doomed)) {
+        EXPECT_TRUE(network.publish(kOurs, made_up_image(next_number), {.name = name_of(next_number), .title = "old"}));
+        numbers.push_back(next_number);
+      }
+    }
+    world.run_for(5s);
+    return numbers;
+  }
+
+  // One holder of the doomed range misses what `meanwhile` does, and then has the only copy.
+  void set_back(const std::function<void()>& meanwhile) {
+    const size_t away = network.holders_of({doomed.first}).back();
+    network.crash(away);
+    world.run_for(90s);
+    meanwhile();
+    world.run_for(RecordNetwork::kTidyTime);
+    lose_doomed_range(away);
+  }
+
+  void lose_doomed_range(std::optional<size_t> returning = std::nullopt) {
+    survivors = strangers_to(doomed.first);
+    ASSERT_EQ(survivors.size(), 3);
+    for (const size_t holder : network.holders_of({doomed.first})) {
+      network.crash(holder);
+    }
+    if (returning) {
+      network.start(*returning);
+    }
+    world.run_for(15s);
+    asked = survivors.front() == returning ? survivors.back() : survivors.front();
+    const dht::Recovery recovery = world.run(node().dht().force_recovery());
+    ASSERT_FALSE(recovery.failure) << *recovery.failure;
+  }
+
+  Node& node() { return network.node(asked); }
+  Time soon() { return network.in(10s, asked); }
+
+  bool is_live(uint32_t number) {
+    return world.run(node().records().read(RecordQuery::of(id_of(made_up_image(number))), soon())).value().live();
+  }
+
+  std::set<std::string> listed(std::string Label::* text = &Label::name) {
+    std::set<std::string> texts;
+    for (const CatalogueItem& item : network.list(asked)) {
+      texts.insert(item.label.*text);
+    }
+    return texts;
+  }
+
+  static std::set<std::string> names_of(const std::vector<uint32_t>& numbers) {
+    std::set<std::string> names;
+    std::ranges::transform(numbers, std::inserter(names, names.end()), name_of);
+    return names;
+  }
+
+  std::vector<uint32_t> revive() {
+    doomed = range_apart_from_postings();
+    const std::vector<uint32_t> numbers = publish(true, false);
+    set_back([&] {
+      for (const uint32_t number : numbers) {
+        EXPECT_TRUE(world.run(network.node(kOurs).publisher().remove_named(name_of(number), network.in(10s, kOurs))));
+      }
+    });
+    return numbers;
+  }
+
+  void expect_removal_by_name(const std::vector<uint32_t>& numbers) {
+    for (const uint32_t number : numbers) {
+      const Outcome<Removal> removal = world.run(node().publisher().remove_named(name_of(number), soon()));
+      ASSERT_TRUE(removal) << removal.failure().message;
+      EXPECT_EQ(removal->removed, 1);
+      EXPECT_FALSE(is_live(number));
+    }
+    world.run_for(kRepairTime);
+    EXPECT_TRUE(listed().empty());
+    EXPECT_EQ(network.postings_stored(), 0);
+  }
+
+  void expect_all_postings(const std::vector<uint32_t>& numbers) {
+    for (const uint32_t number : numbers) {
+      const Outcome<index::Audit> audit = world.run(node().audit(id_of(made_up_image(number)), soon()));
+      ASSERT_TRUE(audit) << audit.failure().message;
+      EXPECT_EQ(audit->min_copies, 3);
+    }
+    EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
+  }
+
+  RecordNetwork network{GetParam()};
+  simulated::World& world = network.world;
+  dht::Range doomed;
+  std::vector<size_t> survivors;
+  size_t asked = 0;
+  uint32_t next_number = 0;
+};
+
+TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameAtOnce) { expect_removal_by_name(revive()); }
+
+TEST_P(AfterRecovery, ARevivedImageIsListedAndHasItsPostings) {
+  const std::vector<uint32_t> numbers = revive();
+  world.run_for(kRepairTime);
+  EXPECT_EQ(listed(), names_of(numbers));
+  expect_all_postings(numbers);
+  expect_removal_by_name(numbers);
+}
+
+TEST_P(AfterRecovery, ARevivedImageIsReplacedAtOnce) {
+  const std::vector<uint32_t> numbers = revive();
+  for (const uint32_t number : numbers) {
+    const Outcome<Published> published = network.replace(asked, made_up_image(~number), {.name = name_of(number)});
+    ASSERT_TRUE(published) << published.failure().message;
+    EXPECT_EQ(published->replaced, 1);
+    EXPECT_FALSE(is_live(number));
+  }
+  world.run_for(kRepairTime);
+  EXPECT_EQ(network.list(asked).size(), numbers.size());
+}
+
+TEST_P(AfterRecovery, TheCatalogueShowsTheTextsThatTheRecordHas) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(true, false);
+  set_back([&] {
+    for (const uint32_t number : numbers) {
+      EXPECT_TRUE(network.publish(kOurs, made_up_image(number), {.name = name_of(number), .title = "lost"}));
+    }
+  });
+  world.run_for(kRepairTime);
+  EXPECT_EQ(listed(&Label::title), std::set<std::string>{"old"});
+}
+
+TEST_P(AfterRecovery, ACatalogueThatWasSetBackLearnsOfRemovalsAgain) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(false, true);
+  set_back([&] {
+    for (const uint32_t number : numbers) {
+      EXPECT_TRUE(network.remove(kOurs, id_of(made_up_image(number))));
+    }
+  });
+  world.run_for(kRepairTime);
+  EXPECT_TRUE(listed().empty());
+}
+
+TEST_P(AfterRecovery, AnImageWhoseEntryWasLostCanBeRemovedByNameAtOnce) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(false, true);
+  lose_doomed_range();
+  expect_removal_by_name(numbers);
+}
+
+TEST_P(AfterRecovery, LostEntriesAndPostingsAreSavedAgain) {
+  doomed = range_of(index::kFirstWord);
+  const std::vector<uint32_t> numbers = publish(false, true);
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  EXPECT_EQ(listed(), names_of(numbers));
+  expect_all_postings(numbers);
+}
+
+TEST_P(AfterRecovery, ALostRecordLeavesNeitherEntryNorPostings) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> kept = publish(false, false);
+  const std::vector<uint32_t> lost = publish(true, false);
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  EXPECT_EQ(listed(), names_of(kept));
+  expect_all_postings(kept);
+
+  const CatalogueQuery removals{
+      .publisher = node().publisher().id(), .name = name_of(lost[0]), .items = CatalogueQuery::Items::removals};
+  EXPECT_TRUE(world.run(node().catalogues().list(removals, soon()))->items.empty());
+  EXPECT_TRUE(network.publish(asked, made_up_image(lost[0]), {.name = name_of(lost[0]), .unless_removed = true}));
+  EXPECT_TRUE(network.replace(asked, made_up_image(~lost[1]), {.name = name_of(lost[1])}));
+  EXPECT_TRUE(world.run(node().publisher().remove_named(name_of(lost[2]), soon())));
+  EXPECT_EQ(listed().size(), kept.size() + 2);
+}
+
+TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
+  doomed = range_apart_from_postings();
+  std::vector<uint32_t> numbers;
+  for (int batch = 0; batch < 12; ++batch) {
+    std::ranges::copy(publish(true, false), std::back_inserter(numbers));
+  }
+  set_back([] {});
+  const auto postings = [&] { return node().store().totals().postings; };
+  asked = *std::ranges::max_element(survivors, {},
+                                    [&](size_t peer) { return network.node(peer).store().totals().postings; });
+  ASSERT_TRUE(world.run_until([&] { return postings() == kPostingsPerImage * numbers.size(); }));
+  EXPECT_FALSE(world.run_until([&] { return postings() < kPostingsPerImage * numbers.size(); }, kRepairTime));
+}
+
+TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
+  doomed = range_of(index::kFirstWord);
+  const std::vector<uint32_t> numbers = publish(false, false);
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  // A repair would strike this entry, which has no record.
+  const ImageId id = id_of(made_up_image(numbers.front()));
+  const auto slot = layout::Slot::of(node().publisher().id(), "unheard of");
+  dht::Batch stray;
+  layout::add_catalogue_entry(stray, {id.key, id.tail + 1}, slot, dht::just_after(dht::Version::none),
+                              layout::encode_label({.name = "unheard of"}));
+  ASSERT_EQ(world.run(node().dht().write(std::move(stray), {.deadline = soon()})).status,
+            dht::WriteResult::Status::saved);
+  for (const size_t peer : survivors) {
+    network.crash(peer);
+    network.start(peer);
+  }
+  world.run_for(kRepairTime);
+  EXPECT_TRUE(listed().contains("unheard of"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AfterRecovery, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace mosaic::search
