@@ -54,7 +54,9 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
     Identity{PeerId{runtime.random()}, address}.save(store);
   }
   Identity identity = Identity::of(store);
-  if (!identity.is_established() && identity.new_at != address) {
+  // Earlier versions noted no address. But a folder that has nothing beside its id has never had a seat.
+  const bool is_new = !identity.is_established() || store.notes().size() == 1;
+  if (is_new && identity.new_at != address) {
     identity.new_at = Replicas::are_any_in(store) ? "" : address;
     identity.save(store);
   }

@@ -187,6 +187,16 @@ TEST(Crashes, DamageIsRepairedAndNeverServed) {
   EXPECT_TRUE(damaged.stores(kKey));
 }
 
+TEST(Crashes, AFolderThatAnEarlierVersionOnlyGaveAnIdAnswersForTheSeatAtItsAddress) {
+  TestNetwork network(5);
+  network.put_many(20);
+  std::ranges::for_each(network.peers, &TestPeer::kill);
+  network.peers[1].disk = {.entries = {}, .notes = {{"peer-id", std::string(sizeof(PeerId), 'x')}}};
+  std::ranges::for_each(network.peers, &TestPeer::start);
+  network.settle();
+  network.expect_nothing_lost();
+}
+
 TEST(Crashes, PeersThatHaveSwappedAddressesAreNoWipedDisksOfEachOther) {
   TestNetwork network(12);
   const std::vector<TestPeer*> holders = network.holders(kKey);
