@@ -10,7 +10,7 @@
 **Cause.** The commands can remove all names of an image, or all images of a name, and the advice did not ask which is safe.
 
 **Fix.** The id is advised only for an image with one name, and the name only if it has one image. Otherwise the advice is the web page, which removes one listing.
-A kept name is ended by giving its file alone with all its texts. Other advice to use `--name` says that it takes every image of the name.
+A kept name is ended by giving its file alone with all its texts, and with `--name` if the user chose that name. The first advice lacked that, as the tester of the clients' fixes, a model, found. Other advice to use `--name` says that it takes every image of the name.
 `shell_word` quotes each name or path in a command, also in those of `init` and of a missing publisher key.
 
 **Tests.** In `tests/bugs/test_removing_changed_folders.py`, the advice is now run by a shell. `test_a_changed_file_spares_a_copy_from_elsewhere`, `test_the_advice_can_be_pasted_into_a_shell`

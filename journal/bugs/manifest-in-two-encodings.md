@@ -6,11 +6,13 @@
 
 **Cause.** Only the whole file was checked for being UTF-8.
 
-**Fix.** Each cell is, and the first is named by its line. In an encoding with characters of two bytes, many pass for UTF-8 by chance, as "图" does in GBK.
-There a cell counts only if it has a longer character, or an accent within a Latin word. A German "ß" before a quotation mark never counts.
+**Fix.** Each line is, and the first is named. Much passes for UTF-8 by chance, so a line counts only with an accent in a Latin word, a dash or quotation mark, or two characters of three bytes.
+In an encoding of one byte, so do three other characters, or a sign such as "©".
 
-**What cannot be told.** Two encodings within one cell, two older encodings in one sheet, and rows of Greek or Cyrillic in UTF-8 within a sheet of Chinese, Japanese or Korean.
+**A regression,** found by the tester of the clients' fixes, a model. At first any cell that was valid UTF-8 counted, which refused sound sheets for "JOSÉ’S BAR" or "RÓŻA".
 
-**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/bugs/test_manifest_encodings.py`. Three cases failed without the fix, and two are controls.
+**What cannot be told.** Two encodings within one line, two older encodings in one sheet, and a line in UTF-8 that has none of those signs.
 
-**Cost.** A sound sheet is refused if a cell passes for UTF-8 by chance, as "CAFÉ…" does. Saving it as UTF-8 ends that.
+**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/bugs/test_manifest_encodings.py`. Three cases failed without the fix, and five are controls.
+
+**Cost.** A sound sheet is refused if a line has those signs by chance. Saving it as UTF-8 ends that.

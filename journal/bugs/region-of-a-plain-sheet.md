@@ -2,12 +2,14 @@
 
 **Found by** a tester of the clients, a model, in an earlier attempt whose code was lost. The fixer, a model, reproduced it.
 
-**How it showed.** A search by the region of a tiny picture on a large plain sheet was told to widen the region. In a document it was made on the next page instead, and missed the picture.
+**How it showed.** A search by the region of a tiny picture on a large plain sheet was told to widen the region.
 
 **Cause.** The region was cut out only if the whole page, reduced to the working size, had features.
 
-**Fix.** A page without features is tried by its region before it counts as blank.
+**Fix.** If no page that may be read has features, the region of a blank one is used. In a document, give that `page`.
 
-**Tests.** `tests/bugs/test_region_of_a_plain_sheet.py`. Both cases failed without the fix.
+**A regression,** found by the tester of the clients' fixes, a model. At first such a region came before later pages, and so a search stopped at the grain of a scanned blank page. It has a test in the same file.
+
+**Tests.** `tests/bugs/test_region_of_a_plain_sheet.py`. The search on the sheet failed without the fix.
 
 **Cost.** A search by region reads each blank page that it passes a second time. No id changes.

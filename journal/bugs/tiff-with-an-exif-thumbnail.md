@@ -7,9 +7,12 @@
 **Cause.** Every directory of the chain counted as a page, and libtiff refuses one that has no size.
 
 **Fix.** A last directory is no page if it is whole, has neither strips nor tiles, and holds a JPEG or only a C2PA manifest. One that states a size must also follow a single page that is not itself
-in old-style JPEG, and be at most 512 pixels long. Any other that cannot be read is still damage, since it may be a lost page. The readings of earlier versions keep the second page, so `remove` finds it.
+in old-style JPEG, and be at most 512 pixels long. Any other that cannot be read is still damage, since it may be a lost page.
 
-**What is left.** BigTIFFs, and other directories of metadata, are refused as before.
+**A regression,** found by the tester of the clients' fixes, a model. At first the thumbnail kept its former id, so that a sync ended its listing. A retouched file with the same thumbnail was then skipped as removed.
+It now has no former id. One that 9d7d5af published stays as another image of the file's name, until it is removed. The tester's script needs that version, and is not in the repository.
+
+**What is left.** BigTIFFs, other directories of metadata and two such directories in a row are refused as before. Behind several pages, a thumbnail that states its size is still a page.
 
 **Tests.** `tests/bugs/test_tiff_trailers.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
 

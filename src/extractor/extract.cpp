@@ -77,17 +77,18 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
   const auto paging = [&] {
     return vision::Paging{.page = page + 1, .pages = picture.pages, .is_animation = picture.animated};
   };
-  // A page that is blank as a whole may have a small picture, which shows only in the region.
+  // A page that is blank as a whole may have a small picture, which shows only in the region. So does the
+  // grain of paper, hence a later page that is not blank comes first.
   std::optional<vision::Features> region_of_blank_page;
   const auto describe_page = [&] {
     std::optional<vision::Features> whole = features_of(picture, reading);
-    if (!whole && has_region) {
+    if (!whole && has_region && !region_of_blank_page) {
       region_of_blank_page = as_query(file, picture, {.paging = paging()}, reading);
     }
     return whole;
   };
   std::optional<vision::Features> features = describe_page();
-  for (uint32_t blank = 1; !features && !region_of_blank_page && may_choose && ++page < picture.pages; ++blank) {
+  for (uint32_t blank = 1; !features && may_choose && ++page < picture.pages; ++blank) {
     if (picture.animated && blank == kMostBlankFrames && reading.version > 2) {
       throw Refused(Refused::Kind::no_features,
                     fmt::format("the {} frames of this animation that were tried are blank, or have too little "

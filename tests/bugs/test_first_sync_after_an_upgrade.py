@@ -269,3 +269,17 @@ def test_removing_a_folder_tells_of_what_an_overwritten_file_held(earlier):
     earlier.upgrade()
     Path("scans/2.jpg").rename("scans/1.jpg")
     assert earlier.peer.run("remove", "scans").returncode == 1 or earlier.peer.catalogue() == []
+
+
+def test_the_advice_ends_a_kept_name_that_the_user_chose(earlier):
+    peer = earlier.peer
+    file = save("scans/a.jpg", picture(1))
+    peer.save(file.read_bytes(), name="typo")
+    old = peer.save(file.read_bytes(), name="prints/a.jpg", title="Old")
+    save(file, picture(2))
+    advice = peer.must("publish", "scans", "--name-prefix", "prints/", "--replace").stdout
+    options = advice.split("give this file alone with ")[1].split(",")[0].split()
+    peer.must("publish", file, *options, "--title", "New", "--url", "", "--rights", "")
+    assert [(one["name"], one["id"] == old) for one in peer.catalogue() if one["name"] != "typo"] == [
+        ("prints/a.jpg", False)
+    ]

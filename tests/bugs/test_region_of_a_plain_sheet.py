@@ -1,5 +1,6 @@
 """A `region` works like cropping by hand, also where the rest of the page is blank."""
 
+import numpy as np
 import pytest
 from PIL import Image
 
@@ -20,6 +21,15 @@ def test_a_small_picture_on_a_plain_sheet_is_found_by_its_region(site, has_secon
     sheet.paste(stamp, (SIDE // 2, SIDE // 2))
     save("sheet.tif", sheet, *[detailed(2)] * has_second_page, compression="tiff_adobe_deflate")
     require("blank" in peer.run("search", "sheet.tif", "--page", 1).stderr, "the sheet has features of its own")
-    done = peer.run("search", "sheet.tif", "--region", REGION, "--deadline-ms", 20000)
+    done = peer.run("search", "sheet.tif", "--region", REGION, "--deadline-ms", 20000, *["--page", 1] * has_second_page)
     assert image in done.stdout
     assert "no detail" in peer.run("search", "sheet.tif", "--page", 1, "--region", "0,0,0.2,0.2").stderr
+
+
+def test_a_region_passes_over_a_scanned_blank_page(site):
+    peer, *_ = site.found(3)
+    page = Image.new("RGB", (2480, 3508), "white")
+    page.paste(detailed(1, (800, 600)), (400, 400))
+    paper = np.random.default_rng(1).normal(235, 2, (3508, 2480)).clip(0, 255).astype("uint8")
+    save("doc.tif", Image.fromarray(paper).convert("RGB"), page)
+    assert "page 2 of 2" in peer.must("search", "doc.tif", "--region", "0.15,0.1,0.35,0.2").stderr

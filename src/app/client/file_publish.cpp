@@ -14,10 +14,14 @@ namespace {
 // Some 200 MB. Further files are read again.
 constexpr size_t kMostPagesInHand = 4096;
 
-// A removal by name would take the file's own picture too, and one by id the image's other names.
-constexpr const char* kStrandedTextsReason =
-    "its picture has had another name, which may lack these texts. Give them to the picture's own file. To do without "
-    "them, give this file alone with --replace, its --title, --url and --rights";
+// A removal by name would take the file's own picture too, and one by id the image's other names. A name that the user
+// did not choose must not be given, since that would replace other folders' namesakes.
+std::string reason_for_stranded_texts(const LabelChange& label, NameSource name_source) {
+  return fmt::format(
+      "its picture has had another name, which may lack these texts. Give them to the picture's own file. To do "
+      "without them, give this file alone with --replace{}, its --title, --url and --rights",
+      name_source == NameSource::file ? "" : " --name=" + shell_word(label.name));
+}
 
 std::vector<const char*> texts_left_out(const LabelChange& label) {
   std::vector<const char*> keys;
@@ -53,7 +57,8 @@ bool overrides_all_texts(const PublishRun& run, const LabelChange& label) {
   return !run.is_sync && texts_left_out(label).empty();
 }
 
-Json end_vacated_listings(PeerClient& peer, const PublishRun& run, const LabelChange& label, FileProgress& progress) {
+Json end_vacated_listings(PeerClient& peer, const PublishRun& run, const LabelChange& label, NameSource name_source,
+                          FileProgress& progress) {
   Json& result = progress.result;
   for (Json& listing : progress.vacated) {
     if (run.survey.needs_old_names(listing["id"])) {
@@ -65,7 +70,7 @@ Json end_vacated_listings(PeerClient& peer, const PublishRun& run, const LabelCh
     const bool is_written = !run.options.dry_run || run.survey.holders(listing["id"]) == 0;
     if (is_written && !overrides_all_texts(run, label) &&
         has_stranded_texts(peer, run.published, run.survey, listing)) {
-      listing["reason"] = kStrandedTextsReason;
+      listing["reason"] = reason_for_stranded_texts(label, name_source);
       result["keeps"].push_back(listing);
       continue;
     }
@@ -396,7 +401,7 @@ class FilePublish {
       if (const char* reason = reason_to_keep(image)) {
         kept_.emplace_back(image.listing)["reason"] = reason;
       } else if (would_lose_stranded_texts(image)) {
-        kept_.emplace_back(image.listing)["reason"] = kStrandedTextsReason;
+        kept_.emplace_back(image.listing)["reason"] = reason_for_stranded_texts(label_, name_source_);
         stranded.push_back(&image);
       } else {
         (image.has_moved_on ? vacated_ : replaced_).push_back(image);
@@ -662,7 +667,7 @@ Json publish_file(BatchWorker& worker, const InputFile& file, const LabelChange&
                   PublishRun& run, std::unique_ptr<FileProgress>& progress) {
   const std::unique_ptr<FileProgress> so_far = std::move(progress);
   if (so_far && !so_far->result.is_null()) {
-    return end_vacated_listings(worker.peer, run, label, *so_far);
+    return end_vacated_listings(worker.peer, run, label, name_source, *so_far);
   }
   FilePublish publish(worker, file, label, name_source, run,
                       so_far ? std::move(so_far->contents) : known_contents(file, run.published));

@@ -221,26 +221,37 @@ std::string to_utf8(std::string bytes, const std::string& encoding) {
   return text;
 }
 
-// Whether a cell that is valid UTF-8 is unlikely to be so by chance. In an encoding of Chinese, Japanese or Korean,
-// many a character passes for one of two bytes. So does a German "ß" before a quotation mark.
-bool is_meant_as_utf8(std::string_view cell, const std::string& encoding) {
-  if (std::ranges::none_of(cell, [](unsigned char byte) { return byte >= 0xc2 && byte != 0xdf; }) ||
-      as_utf8(cell) != cell) {
+// Whether a line is valid UTF-8, and unlikely to be so by chance. One or two characters often are, as in "JOSÉ’S", and
+// any number in an encoding of Chinese, Japanese or Korean.
+bool is_meant_as_utf8(std::string_view line, const std::string& encoding) {
+  const auto count_from = [&](int lowest) {
+    return std::ranges::count_if(line, [&](unsigned char byte) { return byte >= lowest; });
+  };
+  if (count_from(0xc2) == 0 || as_utf8(line) != line) {
     return false;
   }
-  const auto is_accent_in_word = [](unsigned char first, unsigned char second) {
-    return first >= 'a' && first <= 'z' && second == 0xc3;
-  };
+  const auto is_small_letter = [&](size_t at) { return at < line.size() && line[at] >= 'a' && line[at] <= 'z'; };
+  const auto is_capital = [&](size_t at) { return at < line.size() && line[at] >= 'A' && line[at] <= 'Z'; };
+  for (size_t at = 0; at < line.size(); ++at) {
+    const auto byte = static_cast<unsigned char>(line[at]);
+    const bool is_accent_in_word =
+        (byte >= 0xc3 && byte <= 0xc5 && (is_small_letter(at - 1) || is_small_letter(at + 2))) ||
+        (byte == 0xc3 && is_capital(at - 1));
+    if (is_accent_in_word) {
+      return true;
+    }
+  }
+  const bool has_dash_or_quote = line.find("\xe2\x80") != std::string_view::npos;
   const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
-  return std::ranges::any_of(cell, [](unsigned char byte) { return byte >= 0xe0; }) ||
-         std::ranges::adjacent_find(cell, is_accent_in_word) != cell.end() ||
-         std::ranges::count_if(to_utf8(std::string(cell), encoding), begins_character) == std::ssize(cell);
+  return has_dash_or_quote || count_from(0xe0) > 1 ||
+         ((count_from(0xc2) > 2 || line.find('\xc2') != std::string_view::npos) &&
+          std::ranges::count_if(to_utf8(std::string(line), encoding), begins_character) == std::ssize(line));
 }
 
 // Sheets that were joined, or rows that another program added, may each have an encoding of their own.
-void require_no_utf8_cells(std::string_view bytes, const std::string& encoding) {
+void require_no_utf8_lines(std::string_view bytes, const std::string& encoding) {
   for (size_t begin = 0, end = 0; begin < bytes.size(); begin = end + 1) {
-    end = std::min(bytes.find_first_of("\r\n,;\t", begin), bytes.size());
+    end = std::min(bytes.find_first_of("\r\n", begin), bytes.size());
     if (is_meant_as_utf8(bytes.substr(begin, end - begin), encoding)) {
       throw std::runtime_error(fmt::format(
           "line {} has UTF-8 text, and others do not, so {} would garble it. Correct the rows, and save the "
@@ -364,7 +375,7 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
       if (as_utf8(bytes.view()) == bytes.view()) {
         throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
       }
-      require_no_utf8_cells(bytes.view(), encoding);
+      require_no_utf8_lines(bytes.view(), encoding);
       require_no_upper_controls(text, encoding);
     }
     Manifest manifest = parse_manifest(text);

@@ -115,7 +115,7 @@ class Tiff {
   Tiff& operator=(const Tiff&) = delete;
 
   // In the file's order, each followed by its subdirectories. Throws Refused if a page may be missing from them.
-  std::vector<Directory> directories(uint32_t version) {
+  std::vector<Directory> directories() {
     std::vector<Directory> found;
     std::vector<std::vector<uint64_t>> children;
     for (;;) {
@@ -124,7 +124,7 @@ class Tiff {
       uint64_t* offsets = nullptr;
       TIFFGetField(tiff_.get(), TIFFTAG_SUBIFD, &count, &offsets);
       children.emplace_back(offsets, offsets + count);
-      if (TIFFLastDirectory(tiff_.get()) != 0 || is_last_before_trailer(found, version)) {
+      if (TIFFLastDirectory(tiff_.get()) != 0 || is_last_before_trailer(found)) {
         break;
       }
       require(TIFFReadDirectory(tiff_.get()) != 0);
@@ -322,10 +322,10 @@ class Tiff {
   }
 
   // Cameras put such a directory behind their previews too.
-  bool is_last_before_trailer(std::span<const Directory> found, uint32_t version) const {
+  bool is_last_before_trailer(std::span<const Directory> found) const {
     const Trailer trailer = trailer_after(cursor_.file, found.back().offset);
-    const bool is_thumbnail = trailer == Trailer::small_jpeg && version > 2 && found.size() == 1 &&
-                              found.front().compression != COMPRESSION_OJPEG;
+    const bool is_thumbnail =
+        trailer == Trailer::small_jpeg && found.size() == 1 && found.front().compression != COMPRESSION_OJPEG;
     return (trailer == Trailer::without_size || is_thumbnail) && !found.front().is_auxiliary &&
            !has_sensor_data(cursor_.file);
   }
@@ -410,7 +410,7 @@ Picture read_tiff(std::string_view file, Wish wish) {
     throw Refused::rare(kCameraRaw);
   }
   Tiff tiff(file);
-  std::vector<Directory> directories = tiff.directories(wish.version);
+  std::vector<Directory> directories = tiff.directories();
   if (std::ranges::any_of(directories, &Directory::is_raw)) {
     throw Refused::rare(kCameraRaw);
   }
