@@ -7,8 +7,8 @@ The same happened at a loss of 70% and at a delay of 3 s each way, but not at 50
 
 **Cause.** Writes need a second machine only [while the directory lists live peers on three](K4-all-copies-on-one-machine.md). The large machine has the quorum of every range, and finds the other two gone.
 
-**Why it is open.** No fix was tried, because two of the guarantees conflict here. One says that seven peers work through two crashes, with no operator. The other said that no write is saved on one machine while three are up.
+**Why it is open.** No fix was tried, because two of the guarantees conflict here. One says that seven peers work through two crashes, with no operator. The other says that no write is saved on one machine while three are up.
 The five peers see the same silence in both cases, so they must either acknowledge in both or refuse in both. Refusing would stop every network that has lost its other machines.
-The four promises hold: each such write is on three live peers. The guarantee now speaks of machines that are up and in touch, which describes the limit and does not fix it.
+The four promises hold: each such write is on three live peers. The guarantee stands as it was, and names this bug.
 
 **Test.** `Spread.ALargeMachineThatIsCutOffSavesNoWriteAlone` is expected to fail.
