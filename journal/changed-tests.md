@@ -222,6 +222,11 @@ These changed with [the bad machine](bugs/bad-machine-after-a-death.md) and [the
 | --- | --- | --- |
 | the two of `Race` | They count the holders that have strikes for batches, and no longer those with any. Nobody in them answers the probe that a race now sends. | As strict: all expected numbers are the same. |
 | `test_three_peers_are_healthy_once_a_dead_one_is_replaced` | It is no longer expected to fail. | stricter |
+
+These changed with the repair after a `recover`.
+
+| test | change | why |
+| --- | --- | --- |
 | `test_a_removal_by_name_can_be_repeated_after_recover` | It is no longer expected to fail. It waits for a healthy network in place of 35 s, removes all 100 names and not only those that it finds, and searches at once. | [a fix](bugs/revived-images-cannot-be-removed-by-name.md) |
 | the mutation `finisher-takes-version` | It makes the same change to a line that has been rewritten. | the same fix |
 
