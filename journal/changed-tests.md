@@ -220,7 +220,7 @@ These changed with [the bad machine](bugs/bad-machine-after-a-death.md) and [the
 
 | test | change | verdict |
 | --- | --- | --- |
-| the two of `Race` | They count the holders that have strikes for batches, and no longer those with any. Nobody in them answers the probe that a race now sends. | As strict: all expected numbers are the same. |
+| the two of `Race` | Nobody in them answers the probe that a race now sends to the first entrant, so they leave out that one's strike on its line, if another was struck. | The expected numbers are the same. At first they counted only strikes for batches, which a tester, a model, found **looser**. |
 | `test_three_peers_are_healthy_once_a_dead_one_is_replaced` | It is no longer expected to fail. | stricter |
 
 These changed with the repair after a `recover`.

@@ -43,9 +43,12 @@ wire::Strikes strikes_after(const std::vector<Entrant>& entrants) {
   return lateness.own_strikes();
 }
 
-// How many are given strikes for their batches.
+// How many are given strikes. Once another has been, the first entrant is probed, and its silence does not count.
 ptrdiff_t struck(const std::vector<Entrant>& entrants) {
-  return std::ranges::count_if(strikes_after(entrants).counts(), [](const auto& count) { return count.batches() > 0; });
+  const wire::Strikes strikes = strikes_after(entrants);
+  return std::ranges::count_if(strikes.counts(), [&](const auto& count) {
+    return count.incarnation() != 1 || count.batches() > 0 || strikes.counts_size() == 1;
+  });
 }
 
 TEST(Race, APeerOfTheSameMachineSetsThePaceOnlyBesideOneOtherMachine) {
