@@ -229,6 +229,9 @@ These changed with the repair after a `recover`.
 | --- | --- | --- |
 | `test_a_removal_by_name_can_be_repeated_after_recover` | It is no longer expected to fail. It waits for a healthy network in place of 35 s, removes all 100 names and not only those that it finds, and searches at once. | [a fix](bugs/revived-images-cannot-be-removed-by-name.md) |
 | the mutation `finisher-takes-version` | It makes the same change to a line that has been rewritten. | the same fix |
+| `AfterRecovery.TheCatalogueShowsTheTextsThatTheRecordHas` | As `TheCatalogueKeepsTextsThatTheRecordHasLost`, it asserts the opposite. | It asserted [a bug](bugs/repair-erases-the-last-copy-of-texts.md). |
+| `ALostRecordLeavesNeitherEntryNorPostings` and `ARevivedImageIsListedAndHasItsPostings` | They are renamed, and their checks that the catalogue agrees with the records are expected to fail. The first also requires that the lost entries stay. Three mutations of the removed code give way to two new ones. | weaker: [that part was undone](bugs/catalogue-differs-from-records-after-recover.md) |
+| `TheRepairIsNotRepeatedAfterARestart` | Its bait is a stray posting, since no repair touches a stray entry now. | as strict |
 
 ## Known issues without an expected failure
 

@@ -11,5 +11,5 @@ Each word's first holder then erases those, with tombstones that are below the n
 
 **Cost.** Two to eight passes over each peer's postings for each recovery. The later ones are for what a handover has carried into a word that had been swept. A posting that escapes so in every pass would stay.
 
-**Tests.** `AfterRecovery.ALostRecordLeavesNeitherEntryNorPostings` and `NoLiveImageLosesAPostingMeanwhile`, and on real peers `test_a_removal_after_recover_and_sync_deletes_all_postings`, which was an expected failure.
+**Tests.** `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `NoLiveImageLosesAPostingMeanwhile`, and on real peers `test_a_removal_after_recover_and_sync_deletes_all_postings`, which was an expected failure.
 The mutations are `lost-records-keep-postings` and `leftovers-erased-early`.

@@ -9,7 +9,7 @@ For 22 of them, a new removal by name was 404, and searches went on returning th
 The same gap had other forms: a live image whose catalogue entry or postings were lost, and an entry whose record was lost, or had older texts.
 
 **Fix.** A recovery now starts a new *era* of the range's epochs, which every peer sees in its routes. Each first holder then [repairs](../../docs/formats/records.md#after-a-recovery) catalogues and postings from its records.
-What it writes has the era's lowest version, so it beats what the lost holders wrote and loses to any removal since, in any order. Removals by name and replacements wait until every range has announced its names.
+Its intents and postings have the era's lowest version, so they beat what the lost holders wrote and lose to any removal since, in any order. Removals by name and replacements wait until every range has announced its names.
 
 **An earlier attempt, whose code was lost,** also audited records. Its testers found four faults, which shaped this one.
 
@@ -17,18 +17,18 @@ What it writes has the era's lowest version, so it beats what the lost holders w
 | --- | --- |
 | It missed words that were being handed over. | Every posting is sent again, by the way that a publish takes. |
 | A replacement before the repair missed the revived image. | It waits. |
-| An image whose record was lost stayed in the catalogue. | The catalogue's holder reads the record, and strikes the entry. |
+| An image whose record was lost stayed in the catalogue. | It [still does](catalogue-differs-from-records-after-recover.md). |
 | It ran after every start, and in any range past 1,000 epochs, and crowded thin lines. | It runs once for each recovery, and its marks move with the ranges. |
 
-**A mistake on the way.** A lost image's entry was first struck as a removal. A sync then skipped its file, which `test_a_sync_after_recover_puts_lost_images_back` caught. Such an entry now has a value of its own.
+**A mistake on the way.** A lost image's entry was first struck as a removal. A sync then skipped its file, which `test_a_sync_after_recover_puts_lost_images_back` caught. Striking it with a value of its own [erased its texts](repair-erases-the-last-copy-of-texts.md), so it is now left alone.
 
 **Cost.**
 - After any recovery, all postings of the network are written once more, in the background. A peer sends at most ten images a second, and pauses for as long as each took. This was not measured in a large network.
 - Removals by name and replacements wait, or are `busy`, until every range has a first holder that has announced its names. Each peer asks every range once for each recovery, at its first such request.
-- The catalogue's copy of a lost image's texts goes with its entry.
 - A range that lives through 65,536 epochs starts a needless repair. From a range's 200th recovery on there is none, nor after a recovery by an earlier version.
-- There is a new read service, a new kind of entry, a new value of catalogue entries and a new note.
+- There is a new read service, a new kind of entry and a new note.
 
 **What remains.** A peer hears of a recovery with the rebuilt range's first route, which comes once a holder has filled. A removal by name before that can be 404 for an image that is about to return.
+The catalogue [does not list a revived image](catalogue-differs-from-records-after-recover.md) whose removal it has kept.
 
 **Tests.** `Seeds/AfterRecovery.*` chooses its images by where they lie, so it always revives some. `test_revived_images.py` is the tester's script, on real peers. The mutations are in `recovery_repair.toml`.

@@ -364,7 +364,7 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
       }
       continue;  // The write that ended or overwrote it brings another visit.
     }
-    listing.add_to_catalogue(catalogue_entries, id, era_at(id.key));
+    listing.add_to_catalogue(catalogue_entries, id);
     with_room(marks).add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), listing.version, {}});
   }
   if (catalogue_entries.empty()) {

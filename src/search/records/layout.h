@@ -107,8 +107,6 @@ dht::Key catalogue_key(Tag publisher, size_t shard);
 size_t catalogue_shard(Tag name);
 // `kind` is that of catalogue entries, of intents or of claims.
 std::string catalogue_prefix(char kind, Tag name);
-// The value of an entry whose record a recovery has lost. It is not listed, but a sync must not take it for a removal.
-inline constexpr std::string_view kLostListing = "\2";
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);

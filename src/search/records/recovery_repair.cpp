@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kTick = 1s;
 constexpr Duration kReadTime = 10s;
 constexpr size_t kRecordsPerTurn = 64;
-constexpr size_t kEntriesPerTurn = 64;
 // Saving an image's postings costs as much as its publish.
 constexpr Duration kLeastPauseAfterPostings = 100ms;
 // A handover can carry leftovers from a word that has yet to be swept to one that has been. So sweeps are repeated
@@ -24,30 +23,14 @@ constexpr Duration kLeastPauseAfterPostings = 100ms;
 constexpr Duration kTimeBetweenSweeps = 15s;
 constexpr int kMostSweeps = 8;
 
-constexpr std::array kLaterSteps = {RepairStep::catalogue, RepairStep::lost_listings, RepairStep::postings,
-                                    RepairStep::leftovers, RepairStep::moved_leftovers};
-
-// A live entry of a catalogue.
-struct Listed {
-  ImageId id;
-  std::string entry_name;
-  dht::Era era = 0;
-};
-
-bool has_listing_for(const Record& record, dht::Key shard, std::string_view entry_name) {
-  return std::ranges::any_of(record.listings, [&](const Listing& listing) {
-    dht::Batch own;
-    layout::add_catalogue_entry(own, record.id, layout::Slot::of(listing.publisher, listing.label.name), {}, {});
-    const dht::Entry entry = *own.begin();
-    return entry.key == shard && entry.name == entry_name;
-  });
-}
+constexpr std::array kLaterSteps = {RepairStep::catalogue, RepairStep::postings, RepairStep::leftovers,
+                                    RepairStep::moved_leftovers};
 
 }  // namespace
 
 RecoveryRepair::RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                               RecordReader& records, RepairMarks& marks)
-    : runtime_(runtime), dht_(dht), store_(store), index_(index), records_(records), marks_(marks) {
+                               RepairMarks& marks)
+    : runtime_(runtime), dht_(dht), store_(store), index_(index), marks_(marks) {
   dht.directory().on_later_era([this] { start(); });
   if (marks.level() > 0) {
     start();
@@ -184,15 +167,13 @@ std::vector<dht::Key> RecoveryRepair::next_keys(const Job& job, dht::Key from) c
     }
     return keys;
   }
-  const bool in_catalogue = job.step == RepairStep::lost_listings;
-  const size_t most = in_catalogue || job.step == RepairStep::postings ? 1 : kRecordsPerTurn;
-  store_.scan_names(in_catalogue ? layout::kCatalogueKind : layout::kListingKind, from, job.range.last(),
-                    [&](const dht::Entry& entry) {
-                      if (keys.empty() || keys.back() != entry.key) {
-                        keys.push_back(entry.key);
-                      }
-                      return keys.size() < most;
-                    });
+  const size_t most = job.step == RepairStep::postings ? 1 : kRecordsPerTurn;
+  store_.scan_names(layout::kListingKind, from, job.range.last(), [&](const dht::Entry& entry) {
+    if (keys.empty() || keys.back() != entry.key) {
+      keys.push_back(entry.key);
+    }
+    return keys.size() < most;
+  });
   return keys;
 }
 
@@ -213,8 +194,6 @@ Task<bool> RecoveryRepair::take_at(Job job, std::vector<dht::Key> keys) {
       co_return co_await announce_names(job, images_at(keys));
     case RepairStep::catalogue:
       co_return co_await enter_listings(job, images_at(keys));
-    case RepairStep::lost_listings:
-      co_return co_await strike_lost_listings(job, keys.front());
     case RepairStep::postings:
       for (const ImageId id : images_at(keys)) {
         if (!co_await save_postings(job, id)) {
@@ -241,13 +220,14 @@ Task<bool> RecoveryRepair::announce_names(Job job, std::vector<ImageId> ids) {
   for (const ImageId id : ids) {
     for (const StoredListing& listing : StoredRecord::read(store_, id).listings) {
       if (listing.live && listing.slot.name != unnamed) {
-        layout::add_intent(intents, id, listing.slot, listing.version_in_catalogue(job.era()));
+        layout::add_intent(intents, id, listing.slot, std::max(listing.version, dht::dawn_of(job.era())));
       }
     }
   }
   co_return is_current(job) && co_await save(job, std::move(intents));
 }
 
+// At their own versions. A later entry is the last copy of what the publisher gave, since the record has lost that.
 Task<bool> RecoveryRepair::enter_listings(Job job, std::vector<ImageId> ids) {
   dht::Batch entries;
   for (const ImageId id : ids) {
@@ -257,56 +237,11 @@ Task<bool> RecoveryRepair::enter_listings(Job job, std::vector<ImageId> ids) {
     const StoredRecord record = StoredRecord::read(store_, id);
     for (const StoredListing& listing : record.listings) {
       if (record.is_done(store_, listing)) {
-        listing.add_to_catalogue(entries, id, job.era());
+        listing.add_to_catalogue(entries, id);
       }
     }
   }
   co_return is_current(job) && co_await save(job, std::move(entries));
-}
-
-// An entry is written only once its listing is saved. So if the record has none, that was removed or lost. A
-// removal that the record has will outrank what this writes.
-Task<bool> RecoveryRepair::strike_lost_listings(Job job, dht::Key shard) {
-  for (std::optional<std::string> from = std::string(1, layout::kCatalogueKind); from;) {
-    std::vector<Listed> doubtful;
-    size_t seen = 0;
-    store_.scan(shard, *std::exchange(from, std::nullopt), shard, [&](const dht::Entry& entry) {
-      if (!entry.name.starts_with(layout::kCatalogueKind)) {
-        return false;
-      }
-      const std::optional<ImageId> id = layout::catalogue_image(entry.name);
-      if (++seen > kEntriesPerTurn) {
-        from = entry.name;
-      } else if (id && layout::catalogue_label(entry.value) && entry.version < dht::dawn_of(marks_.era_at(id->key))) {
-        doubtful.push_back({*id, std::string(entry.name), marks_.era_at(id->key)});
-      }
-      return !from;
-    });
-    if (!is_current(job)) {
-      co_return false;
-    }
-    std::vector<Task<std::optional<Record>>> reads;
-    reads.reserve(doubtful.size());
-    for (const Listed& listed : doubtful) {
-      reads.push_back(records_.read(RecordQuery::of(listed.id), runtime_.clock.now() + kReadTime));
-    }
-    const std::vector<std::optional<Record>> found = co_await when_all(runtime_.clock, std::move(reads));
-    dht::Batch lost;
-    for (size_t i = 0; i < found.size(); ++i) {
-      const std::optional<Record>& record = found[i];
-      if (!record) {
-        co_return false;
-      }
-      if (!has_listing_for(*record, shard, doubtful[i].entry_name)) {
-        lost.add({shard, doubtful[i].entry_name, dht::eve_of(doubtful[i].era), layout::kLostListing});
-      }
-    }
-    if (!co_await save(job, std::move(lost))) {
-      co_return false;
-    }
-    co_await Sleep(runtime_.clock, 1ms);
-  }
-  co_return true;
 }
 
 // All are sent, since a handover may have taken any of them through a range that was rebuilt.

@@ -1,5 +1,5 @@
 // A forced recovery sets some ranges back, or empties them, and leaves the others as they are. The records then say
-// what is published, and each first holder brings catalogues and postings into line with those of its ranges.
+// what is published, and each first holder puts back the catalogue entries and postings of those in its ranges.
 #pragma once
 
 #include <map>
@@ -7,19 +7,17 @@
 #include <vector>
 
 #include "index/index.h"
-#include "search/records/record_reader.h"
 #include "search/records/repair_marks.h"
 #include "search/records/stored_record.h"
 
 namespace mosaic::search {
 
-// Whatever it writes for a listing of an earlier era has that era's dawn for its version. So it outranks what the lost
-// holders wrote, and loses to every write since, in whichever order they arrive. It sends nothing until a range has
-// been rebuilt, and takes each step once for each recovery.
+// Its intents and postings for a listing of an earlier era have the present era's dawn for their version. So they
+// outrank what the lost holders wrote, and lose to every write since, in whichever order they arrive. It erases only
+// postings. It sends nothing until a range has been rebuilt, and takes each step once for each recovery.
 class RecoveryRepair {
  public:
-  RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index, RecordReader& records,
-                 RepairMarks& marks);
+  RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index, RepairMarks& marks);
   ~RecoveryRepair();
 
  private:
@@ -48,7 +46,6 @@ class RecoveryRepair {
   Task<bool> take_at(Job job, std::vector<dht::Key> keys);
   Task<bool> announce_names(Job job, std::vector<ImageId> ids);
   Task<bool> enter_listings(Job job, std::vector<ImageId> ids);
-  Task<bool> strike_lost_listings(Job job, dht::Key shard);
   Task<bool> save_postings(Job job, ImageId id);
   Task<bool> erase_leftovers(Job job, index::Word word);
   // Until the listings that are unfinished now have been finished, or cannot be.
@@ -63,7 +60,6 @@ class RecoveryRepair {
   dht::Dht& dht_;
   storage::DiskStore& store_;
   index::Index& index_;
-  RecordReader& records_;
   RepairMarks& marks_;
   // For jobs that were cut short: their level, and the first key that is left.
   std::map<Place, std::pair<uint64_t, dht::Key>> left_at_;

@@ -13,7 +13,7 @@
 namespace mosaic::search {
 
 // A range takes them in this order.
-enum class RepairStep : uint8_t { names, catalogue, lost_listings, postings, leftovers, moved_leftovers };
+enum class RepairStep : uint8_t { names, catalogue, postings, leftovers, moved_leftovers };
 
 class RepairMarks {
  public:

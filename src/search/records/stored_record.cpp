@@ -43,16 +43,8 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
 
 }  // namespace
 
-dht::Version StoredListing::version_in_catalogue(dht::Era era) const {
-  const dht::Version dawn = dht::dawn_of(era);
-  if (version >= dawn) {
-    return version;
-  }
-  return live ? dawn : dht::just_after(dawn);
-}
-
-void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id, dht::Era era) const {
-  layout::add_catalogue_entry(batch, id, slot, version_in_catalogue(era),
+void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id) const {
+  layout::add_catalogue_entry(batch, id, slot, version,
                               live ? std::optional<std::string_view>(encoded_label) : std::nullopt);
 }
 

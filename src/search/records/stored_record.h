@@ -34,16 +34,14 @@ struct StoredListing {
   Turn turn;
   Edits edits;
 
-  // If it is from before its range's era, the catalogue may have a later version, which the record has lost.
-  dht::Version version_in_catalogue(dht::Era era) const;
-  void add_to_catalogue(dht::Batch& batch, ImageId id, dht::Era era) const;
+  void add_to_catalogue(dht::Batch& batch, ImageId id) const;
 };
 
 struct StoredBody {
   dht::Version version{};
   Body body;
 
-  // Likewise, the words may have the tombstones of a clean-up that the record has lost.
+  // If it is from before its range's era, the words may have the tombstones of a clean-up that the record has lost.
   dht::Version version_of_postings(dht::Era era) const { return std::max(version, dht::dawn_of(era)); }
 };
 
