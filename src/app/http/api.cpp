@@ -180,6 +180,8 @@ Outcome<const Route*> find_route(const HttpRequest& request) {
                      : fmt::format("{:.200} takes {}, not {:.20}", request.path, other_methods, request.method)};
 }
 
+Failure has_left() { return {Failure::Kind::busy, "this peer has left its network; ask another"}; }
+
 }  // namespace
 
 Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
@@ -199,6 +201,10 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
   }
   if (std::optional<Failure> failure = (*route)->needs_token ? access_.check_token(request) : std::nullopt) {
     return *failure;
+  }
+  // The peer may stop before it has read the body, and the client would then get no answer.
+  if (is_ending_ && (*route)->needs_network) {
+    return has_left();
   }
   switch ((*route)->body) {
     case Body::image:
@@ -223,7 +229,7 @@ Task<HttpResponse> Api::answer(HttpRequest request) {
   Outcome<HttpResponse> outcome =
       Failure{Failure::Kind::busy, "this peer is answering as many such requests as it can; try again shortly"};
   if (is_ending_ && route.needs_network) {
-    outcome = Failure{Failure::Kind::busy, "this peer has left its network; ask another"};
+    outcome = has_left();
   } else if (size_t& in_flight = in_flight_[route.handler]; in_flight < route.most_at_once) {
     ++in_flight;
     outcome = co_await dispatch(std::move(request));

@@ -364,6 +364,21 @@ class Connections {
   TaskScope tasks_;
 };
 
+// While an acceptor is open, the kernel takes connections and their uploads, even if nobody will ever read them.
+class Listening {
+ public:
+  explicit Listening(tcp::acceptor& acceptor) : acceptor_(acceptor) {}
+  Listening(const Listening&) = delete;
+  Listening& operator=(const Listening&) = delete;
+  ~Listening() {
+    ErrorCode ignored;
+    ignored = acceptor_.close(ignored);
+  }
+
+ private:
+  tcp::acceptor& acceptor_;
+};
+
 // Taking one for each round of a busy loop would leave the rest in a queue that admission cannot see.
 void accept_waiting(tcp::acceptor& acceptor, Connections& connections) {
   for (ErrorCode error; !error && !connections.full();) {
@@ -409,6 +424,7 @@ Address HttpServer::address() const {
 
 Task<> HttpServer::serve(HttpService* service) {
   Connections connections({listener_->clock, *service, listener_->limits});
+  const Listening listening(listener_->acceptor);
   for (;;) {
     tcp::socket socket(listener_->acceptor.get_executor());
     if (connections.full() || co_await Completion([&](auto done) { listener_->acceptor.async_accept(socket, done); })) {

@@ -54,8 +54,8 @@ class HttpServer {
 
   // Tells the port if 0 was asked for.
   Address address() const;
-  // Never returns. Destroying the task closes every connection and cancels the requests being answered, after which
-  // `io` must not run again.
+  // Never returns. Destroying the task gives up the address, closes every connection and cancels the requests being
+  // answered, after which `io` must not run again.
   Task<> serve(HttpService* service);
 
  private:

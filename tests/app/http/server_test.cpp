@@ -28,15 +28,27 @@ class Server : public testing::Test, private HttpService {
     thread_ = std::thread([this] { process_.run(); });
   }
   ~Server() override {
-    process_.stop();
-    thread_.join();
+    stop_serving();
     std::filesystem::remove_all(folder_);
+  }
+
+  void stop_serving() {
+    if (thread_.joinable()) {
+      process_.stop();
+      thread_.join();
+      serving_.cancel_all();
+    }
+  }
+
+  asio::ip::tcp::socket& connect() {
+    asio::ip::tcp::socket& socket = clients.emplace_back(client_io_);
+    socket.connect({asio::ip::address_v4::loopback(), port_});
+    return socket;
   }
 
   // Sends on a new connection that stays open, and returns the status that the server first sends.
   std::string status_for(const std::string& request) {
-    asio::ip::tcp::socket& socket = clients.emplace_back(client_io_);
-    socket.connect({asio::ip::address_v4::loopback(), server_.address().port});
+    asio::ip::tcp::socket& socket = connect();
     asio::write(socket, asio::buffer(request));
     return next_status(socket);
   }
@@ -69,6 +81,7 @@ class Server : public testing::Test, private HttpService {
                      process_.runtime().clock,
                      {kLoopbackHost, 0},
                      {.connections = 4, .body_bytes = 8 * kMiB, .answer_bytes = 48 * kMiB, .stall_time = stall_time_}};
+  uint16_t port_ = server_.address().port;
   TaskScope serving_;
   std::thread thread_;
   asio::io_context client_io_;
@@ -140,6 +153,12 @@ TEST_F(Server, APipelinedRequestHasNotWaitedForThePeer) {
   EXPECT_EQ(status_for(request + request), "200");
   EXPECT_EQ(next_status(clients[0]), "200");
   EXPECT_LT(longest_wait.load(), 400ms);
+}
+
+// A peer that stops may take long to close its store, and no upload should wait for that.
+TEST_F(Server, NoConnectionIsTakenOnceItHasStoppedServing) {
+  stop_serving();
+  EXPECT_THROW(connect(), boost::system::system_error);
 }
 
 // Beast's own limits cover neither a chunk's first line nor the trailer.
