@@ -233,6 +233,14 @@ These changed with the repair after a `recover`.
 | `ALostRecordLeavesNeitherEntryNorPostings` and `ARevivedImageIsListedAndHasItsPostings` | They are renamed, and their checks that the catalogue agrees with the records are expected to fail. The first also requires that the lost entries stay. Three mutations of the removed code give way to two new ones. | weaker: [that part was undone](bugs/catalogue-differs-from-records-after-recover.md) |
 | `TheRepairIsNotRepeatedAfterARestart` | Its bait is a stray posting, since no repair touches a stray entry now. | as strict |
 
+These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-core-for-a-fault.md). Their writer, a model, gives the verdicts.
+
+| test | change | verdict |
+| --- | --- | --- |
+| all with the mark `needs_prompt_cores` | They run at a higher priority than other tests. | As strict: their own limits, timing and workload are the same. |
+| `test_backing_out.py`, `test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse` | They fill until publishes are refused for lack of room, where any `busy` was enough. | stricter |
+| the fixture of `Server` | It can stop serving before its end. | as strict |
+
 ## Known issues without an expected failure
 
 Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.

@@ -20,6 +20,6 @@ The seven that were skipped need more cores. The short promise check and the loa
 **Processes.** With `JOBS=2`, `make test` asks pytest for 0 workers, which means that it runs the tests itself, one at a time. `make test-bugs` asks for 1. Its tests took 139 minutes in all, so expect over two hours.
 We ran six at once to get through them, which loads the cores more. One such run is too little to make that the default, so the Makefile stays as it is.
 
-**What this does not show.** One run of each cannot rule out a rare failure. The earlier failures were not reproduced, so their cause is still not known. Commits after those in the table have not run on two cores.
+**What this does not show.** One run of each cannot rule out a rare failure. The earlier failures were not reproduced, so their cause is still not known. [Later runs on saturated cores](tests-take-a-wait-for-a-core-for-a-fault.md) did fail the promise check, by refusals for overload. Commits after those in the table have not run on two cores.
 
 **Cost.** None, since neither the system nor a test was changed for this.

@@ -1,6 +1,6 @@
 # A peer that had left let uploads wait, and then cut them off
 
-**Found by** the fixer of tests that fail now and then, a model. `test_a_peer_that_leaves_answers_the_requests_that_it_has` failed in 1 of 36 runs on busy cores.
+**Found by** the fixer of tests that fail now and then, a model. `test_a_peer_that_leaves_answers_the_requests_that_it_has` failed in 1 of 37 runs on busy cores.
 It allows 0.1 s between sending a search and a reset. It is what remained of [an earlier bug](leave-drops-requests-in-flight.md).
 
 **Cause.** The kernel takes a picture of 2 MB at once, so its client is waiting before the peer has read it.

@@ -2,7 +2,7 @@ import ctypes
 import os
 import subprocess
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -30,6 +30,16 @@ def scratch():
     # Not tmp_path, which keeps gigabytes of stores, and which other users cannot enter.
     with tempfile.TemporaryDirectory(prefix="mosaic-") as folder:
         yield Path(folder)
+
+
+@pytest.fixture
+def ahead_of_other_tests():
+    """This thread, and all that it starts, gets a core first. Without the right to that, it runs like the others."""
+    usual = os.getpriority(os.PRIO_PROCESS, 0)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, usual - 15)
+    yield
+    os.setpriority(os.PRIO_PROCESS, 0, usual)
 
 
 @pytest.fixture

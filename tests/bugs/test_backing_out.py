@@ -7,16 +7,25 @@ from itertools import count
 import pytest
 
 from .images import descriptors, id_of
-from .marks import require, takes_minutes
+from .marks import needs_prompt_cores, require, takes_minutes
 from .peers import sure
 from .timing import each, until
 
+pytestmark = needs_prompt_cores
+
+
+def are_refused_for_room(peer, numbers):
+    """Whether these large images all are. A peer that waits for a core also says `busy`."""
+    answers = each(lambda n: peer.publish(descriptors(n, 300), deadline_ms=2000), numbers)
+    are_unsaved = all(answer.status == 503 and "disks are full" in answer.body["message"] for answer in answers)
+    return are_unsaved and peer.status()["stored"]["room_bytes"] == 0
+
 
 def fill(peer):
-    numbers, refused = count(1000), 0
+    numbers, refused, end = count(1000), 0, time.monotonic() + 120
     while refused < 2:
-        answers = each(lambda n: peer.publish(descriptors(n, 300), deadline_ms=2000), [next(numbers) for _ in range(2)])
-        refused = refused + 1 if all(answer.status == 503 for answer in answers) else 0
+        require(time.monotonic() < end, "the stores do not fill")
+        refused = refused + 1 if are_refused_for_room(peer, [next(numbers) for _ in range(2)]) else 0
     return range(1000, next(numbers))
 
 

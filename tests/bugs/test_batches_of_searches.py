@@ -6,8 +6,10 @@ from collections import Counter
 from contextlib import ExitStack
 
 from .images import descriptors, near_copy
-from .marks import takes_minutes
+from .marks import needs_prompt_cores, takes_minutes
 from .timing import meanwhile, timed, together
+
+pytestmark = needs_prompt_cores
 
 
 @takes_minutes(1)

@@ -3,8 +3,10 @@
 from functools import partial
 
 from .images import descriptors
-from .marks import open_bug, require
+from .marks import needs_prompt_cores, open_bug, require
 from .timing import each, together
+
+pytestmark = needs_prompt_cores
 
 
 def test_four_with_the_image_that_the_name_has_all_succeed(site):

@@ -7,7 +7,7 @@ import pytest
 
 from .faults import cut
 from .images import descriptors, id_of
-from .marks import needs_many_cores, takes_minutes
+from .marks import needs_many_cores, needs_prompt_cores, takes_minutes
 from .peers import kill, ranges, running, settle, start, statuses
 from .timing import meanwhile, steadily, until
 
@@ -53,6 +53,7 @@ def test_a_lost_quorum_among_160_peers_is_reported_everywhere(site):
 
 
 @takes_minutes(1)
+@needs_prompt_cores
 def test_one_broken_path_is_not_unavailable(site):
     peers = site.found(5)
     cut(*map(site.at, ranges(peers)[0]["serving"][:2]))

@@ -11,10 +11,11 @@ from collections import Counter
 import pytest
 
 from .images import descriptors, near_copy
-from .marks import open_bug, require, takes_minutes
+from .marks import needs_prompt_cores, open_bug, require, takes_minutes
 from .peers import command, settle, succeeded, sure, wait_until_ready
 from .timing import each, meanwhile, steadily, together
 
+pytestmark = needs_prompt_cores
 OFFSET = 1000
 
 

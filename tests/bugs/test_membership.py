@@ -12,7 +12,7 @@ from local_network import wait_for
 
 from .faults import shell
 from .images import descriptors
-from .marks import needs_many_cores, takes_minutes
+from .marks import needs_many_cores, needs_prompt_cores, takes_minutes
 from .peers import command, found, kill, running, settle, stop, succeeded
 from .pictures import encoded, picture
 from .timing import each, meanwhile, until
@@ -161,6 +161,7 @@ def test_a_restarted_client_finds_a_network_that_has_just_moved(site):
     assert until(lambda: client.tally(ids) == {"found": 5}, 30)
 
 
+@needs_prompt_cores
 def test_a_peer_that_leaves_answers_the_requests_that_it_has(site):
     *_, peer = site.found(5)
     file = encoded(picture(1).resize((3000, 2250)), "PNG", compress_level=1)

@@ -11,10 +11,12 @@ from functools import partial
 from local_network import REPOSITORY
 
 from .images import descriptors, features, id_of
-from .marks import open_bug, require, takes_minutes
+from .marks import needs_prompt_cores, open_bug, require, takes_minutes
 from .peers import NO_ANSWER, sure
 from .pictures import picture, save
 from .timing import timed, together
+
+pytestmark = needs_prompt_cores
 
 
 @takes_minutes(2)

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from .images import descriptors
-from .marks import needs_many_cores, require, takes_minutes
+from .marks import needs_many_cores, needs_prompt_cores, require, takes_minutes
 from .peers import found, kill, ranges, running, settle, start, wait_until_ready
 from .timing import each, meanwhile, until
 
@@ -72,6 +72,7 @@ def steady_range_of(image_id, peers):
 
 @needs_many_cores
 @takes_minutes(4)
+@needs_prompt_cores
 def test_a_hot_range_that_cools_keeps_all_three_machines(site):
     peers = site.found(["ABC"[number % 3] for number in range(102)])
     popular = peers[0].save_numbered(range(20))[0]

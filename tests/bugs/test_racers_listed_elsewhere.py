@@ -5,9 +5,10 @@ from collections import Counter
 import pytest
 
 from .images import descriptors, features
-from .marks import open_bug, require
+from .marks import needs_prompt_cores, open_bug, require
 from .timing import each, together
 
+pytestmark = needs_prompt_cores
 RACERS = 24
 SMALL, LARGE = (640, 480), (1280, 960)
 BUSY = open_bug("racers-with-listed-images-are-busy", sometimes=True)

@@ -6,8 +6,10 @@ import time
 import pytest
 
 from .images import descriptors, id_of
-from .marks import require
+from .marks import needs_prompt_cores, require
 from .timing import each, meanwhile, together
+
+pytestmark = needs_prompt_cores
 
 
 @pytest.mark.parametrize("overlaps", [True, False])

@@ -4,8 +4,11 @@ import itertools
 import time
 
 from .images import descriptors
-from .marks import open_bug, require
-from .timing import each, meanwhile
+from .marks import needs_prompt_cores, open_bug, require
+from .test_backing_out import are_refused_for_room
+from .timing import each, meanwhile, until
+
+pytestmark = needs_prompt_cores
 
 
 def test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse(site):
@@ -14,8 +17,8 @@ def test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse(site):
     for n in range(6):
         peer.save(descriptors(n, 20), name=f"n{n}")
     numbers = itertools.count(100)
-    while 200 in each(lambda _: peer.publish(descriptors(next(numbers), 300), deadline_ms=2000).status, range(4)):
-        pass
+    is_full = until(lambda: are_refused_for_room(peer, [next(numbers) for _ in range(4)]), 120, pause=0)
+    require(is_full, "the stores do not fill")
 
     def removal(n):
         name = f"n{n}"

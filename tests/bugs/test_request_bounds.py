@@ -17,7 +17,7 @@ import pytest
 from . import vocabularies
 from .faults import on_own_disks
 from .images import descriptors
-from .marks import require, takes_minutes
+from .marks import needs_prompt_cores, require, takes_minutes
 from .peers import calm_down, found, running, start, stop, sure, wait_until_ready
 from .pictures import detailed, encoded
 from .timing import meanwhile, timed, until
@@ -91,6 +91,7 @@ def test_150_unread_exports_of_the_vocabulary_hold_up_nobody(site):
     assert waited <= 3
 
 
+@needs_prompt_cores
 def test_a_client_that_pipelines_does_not_make_an_idle_peer_busy(site):
     peer, *_ = site.found(5)
     peer.save(descriptors(1))

@@ -9,9 +9,11 @@ from pathlib import Path
 
 from .faults import on_own_disks
 from .images import descriptors, one_changed
-from .marks import require, takes_minutes
+from .marks import needs_prompt_cores, require, takes_minutes
 from .peers import Peer, found, ranges, sure
 from .timing import each, meanwhile, steadily, timed, until
+
+pytestmark = needs_prompt_cores
 
 
 def test_a_peer_answers_if_its_disk_stalls_just_after_the_founding(site):

@@ -5,9 +5,10 @@ from functools import partial
 import pytest
 
 from .images import descriptors, features
-from .marks import open_bug, require
+from .marks import needs_prompt_cores, open_bug, require
 from .timing import each, together
 
+pytestmark = needs_prompt_cores
 OLD, NEW = b"\xff\xd8\xffold", b"\xff\xd8\xffnew"
 
 

@@ -8,10 +8,11 @@ from functools import partial
 import pytest
 
 from .images import descriptors
-from .marks import needs_many_cores, open_bug, require
+from .marks import needs_many_cores, needs_prompt_cores, open_bug, require
 from .peers import command, settle, succeeded
 from .timing import meanwhile
 
+pytestmark = needs_prompt_cores
 LIMIT = 50_000
 HEARTBEATS = 15_000
 IP_AND_UDP_HEADERS = 28
