@@ -15,7 +15,7 @@ Searches at the three sound peers then often stayed partial for as long as the l
 **Fix.**
 
 1. A flush gives a second strike only once a probe to the holder that set the pace has passed.
-2. Judges that share one machine convict a holder elsewhere for its line only once they have passed a probe to another voter elsewhere, after the trouble began. That applies only if a third machine has a voter.
+2. Judges that share one machine convict a holder elsewhere for its line only once they have passed a probe to another voter elsewhere, after the trouble began. That applies only if a third machine has a voter that is not suspended.
 3. With three machines or more, a pace from the first holder's own machine gives a strike elsewhere only once a probe to the straggler has passed.
 
 | real peers: runs that failed | before | after |
@@ -29,6 +29,7 @@ Searches at the three sound peers then often stayed partial for as long as the l
 **What remains.** With a death and a bad machine, only three of six voters get large datagrams. In the simulator, before the fix, no sound peer was then suspended, but in all 60 runs the bad ones went on serving, so publishes wait for them.
 They are suspended far more often if datagrams of 1,100 bytes pass, so we think that the proposals do not fit. Even then, with a draft of the fix, 11 of 15 runs left a bad holder serving in some range.
 A lone sound holder needs two voters on other machines to convict. Letting one of them be on its own machine brought that to 4 of 15. We left it out, since it ends neither case and could leave a range with one serving holder.
+Two more cases have only two machines running: [after the third has died](bad-machine-after-a-lone-death.md), and [from the start](bad-machine-of-two.md).
 
 **Cost.** While a holder is late with a batch, its first holder sends up to two probes a second to another holder. Where a round trip takes over 0.5 s, or under the third rule, a slow disk is found one strike later.
 Under the second rule a verdict can wait up to 4 s for the next probe. No format or protocol changes.

@@ -12,6 +12,9 @@ A peer that has a part in some range now wants three copies only if all its rang
 
 **What remains.** A client knows routes but no votes, so it still goes by the gone peers that it remembers. Telling it would change the directory's format.
 
+The fix also changed one case, which a later tester, a model, saw once. If a fourth peer dies just after joining, before it has any vote, the other three say `healthy` and never name it.
+They are still a network of three, with every copy and vote that they had. We left that, and the manual says so. It has no test.
+
 **Rejected.** Counting the most peers that were ever alive at once: a dead peer counts as alive for some seconds, so a quick replacement would still make four.
 
 **Cost.** None in speed, and no format changes.
