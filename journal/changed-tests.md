@@ -241,6 +241,12 @@ These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-cor
 | `test_backing_out.py`, `test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse` | They fill until publishes are refused for lack of room, where any `busy` was enough. | stricter |
 | the fixture of `Server` | It can stop serving before its end. | as strict |
 
+One changed with [a region on a blank page](bugs/region-of-a-plain-sheet.md), soon after it was written. The verdict is by a model that did not write it.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_small_picture_on_a_plain_sheet…` | In a document it names the blank page with `--page`, where the search had to choose it. | **Looser**, like the fix: the grain of a scanned page would be chosen too. |
+
 ## Known issues without an expected failure
 
 Every expected failure names a file of [the bugs](bugs). All have a line in the README, except the two of [the transport's missing window](bugs/K27-loosened-tests.md), which the layer of writes hides from users.

@@ -10,8 +10,11 @@
 **Fix.** A download must be a whole vocabulary or JPEG, and have a stated length or end, before its file is touched. An answer to a write must have the field that a peer's has, in the commands, Python and the page.
 `Mosaic-Clock` is not required, since a proxy may drop that header.
 
+**A gap,** found by the tester of the clients' fixes, a model: a gateway's `{"id": "req-81"}` still passed. All clients now need an id of 32 hexadecimal digits, so a gateway's id of just that form still passes.
+We tried to demand the image's own id in the commands, and gave that up: the tests' stand-in for a peer cannot compute it from features.
+
 **What cannot be told.** A vocabulary that is cut exactly between two records, by a proxy which then states the shorter length. It is a valid, smaller seed.
 
-**Tests.** `tests/bugs/test_answers_of_proxies.py`. Eight cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
+**Tests.** `tests/bugs/test_answers_of_proxies.py`. Nine cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
 
 **Cost.** Downloads fail behind a proxy that ends its bodies only by closing the connection.

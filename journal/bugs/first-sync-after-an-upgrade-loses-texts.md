@@ -48,3 +48,24 @@ The change only keeps more. An image that has had one name only is replaced as b
 **Cost.** One more read for such a listing, and a search for each page. A picture that once had another name, and that was really given up for a different one, stays until the user follows the advice.
 
 **Tests.** In the same file, those of another folder, of a new picture, of a rescan after a sync, of a lost cache and of the advice failed without the rule. The rescan before any sync, and that of a picture with its texts in place, are controls.
+
+## A return to the only name with the texts
+
+**Found by** the tester of the clients' fixes, a model, with a fuzzer. Two pictures were swapped under 9d7d5af, and moved again before the first sync after the upgrade. One that went back to its first name
+had its title overwritten with an empty one, if a sync had seen it elsewhere meanwhile. Without the cache, and with chosen names, that erased all titles at once.
+
+**Cause.** The rule for stranded texts guards removals, and not overwrites. An empty text counted as cleared as soon as this version had seen the image, and always if the earlier cache did not know it.
+
+**Fix.** An inherited empty text overwrites a listing's own only if the cache has seen that listing, or has seen a file of the image with that text. It notes the latter, one line for each text, for images with several names.
+
+**Tests.** In the same file, `…returns_to_the_only_name_with_its_title…` and `…swapped_back…` failed without the fix. Four cases of `test_a_cleared_title_does_not_return_with_an_old_name` are controls.
+The tester's script, which runs 9d7d5af, passed. Its fuzzer ran 83 seeds as it was, and again with a title that is cleared and the cache kept. No title was lost in those 166 runs.
+Ten failed, and all ten did the same before the fix: in nine a new picture took a title, and in one a cleared title came back after two rescans. That one was not reduced.
+
+**Cost.** Without the cache, a cleared text cannot be told from one that was never moved. It now returns if its picture goes back to a chosen name that still has it. That is an expected failure, which passed before.
+
+**Open,** each with an expected failure. All were there before this fix, and none was tried, since they lose nothing.
+
+- A picture that goes back to a path from before the upgrade, which no sync has seen with another since, keeps that listing's texts, also one that was cleared under a later name.
+- Once the cache is lost, nothing shows that a picture has left its old name. If the user chose that name, a new picture there passes for its rescan, and takes its texts.
+- It does so too if the picture went to another folder before the first sync after the upgrade, even if that folder was synced first.

@@ -11,8 +11,8 @@ In an encoding of one byte, so do three other characters, or a sign such as "©"
 
 **A regression,** found by the tester of the clients' fixes, a model. At first any cell that was valid UTF-8 counted, which refused sound sheets for "JOSÉ’S BAR" or "RÓŻA".
 
-**What cannot be told.** Two encodings within one line, two older encodings in one sheet, and a line in UTF-8 that has none of those signs.
+**What cannot be told.** Two encodings within one line, two older encodings in one sheet, and a line in UTF-8 that has none of those signs. The last has an expected failure.
 
-**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/bugs/test_manifest_encodings.py`. Three cases failed without the fix, and five are controls.
+**Tests.** `test_rows_in_two_encodings_are_refused` in `tests/bugs/test_manifest_encodings.py`. Three cases failed without the fix, three more with its first form, and two are controls.
 
 **Cost.** A sound sheet is refused if a line has those signs by chance. Saving it as UTF-8 ends that.

@@ -8,6 +8,9 @@
 
 **Fix.** The table is refused if two neighbouring rows fit into one, and only one of them names a file with a picture's ending.
 
-**Tests.** `tests/bugs/test_broken_rows.py`. Three cases failed without the fix, and two are controls.
+**A regression and a gap,** found by the tester of the clients' fixes, a model. A short row for a picture without an ending was refused, and a second part with a comma was missed.
+Now a row whose file exists is never a part, and a part need not fit if the row before it is short. A cut in the last column whose second part has a comma still cannot be told from a bad row, and fails alone.
 
-**Cost.** A note or subheading that fits into the row beside it now stops the whole table, where it failed alone.
+**Tests.** `tests/bugs/test_broken_rows.py`. Five cases failed without their fix, and two are controls.
+
+**Cost.** A note or subheading that fits into the row beside it, or follows a short one, now stops the whole table, where it failed alone.

@@ -10,9 +10,10 @@
 in old-style JPEG, and be at most 512 pixels long. Any other that cannot be read is still damage, since it may be a lost page.
 
 **A regression,** found by the tester of the clients' fixes, a model. At first the thumbnail kept its former id, so that a sync ended its listing. A retouched file with the same thumbnail was then skipped as removed.
-It now has no former id. One that 9d7d5af published stays as another image of the file's name, until it is removed. The tester's script needs that version, and is not in the repository.
+It now has no former id. One that 9d7d5af published stays as another image of the file's name, until it is removed. `test_a_picture_whose_thumbnail_was_a_page_can_be_retouched` imitates that version's listings, and failed without the fix.
 
 **What is left.** BigTIFFs, other directories of metadata and two such directories in a row are refused as before. Behind several pages, a thumbnail that states its size is still a page.
+That, a thumbnail beside a C2PA directory, and the listing that stays each have an expected failure.
 
 **Tests.** `tests/bugs/test_tiff_trailers.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
 

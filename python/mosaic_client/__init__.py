@@ -157,11 +157,13 @@ def _response_of(response: http.client.HTTPResponse) -> _Response:
     )
 
 
-def _field_of_success(method: str, path: str) -> str:
-    """What a peer's answer has, and a proxy's own JSON does not."""
+def _is_answer_of_a_peer(method: str, path: str, fields: dict[str, Any]) -> bool:
+    """A proxy may answer with JSON of its own, and give an id to the request."""
     if method == "DELETE":
-        return "removed"
-    return {"/v1/search": "results", "/v1/listings": "listings", "/v1/status": "ready"}.get(path, "id")
+        return "removed" in fields
+    if field := {"/v1/search": "results", "/v1/listings": "listings", "/v1/status": "ready"}.get(path):
+        return field in fields
+    return re.fullmatch("[0-9a-f]{32}", str(fields.get("id"))) is not None
 
 
 def _listing_parameters(
@@ -320,7 +322,7 @@ class Client:
             began = time.monotonic()
             response = self._write(method, target, body, write_time_s) if is_write else self._send(method, target, body)
             fields = response.fields or {}
-            if response.status == 200 and _field_of_success(method, path) in fields:
+            if response.status == 200 and _is_answer_of_a_peer(method, path, fields):
                 return {**fields, "at_least": True} if is_repeated and method == "DELETE" else fields
             if response.status != 503:
                 raise self._error_of(response, is_repeated)

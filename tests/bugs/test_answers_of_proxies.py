@@ -68,3 +68,13 @@ def test_python_takes_no_json_of_a_proxy_for_success(site):
     image = sure(lambda: peer.publish(encoded(picture(1)), name="a"))["id"]
     with answering_writes_itself(peer) as url, pytest.raises(OSError, match="not as a Mosaic peer"):
         Client(url, TOKEN).edit(image, name="a", thumbnail=False)
+
+
+def test_the_id_of_a_request_is_no_acknowledgement(site):
+    peer, *_ = site.found(3)
+    file = save("a.jpg", picture(1))
+    accepted = 200, b'{"id": "req-81", "message": "accepted"}'
+    with proxying(lambda request: accepted if request.is_write() else request.send_to(peer)) as url:
+        assert command("publish", file, "--peer", url).returncode == 1
+        with pytest.raises(OSError, match="not as a Mosaic peer"):
+            Client(url, TOKEN).publish(file, name="a")

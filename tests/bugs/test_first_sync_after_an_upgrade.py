@@ -1,6 +1,7 @@
 """The cache of 9d7d5af has no last state for a path, and its syncs carried no texts to a picture's new name."""
 
 import shutil
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -190,6 +191,68 @@ def test_a_picture_that_was_renumbered_before_keeps_its_texts_in_another_folder(
     assert "Work 1" in [one["title"] for one in earlier.peer.catalogue()]
 
 
+@pytest.mark.parametrize("options", [[], ["--replace"]], ids=["plain", "replace"])
+def test_a_picture_that_returns_to_the_only_name_with_its_title_keeps_it(earlier, options):
+    work = swapped_before_the_upgrade(earlier)
+    Path("scans/2.jpg").rename("scans/3.jpg")
+    earlier.peer.must("publish", "scans", *options)
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    Path("scans/3.jpg").rename("scans/1.jpg")
+    earlier.peer.must("publish", "scans", *options)
+    assert "Work 1" in titles_of(earlier.peer, work)
+
+
+def test_pictures_that_are_swapped_back_keep_their_texts_without_the_cache(earlier):
+    swapped_before_the_upgrade(earlier)
+    shutil.rmtree(Path.home() / ".cache/mosaic")
+    swap_two()
+    Path("m.csv").write_text("file,listing name\n1.jpg,1.jpg\n2.jpg,2.jpg\n")
+    earlier.peer.must("publish", "scans", "--manifest", "m.csv", "--replace")
+    assert texts(earlier.peer) == {"1.jpg": {"title": "Work 1"}, "2.jpg": {"title": "Work 2"}}
+
+
+@pytest.mark.parametrize(
+    ("moved_by", "cleared_by", "is_name_reused"),
+    [
+        *product(["earlier version", "this version"], ["command", "request"], [True]),
+        pytest.param("this version", "command", False, marks=open_bug("first-sync-after-an-upgrade-loses-texts")),
+    ],
+)
+def test_a_cleared_title_does_not_return_with_an_old_name(earlier, moved_by, cleared_by, is_name_reused):
+    peer = earlier.peer
+    save("scans/1.jpg", picture(1))
+    image = earlier.sync("1.jpg", **WAVE)
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    if moved_by == "earlier version":
+        earlier.sync("2.jpg", **WAVE)
+    earlier.upgrade()
+    if is_name_reused:
+        save("scans/1.jpg", picture(2))
+    if cleared_by == "command":
+        peer.must("publish", "scans", "--title", "")
+    else:
+        peer.must("publish", "scans")
+        sure(lambda: peer.edit(image, name="2.jpg", title=""))
+    for old, new in ("23", "31"):
+        Path(f"scans/{old}.jpg").rename(f"scans/{new}.jpg")
+        peer.must("publish", "scans")
+    assert [one["title"] for one in peer.catalogue(name="1.jpg") if one["id"] == image] == [""]
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_a_cleared_title_does_not_return_without_the_cache(earlier):
+    peer = earlier.peer
+    save("scans/1.jpg", picture(1)), save("scans/2.jpg", picture(2))
+    sync = ("publish", "scans", "--name-prefix", "p/")
+    peer.must(*sync, "--title", "Wrong")
+    swap_two()
+    peer.must(*sync, "--title", "")
+    swap_two()
+    shutil.rmtree(Path.home() / ".cache/mosaic")
+    peer.must(*sync, "--replace")
+    assert {one["title"] for one in peer.catalogue()} == {""}
+
+
 def test_a_new_picture_does_not_take_the_texts_of_one_that_was_renumbered_before_and_has_left(earlier):
     work = swapped_before_the_upgrade(earlier)
     Path("scans/2.jpg").unlink()
@@ -283,3 +346,31 @@ def test_the_advice_ends_a_kept_name_that_the_user_chose(earlier):
     assert [(one["name"], one["id"] == old) for one in peer.catalogue() if one["name"] != "typo"] == [
         ("prints/a.jpg", False)
     ]
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_a_new_picture_at_a_name_that_was_left_before_the_cache_was_lost_takes_no_texts(earlier):
+    peer = earlier.peer
+    sync = ("publish", "scans", "--name-prefix", "p/", "--replace")
+    save("scans/1.jpg", picture(1))
+    peer.must(*sync, "--title", "Work 1")
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    peer.must(*sync)
+    shutil.rmtree(Path.home() / ".cache/mosaic")
+    peer.must(*sync)
+    save("scans/1.jpg", picture(2))
+    peer.must(*sync)
+    assert [one["title"] for one in peer.catalogue(name="p/1.jpg")] == [""]
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_a_new_picture_takes_no_texts_of_one_that_left_the_folder_before_the_first_sync(earlier):
+    peer = earlier.peer
+    save("scans/1.jpg", picture(1))
+    earlier.sync("1.jpg", **WAVE)
+    earlier.upgrade()
+    Path("archive").mkdir()
+    Path("scans/1.jpg").rename("archive/wave.jpg")
+    peer.must("publish", "archive")
+    image = peer.ask("publish", save("scans/1.jpg", picture(2)).parent, "--replace")["files"][0]["id"]
+    assert titles_of(peer, image) == {""}

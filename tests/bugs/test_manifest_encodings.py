@@ -7,6 +7,7 @@ from unicodedata import normalize
 
 import pytest
 
+from .marks import open_bug
 from .pictures import picture, save
 
 composed = partial(normalize, "NFC")
@@ -101,3 +102,12 @@ def test_rows_in_two_encodings_are_refused(site, encoding, title, added, added_a
     Path("m.csv").write_bytes(rows)
     done = peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", encoding)
     assert (titles(peer), "line 3" in done.stderr) == ((sorted([title, added]), False) if is_read else ([], True))
+
+
+@open_bug("manifest-in-two-encodings")
+def test_a_row_with_few_signs_of_another_encoding_is_not_garbled(site):
+    peer, *_ = site.found(3)
+    save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
+    Path("m.csv").write_bytes("file,title\r\na.jpg,风景\r\n".encode("gbk") + "b.jpg,Москва\r\n".encode())
+    peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", "gbk")
+    assert set(titles(peer)) <= {"风景", "Москва"}

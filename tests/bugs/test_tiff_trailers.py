@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from .pictures import detailed, encoded
+from .marks import open_bug
+from .pictures import detailed, encoded, rescan, save
 
 UNCROPPED = detailed(1, (800, 600))
 CROPPED = UNCROPPED.crop((0, 0, 400, 600))
@@ -13,8 +14,15 @@ THUMBNAIL = encoded(UNCROPPED.resize((256, 192)), quality=90)
 SHORT, LONG, UNDEFINED = 3, 4, 7
 
 
-def tiff_with(kind):
-    file = bytearray(encoded(CROPPED, "TIFF"))
+def last_link_in(file):
+    link = 4
+    while directory := struct.unpack_from("<I", file, link)[0]:
+        link = directory + 2 + 12 * struct.unpack_from("<H", file, directory)[0]
+    return link
+
+
+def tiff_with(kind, before=None):
+    file = bytearray(before or encoded(CROPPED, "TIFF"))
     if kind == "control":
         return file
     data = len(file)
@@ -27,8 +35,7 @@ def tiff_with(kind):
         "metadata": [(0xCD41, UNDEFINED, 100, data)],  # The tag of a C2PA manifest.
         "sized": exif + sized,
     }[kind]
-    (first,) = struct.unpack_from("<I", file, 4)
-    struct.pack_into("<I", file, first + 2 + 12 * struct.unpack_from("<H", file, first)[0], len(file))
+    struct.pack_into("<I", file, last_link_in(file), len(file))
     return file + struct.pack("<H", len(tags)) + b"".join(struct.pack("<HHII", *t) for t in sorted(tags)) + bytes(4)
 
 
@@ -51,3 +58,53 @@ def test_a_last_directory_that_may_be_a_damaged_page_is_refused(site, damage):
         "no JPEG": file.replace(THUMBNAIL, bytes(len(THUMBNAIL))),
     }
     assert "damaged" in peer.publish(damaged[damage]).body.get("message", "")
+
+
+def published_as_two_pages(peer):
+    """Leaves the listings and the cache as 9d7d5af did, which took the thumbnail for a page. Returns its id."""
+    Path("scans").mkdir()
+    Path("scans/scan.tif").write_bytes(tiff_with("sized"))
+    peer.save(encoded(CROPPED, "TIFF"), name="scan.tif")
+    # Behind two pages it is still read as one.
+    thumbnail = peer.save(bytes(behind_two_pages()), name="scan.tif", page=3)
+    cache = Path.home() / ".cache/mosaic"
+    cache.mkdir(parents=True)
+    (cache / "published-files-2").touch()
+    return thumbnail
+
+
+def behind_two_pages():
+    return tiff_with("sized", save("two.tif", CROPPED, detailed(2)).read_bytes())
+
+
+def test_a_picture_whose_thumbnail_was_a_page_can_be_retouched(site):
+    peer = site.found(3)[0]
+    published_as_two_pages(peer)
+    peer.must("publish", "scans")
+    Path("scans/scan.tif").write_bytes(tiff_with("sized", encoded(rescan(CROPPED), "TIFF")))
+    peer.must("publish", "scans", "--replace")
+    assert peer.listings_of("scans/scan.tif")
+
+
+@open_bug("tiff-with-an-exif-thumbnail")
+def test_a_thumbnail_that_was_a_page_goes_with_its_file(site):
+    peer = site.found(3)[0]
+    thumbnail = published_as_two_pages(peer)
+    peer.must("publish", "scans", "--replace")
+    peer.run("remove", "scans")
+    assert not peer.has(thumbnail)
+
+
+@open_bug("tiff-with-an-exif-thumbnail")
+def test_a_thumbnail_behind_two_pages_is_no_page(site):
+    peer = site.found(3)[0]
+    Path("scan.tif").write_bytes(behind_two_pages())
+    peer.must("publish", "scan.tif")
+    assert len(peer.catalogue()) == 2
+
+
+@open_bug("tiff-with-an-exif-thumbnail")
+def test_a_thumbnail_and_metadata_are_no_damage(site):
+    peer = site.found(3)[0]
+    Path("scan.tif").write_bytes(tiff_with("metadata", tiff_with("exiv2")))
+    assert peer.run("publish", "scan.tif").returncode == 0

@@ -42,10 +42,9 @@ size_t remove_listing(PeerClient& peer, const Json& listing) {
 
 void withdraw_thumbnail(PeerClient& peer, const Json& listing) {
   try {
-    peer.call({.method = "PATCH",
+    peer.save({.method = "PATCH",
                .target = with_parameters("/v1/images/" + text_of(listing, "id"),
-                                         {{"name", text_of(listing, "name")}, {"thumbnail", std::string("false")}})},
-              "id");
+                                         {{"name", text_of(listing, "name")}, {"thumbnail", std::string("false")}})});
   } catch (const Rejected& rejected) {
     if (rejected.code != "not_found") {
       throw;
@@ -198,6 +197,7 @@ class FilePublish {
     for (const Page& page : seen_.pages) {
       if (!options_.dry_run) {
         published_.note_left(page.id, label_.name, false);
+        remember_texts(page);
       }
     }
     if (is_all_removed()) {
@@ -246,6 +246,18 @@ class FilePublish {
     for (const EarlierImage& image : seen_.earlier) {
       if (image.is_thumbnail_withdrawn) {
         published_.note_thumbnail(image.id(), true);
+      }
+    }
+  }
+
+  // Only once they are saved, or the repeat of a failed write would take them for cleared.
+  void remember_texts(const Page& page) {
+    if (page.stays_removed || page.other_listings.empty()) {
+      return;
+    }
+    for (const auto& [key, text] : kLabelTexts) {
+      if (!(label_.*text).value_or("").empty() || !inherited_text(page, key).empty()) {
+        published_.note_had_text(page.id, key);
       }
     }
   }
@@ -436,10 +448,11 @@ class FilePublish {
   // What the page has unless the user says otherwise.
   std::string inherited_text(const Page& page, const char* key) const {
     const std::vector<EarlierImage> predecessors = predecessors_of(page);
-    // An earlier version left a text empty where it had not moved it.
+    // An earlier version left a text empty where it had not moved it. So an empty one counts as cleared only if the
+    // cache has seen this listing, or the text in a file of the image.
     const bool source_was_never_given_it = page.is_listed() && text_of(page.source, key).empty() &&
-                                           published_.had_heard_of_before_upgrade(page.id) &&
-                                           published_.latest_state_with(page.id) == nullptr;
+                                           published_.state_listed_as(page.id, label_.name) == nullptr &&
+                                           !published_.has_had_text(page.id, key);
     const bool brings_texts = !page.source.is_null() && (predecessors.empty() || page.has_arrived) &&
                               (!page.predates_moves || text_of(page.listing, key).empty()) &&
                               !source_was_never_given_it;
@@ -567,7 +580,7 @@ class FilePublish {
     const bool has_no_thumbnail = !seen_.features.empty() && seen_.features[index].thumbnail.empty();
     const bool is_bare = has_no_thumbnail ? options_.no_thumbnails : withdraws(seen_.pages[index]);
     try {
-      const size_t replaced = worker_.peer.call(request_for(index, is_bare), "id").value("replaced", 0);
+      const size_t replaced = worker_.peer.save(request_for(index, is_bare)).value("replaced", 0);
       published_.note_saved(seen_.pages[index].id);
       if (restores_thumbnails_ || is_bare) {
         published_.note_thumbnail(seen_.pages[index].id, is_bare);

@@ -160,21 +160,38 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
   }
 }
 
-// A line break in a cell without quotes leaves two parts that fit into one row, of which only one names a file.
-void require_no_broken_rows(std::span<const CsvRow> table, size_t file_position) {
-  const auto names_a_file = [&](const CsvRow& row) {
-    return file_position < row.cells.size() && has_image_ending(row.cells[file_position]);
+// A line break in a cell without quotes leaves two parts, of which only one names a file. They fit into one row, unless
+// the cell has separators too. Returns the line of the part with the file, by that of the other.
+std::map<size_t, size_t> find_broken_rows(std::span<const CsvRow> table, size_t file_position) {
+  const auto file_of = [&](const CsvRow& row) {
+    return file_position < row.cells.size() ? row.cells[file_position] : "";
   };
+  const size_t width = table.front().cells.size();
+  std::map<size_t, size_t> lines;
   for (size_t index = 2; index < table.size(); ++index) {
     const CsvRow& first = table[index - 1];
     const CsvRow& second = table[index];
-    const bool fit = first.cells.size() + second.cells.size() - 1 <= table.front().cells.size();
-    const bool has_one_file = names_a_file(first) ? !names_a_file(second) : file_position > 0 && names_a_file(second);
-    if (fit && has_one_file && !is_header(first) && !is_header(second)) {
-      throw std::runtime_error(fmt::format(
-          "lines {} and {} may be one row; quote a cell that holds a line break, or delete a line that is no row",
-          first.line, second.line));
+    const bool first_has_file = has_image_ending(file_of(first));
+    if (is_header(first) || is_header(second) || first_has_file == has_image_ending(file_of(second))) {
+      continue;
     }
+    const bool fit = first.cells.size() + second.cells.size() - 1 <= width;
+    if (first_has_file && (fit || (first.cells.size() < width && !file_of(second).empty()))) {
+      lines.emplace(second.line, first.line);
+    } else if (!first_has_file && fit && file_position > 0) {
+      lines.emplace(first.line, second.line);
+    }
+  }
+  return lines;
+}
+
+// REQUIRES: the row names no file that exists.
+void require_whole(const ManifestRow& row) {
+  if (row.line_of_other_part > 0) {
+    throw std::runtime_error(fmt::format(
+        "lines {} and {} of the manifest may be one row; quote a cell that holds a line break, or delete a line that "
+        "is no row",
+        std::min(row.line, row.line_of_other_part), std::max(row.line, row.line_of_other_part)));
   }
 }
 
@@ -350,7 +367,10 @@ Manifest parse_manifest(std::string_view utf8) {
     }
   }
   require_no_surplus_cells(table.rows);
-  require_no_broken_rows(table.rows, positions.at(Column::file));
+  std::map<size_t, size_t> other_parts = find_broken_rows(table.rows, positions.at(Column::file));
+  for (ManifestRow& row : manifest.rows) {
+    row.line_of_other_part = other_parts[row.line];
+  }
   if (manifest.rows.empty()) {
     throw std::runtime_error("there is no row below the headings, and only files with a row are published");
   }
@@ -511,6 +531,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   };
   for (const ManifestRow& row : manifest.rows) {
     if (row.file.empty()) {
+      require_whole(row);
       problem(row, "the row names no file");
       continue;
     }
@@ -537,6 +558,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
                                files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
+      require_whole(row);
       problem(row, fmt::format("there is no file \"{}\"", row.file));
     } else if (fitting.empty() && lies_in_one_of(folders, path)) {
       problem(row, fmt::format(

@@ -16,6 +16,8 @@ struct ManifestRow {
   size_t line = 0;
   std::string file;
   LabelChange label;
+  // Unless there is such a file, a line break has cut it off the row in this line. 0 if no row suggests that.
+  size_t line_of_other_part = 0;
 };
 
 struct Manifest {
@@ -41,7 +43,8 @@ struct ManifestMatch {
 
 // A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after
 // the folder's own, or by the last part of its path alone. A row for a file that exists but is not among `files` is no
-// problem, unless it lies in one of the `folders` that they were found in.
+// problem, unless it lies in one of the `folders` that they were found in. Throws std::runtime_error if a line
+// break has cut a row in two.
 ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
                              std::span<const InputFile> files, std::span<const std::filesystem::path> folders = {});
 

@@ -11,6 +11,7 @@
 #include "app/client/token.h"
 #include "app/peer/addresses.h"
 #include "runtime/clock.h"
+#include "search/image_id.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -158,6 +159,14 @@ std::string PeerClient::download(std::string target, std::string_view kind, bool
                                                 options_.url, kind));
   }
   return std::move(response.body);
+}
+
+Json PeerClient::save(const ClientRequest& request) {
+  Json answer = call(request, "id");
+  if (!answer["id"].is_string() || !search::ImageId::parse(answer["id"].get<std::string>())) {
+    throw CommandError("no_answer", fmt::format("{} does not answer as a Mosaic peer does", options_.url));
+  }
+  return answer;
 }
 
 Json PeerClient::call(const ClientRequest& request, const char* field) {

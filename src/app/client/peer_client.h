@@ -67,6 +67,8 @@ class PeerClient {
   // The body of a 200 answer, which must have `field` if that is given, since a proxy may answer with JSON of its own.
   // Once it has returned or thrown, no try of a write to listings can override a later write.
   Json call(const ClientRequest& request, const char* field = nullptr);
+  // The same for a write whose answer must have an image's id, since a proxy may give one to the request.
+  Json save(const ClientRequest& request);
   // A file that is known to have come to its end, and that passes `is_whole`. `kind` names it in the error.
   std::string download(std::string target, std::string_view kind, bool (*is_whole)(std::string_view));
   Json get(std::string target) { return call({.target = std::move(target)}); }

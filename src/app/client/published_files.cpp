@@ -61,6 +61,7 @@ uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.
 uint64_t scans_mark_of(search::ImageId id) { return hash64("scans before " + id.text()); }
 uint64_t refusal_mark_of(const fs::path& file) { return hash64("refused", PublishedFiles::fingerprint(file)); }
 uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
+uint64_t text_mark_of(const std::string& id, const char* key) { return hash64(fmt::format("had {} {}", key, id)); }
 uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
 
 uint64_t departure_mark_of(const std::string& id, const std::string& name) {
@@ -382,6 +383,14 @@ void PublishedFiles::note_left(const std::string& id, const std::string& name, b
 
 bool PublishedFiles::has_left(const std::string& id, const std::string& name) const {
   return by_fingerprint_.contains(departure_mark_of(id, name));
+}
+
+void PublishedFiles::note_had_text(const std::string& id, const char* key) {
+  set_mark(text_mark_of(id, key), id, true);
+}
+
+bool PublishedFiles::has_had_text(const std::string& id, const char* key) const {
+  return by_fingerprint_.contains(text_mark_of(id, key));
 }
 
 void PublishedFiles::note_thumbnail(const std::string& id, bool is_withdrawn) {

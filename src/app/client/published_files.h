@@ -125,6 +125,11 @@ class PublishedFiles {
   void note_left(const std::string& id, const std::string& name, bool has_left);
   bool has_left(const std::string& id, const std::string& name) const;
 
+  // Nor does it tell a text that was cleared from one that an earlier version left behind under another name. `key` is
+  // one of kLabelTexts, which a file has had with the image.
+  void note_had_text(const std::string& id, const char* key);
+  bool has_had_text(const std::string& id, const char* key) const;
+
   // The network forgets a withdrawal with the image's last listing.
   void note_thumbnail(const std::string& id, bool is_withdrawn);
   bool was_withdrawn(const std::string& id) const;

@@ -71,8 +71,9 @@ async function writeWithin(milliseconds, method, path, options) {
   const header = notAfter(limit);
   try {
     const answer = await request(method, path, { ...options, headers: header ? { "Mosaic-Not-After": header } : {} });
-    // A proxy may answer with JSON of its own.
-    if (answer?.[method === "DELETE" ? "removed" : "id"] === undefined) throw unanswered("unreachable");
+    // A proxy may answer with JSON of its own, and give an id to the request.
+    const isOfAPeer = method === "DELETE" ? answer?.removed !== undefined : /^[0-9a-f]{32}$/.test(answer?.id);
+    if (!isOfAPeer) throw unanswered("unreachable");
     return answer;
   } catch (error) {
     if (header && error.mayBeUnderWay) {
