@@ -8,4 +8,17 @@ It failed in 10 of the tester's 10 runs, and in 5 of 7 with three peers on a. Tw
 
 **Cause, from reading the code.** `may_be_fault_of_judges` makes the two on b pass a probe first only if a third machine has a voter that is not suspended. The dead peer is suspended.
 
-**Test.** The first of `tests/bugs/test_bad_machine_of_two.py`, a shortened form of the tester's script, is an expected failure. It may pass, since it depends on the placement.
+**A failed attempt.** We let a suspended voter count as the third machine, provided that the judges have some other voter elsewhere to probe.
+In the simulator, a sound peer was suspended for all 6 seeds without that, and for none in 60 s with it. One slow peer was still suspended.
+But the rule binds both sides. The sound peers on a can probe only b's other peer, so they no longer convict either, and the network ends in [the other bug of two machines](bad-machine-of-two.md).
+
+| real peers on a, a, a, a, b, b and c, in 5 runs of 55 s each | as it is | with the attempt |
+| --- | --- | --- |
+| ranges that b still served at the end, of 16 | 2, by itself | 11 to 14, beside a |
+| runs with partial searches | 5 | 0 |
+| runs in which every publish was `busy`, with a deadline of 2 s | 0 | 5 |
+
+With two or three peers on a, in one run each, searches became complete, and publishes were `busy` either way.
+We left it out, since it stops all publishes where many succeed now, even when no range is served by a, b and b. We did not try letting the machine with more voters convict without a probe.
+
+**Test.** The first of `tests/bugs/test_bad_machine_of_two.py`, a shortened form of the tester's script, is an expected failure. It may pass, since it depends on the placement. It failed in our 5 runs, and passed in one with a sound line.

@@ -11,4 +11,4 @@ That leaves a first holder's strikes for batches, which convict in only some ran
 
 **No fix was tried.** With two machines, no probe tells which end of the path is at fault. A rule would have to choose a side, such as the one with more peers, and that changes who may be left with all the copies.
 
-**Test.** The second of `tests/bugs/test_bad_machine_of_two.py`, a shortened form of the tester's script, is an expected failure. It passes in some runs.
+**Test.** The second of `tests/bugs/test_bad_machine_of_two.py`, a shortened form of the tester's script, is an expected failure. It may pass. It failed in our 5 runs, and passed in one with a sound line.
