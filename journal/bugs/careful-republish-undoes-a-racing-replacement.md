@@ -1,14 +1,28 @@
-# A replacement with `unless_removed` can undo a replacement that it overlaps (open)
+# A replacement with `unless_removed` can undo a replacement that it overlaps (partly open)
 
 **Found by** the tester of the record of requests, a model.
 
 **How it showed.** A name lists an old image. One client replaces it by a new one, while another sends the old one again with `replace=true&unless_removed=true`. In either order the new one would remain.
 When they overlapped, both got 200 and the old one remained, in 31 of 40 races in each of the tester's two runs. With 1.5 s between them that never happened.
 
-**Cause,** by reading. `Publisher::is_superseded` lets the first count as having gone just before the second, though the second would then have been refused.
-If the first does take a turn, the second can still end it before its tombstone for the old image has arrived.
+**Cause.** `Publisher::is_superseded` let the first count as having gone just before the second, though the second would then have been refused.
+And if the first does take a turn, the second can still end it before its tombstone for the old image has arrived.
 
-**No fix was tried,** for lack of time. A winner would have to show that it has `unless_removed` and amends a listing, so that rivals take a turn. It would also have to give up on seeing a live namesake with a tombstone for its own listing.
-That second rule would stop a sync from [backing out](backing-out-of-a-replacement-loses-both.md) of an unfinished replacement, so it needs care.
+**Fix, in part.** A replacement with `unless_removed` whose image is listed already notes no claim, like one with `replaces=`. So it stands in for nobody, and its rivals take a turn.
+Of 76 simulated overlaps, 22 lose the new image without that rule, and 6 with it. The tester's script passed 6 runs of 40 races each.
 
-**Test.** `test_careful_republish_in_a_race.py`, the tester's script, is expected to fail where the two overlap.
+**What remains** is the second cause. Also, by reading: if the first has `unless_removed` too, its turn is [refused](careful-loser-of-a-race-is-refused.md), where it used to succeed in vain.
+
+**An attempt at the rest, which was not kept.** Once a replacement's tombstones are saved, no listing with `unless_removed` can follow them. So it then read the live listings that it had ended,
+and answered `busy` if one had survived with no claim and a tombstone for the new listing. None of 304 simulated overlaps lost the new image, nor did any of 120 races on real peers, and backing out still worked.
+
+But that is one more read in every replacement, which redraws the simulator's runs, and seed 5 of `--uneven` then failed. A machine was capped at 64,000 bytes a second, its peers were suspended only after 14 to 15 s,
+and a plain publish that began after 10 s missed its limit of 5 s. A plain publish does not make that read, so this seems to be a weakness of suspension that the new run merely met. There was no time to find its cause.
+
+**Weighed and not tried.** The second could give up on seeing a live namesake with a tombstone for its own listing, which needs no read. But it cannot tell a replacement that is under way from one that has failed,
+so a sync could no longer [back out](backing-out-of-a-replacement-loses-both.md) of one.
+
+**Cost.** The rival waits for a winner in vain before its turn. Racers that all bring the listed image with `unless_removed` each need a turn, so dozens of them may be `busy`; that was not measured. No format has changed.
+
+**Tests.** `OverlappingWrites.ARepublishThatMayUndoNoRemovalStandsInForNoReplacement`, with the mutation `careful-republish-stands-in`. `ARepublishThatMayUndoNoRemovalBacksOutOfAnUnfinishedReplacement` guards backing out.
+`ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement` shows what remains, and is skipped. `test_careful_republish_in_a_race.py`, the tester's script, may still fail.

@@ -102,12 +102,19 @@ struct Publisher::Job {
   Turn turn;
   // Of all its tries, once one has gone ahead.
   std::optional<dht::Version> first_claim;
+  // With `unless_removed`: the name listed this image when it began.
+  bool was_listed = false;
   bool has_rivals = false;
   bool ranges_tried = false;
   // A rival has done all that it would have, so it sends no listing.
   bool is_superseded = false;
   // The version of a removal that has overtaken its listing.
   std::optional<dht::Version> ended_at;
+
+  // A rival that went just before it would have left images that it spares, or made `unless_removed` refuse it.
+  bool can_stand_in() const {
+    return !only && !(edit.unless_removed && (was_listed || stored.version != dht::Version::none));
+  }
 
   // Whether all would be as it is now if this replacement had taken its turn just before the winner.
   bool leaves_no_trace_on(const Winner& winner) const {
@@ -314,8 +321,9 @@ Task<Outcome<Published>> Publisher::draft_and_save(vision::Features features, Jo
       co_return record.failure();
     }
     const OwnState& own = record->own;
-    if ((own.removed || own.name_removed) &&
-        std::ranges::none_of(own.listings, [&](const OwnListing& any) { return any.label.name == job.edit.name; })) {
+    job.was_listed =
+        std::ranges::any_of(own.listings, [&](const OwnListing& any) { return any.label.name == job.edit.name; });
+    if ((own.removed || own.name_removed) && !job.was_listed) {
       co_return Failure{Failure::Kind::not_found,
                         "this listing was removed; leave out unless_removed to bring it back"};
     }
@@ -544,8 +552,9 @@ Task<Outcome<dht::Version>> Publisher::announce_replacement(Job* job) {
           job->replaced.versions.emplace(image, dht::Version{static_cast<uint64_t>(tombstone) - 1});
         }
       }
-      job->turn =
-          job->only ? Turn() : Turn{*claim, job->edit.left_out(), !job->record.thumbnail.empty(), job->brought_detail};
+      job->turn = job->can_stand_in()
+                      ? Turn{*claim, job->edit.left_out(), !job->record.thumbnail.empty(), job->brought_detail}
+                      : Turn();
       co_return version;
     }
     // The later claimant may yet fail, so this one must try again. The pause grows until rivals no longer collide.

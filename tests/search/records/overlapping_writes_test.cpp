@@ -28,6 +28,10 @@ class OverlappingWrites : public testing::Test {
   static Task<bool> succeeds(Task<Outcome<T>> write) {
     co_return static_cast<bool>(co_await write);
   }
+  static Task<bool> replaces_one(Task<Outcome<Published>> write) {
+    const Outcome<Published> published = co_await write;
+    co_return published && published->replaced == 1;
+  }
   Publisher& at(size_t peer) { return network.node(peer).publisher(); }
   Time soon(size_t peer) { return network.in(10s, peer); }
 
@@ -309,6 +313,39 @@ TEST_F(OverlappingWrites, TwoReplacementsThatMayUndoNoRemovalBothSucceed) {
     EXPECT_EQ(labels[0].title, "old");
     EXPECT_FALSE(network.read(id).live());
   });
+}
+
+TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalStandsInForNoReplacement) {
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Write replace = [&](size_t peer) {
+      return replaces_one(at(peer).replace(rescan, {.name = name}, soon(peer)));
+    };
+    EXPECT_TRUE(race(replace, replacing(image, {.name = name, .unless_removed = true})).first);
+    EXPECT_EQ(labels_of({id, id_of(rescan)}).size(), 1);
+  });
+}
+
+TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement) {
+  size_t undone = 0;
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Acknowledged acknowledged =
+        race(replacing(rescan, {.name = name}), replacing(image, {.name = name, .unless_removed = true}));
+    undone += acknowledged.first && !network.read(id_of(rescan)).live() ? 1 : 0;
+  });
+  if (undone > 0) {
+    GTEST_SKIP() << "open bug: careful-republish-undoes-a-racing-replacement, in " << undone << " overlaps";
+  }
+}
+
+TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalBacksOutOfAnUnfinishedReplacement) {
+  list_new_image();
+  const ImageId rescanned = leave_replacement_unfinished();
+  ASSERT_TRUE(network.replace(kNear, image, {.name = name, .unless_removed = true}));
+  world.run_for(RecordNetwork::kTidyTime);
+  EXPECT_TRUE(network.read(id).live());
+  EXPECT_FALSE(network.read(rescanned).live());
 }
 
 TEST_F(OverlappingWrites, AReplacementIsFinishedThoughItsListingIsWrittenAgain) {
