@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -335,6 +336,37 @@ TEST_F(RebuiltWordTest, ARetiredWordSendsOnAPeerThatHasNotHeardOfThat) {
   const dht::WriteResult result = network.world.run(network.peer(client).dht.write(std::move(batch), {}));
   ASSERT_EQ(result.refusals.size(), 1);
   EXPECT_EQ(Ending::parse(result.refusals.front().reason)->plan, plan);
+}
+
+// Whether the only copy outside one machine has all its postings throughout the fill that follows an absence.
+bool keeps_postings_after_absence(uint64_t seed, bool splits_meanwhile) {
+  constexpr size_t kLone = 4;
+  constexpr size_t kPostings = 2000;
+  IndexNetwork network(seed, 6, kManual, kLone);
+  Random& random = network.world.random();
+  network.publish(random_codes(kPostings, random), 200);
+  network.settle();
+  network.cut_power(kLone);
+  network.cut_power(kLone + 1);
+  network.settle();
+  if (splits_meanwhile) {
+    network.begin_proposal(0, {plan_by(Rule::split, kFirstWord, random)});
+  }
+  network.settle();
+  network.start(kLone);
+  const auto lacks_some = [&] { return network.peer(kLone).store.totals().postings < kPostings; };
+  EXPECT_FALSE(lacks_some());
+  return !network.world.run_until(lacks_some, 60s);
+}
+
+// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
+TEST(Handover, TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatSplitInItsAbsence) {
+  EXPECT_TRUE(keeps_postings_after_absence(1, false));
+  bool stays = true;
+  for (uint64_t seed = 1; seed <= 10 && stays; ++seed) {
+    stays = keeps_postings_after_absence(seed, true);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
 }
 
 TEST(Audit, CountsWhatHoldersReallyStore) {

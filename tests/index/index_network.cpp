@@ -14,8 +14,8 @@ constexpr dht::Version kPublished{1};
 constexpr dht::Version kRemoved{2};
 constexpr Duration kWritePatience = 2min;
 
-dht::Options dht_options(simulated::World& world, size_t number) {
-  dht::Options options{.machine = "m" + std::to_string(number)};
+dht::Options dht_options(simulated::World& world, size_t number, size_t peers_together) {
+  dht::Options options{.machine = "m" + std::to_string(number < peers_together ? 0 : number)};
   for (size_t contact = 0; contact < 3; ++contact) {
     options.contacts.push_back(world.host(contact).address());
   }
@@ -50,12 +50,12 @@ Task<std::vector<std::optional<storage::Nearest>>> IndexPeer::look_up(std::vecto
   co_return answers;
 }
 
-IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options)
-    : world(seed), options_(options), peers_(peer_count) {
+IndexNetwork::IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together)
+    : world(seed), options_(options), peers_together_(peers_together), peers_(peer_count) {
   for (size_t number = 0; number < peer_count; ++number) {
     world.add_host();
   }
-  dht::Options founder = dht_options(world, 0);
+  dht::Options founder = dht_options(world, 0, peers_together_);
   founder.founding_peers = peer_count;
   peers_[0] = std::make_unique<IndexPeer>(world.host(0), founder, options_);
   for (size_t number = 1; number < peer_count; ++number) {
@@ -93,7 +93,8 @@ void IndexNetwork::cut_power(size_t number) {
 }
 
 void IndexNetwork::start(size_t number) {
-  peers_[number] = std::make_unique<IndexPeer>(world.host(number), dht_options(world, number), options_);
+  peers_[number] =
+      std::make_unique<IndexPeer>(world.host(number), dht_options(world, number, peers_together_), options_);
 }
 
 dht::Key IndexNetwork::begin_publish(size_t via, std::vector<vision::Code> codes) {

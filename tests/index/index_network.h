@@ -26,8 +26,8 @@ struct IndexPeer {
 
 class IndexNetwork {
  public:
-  // Returns once every peer is ready.
-  IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options);
+  // Returns once every peer is ready. The first `peers_together` share a machine.
+  IndexNetwork(uint64_t seed, size_t peer_count, IndexOptions options, size_t peers_together = 1);
 
   IndexPeer& peer(size_t number) { return *peers_.at(number); }
   std::vector<size_t> running() const;
@@ -61,6 +61,7 @@ class IndexNetwork {
   Task<> publishing(size_t via, dht::Key image, std::vector<vision::Code> codes);
 
   IndexOptions options_;
+  size_t peers_together_;
   std::vector<std::unique_ptr<IndexPeer>> peers_;
   TaskScope publishes_;
   TaskScope proposals_;

@@ -62,6 +62,16 @@ TEST(StoreSurplus, APowerCutBeforeTheSyncLosesNothingElse) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
 }
 
+// The same open bug. The log hands a long list to the disk in parts.
+TEST(StoreSurplus, AKillBeforeTheSyncLosesNothingElse) {
+  StoreRig rig(1, {.min_free_bytes = 0});
+  rig.save_images(kWord, 1000, 20);
+  ASSERT_EQ(every_third_entry(rig).erase(*rig.store, {}, std::nullopt), Surplus::Outcome::erased);
+  rig.restart();
+  const bool stays = std::ranges::includes(rig.contents(), rig.model);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
+}
+
 TEST(StoreSurplus, NothingGoesIfTheRestCouldNotBeStoredAgain) {
   StoreOptions options = small_files();
   options.max_disk_bytes = uint64_t{2} << 20;

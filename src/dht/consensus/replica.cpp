@@ -50,6 +50,7 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     whole_through_ = earlier->whole_through();
     predates_run_ = earlier->predates_run_;
     is_leftover_ = earlier->is_leftover_;
+    has_abandoned_pruning_ = earlier->has_abandoned_pruning_ && !earlier->is_whole();
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
@@ -193,6 +194,12 @@ void Replica::begin_pruning() {
   note_deletion();
   is_leftover_ = false;
   holding_.arrivals.emplace();
+}
+
+void Replica::abandon_pruning() {
+  has_abandoned_pruning_ = true;
+  // It may have acknowledged writes, so only a new admission can erase the copy.
+  ask_for_refill();
 }
 
 void Replica::note_damage() {

@@ -138,6 +138,9 @@ class Replica {
   bool is_pruning() const { return holding_.arrivals.has_value(); }
   void begin_pruning();
   void end_pruning() { holding_.arrivals.reset(); }
+  // For want of room. It asks for a new admission, and this copy is not pruned again.
+  void abandon_pruning();
+  bool has_abandoned_pruning() const { return has_abandoned_pruning_; }
   // The hashes of the entries that it has been sent in this admission. It may have acknowledged one that another holder
   // has yet to get. REQUIRES: `is_pruning`.
   const std::unordered_set<uint64_t>& arrivals() const { return *holding_.arrivals; }
@@ -208,6 +211,7 @@ class Replica {
   bool intact_ = true;
   bool predates_run_ = false;
   bool is_leftover_ = false;
+  bool has_abandoned_pruning_ = false;
 };
 
 }  // namespace mosaic::dht

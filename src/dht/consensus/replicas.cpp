@@ -143,7 +143,8 @@ void Replicas::adopt_if_newer(const Config& config) {
     if (!config.lists(context_.self) && must_keep_stale_copy(context_, config)) {
       replica.keep_stale_copy();
       replica.set_leftover(false);
-    } else if (must_keep_lone_copy(context_, config) && can_prune(context_, config)) {
+    } else if (must_keep_lone_copy(context_, config) && can_prune(context_, config) &&
+               !replica.has_abandoned_pruning()) {
       replica.begin_pruning();
     } else {
       give_up_copy(replica);

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "dht/common_wire.h"
-#include "dht/consensus/lone_copies.h"
 #include "dht/entry_hash.h"
 
 namespace mosaic::dht {
@@ -276,8 +275,14 @@ Task<bool> Difference::prune(Config config, transport::Contact from, Pruning& pr
     }
     const auto reply =
         co_await context_.rpc.ask<wire::DifferenceReply>(from, method::kDifference, request, kPageTimeout);
-    Replica* replica = reply ? take(config, from, reply->verdict(), reply->entries()) : nullptr;
+    // It stops well before its pages make the peer full, which would then keep all its stale copies unserved.
+    const bool has_room = context_.store.room_bytes() > 0;
+    Replica* replica = reply ? take(config, from, reply->verdict(), has_room ? reply->entries() : "") : nullptr;
     if (replica == nullptr || replica->damaged()) {
+      co_return false;
+    }
+    if (!has_room) {
+      replica->abandon_pruning();
       co_return false;
     }
     if (reply->has_resume()) {
@@ -305,12 +310,8 @@ bool Difference::erase(Replica& replica, Surplus& surplus, std::optional<Key> un
   const Surplus::Outcome outcome = surplus.erase(context_.store, replica.arrivals(), unfinished);
   if (outcome == Surplus::Outcome::lost) {
     replica.note_damage();
-  } else if (outcome == Surplus::Outcome::no_room && !must_keep_lone_copy(context_, replica.config())) {
-    // The next admission erases the whole copy.
-    replica.ask_for_refill();
   } else if (outcome == Surplus::Outcome::no_room) {
-    context_.store_was_full_at = context_.now();
-    replica.set_unfit(context_.store_is_failing());
+    replica.abandon_pruning();
   }
   return outcome == Surplus::Outcome::erased;
 }

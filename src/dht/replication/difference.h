@@ -30,7 +30,7 @@ class Difference {
                                      wire::Position* cursor = nullptr);
   // Takes all of a serving holder's entries, page by page, and erases here those that it lacks, unless they have
   // arrived in this admission. So the copy never lacks an acknowledged entry that it had. Returns whether it reached
-  // the end. What it changes is not synced. REQUIRES: the replica `is_pruning`.
+  // the end. Without room it abandons the pruning. What it changes is not synced. REQUIRES: the replica `is_pruning`.
   Task<bool> prune(Config config, transport::Contact from, Pruning& pruning);
   // Takes the holder's recent batches of epoch `since` and later that this peer lacks, and returns the last reply. What
   // it stores is not synced.

@@ -56,7 +56,10 @@ Surplus::Outcome Surplus::erase(Store& store, Range range, const Part& part, con
     bytes += batch.bytes().size();
   }
   // A store that has failed or stalled refuses even an empty batch.
-  if (bytes > 0 && (store.bytes_until_full() < kRoomForEachByte * bytes || !store.apply({}))) {
+  if (bytes > 0 && !store.apply({})) {
+    return Outcome::postponed;
+  }
+  if (store.bytes_until_full() < kRoomForEachByte * bytes) {
     return Outcome::no_room;
   }
   store.drop(range);

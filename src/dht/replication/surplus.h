@@ -16,8 +16,10 @@ class Surplus {
 
   enum class Outcome : uint8_t {
     erased,
-    // The store could not take the rest again, so nothing more was dropped.
+    // The rest would not fit again, so nothing more was dropped.
     no_room,
+    // The store has failed or stalled, so nothing more was dropped.
+    postponed,
     // It refused the rest after the drop.
     lost,
   };

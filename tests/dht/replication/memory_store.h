@@ -18,7 +18,7 @@ class MemoryStore final : public Store {
   MemoryStore(Clock& clock, Contents& contents) : clock_(clock), contents_(contents) {}
 
   bool apply_from_reserve(const Batch& batch) override { return apply(batch); }
-  uint64_t bytes_until_full() const override { return room_bytes(); }
+  uint64_t bytes_until_full() const override { return full ? 0 : bytes_left; }
   bool needs_room(const Batch& batch) override {
     for (const Entry& entry : batch) {
       if (!takes_deletions || !entry.value.empty()) {
@@ -66,7 +66,7 @@ class MemoryStore final : public Store {
     return bytes;
   }
 
-  uint64_t room_bytes() const override { return full ? 0 : uint64_t{1} << 40; }
+  uint64_t room_bytes() const override { return full || nearly_full ? 0 : bytes_left; }
   void on_loss(std::function<void(Range)> handler) override { on_loss_ = std::move(handler); }
 
   void put_note(std::string_view name, std::string_view value) override {
@@ -83,6 +83,10 @@ class MemoryStore final : public Store {
   }
 
   bool full = false;
+  // It asks for no more ranges, but still takes entries.
+  bool nearly_full = false;
+  // What it reports, however much it stores.
+  uint64_t bytes_left = uint64_t{1} << 40;
   bool fails_syncs = false;
   // Even when it is full.
   bool takes_deletions = false;

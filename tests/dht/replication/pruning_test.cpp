@@ -83,6 +83,13 @@ class Pruning : public ::testing::Test {
     }
   }
 
+  // The copy may be erased first.
+  void expect_filled() {
+    network.world.run_for(120s);
+    EXPECT_TRUE(serves(kWord));
+    EXPECT_TRUE(lone.disk.entries == live);
+  }
+
   TestNetwork network{std::vector<std::string>{"A", "A", "A", "A", "B", "C"}};
   TestPeer& lone = network.peers[4];
   decltype(MemoryStore::Contents::entries) live;
@@ -92,6 +99,35 @@ class Pruning : public ::testing::Test {
 TEST_F(Pruning, ErasesWhatWasForgottenAndNothingElse) {
   lone.start();
   expect_pruned();
+}
+
+TEST_F(Pruning, GivesWayToAFillIfAListCannotBeRewritten) {
+  lone.start();
+  lone.running->store.bytes_left = 2'500'000;
+  expect_filled();
+}
+
+TEST_F(Pruning, GivesWayToAFillBeforeThePeerIsFull) {
+  lone.start();
+  run_until([&] { return lone.disk.entries.size() < stale_size; });
+  lone.running->store.nearly_full = true;
+  const auto lacks_list = [&] { return lone.running->store.bytes_in(Range::around(kWord, 63)) < 100'000; };
+  for (int step = 0; step < 30'000 && !lacks_list(); ++step) {
+    network.world.run_for(2ms);
+  }
+  EXPECT_TRUE(lacks_list());
+  expect_filled();
+}
+
+TEST_F(Pruning, KeepsTheCopyOfAPeerThatBecomesFull) {
+  lone.start();
+  run_until([&] { return lone.disk.entries.size() < stale_size; });
+  lone.running->store.full = true;
+  network.world.run_for(60s);
+  EXPECT_TRUE(std::ranges::includes(lone.disk.entries, live));
+  EXPECT_FALSE(serves(kWord));
+  lone.running->store.full = false;
+  expect_filled();
 }
 
 TEST_F(Pruning, StartsOverAfterACrash) {
