@@ -228,10 +228,10 @@ These changed with the repair after a `recover`.
 | test | change | why |
 | --- | --- | --- |
 | `test_a_removal_by_name_can_be_repeated_after_recover` | It is no longer expected to fail. It waits for a healthy network in place of 35 s, removes all 100 names and not only those that it finds, and searches at once. | [a fix](bugs/revived-images-cannot-be-removed-by-name.md) |
-| the mutation `finisher-takes-version` | It makes the same change to a line that has been rewritten. | the same fix |
 | `AfterRecovery.TheCatalogueShowsTheTextsThatTheRecordHas` | As `TheCatalogueKeepsTextsThatTheRecordHasLost`, it asserts the opposite. | It asserted [a bug](bugs/repair-erases-the-last-copy-of-texts.md). |
 | `ALostRecordLeavesNeitherEntryNorPostings` and `ARevivedImageIsListedAndHasItsPostings` | They are renamed, and their checks that the catalogue agrees with the records are expected to fail. The first also requires that the lost entries stay. Three mutations of the removed code give way to two new ones. | weaker: [that part was undone](bugs/catalogue-differs-from-records-after-recover.md) |
-| `TheRepairIsNotRepeatedAfterARestart` | Its bait is a stray posting, since no repair touches a stray entry now. | as strict |
+| `TheRepairIsNotRepeatedAfterARestart` | Its bait is a listing that is later than its entry, since no repair touches a stray entry now. | as strict |
+| the checks of postings in `AfterRecovery`, `NoLiveImageLosesAPostingMeanwhile` and four mutations | Deleted with the code that they tested. `test_a_removal_after_recover_and_sync_deletes_all_postings` is expected to fail again. | weaker: [that part was undone](bugs/repair-fills-disks.md) |
 
 These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-core-for-a-fault.md). Their writer, a model, gives the verdicts.
 

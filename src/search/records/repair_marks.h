@@ -12,8 +12,7 @@
 
 namespace mosaic::search {
 
-// A range takes them in this order.
-enum class RepairStep : uint8_t { names, catalogue, postings, leftovers, moved_leftovers };
+enum class RepairStep : uint8_t { names, catalogue };
 
 class RepairMarks {
  public:
@@ -31,12 +30,10 @@ class RepairMarks {
 
   // Waits until names lead to all live listings again. False if the deadline passed.
   Task<bool> await_names(Time deadline);
-  // Whether each range that was ever rebuilt has saved its records' postings again, at the present level.
-  Task<bool> are_postings_saved(Time deadline);
 
  private:
   // Asks only the ranges that have yet to say yes.
-  Task<bool> have_all_taken(RepairStep step, dht::Era least_era, Time deadline);
+  Task<bool> have_all_taken(RepairStep step, Time deadline);
 
   Clock& clock_;
   dht::Dht& dht_;

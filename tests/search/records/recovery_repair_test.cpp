@@ -10,7 +10,6 @@ namespace mosaic::search {
 namespace {
 
 constexpr size_t kOurs = RecordNetwork::kOurs;
-constexpr size_t kPostingsPerImage = 20;
 constexpr Duration kRepairTime = 3min;
 
 std::string name_of(uint32_t number) { return "n" + std::to_string(number); }
@@ -134,15 +133,6 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     EXPECT_EQ(network.postings_stored(), 0);
   }
 
-  void expect_all_postings(const std::vector<uint32_t>& numbers) {
-    for (const uint32_t number : numbers) {
-      const Outcome<index::Audit> audit = world.run(node().audit(id_of(made_up_image(number)), soon()));
-      ASSERT_TRUE(audit) << audit.failure().message;
-      EXPECT_EQ(audit->min_copies, 3);
-    }
-    EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
-  }
-
   RecordNetwork network{GetParam()};
   simulated::World& world = network.world;
   dht::Range doomed;
@@ -153,12 +143,11 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
 
 TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameAtOnce) { expect_removal_by_name(revive()); }
 
-TEST_P(AfterRecovery, ARevivedImageHasItsPostings) {
+TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameLater) {
   const std::vector<uint32_t> numbers = revive();
   world.run_for(kRepairTime);
   // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(numbers)), "listed()");
-  expect_all_postings(numbers);
   expect_removal_by_name(numbers);
 }
 
@@ -205,16 +194,15 @@ TEST_P(AfterRecovery, AnImageWhoseEntryWasLostCanBeRemovedByNameAtOnce) {
   expect_removal_by_name(numbers);
 }
 
-TEST_P(AfterRecovery, LostEntriesAndPostingsAreSavedAgain) {
+TEST_P(AfterRecovery, LostEntriesAreSavedAgain) {
   doomed = range_of(index::kFirstWord);
   const std::vector<uint32_t> numbers = publish(false, true);
   lose_doomed_range();
   world.run_for(kRepairTime);
   EXPECT_EQ(listed(), names_of(numbers));
-  expect_all_postings(numbers);
 }
 
-TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
+TEST_P(AfterRecovery, ALostRecordLeavesItsEntry) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> kept = publish(false, false);
   const std::vector<uint32_t> lost = publish(true, false);
@@ -223,7 +211,6 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   EXPECT_EQ(listed().size(), kept.size() + lost.size());
   // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(kept)), "listed()");
-  expect_all_postings(kept);
 
   EXPECT_FALSE(counts_as_removed(lost[0]));
   EXPECT_TRUE(network.publish(asked, made_up_image(lost[0]), {.name = name_of(lost[0]), .unless_removed = true}));
@@ -232,34 +219,33 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   EXPECT_EQ(network.list(asked).size(), kept.size() + lost.size() - 1);
 }
 
-TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
-  doomed = range_apart_from_postings();
-  std::vector<uint32_t> numbers;
-  for (int batch = 0; batch < 12; ++batch) {
-    std::ranges::copy(publish(true, false), std::back_inserter(numbers));
-  }
-  set_back([] {});
-  const auto postings = [&] { return node().store().totals().postings; };
-  asked = *std::ranges::max_element(survivors, {},
-                                    [&](size_t peer) { return network.node(peer).store().totals().postings; });
-  ASSERT_TRUE(world.run_until([&] { return postings() == kPostingsPerImage * numbers.size(); }));
-  EXPECT_FALSE(world.run_until([&] { return postings() < kPostingsPerImage * numbers.size(); }, kRepairTime));
-}
-
 TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
   doomed = range_of(index::kFirstWord);
   const std::vector<uint32_t> numbers = publish(false, false);
   lose_doomed_range();
   world.run_for(kRepairTime);
-  // A repair would erase this posting, which has no record.
-  ASSERT_TRUE(world.run(node().index().save(doomed.last(), dht::just_after(dht::Version::none),
-                                            std::vector<storage::PostingValue>(1), {}, {.deadline = soon()})));
+  // Only a repair would enter this listing, since it is marked as done.
+  const ImageId id = id_of(made_up_image(numbers.front()));
+  const StoredListing listing = network.stored_at(survivors.front(), id).listings.at(0);
+  const std::string name = layout::slot_name(layout::kListingKind, id, listing.slot);
+  const std::string value = node().store().get(id.key, name).value_or(storage::StoredValue()).value;
+  const dht::Version later = dht::just_after(dht::just_after(listing.version));
+  dht::Batch bait;
+  bait.add({id.key, name, later, value});
+  bait.add({id.key, layout::slot_name(layout::kDoneKind, id, listing.slot), later, {}});
+  for (const size_t peer : survivors) {
+    ASSERT_TRUE(network.node(peer).store().apply(bait));
+  }
+  world.run_for(5s);
   for (const size_t peer : survivors) {
     network.crash(peer);
     network.start(peer);
   }
   world.run_for(kRepairTime);
-  EXPECT_EQ(network.postings_stored(), 3 * ((kPostingsPerImage * numbers.size()) + 1));
+  const std::vector<CatalogueItem> items = network.list(asked);
+  const auto item = std::ranges::find(items, id, &CatalogueItem::id);
+  ASSERT_NE(item, items.end());
+  EXPECT_LT(item->version, later);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AfterRecovery, testing::Values(1, 2, 3));
