@@ -255,6 +255,7 @@ These parts of the README's known issues have no expected failure:
 | known issue | test |
 | --- | --- |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
+| [stores that swell](bugs/repair-fills-disks.md) after a `recover` | None. It was found too late. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 | [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |
 | [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |

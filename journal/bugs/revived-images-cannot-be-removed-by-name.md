@@ -15,7 +15,7 @@ Its intents have the era's lowest version, so they beat what the lost holders wr
 
 | fault | now |
 | --- | --- |
-| It missed words that were being handed over. | Postings are left to a sync. Sending them all again [filled disks](repair-fills-disks.md). |
+| It missed words that were being handed over. | Postings are left to a sync. Sending them all again [seemed to fill disks](repair-fills-disks.md). |
 | A replacement before the repair missed the revived image. | It waits. |
 | An image whose record was lost stayed in the catalogue. | It [still does](catalogue-differs-from-records-after-recover.md). |
 | It ran after every start, and in any range past 1,000 epochs, and crowded thin lines. | It runs once for each recovery, and its marks move with the ranges. |
