@@ -336,5 +336,12 @@ def test_a_recovery_soon_after_a_start_asks_every_running_peer(site, seconds):
     if returner.run("recover", "--accept-data-loss").returncode != 0:
         time.sleep(10)
         returner.must("recover", "--accept-data-loss")
-    until(lambda: not returner.tally(saved)["unsure"], 30)
-    assert returner.tally(saved) == {"found": 100}, [peer.status()["health"] for peer in newer]
+    tallies = []
+
+    def is_sure():
+        tallies.append(returner.tally(saved))
+        return not tallies[-1]["unsure"]
+
+    until(is_sure, 30)
+    assert tallies[-1] == {"found": 100}, [peer.status()["health"] for peer in newer]
+    assert not any(tally["missing"] for tally in tallies)
