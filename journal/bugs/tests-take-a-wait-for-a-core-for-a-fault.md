@@ -1,6 +1,6 @@
 # Tests failed when their peers had to wait for a core
 
-**Found by** the fixer of tests that fail now and then, a model. CI had failed once, and its output was lost. **We do not know that any of these was that failure.**
+**Found by** the fixer of tests that fail now and then, a model. CI had failed once, and its output was lost. **We do not know that any of these was that failure.** [A late tombstone](late-tombstone-undoes-a-backing-out.md), found afterwards, is likelier.
 
 **What ran.** The tests of a2ceed9 on seven cores, 16 to 60 at once. That is several times the load of CI, and at times the cores were saturated.
 
