@@ -36,10 +36,25 @@ Forgotten postings can then come back, though no search returns their images. No
   the tester of the pruning aimed two at that moment, and searches then missed 157 and 137 of 200 images. Closing that needs a log frame that does both, which is a new format.
   `StoreSurplus.APowerCutBeforeTheSyncLosesNothingElse` and `StoreSurplus.AKillBeforeTheSyncLosesNothingElse` are expected to fail.
 - If a word has split during the absence, the fill brings its ending, which erases its list, before the ranges of the new words are filled. The same tester found 3 and 18 of 80 images missing from searches,
-  though their records were there. The simulator shows the same loss of postings after an absence of under an hour, with no pruning. A fix must hold back an ending until other ranges are filled, and was not tried.
+  though their records were there. The simulator shows the same loss of postings after an absence of under an hour, with no pruning. Holding back the ending does not help, and the repair after `recover` puts the postings back: see below.
   `Handover.TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatSplitInItsAbsence` is expected to fail.
 - A peer that abandons its pruning erases the copy before its fill. The two tests `Pruning.GivesWayToAFill…` require that.
 - If no holder serves and none is a listed disk, there is nothing to prune by. The copy is then a leftover as before, and is erased once enough listed disks answer. This comes from reading the code, and has no test.
+
+**Failed attempt for words that split.** A fixer, a model, had the fill of a lone copy leave out final endings for good, which keeps the list longer than any real fix could. The test of this case then passed its check, since it counts stored postings.
+But lookups gained next to nothing. In the simulator, on ten seeds, the large machine was lost at two moments, and all 2,000 postings were looked up after a forced recovery, without the repair from records:
+
+| the large machine is lost | found without the change | found with it |
+| --- | --- | --- |
+| when the returning peer has heard of the split, 1 to 148 ms after its start | 0, though all are stored | the same |
+| when its count of postings first changes, 3.1 to 3.5 s after its start | 0 to 1,294 | the same on nine seeds, and 602 instead of 0 on one |
+
+So the erasing is not the main cause. The peer knows of the split seconds before its fill, and from then on lookups ask the new words. No change to the order of the fill can close that gap.
+The old list would have to be handed over again after the recovery, and it may hold postings that were removed during the absence. The change was dropped.
+
+The repair after `recover` already writes those postings again from the records, but only once the network can save writes. The tester's script ends with one peer, which cannot.
+In three runs of it on real peers, all 80 records were there, and searches with a fifth of the descriptors missed 5, 17 and 22 images, and as many 100 s later. In four more runs, three new peers were started after the `recover`.
+Searches missed 0, 3, 12 and 15 images before that, and none within 20 s after it. For over 10 s of that time the health was `healthy` while images were missing. These runs are not among the tests.
 
 **Tests.** `Spread.TheOnlyOldCopyOutsideOneMachineStaysOnAFullPeer`, `Spread.OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing` and `test_losing_one_machine_of_three_loses_nothing_after_a_long_absence`.
 For the pruning: `Spread.TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill` and `test_losing_one_machine_of_three_loses_nothing_while_old_copies_are_filled`, which both failed without it,
