@@ -240,7 +240,7 @@ These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-cor
 | all with the mark `needs_prompt_cores` | They run at a higher priority than other tests. | As strict: their own limits, timing and workload are the same. |
 | `test_backing_out.py`, `test_a_removal_by_name_passes_beside_a_publish_that_full_peers_refuse` | They fill until publishes are refused for lack of room, where any `busy` was enough. | stricter |
 | `test_a_recovery_soon_after_a_start_asks_every_running_peer` | It judges the first round of searches that is complete, within the same 30 s, and not a further one. That further one had 1 unsure answer of 100, in one run. | Stricter on wrong answers, since no earlier round may miss an image. It no longer needs two complete rounds in a row. |
-| `test_the_old_image_stays_though_the_finisher_was_away` | It is expected to fail sometimes, for [an open bug](bugs/late-tombstone-undoes-a-backing-out.md). | Weaker: it no longer guards the check of the lease. |
+| `test_the_old_image_stays_though_the_finisher_was_away` | It is expected to fail sometimes, for [an open bug](bugs/late-tombstone-undoes-a-backing-out.md). | Weaker, but `DeposedFinisher.BeginsNoTombstoneWithoutItsLease` now guards the check of the lease. |
 | the fixture of `Server` | It can stop serving before its end. | as strict |
 
 One changed with [a region on a blank page](bugs/region-of-a-plain-sheet.md), soon after it was written. The verdict is by a model that did not write it.

@@ -18,4 +18,4 @@ It now also needs its lease. Of 15 runs since, 14 passed and one missed its set-
 
 **Cost.** If a client gives up while the postings are saved, both images show until the holder finishes, which it begins after 20 s.
 
-**Tests.** `TidyingWithoutAWord.AReplacementWhoseImageIsRemovedWhileItWaitsEndsNoOther`, `AbandonedWrites.AReplacementEndsNothingOnceItsImageIsRemoved` and `tests/bugs/test_backing_out.py`.
+**Tests.** `TidyingWithoutAWord.AReplacementWhoseImageIsRemovedWhileItWaitsEndsNoOther`, `DeposedFinisher.BeginsNoTombstoneWithoutItsLease`, `AbandonedWrites.AReplacementEndsNothingOnceItsImageIsRemoved` and `tests/bugs/test_backing_out.py`.
