@@ -242,6 +242,7 @@ These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-cor
 | `test_a_recovery_soon_after_a_start_asks_every_running_peer` | It judges the first round of searches that is complete, within the same 30 s, and not a further one. That further one had 1 unsure answer of 100, in one run. | Stricter on wrong answers, since no earlier round may miss an image. It no longer needs two complete rounds in a row. |
 | `test_the_old_image_stays_though_the_finisher_was_away` | It is expected to fail sometimes, for [an open bug](bugs/late-tombstone-undoes-a-backing-out.md). | Weaker, but `DeposedFinisher.BeginsNoTombstoneWithoutItsLease` now guards the check of the lease. |
 | the fixture of `Server` | It can stop serving before its end. | as strict |
+| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | If the replacement has been finished after all, it requires the new image alone, with the old title, and is skipped. That used to fail its set-up. It no longer reads the removal's count, but still reads the catalogue after it. | By the lead. The same check where its premise holds. |
 
 One changed with [a region on a blank page](bugs/region-of-a-plain-sheet.md), soon after it was written. The verdict is by a model that did not write it.
 
