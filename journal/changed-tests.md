@@ -228,10 +228,11 @@ These changed with the repair after a `recover`.
 | test | change | why |
 | --- | --- | --- |
 | `test_a_removal_by_name_can_be_repeated_after_recover` | It is no longer expected to fail. It waits for a healthy network in place of 35 s, removes all 100 names and not only those that it finds, and searches at once. | [a fix](bugs/revived-images-cannot-be-removed-by-name.md) |
+| the mutation `finisher-takes-version` | It makes the same change to a line that has been rewritten. | the same fix |
 | `AfterRecovery.TheCatalogueShowsTheTextsThatTheRecordHas` | As `TheCatalogueKeepsTextsThatTheRecordHasLost`, it asserts the opposite. | It asserted [a bug](bugs/repair-erases-the-last-copy-of-texts.md). |
 | `ALostRecordLeavesNeitherEntryNorPostings` and `ARevivedImageIsListedAndHasItsPostings` | They are renamed, and their checks that the catalogue agrees with the records are expected to fail. The first also requires that the lost entries stay. Three mutations of the removed code give way to two new ones. | weaker: [that part was undone](bugs/catalogue-differs-from-records-after-recover.md) |
-| `TheRepairIsNotRepeatedAfterARestart` | Its bait is a listing that is later than its entry, since no repair touches a stray entry now. | as strict |
-| the checks of postings in `AfterRecovery`, `NoLiveImageLosesAPostingMeanwhile` and four mutations | Deleted with the code that they tested. `test_a_removal_after_recover_and_sync_deletes_all_postings` is expected to fail again. | weaker: [that part was undone](bugs/repair-fills-disks.md) |
+| `TheRepairIsNotRepeatedAfterARestart` | Its bait is a stray posting, since no repair touches a stray entry now. `TheCatalogueIsNotRepairedAgainAfterARestart` is new beside it. | as strict |
+| the checks of postings in `AfterRecovery`, `NoLiveImageLosesAPostingMeanwhile`, `test_a_removal_after_recover_and_sync_deletes_all_postings` and four mutations | They were deleted or expected to fail while their code was out, and are back unchanged. | as strict: [that code was restored](bugs/repair-fills-disks.md) |
 
 These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-core-for-a-fault.md). Their writer, a model, gives the verdicts.
 
@@ -258,7 +259,7 @@ These parts of the README's known issues have no expected failure:
 | known issue | test |
 | --- | --- |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
-| [stores that swell](bugs/repair-fills-disks.md) after a `recover` | None. It was found too late. |
+| [catalogue entries that wait for postings](bugs/repair-fills-disks.md) after a `recover` | None. The tester's script watched a step that has been removed. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 | [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |
 | [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |

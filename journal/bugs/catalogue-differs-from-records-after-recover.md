@@ -10,4 +10,4 @@ The [manual](../../docs/running-a-peer.md) says what to do about each. A removal
 **A failed attempt.** The [repair](revived-images-cannot-be-removed-by-name.md) first overwrote such entries from the records. That [erased the last copy of their texts](repair-erases-the-last-copy-of-texts.md), which was worse, and was undone.
 A fix would have to keep what the entry says while it stops listing it, and carry later texts and removals back into the record.
 
-**Tests.** `AfterRecovery.ALostRecordLeavesItsEntry` and `ARevivedImageCanBeRemovedByNameLater` each have a check that is expected to fail.
+**Tests.** `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `ARevivedImageHasItsPostings` each have a check that is expected to fail.

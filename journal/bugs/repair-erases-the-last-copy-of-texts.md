@@ -9,10 +9,10 @@ Before the repair existed, 10 of them kept their texts.
 
 **The same mistake elsewhere,** found by reading. The repair, and the finisher, entered a listing of an earlier era at a version above all that the catalogue had. A record that was set back so overwrote later texts, a later listing or a removal.
 
-**Fix.** The step that struck entries is gone, and a catalogue entry always has its listing's own version. What is left of the repair only adds intents, and entries that the catalogue has missed.
+**Fix.** The step that struck entries is gone, and a catalogue entry always has its listing's own version. Of the other steps, one adds intents, one saves postings, and the last two erase postings that no record wants. Those come from the picture, and hold no text.
 
 **Not chosen.** Keeping the label in a struck entry, for a sync to read, needs a new kind of answer. Overwriting only removals needs a read for each listing, and drops the only note of what to remove again. There was no time to have either tested.
 
-**Cost.** The catalogue [can again differ from the records](catalogue-differs-from-records-after-recover.md).
+**Cost.** The catalogue [can again differ from the records](catalogue-differs-from-records-after-recover.md). Steps 3 to 5 of the repair are now numbered 2 to 4 in its marks.
 
-**Tests.** `test_texts_after_recover.py` is the tester's script. In the simulator there are `AfterRecovery.ALostRecordLeavesItsEntry` and `TheCatalogueKeepsTextsThatTheRecordHasLost`. The mutation is `repair-overwrites-later-texts`.
+**Tests.** `test_texts_after_recover.py` is the tester's script. In the simulator there are `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `TheCatalogueKeepsTextsThatTheRecordHasLost`. The mutation is `repair-overwrites-later-texts`.

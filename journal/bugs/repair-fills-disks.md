@@ -1,17 +1,21 @@
-# The repair after `recover` filled disks, and held up the catalogue
+# The repair after `recover` fills disks, and holds up the catalogue (open)
 
-**Found by** the tester of that repair, a model. It came with [the repair](revived-images-cannot-be-removed-by-name.md), and was in no release.
+**Found by** the tester of that repair, a model. It came with [the repair](revived-images-cannot-be-removed-by-name.md), and was in no earlier release.
 
-**How it showed.** Three of four peers at about 70% of `--max-disk` died, and three joined after `recover`. The stores grew to about 80%, and the health was `unavailable` for lack of room, once for 65 s. No publish of the tester's was refused.
-With 4,000 images and a distant peer, part of the catalogue's repair was also late, once by over 150 s.
+**How it showed.** Three of four peers at about 70% of `--max-disk` died, and three joined after `recover`. The stores grew to about 80%, and the health was `unavailable` for lack of room, once for 65 s. No publish of the tester's was refused, and nothing was lost.
+With 4,000 images and a distant peer, part of the catalogue's repair was also late, once by over 150 s, when the tester stopped waiting. That was the step that struck lost listings, which [is gone](repair-erases-the-last-copy-of-texts.md).
 
-**Cause,** by reading. The repair wrote every posting again at a new version, and the old copies stay until a merge. A range that a peer took over meanwhile had its catalogue repaired only after all that peer's postings.
+**Cause,** by reading. The repair writes every posting again at a new version, and the old copies stay until a merge. A range that a peer takes over meanwhile has its catalogue repaired only after all that peer's postings, at ten images a second at most.
+So a live image whose entry was lost can stay unlisted for that long, which has not been seen.
 
-**An attempt that proved nothing.** Each peer paused while its own store was over half full. A stricter form of the tester's script, which polls four times a second from the join on, still saw a lack of room in 4 of 5 runs. So the steps were taken out.
+**An attempt that proved nothing.** Each peer paused while its own store was over half full. A stricter form of the tester's script, which polls four times a second from the join on, still saw a lack of room in 4 of 5 runs.
+
+**A removal that was undone.** The steps that save and erase postings were then taken out, which left lost postings to [a sync](sync-after-recover-says-unchanged.md).
 Only then was the control run: on a loaded machine that form also fails without any repair (3 of 3 runs at a2ceed9), and without these steps (3 of 4). So stores also swell for another reason, which is unknown, and the repair's share rests on the tester's two pairs of runs.
 
-**What was done.** The steps that saved and erased postings are gone. A sync [puts back lost postings](sync-after-recover-says-unchanged.md), as it did before them.
+The steps were put back unchanged, since the old bug is worse. Without them, complete searches miss live images after a `recover` and nothing says so.
+In [one such case](old-lone-copy-is-erased-before-its-fill.md) they missed up to 15 of 80 before the repair could run, and none within 20 s once it could. [A lost record's postings](postings-outlive-a-lost-record.md) also stayed on disk for good.
 
-**Cost.** [A lost record's postings](postings-outlive-a-lost-record.md) stay on disk again. An image whose postings were lost is missed until it is synced or published again.
+**Not tried.** The tester suggested a loop of its own for the catalogue's step, like that for names.
 
-**Test.** None. The stricter script cannot tell the programs apart.
+**Test.** `test_stores_at_two_thirds_of_their_limit_keep_room_after_recover` is the tester's script with an assertion. It is expected to fail, and did in 3 of 5 runs. It cannot tell the two causes of swelling apart. The catalogue's delay has no test.

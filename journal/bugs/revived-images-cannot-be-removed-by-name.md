@@ -8,14 +8,14 @@ For 22 of them, a new removal by name was 404, and searches went on returning th
 **Cause.** A recovery sets some ranges back and leaves others alone, and nothing compared them afterwards. The record returned with its mark of being done, and the catalogue kept the first removal.
 The same gap had other forms: a live image whose catalogue entry or postings were lost, and an entry whose record was lost, or had older texts.
 
-**Fix.** A recovery now starts a new *era* of the range's epochs, which every peer sees in its routes. Each first holder then [repairs](../../docs/formats/records.md#after-a-recovery) catalogues from its records.
-Its intents have the era's lowest version, so they beat what the lost holders wrote and lose to any removal since, in any order. Removals by name and replacements wait until every range has announced its names.
+**Fix.** A recovery now starts a new *era* of the range's epochs, which every peer sees in its routes. Each first holder then [repairs](../../docs/formats/records.md#after-a-recovery) catalogues and postings from its records.
+Its intents and postings have the era's lowest version, so they beat what the lost holders wrote and lose to any removal since, in any order. Removals by name and replacements wait until every range has announced its names.
 
 **An earlier attempt, whose code was lost,** also audited records. Its testers found four faults, which shaped this one.
 
 | fault | now |
 | --- | --- |
-| It missed words that were being handed over. | Postings are left to a sync. Sending them all again [seemed to fill disks](repair-fills-disks.md). |
+| It missed words that were being handed over. | Every posting is sent again, by the way that a publish takes. |
 | A replacement before the repair missed the revived image. | It waits. |
 | An image whose record was lost stayed in the catalogue. | It [still does](catalogue-differs-from-records-after-recover.md). |
 | It ran after every start, and in any range past 1,000 epochs, and crowded thin lines. | It runs once for each recovery, and its marks move with the ranges. |
@@ -23,7 +23,7 @@ Its intents have the era's lowest version, so they beat what the lost holders wr
 **A mistake on the way.** A lost image's entry was first struck as a removal. A sync then skipped its file, which `test_a_sync_after_recover_puts_lost_images_back` caught. Striking it with a value of its own [erased its texts](repair-erases-the-last-copy-of-texts.md), so it is now left alone.
 
 **Cost.**
-- After any recovery, all intents and catalogue entries are sent once more. This was not measured in a large network.
+- After any recovery, all postings of the network are written once more, in the background. A peer sends at most ten images a second, and pauses for as long as each took. This was not measured in a large network. It [needs room](repair-fills-disks.md).
 - Removals by name and replacements wait, or are `busy`, until every range has a first holder that has announced its names. Each peer asks every range once for each recovery, at its first such request.
 - A range that lives through 65,536 epochs starts a needless repair. From a range's 200th recovery on there is none, nor after a recovery by an earlier version.
 - There is a new read service, a new kind of entry and a new note.

@@ -17,5 +17,7 @@ inline Era era_of(Epoch epoch) { return static_cast<Era>(epoch >> kEpochBitsWith
 inline Epoch first_epoch_of(Era era) { return Epoch{era} << kEpochBitsWithinEra; }
 // Above every version of an earlier era. It and the one just after it are below all that are handed out in this one.
 inline Version dawn_of(Era era) { return Version{uint64_t{first_epoch_of(era)} << kTicketBits}; }
+// Just below the dawn, and still above all that were handed out before. REQUIRES: era > 0.
+inline Version eve_of(Era era) { return Version{static_cast<uint64_t>(dawn_of(era)) - 1}; }
 
 }  // namespace mosaic::dht

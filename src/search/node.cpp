@@ -18,7 +18,7 @@ struct Node::Parts {
         catalogues(dht.reads(), store),
         finisher(runtime, dht, store, index),
         repair_marks(runtime.clock, dht, store),
-        recovery_repair(runtime, dht, store, repair_marks),
+        recovery_repair(runtime, dht, store, index, repair_marks),
         publisher(runtime, dht, index, records, catalogues, repair_marks, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);

@@ -6,13 +6,12 @@ from pathlib import Path
 import numpy as np
 
 from .images import clustered
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import kill, settle, statuses
 from .timing import until
 
 
 @takes_minutes(3)
-@open_bug("postings-outlive-a-lost-record", sometimes=True)
 def test_a_removal_after_recover_and_sync_deletes_all_postings(site):
     survivor, *others = peers = site.found(9, "--split-at", 600)
     Path("scans").mkdir()

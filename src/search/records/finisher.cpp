@@ -403,7 +403,8 @@ Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {
     co_return false;
   }
   // At the body's own version: finishing another's publish must not outrank a removal that came after it.
-  co_return co_await index_.save(id.key, stored.version, postings_of(stored.body), *filing, while_leading(id.key));
+  const dht::Version version = stored.version_of_postings(era_at(id.key));
+  co_return co_await index_.save(id.key, version, postings_of(stored.body), *filing, while_leading(id.key));
 }
 
 Task<bool> Finisher::save_as_they_stand(StoredRecord record, std::vector<StoredListing> listings) {
@@ -463,6 +464,11 @@ Task<bool> Finisher::save_everywhere(dht::Batch batch) {
 
 Task<bool> Finisher::save(dht::Batch batch, dht::WriteOptions options) {
   co_return (co_await dht_.write(std::move(batch), std::move(options))).status == dht::WriteResult::Status::saved;
+}
+
+dht::Era Finisher::era_at(dht::Key key) const {
+  const dht::RouteRow* route = dht_.directory().routes().find(key);
+  return dht::era_of(dht_.leads(key).value_or(route != nullptr ? route->epoch : 0));
 }
 
 dht::WriteOptions Finisher::while_leading(dht::Key key) const {

@@ -59,6 +59,7 @@ class Finisher {
   Task<bool> save_everywhere(dht::Batch batch);
   Task<bool> save_in_turn(std::vector<dht::Batch> batches);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
+  dht::Era era_at(dht::Key key) const;
   dht::WriteOptions while_leading(dht::Key key) const;
 
   Runtime& runtime_;

@@ -15,14 +15,15 @@ namespace {
 constexpr size_t kPostingsPerTurn = 256;
 constexpr Duration kPauseBetweenTurns = 4ms;
 
-struct Turn {
+struct Findings {
   std::map<dht::Key, std::vector<index::FoundPosting>> leftovers_by_image;
   // The name at which the word's next turn begins.
   std::optional<std::string> next;
 };
 
-Turn find_leftovers(storage::DiskStore& store, index::Word word, std::string_view from) {
-  Turn turn;
+Findings find_leftovers(storage::DiskStore& store, index::Word word, std::string_view from,
+                        const DeadBelow& dead_below) {
+  Findings turn;
   std::vector<storage::Posting> postings;
   store.scan(word, from, word, [&](const dht::Entry& entry) {
     const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
@@ -34,32 +35,31 @@ Turn find_leftovers(storage::DiskStore& store, index::Word word, std::string_vie
     return posting && !turn.next;
   });
   for (const storage::Posting& posting : postings) {
-    if (posting.value && posting.version < cleaned_at(store, posting.id.image)) {
+    if (posting.value && posting.version < dead_below(posting.id.image)) {
       turn.leftovers_by_image[posting.id.image].push_back({posting.id.ordinal, posting.value->code, word});
     }
   }
   return turn;
 }
 
-// False if the word has no leftovers.
-Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* index, index::Word word) {
+}  // namespace
+
+Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* index, index::Word word,
+                      DeadBelow dead_below) {
   bool found = false;
   for (std::optional<std::string> from = std::string(1, storage::kPostingKind); from;) {
-    Turn turn = find_leftovers(*store, word, *from);
+    Findings turn = find_leftovers(*store, word, *from, dead_below);
     from = std::move(turn.next);
     std::vector<Task<bool>> erasures;
     for (auto& [image, postings] : turn.leftovers_by_image) {
       found = true;
-      erasures.push_back(
-          index->erase_found(image, cleaned_at(*store, image), std::move(postings), {.background = true}));
+      erasures.push_back(index->erase_found(image, dead_below(image), std::move(postings), {.background = true}));
     }
     co_await when_all(*clock, std::move(erasures));
     co_await Sleep(*clock, kPauseBetweenTurns);
   }
   co_return found;
 }
-
-}  // namespace
 
 Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index) {
   // Handovers move postings, so only a pass that finds nothing is the last.
@@ -74,7 +74,8 @@ Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, i
     }
     again = false;
     for (const storage::ListSummary& list : store->lists_in(dht::Range{})) {
-      again |= co_await sweep_word(clock, store, index, list.word);
+      again |= co_await sweep_word(clock, store, index, list.word,
+                                   [store](dht::Key image) { return cleaned_at(*store, image); });
     }
   }
 }

@@ -109,7 +109,7 @@ Task<bool> RepairMarks::await_names(Time deadline) {
     if (wanted <= (note == store_.notes().end() ? 0 : ByteReader(note->second).read<uint64_t>())) {
       co_return true;
     }
-    if (co_await have_all_taken(RepairStep::names, deadline)) {
+    if (co_await have_all_taken(RepairStep::names, 0, deadline)) {
       store_.put_note(kNamesNote, bytes_of(wanted));
     } else if (clock_.now() + kPollPause >= deadline) {
       co_return false;
@@ -119,11 +119,13 @@ Task<bool> RepairMarks::await_names(Time deadline) {
   }
 }
 
-Task<bool> RepairMarks::have_all_taken(RepairStep step, Time deadline) {
+Task<bool> RepairMarks::are_postings_saved(Time deadline) { return have_all_taken(RepairStep::postings, 1, deadline); }
+
+Task<bool> RepairMarks::have_all_taken(RepairStep step, dht::Era least_era, Time deadline) {
   const uint64_t wanted = level();
   std::vector<std::pair<dht::Range, dht::Era>> open;
   visit_routes(dht_.directory().routes(), dht::Range{}, [&](dht::Range range, dht::Era era) {
-    if (!taken_.contains({step, range})) {
+    if (era >= least_era && !taken_.contains({step, range})) {
       open.emplace_back(range, era);
     }
   });

@@ -12,7 +12,8 @@
 
 namespace mosaic::search {
 
-enum class RepairStep : uint8_t { names, catalogue };
+// A range takes them in this order.
+enum class RepairStep : uint8_t { names, catalogue, postings, leftovers, moved_leftovers };
 
 class RepairMarks {
  public:
@@ -30,10 +31,12 @@ class RepairMarks {
 
   // Waits until names lead to all live listings again. False if the deadline passed.
   Task<bool> await_names(Time deadline);
+  // Whether each range that was ever rebuilt has saved its records' postings again, at the present level.
+  Task<bool> are_postings_saved(Time deadline);
 
  private:
   // Asks only the ranges that have yet to say yes.
-  Task<bool> have_all_taken(RepairStep step, Time deadline);
+  Task<bool> have_all_taken(RepairStep step, dht::Era least_era, Time deadline);
 
   Clock& clock_;
   dht::Dht& dht_;

@@ -1,10 +1,12 @@
 // A record as one holder's store has it. This is the only place that decides whether a listing is live.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "dht/era.h"
 #include "search/records/layout.h"
 #include "storage/disk_store.h"
 
@@ -38,6 +40,9 @@ struct StoredListing {
 struct StoredBody {
   dht::Version version{};
   Body body;
+
+  // If it is from before its range's era, the words may have the tombstones of a clean-up that the record has lost.
+  dht::Version version_of_postings(dht::Era era) const { return std::max(version, dht::dawn_of(era)); }
 };
 
 // Damaged entries look missing, so make sure afterwards that this peer still serves the key.

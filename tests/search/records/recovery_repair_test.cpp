@@ -10,6 +10,7 @@ namespace mosaic::search {
 namespace {
 
 constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr size_t kPostingsPerImage = 20;
 constexpr Duration kRepairTime = 3min;
 
 std::string name_of(uint32_t number) { return "n" + std::to_string(number); }
@@ -133,6 +134,15 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     EXPECT_EQ(network.postings_stored(), 0);
   }
 
+  void expect_all_postings(const std::vector<uint32_t>& numbers) {
+    for (const uint32_t number : numbers) {
+      const Outcome<index::Audit> audit = world.run(node().audit(id_of(made_up_image(number)), soon()));
+      ASSERT_TRUE(audit) << audit.failure().message;
+      EXPECT_EQ(audit->min_copies, 3);
+    }
+    EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
+  }
+
   RecordNetwork network{GetParam()};
   simulated::World& world = network.world;
   dht::Range doomed;
@@ -143,11 +153,12 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
 
 TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameAtOnce) { expect_removal_by_name(revive()); }
 
-TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameLater) {
+TEST_P(AfterRecovery, ARevivedImageHasItsPostings) {
   const std::vector<uint32_t> numbers = revive();
   world.run_for(kRepairTime);
   // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(numbers)), "listed()");
+  expect_all_postings(numbers);
   expect_removal_by_name(numbers);
 }
 
@@ -194,15 +205,16 @@ TEST_P(AfterRecovery, AnImageWhoseEntryWasLostCanBeRemovedByNameAtOnce) {
   expect_removal_by_name(numbers);
 }
 
-TEST_P(AfterRecovery, LostEntriesAreSavedAgain) {
+TEST_P(AfterRecovery, LostEntriesAndPostingsAreSavedAgain) {
   doomed = range_of(index::kFirstWord);
   const std::vector<uint32_t> numbers = publish(false, true);
   lose_doomed_range();
   world.run_for(kRepairTime);
   EXPECT_EQ(listed(), names_of(numbers));
+  expect_all_postings(numbers);
 }
 
-TEST_P(AfterRecovery, ALostRecordLeavesItsEntry) {
+TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> kept = publish(false, false);
   const std::vector<uint32_t> lost = publish(true, false);
@@ -211,6 +223,7 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntry) {
   EXPECT_EQ(listed().size(), kept.size() + lost.size());
   // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(kept)), "listed()");
+  expect_all_postings(kept);
 
   EXPECT_FALSE(counts_as_removed(lost[0]));
   EXPECT_TRUE(network.publish(asked, made_up_image(lost[0]), {.name = name_of(lost[0]), .unless_removed = true}));
@@ -219,7 +232,37 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntry) {
   EXPECT_EQ(network.list(asked).size(), kept.size() + lost.size() - 1);
 }
 
+TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
+  doomed = range_apart_from_postings();
+  std::vector<uint32_t> numbers;
+  for (int batch = 0; batch < 12; ++batch) {
+    std::ranges::copy(publish(true, false), std::back_inserter(numbers));
+  }
+  set_back([] {});
+  const auto postings = [&] { return node().store().totals().postings; };
+  asked = *std::ranges::max_element(survivors, {},
+                                    [&](size_t peer) { return network.node(peer).store().totals().postings; });
+  ASSERT_TRUE(world.run_until([&] { return postings() == kPostingsPerImage * numbers.size(); }));
+  EXPECT_FALSE(world.run_until([&] { return postings() < kPostingsPerImage * numbers.size(); }, kRepairTime));
+}
+
 TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
+  doomed = range_of(index::kFirstWord);
+  const std::vector<uint32_t> numbers = publish(false, false);
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  // A repair would erase this posting, which has no record.
+  ASSERT_TRUE(world.run(node().index().save(doomed.last(), dht::just_after(dht::Version::none),
+                                            std::vector<storage::PostingValue>(1), {}, {.deadline = soon()})));
+  for (const size_t peer : survivors) {
+    network.crash(peer);
+    network.start(peer);
+  }
+  world.run_for(kRepairTime);
+  EXPECT_EQ(network.postings_stored(), 3 * ((kPostingsPerImage * numbers.size()) + 1));
+}
+
+TEST_P(AfterRecovery, TheCatalogueIsNotRepairedAgainAfterARestart) {
   doomed = range_of(index::kFirstWord);
   const std::vector<uint32_t> numbers = publish(false, false);
   lose_doomed_range();
