@@ -12,6 +12,7 @@
 
 **A gap,** found by the tester of the clients' fixes, a model: a gateway's `{"id": "req-81"}` still passed. All clients now need an id of 32 hexadecimal digits, so a gateway's id of just that form still passes.
 We tried to demand the image's own id in the commands, and gave that up: the tests' stand-in for a peer cannot compute it from features.
+The last tester of the clients, a model, showed that gap with the form of nginx's `$request_id`. No further field can be required, since a peer's answer to a plain publish has only `id`. It has an expected failure.
 
 **What cannot be told.** A vocabulary that is cut exactly between two records, by a proxy which then states the shorter length. It is a valid, smaller seed.
 

@@ -64,8 +64,26 @@ Ten failed, and all ten did the same before the fix: in nine a new picture took 
 
 **Cost.** Without the cache, a cleared text cannot be told from one that was never moved. It now returns if its picture goes back to a chosen name that still has it. That is an expected failure, which passed before.
 
-**Open,** each with an expected failure. All were there before this fix, and none was tried, since they lose nothing.
+**Open,** each with an expected failure. All were there before this fix, and none was tried, since they seemed to lose nothing.
 
 - A picture that goes back to a path from before the upgrade, which no sync has seen with another since, keeps that listing's texts, also one that was cleared under a later name.
 - Once the cache is lost, nothing shows that a picture has left its old name. If the user chose that name, a new picture there passes for its rescan, and takes its texts.
 - It does so too if the picture went to another folder before the first sync after the upgrade, even if that folder was synced first.
+
+## Corrections that lie under a later name
+
+**Found by** the last tester of the clients, a model, with 9d7d5af itself. The first of those open cases does lose something. A picture whose texts were corrected under its later name went back to its first,
+and had the old texts again. When a new picture took the later name, `--replace` ended the only listing with the corrections, and exited 0.
+
+**Cause.** The rule for stranded texts asked only whether a listing that stays has some text.
+
+**Fix, of that removal alone.** When a sync first meets a picture at a path from before the upgrade, the cache notes each name under which this version has listed it with other texts. Such a name ends only once a listing that stays has the same texts, or by the advice for stranded texts.
+
+**Failed attempt.** Keeping the name if it is the image's latest listing. The sync after a rename writes the picture's own listing, so it never is.
+
+**Tests.** `test_a_name_with_corrected_texts_stays…`. Its plain case failed without the fix, and with that attempt.
+
+**Cost.** One line in the cache for such a name. It also stays if the picture is later given yet other texts, until the user follows the advice.
+
+**Open,** each with an expected failure. The picture still gets the old texts. If it moves to the later name again, it brings them along, and they overwrite the corrections. The note is also lost with the cache, which has no test.
+We did not change which texts a sync writes, since such changes have caused new losses before.

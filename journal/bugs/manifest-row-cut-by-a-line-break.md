@@ -14,3 +14,6 @@ Now a row whose file exists is never a part, and a part need not fit if the row 
 **Tests.** `tests/bugs/test_broken_rows.py`. Five cases failed without their fix, and two are controls.
 
 **Cost.** A note or subheading that fits into the row beside it, or follows a short one, now stops the whole table, where it failed alone.
+
+**Open,** found by the last tester of the clients, a model. So does a row for a missing file without a picture's ending, such as `2.jgp`, after a short row. It looks just like a second part with a comma, and to accept that would publish wrong rights.
+The refusal stays, and now also advises correcting the file's name. It has an expected failure.

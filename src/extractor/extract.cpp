@@ -80,10 +80,14 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
   // A page that is blank as a whole may have a small picture, which shows only in the region. So does the
   // grain of paper, hence a later page that is not blank comes first.
   std::optional<vision::Features> region_of_blank_page;
+  bool has_rival_region = false;
   const auto describe_page = [&] {
     std::optional<vision::Features> whole = features_of(picture, reading);
-    if (!whole && has_region && !region_of_blank_page) {
-      region_of_blank_page = as_query(file, picture, {.paging = paging()}, reading);
+    if (!whole && has_region && !has_rival_region) {
+      if (std::optional<vision::Features> region = as_query(file, picture, {.paging = paging()}, reading)) {
+        has_rival_region = region_of_blank_page.has_value();
+        region_of_blank_page = std::move(region);
+      }
     }
     return whole;
   };
@@ -97,6 +101,11 @@ std::optional<vision::Features> features_of(std::string_view file, vision::Readi
     }
     picture = read(page);
     features = describe_page();
+  }
+  if (!features && has_rival_region) {
+    throw Refused(
+        Refused::Kind::no_features,
+        "every page is nearly blank, and several have some detail in the region; choose a page by its number");
   }
   if (!features) {
     return region_of_blank_page;

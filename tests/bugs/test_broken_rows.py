@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from .marks import open_bug
 from .pictures import picture, save
 
 
@@ -34,3 +35,12 @@ def test_a_short_row_may_name_a_picture_without_an_ending(site):
     Path("list.csv").write_text("file,title,url,rights\n1.jpg,A\nscan0002,B\n")
     peer.run("publish", "scans", "--manifest", "list.csv")
     assert sorted(listing["title"] for listing in peer.catalogue()) == ["A", "B"]
+
+
+@open_bug("manifest-row-cut-by-a-line-break")
+def test_a_mistyped_row_after_a_short_one_fails_alone(site):
+    peer, *_ = site.found(3)
+    save("scans/1.jpg", picture(1)), save("scans/2.jpg", picture(2))
+    Path("list.csv").write_text("file,title,url,rights\n1.jpg,A\n2.jgp,B,,CC0\n")
+    peer.run("publish", "scans", "--manifest", "list.csv")
+    assert [listing["title"] for listing in peer.catalogue()] == ["A"]

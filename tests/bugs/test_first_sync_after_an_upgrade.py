@@ -374,3 +374,44 @@ def test_a_new_picture_takes_no_texts_of_one_that_left_the_folder_before_the_fir
     peer.must("publish", "archive")
     image = peer.ask("publish", save("scans/1.jpg", picture(2)).parent, "--replace")["files"][0]["id"]
     assert titles_of(peer, image) == {""}
+
+
+def returned_after_a_correction(earlier, *options):
+    save("scans/1.jpg", picture(1))
+    earlier.sync("1.jpg", title="Old", rights="CC0")
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    image = earlier.sync("2.jpg")
+    earlier.upgrade()
+    earlier.peer.must("publish", "scans")
+    earlier.peer.must("publish", "scans", "--title", "Corrected", "--rights", "Reserved")
+    Path("scans/2.jpg").rename("scans/1.jpg")
+    earlier.peer.must("publish", "scans", *options)
+    return image
+
+
+@pytest.mark.parametrize("options", [[], ["--url", "https://example.org/"]], ids=["plain", "with another text"])
+def test_a_name_with_corrected_texts_stays_until_its_picture_is_given_them(earlier, options):
+    peer = earlier.peer
+    image = returned_after_a_correction(earlier, *options)
+    save("scans/2.jpg", picture(2))
+    for _ in range(2):
+        assert "keeps" in peer.must("publish", "scans", "--replace").stdout
+    assert "Corrected" in titles_of(peer, image)
+    assert {one["title"] for one in peer.catalogue() if one["id"] != image} == {""}
+    peer.must("publish", "scans/1.jpg", "--title", "Corrected", "--rights", "Reserved")
+    assert "keeps" not in peer.must("publish", "scans", "--replace").stdout
+    assert titles_of(peer, image) == {"Corrected"}
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_corrected_texts_return_with_their_picture(earlier):
+    returned_after_a_correction(earlier)
+    assert texts(earlier.peer)["1.jpg"] == {"title": "Corrected", "rights": "Reserved"}
+
+
+@open_bug("first-sync-after-an-upgrade-loses-texts")
+def test_corrected_texts_outlast_a_second_return(earlier):
+    image = returned_after_a_correction(earlier)
+    Path("scans/1.jpg").rename("scans/2.jpg")
+    earlier.peer.must("publish", "scans")
+    assert "Corrected" in titles_of(earlier.peer, image)

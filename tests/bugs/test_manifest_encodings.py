@@ -111,3 +111,12 @@ def test_a_row_with_few_signs_of_another_encoding_is_not_garbled(site):
     Path("m.csv").write_bytes("file,title\r\na.jpg,风景\r\n".encode("gbk") + "b.jpg,Москва\r\n".encode())
     peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", "gbk")
     assert set(titles(peer)) <= {"风景", "Москва"}
+
+
+@open_bug("manifest-in-two-encodings")
+def test_a_sound_row_that_looks_like_utf8_is_read(site):
+    peer, *_ = site.found(3)
+    save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
+    Path("m.csv").write_bytes("file,title\r\na.jpg,Léto\r\nb.jpg,PĂŞUNE\r\n".encode("windows-1250"))
+    peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", "windows-1250")
+    assert titles(peer) == ["Léto", "PĂŞUNE"]

@@ -33,3 +33,16 @@ def test_a_region_passes_over_a_scanned_blank_page(site):
     paper = np.random.default_rng(1).normal(235, 2, (3508, 2480)).clip(0, 255).astype("uint8")
     save("doc.tif", Image.fromarray(paper).convert("RGB"), page)
     assert "page 2 of 2" in peer.must("search", "doc.tif", "--region", "0.15,0.1,0.35,0.2").stderr
+
+
+def test_the_grain_of_a_blank_page_is_not_searched_in_place_of_a_plain_sheet(site):
+    peer, *_ = site.found(3)
+    stamp = detailed(1).convert("L").resize(STAMP)
+    image = peer.ask("publish", save("stamp.png", stamp))["files"][0]["id"]
+    sheet = Image.new("L", (SIDE, SIDE), 128)
+    sheet.paste(stamp, (SIDE // 2, SIDE // 2))
+    paper = Image.fromarray(np.random.default_rng(1).normal(235, 2, (3508, 2480)).clip(0, 255).astype("uint8"))
+    save("sheet.tif", paper, sheet, compression="tiff_adobe_deflate")
+    search = ("search", "sheet.tif", "--region", REGION, "--deadline-ms", 20000)
+    assert "choose a page" in peer.run(*search).stderr
+    assert image in peer.run(*search, "--page", 2).stdout

@@ -230,12 +230,25 @@ class FilePublish {
     return ids;
   }
 
+  void remember_corrections(const Page& page) {
+    for (const Json& other : page.other_listings) {
+      const auto is_left_behind = [&](const char* key) {
+        return !text_of(other, key).empty() && text_of(other, key) != inherited_text(page, key);
+      };
+      if (page.predates_moves && published_.state_listed_as(page.id, other["name"]) != nullptr &&
+          std::ranges::any_of(texts_left_out(label_), is_left_behind)) {
+        published_.note_corrections(page.id, other["name"]);
+      }
+    }
+  }
+
   void remember_what_was_seen() {
     published_.note_earlier_scans(seen_.ids, seen_.latest_scans());
     for (const search::ImageId id : seen_.stand_ins) {
       published_.note_stand_in(id, seen_.stood_for);
     }
     for (const Page& page : seen_.pages) {
+      remember_corrections(page);
       for (const std::string& name : page.names_left) {
         published_.note_left(page.id, name, true);
       }

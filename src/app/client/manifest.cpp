@@ -189,8 +189,8 @@ std::map<size_t, size_t> find_broken_rows(std::span<const CsvRow> table, size_t 
 void require_whole(const ManifestRow& row) {
   if (row.line_of_other_part > 0) {
     throw std::runtime_error(fmt::format(
-        "lines {} and {} of the manifest may be one row; quote a cell that holds a line break, or delete a line that "
-        "is no row",
+        "lines {} and {} of the manifest may be one row; quote a cell that holds a line break, correct the file's "
+        "name, or delete a line that is no row",
         std::min(row.line, row.line_of_other_part), std::max(row.line, row.line_of_other_part)));
   }
 }

@@ -61,6 +61,10 @@ uint64_t stand_in_mark_of(search::ImageId id) { return hash64("stands in " + id.
 uint64_t scans_mark_of(search::ImageId id) { return hash64("scans before " + id.text()); }
 uint64_t refusal_mark_of(const fs::path& file) { return hash64("refused", PublishedFiles::fingerprint(file)); }
 uint64_t withdrawal_mark_of(const std::string& id) { return hash64("withdrawn " + id); }
+uint64_t correction_mark_of(const std::string& id, const std::string& name) {
+  return hash64("corrected " + id + " " + name);
+}
+
 uint64_t text_mark_of(const std::string& id, const char* key) { return hash64(fmt::format("had {} {}", key, id)); }
 uint64_t mark_of(const std::string& id) { return hash64("replaced 1 " + id); }
 
@@ -391,6 +395,14 @@ void PublishedFiles::note_had_text(const std::string& id, const char* key) {
 
 bool PublishedFiles::has_had_text(const std::string& id, const char* key) const {
   return by_fingerprint_.contains(text_mark_of(id, key));
+}
+
+void PublishedFiles::note_corrections(const std::string& id, const std::string& name) {
+  set_mark(correction_mark_of(id, name), id, true);
+}
+
+bool PublishedFiles::has_corrections(const std::string& id, const std::string& name) const {
+  return by_fingerprint_.contains(correction_mark_of(id, name));
 }
 
 void PublishedFiles::note_thumbnail(const std::string& id, bool is_withdrawn) {

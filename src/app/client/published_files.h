@@ -130,6 +130,10 @@ class PublishedFiles {
   void note_had_text(const std::string& id, const char* key);
   bool has_had_text(const std::string& id, const char* key) const;
 
+  // The picture has gone back to a name from before the upgrade, whose texts differ from those under this later one.
+  void note_corrections(const std::string& id, const std::string& name);
+  bool has_corrections(const std::string& id, const std::string& name) const;
+
   // The network forgets a withdrawal with the image's last listing.
   void note_thumbnail(const std::string& id, bool is_withdrawn);
   bool was_withdrawn(const std::string& id) const;

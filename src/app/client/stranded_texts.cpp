@@ -31,8 +31,12 @@ bool has_stranded_texts(PeerClient& peer, const PublishedFiles& published, const
   if (staying.empty()) {
     staying.assign(all.begin(), own);
   }
+  const bool may_have_corrections = published.has_corrections(id, name);
   return std::ranges::any_of(kLabelTexts, [&](const auto& text) {
-    const auto has_it = [&](const Json& one) { return !text_of(one, text.first).empty(); };
+    const auto has_it = [&](const Json& one) {
+      const std::string theirs = text_of(one, text.first);
+      return !theirs.empty() && (!may_have_corrections || theirs == text_of(listing, text.first));
+    };
     const bool has_been_carried = !predates_upgrade && all.size() > 1 && std::ranges::all_of(all, has_it);
     return has_it(listing) && std::ranges::none_of(staying, has_it) && !has_been_carried;
   });
