@@ -19,6 +19,9 @@ The copy counts as stale until it serves, so after a crash it is pruned again. T
 though the live data fitted: with one long list at 50% of `--max-disk`, and with the default vocabulary at 80 to 87%. A pruning is now abandoned if a list cannot be rewritten, or a page arrives while the store is at 75% of its limit.
 The holder asks to be admitted anew, and then erases the copy and is filled, unless it is full. All five of the tester's failing cases then served every range on a second machine.
 
+That rule at first also took a failed write for a want of room. The tester of the last fixes to the peers, a model, made writes fail for 3 s during a pruning, and only 22 to 155 of 200 records outlived the large machine.
+Such a pruning now waits. `Pruning.OutlastsAPassingErrorOfTheDisk` failed without that, and `test_disk_error_during_pruning.py` is the tester's script.
+
 **Failed attempts.** At first such a holder did not count as unfit, and kept a peer with room from being filled. The first test shifted the calendar but not the kernel's stamps on datagrams,
 so the two peers could not hear each other, and `recover` missed one even on disks with room.
 Local tombstones in place of the drop were rejected: one would outrank a later retry of an unfinished write, and spread to the other holders.

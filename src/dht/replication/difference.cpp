@@ -282,7 +282,10 @@ Task<bool> Difference::prune(Config config, transport::Contact from, Pruning& pr
       co_return false;
     }
     if (!has_room) {
-      replica->abandon_pruning();
+      // A store that has failed or stalled has no room for now, and refuses even an empty batch.
+      if (context_.store.apply({})) {
+        replica->abandon_pruning();
+      }
       co_return false;
     }
     if (reply->has_resume()) {

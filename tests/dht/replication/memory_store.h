@@ -29,7 +29,7 @@ class MemoryStore final : public Store {
   }
 
   bool apply(const Batch& batch) override {
-    if (full && needs_room(batch)) {
+    if (has_failed || (full && needs_room(batch))) {
       return false;
     }
     for (const Entry& entry : batch) {
@@ -66,7 +66,7 @@ class MemoryStore final : public Store {
     return bytes;
   }
 
-  uint64_t room_bytes() const override { return full || nearly_full ? 0 : bytes_left; }
+  uint64_t room_bytes() const override { return full || nearly_full || has_failed ? 0 : bytes_left; }
   void on_loss(std::function<void(Range)> handler) override { on_loss_ = std::move(handler); }
 
   void put_note(std::string_view name, std::string_view value) override {
@@ -87,6 +87,8 @@ class MemoryStore final : public Store {
   bool nearly_full = false;
   // What it reports, however much it stores.
   uint64_t bytes_left = uint64_t{1} << 40;
+  // As after an error in writing: it takes nothing, and reports no room.
+  bool has_failed = false;
   bool fails_syncs = false;
   // Even when it is full.
   bool takes_deletions = false;

@@ -130,6 +130,16 @@ TEST_F(Pruning, KeepsTheCopyOfAPeerThatBecomesFull) {
   expect_filled();
 }
 
+TEST_F(Pruning, OutlastsAPassingErrorOfTheDisk) {
+  lone.start();
+  run_until([&] { return lone.disk.entries.size() < stale_size; });
+  lone.running->store.has_failed = true;
+  const Time mended_at = lone.host.clock().now() + 3s;
+  run_until([&] { return lone.host.clock().now() >= mended_at; });
+  lone.running->store.has_failed = false;
+  expect_pruned();
+}
+
 TEST_F(Pruning, StartsOverAfterACrash) {
   lone.start();
   run_until([&] { return lone.disk.entries.size() < stale_size; });
