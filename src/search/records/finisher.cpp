@@ -381,10 +381,10 @@ Task<bool> Finisher::end_replaced(ImageId id, StoredListing listing) {
   if (!tombstones || tombstones->empty()) {
     co_return true;
   }
-  dht::WriteOptions options{.background = true, .is_wanted = [this, id, listing = std::move(listing)] {
-                              return dht_.leads(id.key) && dht_.is_current(id.key) &&
-                                     is_still_live(store_, id, listing);
-                            }};
+  const auto is_wanted = [this, id, listing = std::move(listing)] {
+    return dht_.leads(id.key) && dht_.is_current(id.key) && is_still_live(store_, id, listing);
+  };
+  dht::WriteOptions options{.background = true, .is_wanted = is_wanted, .harms_if_late = true};
   co_return co_await save_tombstones(&dht_, std::move(*tombstones), std::move(options));
 }
 

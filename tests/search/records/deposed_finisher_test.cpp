@@ -103,8 +103,15 @@ TEST_F(DeposedFinisher, ResendsNoTombstoneWithoutItsLease) {
   ASSERT_NO_FATAL_FAILURE(lose_first_tombstone());
   ASSERT_NO_FATAL_FAILURE(pause_finisher_and_back_out());
   resume_finisher();
-  // An open bug: journal/bugs/late-tombstone-undoes-a-backing-out.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_old_live()), "is_old_live()");
+  EXPECT_TRUE(is_old_live());
+}
+
+TEST_F(DeposedFinisher, ItsSuccessorEndsTheOldImageIfNobodyBacksOut) {
+  ASSERT_NO_FATAL_FAILURE(lose_first_tombstone());
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  EXPECT_FALSE(is_old_live());
+  ASSERT_EQ(network.list(kOurs).size(), 1);
+  EXPECT_EQ(network.list(kOurs).front().id, id_of(rescan));
 }
 
 TEST_F(DeposedFinisher, ATombstoneThatTheLineHeldBackEndsNothing) {
