@@ -23,6 +23,9 @@ and the later changes to admission and resends add nothing that this shows. A pu
 
 At 9c7e0f4, by the same method, the medians were 4.05 ms against 2.26 for a search's p50, 7.04 against 3.97 for its p99, 7.8 against 4.6 for its CPU, and 91 datagrams against 29. Publishes were level.
 
+At 2c0a0ac they were 4.19 ms against 2.36, 7.35 against 4.32, 8.5 against 4.1, and 92 against 29. A publish's p99 was level, and its CPU 14.4 ms against 13.8, with overlapping ranges.
+The benchmark has no `recover` and no pruning, so it says nothing of their cost.
+
 ## Earlier
 
 The manual's earlier table, of 9d7d5af beside 0.4.0, is kept here.
