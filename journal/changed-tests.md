@@ -243,7 +243,7 @@ These changed since they [failed on busy cores](bugs/tests-take-a-wait-for-a-cor
 | `test_a_recovery_soon_after_a_start_asks_every_running_peer` | It judges the first round of searches that is complete, within the same 30 s, and not a further one. That further one had 1 unsure answer of 100, in one run. | Stricter on wrong answers, since no earlier round may miss an image. It no longer needs two complete rounds in a row. |
 | `test_the_old_image_stays_though_the_finisher_was_away` | It is expected to fail sometimes, for [an open bug](bugs/late-tombstone-undoes-a-backing-out.md). | Weaker, but `DeposedFinisher.BeginsNoTombstoneWithoutItsLease` now guards the check of the lease. |
 | the fixture of `Server` | It can stop serving before its end. | as strict |
-| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | If the replacement has been finished after all, it requires the new image alone, with the old title, and is skipped. That used to fail its set-up. It no longer reads the removal's count, but still reads the catalogue after it. | By the lead. The same check where its premise holds. |
+| `test_the_old_image_stays_though_a_holder_had_begun_to_finish` | If a dead coordinator's replacement has been finished after all, it requires the new image alone, with all its postings and the old title, and is skipped. That used to fail its set-up. | The same check where its premise holds. A reviewer, a model, found the lead's first form **looser**, and this one has its three remedies. |
 
 One changed with [a region on a blank page](bugs/region-of-a-plain-sheet.md), soon after it was written. The verdict is by a model that did not write it.
 
@@ -260,6 +260,8 @@ These parts of the README's known issues have no expected failure:
 | --- | --- |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
 | [catalogue entries that wait for postings](bugs/repair-fills-disks.md) after a `recover` | None. The tester's script watched a step that has been removed. |
+| [a machine whose line is capped](bugs/careful-republish-undoes-a-racing-replacement.md) very low | None. One seed showed it, on code that was not kept. |
+| [an old lone copy](bugs/old-lone-copy-is-erased-before-its-fill.md) in a range with no serving holder | None. It is known from reading. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 | [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |
 | [both sides stuck](bugs/restart-revives-an-unfinished-recover.md) after an unfinished `recover` | None. It is known from reading. |

@@ -85,5 +85,7 @@ and had the old texts again. When a new picture took the later name, `--replace`
 
 **Cost.** One line in the cache for such a name. It also stays if the picture is later given yet other texts, until the user follows the advice.
 
+The tester of the final fixes, a model, showed that a twin's own title also passed for a correction, so that `--replace` kept an overwritten picture. A name that a file holds is no longer noted (`test_a_twins_own_title_is_no_correction`).
+
 **Open,** each with an expected failure. The picture still gets the old texts. If it moves to the later name again, it brings them along, and they overwrite the corrections. The note is also lost with the cache, which has no test.
 We did not change which texts a sync writes, since such changes have caused new losses before.

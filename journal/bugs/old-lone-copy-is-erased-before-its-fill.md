@@ -41,7 +41,7 @@ Forgotten postings can then come back, though no search returns their images. No
 - If a word has split during the absence, the fill brings its ending, which erases its list, before the ranges of the new words are filled. The same tester found 3 and 18 of 80 images missing from searches,
   though their records were there. The simulator shows the same loss of postings after an absence of under an hour, with no pruning. Holding back the ending does not help, and the repair after `recover` puts the postings back: see below.
   `Handover.TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatSplitInItsAbsence` is expected to fail.
-- A peer that abandons its pruning erases the copy before its fill. The two tests `Pruning.GivesWayToAFill…` require that.
+- A peer that abandons its pruning erases the copy before its fill. The two tests `Pruning.GivesWayToAFill…` require that. A file system that was full for only 3 s was enough in 1 of a tester's 2 runs.
 - If no holder serves and none is a listed disk, there is nothing to prune by. The copy is then a leftover as before, and is erased once enough listed disks answer. This comes from reading the code, and has no test.
 
 **Failed attempt for words that split.** A fixer, a model, had the fill of a lone copy leave out final endings for good, which keeps the list longer than any real fix could. The test of this case then passed its check, since it counts stored postings.

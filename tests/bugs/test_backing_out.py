@@ -54,10 +54,11 @@ def test_the_old_image_stays_though_a_holder_had_begun_to_finish(site, fail):
     new, ballast, failed_at = fail(site, peer)
     time.sleep(max(0, failed_at + 30 - time.monotonic()))
     require(peer.has(new), "the new image is listed")
-    if not peer.has(old):
+    if fail is coordinator_dies_and_stores_fill and not peer.has(old):
+        assert sure(lambda: peer.get(new, "/audit"))["min_copies"] >= 3
         assert until(lambda: [(one["id"], one["title"]) for one in peer.catalogue(name="n")] == [(new, "kept")], 30)
         pytest.skip("the replacement was finished, so there is nothing to back out of")
-    sure(lambda: peer.remove(new))
+    require(peer.has(old) and sure(lambda: peer.remove(new))["removed"] == 1, "both were listed")
     time.sleep(15)
     require([one["id"] for one in peer.catalogue(name="n")] == [old] and peer.has(old), "backed out")
     # Room is made by removing other images.

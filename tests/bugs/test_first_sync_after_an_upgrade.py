@@ -415,3 +415,18 @@ def test_corrected_texts_outlast_a_second_return(earlier):
     Path("scans/1.jpg").rename("scans/2.jpg")
     earlier.peer.must("publish", "scans")
     assert "Corrected" in titles_of(earlier.peer, image)
+
+
+def test_a_twins_own_title_is_no_correction(earlier):
+    peer = earlier.peer
+    save("scans/a.jpg", picture(1)), save("scans/z.jpg", picture(1))
+    earlier.sync("a.jpg", title="A")
+    earlier.sync("z.jpg", title="B")
+    earlier.upgrade()
+    # So the sync is done with one before it looks at the other.
+    peer.must("publish", "scans/a.jpg")
+    peer.must("publish", "scans")
+    save("scans/a.jpg", picture(2))
+    peer.must("publish", "scans", "--replace")
+    assert len(peer.catalogue(name="a.jpg")) == 1
+    assert [one["title"] for one in peer.catalogue(name="z.jpg")] == ["B"]

@@ -235,7 +235,8 @@ class FilePublish {
       const auto is_left_behind = [&](const char* key) {
         return !text_of(other, key).empty() && text_of(other, key) != inherited_text(page, key);
       };
-      if (page.predates_moves && published_.state_listed_as(page.id, other["name"]) != nullptr &&
+      if (page.predates_moves && !survey_.is_held(page.id, other["name"]) &&
+          published_.state_listed_as(page.id, other["name"]) != nullptr &&
           std::ranges::any_of(texts_left_out(label_), is_left_behind)) {
         published_.note_corrections(page.id, other["name"]);
       }
