@@ -260,7 +260,6 @@ These parts of the README's known issues have no expected failure:
 | --- | --- |
 | [a few distant racers](bugs/few-distant-racers-are-busy.md) that each need a turn | Only dozens of racers, and two with `unless_removed`, have one. |
 | [catalogue entries that wait for postings](bugs/repair-fills-disks.md) after a `recover` | None. The tester's script watched a step that has been removed. |
-| [a machine whose line is capped](bugs/careful-republish-undoes-a-racing-replacement.md) very low | None. One seed showed it, on code that was not kept. |
 | [an old lone copy](bugs/old-lone-copy-is-erased-before-its-fill.md) in a range with no serving holder | None. It is known from reading. |
 | a large network's copies after a partition | None, since it [was never reproduced](bugs/K14-audits-after-a-partition.md). |
 | [a file with two names](bugs/sync-under-the-other-name-forgets-a-removal.md) whose folder has moved | Only the case of a manifest has one. |

@@ -28,3 +28,7 @@ endif()
 add_test(NAME seeds COMMAND ${simulate} --seeds 1..60)
 add_test(NAME uneven_seeds COMMAND ${simulate} --seeds 1..20 --uneven)
 add_test(NAME wide_seeds COMMAND ${simulate} --seeds 1..12 --wide)
+# An open bug: journal/bugs/thin-line-is-suspended-late.md. Any change to the peers can draw other faults for the seed.
+add_test(NAME seed_of_a_thin_line COMMAND ${simulate} --seed 1100093)
+set_tests_properties(seed_of_a_thin_line PROPERTIES
+  SKIP_REGULAR_EXPRESSION "a slow peer keeps a publish from being acknowledged")
