@@ -19,8 +19,11 @@ Run by the lead, a model, while fixes were still landing. So each row is of its 
 | 3, 5 | likewise | b5476f6 | 2 each, likewise | none: they were starved from the minute in which builds filled the machine. 3 could not read all images back in time, and 5 got no 20 publishes in a row |
 | 3, 5, 104 | likewise | fd3d323 | 4, 4 and 6, about 40 to 60% busy when we looked, and shared with other tests in their last third | every promise kept |
 | 12 | its seed of `long --seed 131 --disks` | fd3d323 | 4, the same | every promise kept |
+| 12, 32 | their seeds of `long --seed 57` | 7f4027f | 4 each, shared with CI but ahead of it | every promise kept |
+| 104 | its seed of `long --seed 151 --disks` | 7f4027f | 6, likewise | every promise kept |
+| 3 | its seed of `long --seed 57` | 62250ab | 4, likewise | every promise kept |
 
-Only the commands have changed since fd3d323, and the peers have not.
+The repair of postings after a `recover` and two small fixes came after 7f4027f. The peers have not changed since 62250ab.
 A first run of 12 at b5476f6 ended when two paused peers died of SIGHUP. The shell that had started it sent that to paused processes as it ended, as two `sleep`s then showed.
 
 **A wrong guess:** that ten cores would carry all five networks. A publish took 0.4 s from the first second, and took half of that or less once the same network ran alone.
@@ -37,6 +40,7 @@ The starved run also hid the real failure, since it ended before that fault. A n
 | 9,940 from 500001 | 733fc8e | 500782 [on progress](bugs/bad-line-gets-sound-holders-suspended.md), and 508464 [on recovery](bugs/damaged-new-folder-looks-established.md). Both are fixed |
 | 964 from 520001, `--wide` | 8d523e8 | 520844, for the cause of 508464 |
 | 4,600 from 600001 | ebfd9c0 | none |
+| 300 from 1100001 | 62250ab | 1100093 [on progress](bugs/thin-line-is-suspended-late.md), which stays open |
 
 None lost a write or gave a wrong answer. The six others all end alike: three peers are left, one dies, and newcomers are not admitted. That is how [three leftover voters](bugs/second-of-four-stops.md) show,
 and in each a fourth had died before. At two in a hundred wide seeds it is no rare state.
@@ -46,7 +50,7 @@ Any change to a message's length draws other faults for every seed, so a seed th
 
 ## The testers' first scripts
 
-At ec42c85, 96 of the 98 that need no large network printed OK. One is [K19](bugs/K19-power-cut-and-one-death.md), and one calls Python's `replace=True` without a name, which is now refused, so it has no verdict.
+At 62250ab, 95 of the 97 in seven folders that need no large network printed OK. One is [K19](bugs/K19-power-cut-and-one-death.md), and one calls Python's `replace=True` without a name, which is now refused, so it has no verdict.
 
 ## Mutations
 
