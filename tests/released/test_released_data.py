@@ -13,7 +13,7 @@ from mosaic_client import Client
 REMOVED = {*REMOVED_IN_FILES, *REMOVED_IN_LOG}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "9d7d5af", "96fc6b6"])
 def network(request, tmp_path):
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as packed:
         packed.extractall(tmp_path)
