@@ -16,7 +16,7 @@ INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s*"([^"]+/[^"]+)"')
 FOLDERS = {
     "dht": ["flow", "gossip", "directory", "reads", "consensus", "replication", "placement"],
     "index": ["vocabulary", "postings", "upkeep"],
-    "search": ["records", "notes", "archive", "query"],
+    "search": ["records", "notes", "archive", "query", "forks"],
     "tools": ["cluster", "load"],
 }
 
