@@ -16,6 +16,7 @@ struct Node::Parts {
         index(runtime, rpc, dht, store, options.index),
         records(dht.reads(), store),
         catalogues(dht.reads(), store),
+        notes(runtime.clock, dht, store, options.publisher_seed),
         finisher(runtime, dht, store, index),
         repair_marks(runtime.clock, dht, store),
         recovery_repair(runtime, dht, store, index, repair_marks),
@@ -32,6 +33,7 @@ struct Node::Parts {
   index::Index index;
   RecordReader records;
   CatalogueReader catalogues;
+  Notes notes;
   Finisher finisher;
   RepairMarks repair_marks;
   RecoveryRepair recovery_repair;
@@ -47,6 +49,7 @@ Publisher& Node::publisher() { return parts_->publisher; }
 Searcher& Node::searcher() { return parts_->searcher; }
 RecordReader& Node::records() { return parts_->records; }
 CatalogueReader& Node::catalogues() { return parts_->catalogues; }
+Notes& Node::notes() { return parts_->notes; }
 transport::Rpc& Node::rpc() { return parts_->rpc; }
 storage::DiskStore& Node::store() { return parts_->store; }
 dht::Dht& Node::dht() { return parts_->dht; }

@@ -8,6 +8,7 @@
 
 #include "dht/dht.h"
 #include "index/index.h"
+#include "search/notes/notes.h"
 #include "search/query/searcher.h"
 #include "search/records/catalogue.h"
 #include "search/records/publisher.h"
@@ -40,6 +41,7 @@ class Node {
   Searcher& searcher();
   RecordReader& records();
   CatalogueReader& catalogues();
+  Notes& notes();
   // Fails with `not_found` unless the image has a live listing.
   Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
   // That of a listing of this publisher and this name. Without a publisher, this peer's own goes before any other.
