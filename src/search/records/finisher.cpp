@@ -35,6 +35,8 @@ constexpr size_t kFewestWorkers = 8;
 constexpr size_t kMostWorkers = 64;
 // Each holds an image's postings, about 100 KB.
 constexpr size_t kMaxStuck = 128;
+constexpr size_t kMaxErrands = 256;
+constexpr Duration kErrandPause = 50ms;
 // Records looked at before searches get a turn.
 constexpr size_t kRecordsPerTurn = 64;
 
@@ -209,15 +211,12 @@ Task<> Finisher::work() {
     const ImageId id = queue_.begin()->second;
     queue_.erase(queue_.begin());
     due_.erase(id);
-    if (!visits_.try_emplace(id, Visit{.began = runtime_.clock.now()}).second) {
+    if (visits_.contains(id)) {
       // What has come since that visit began waits for its end.
       check_later(id, kTick);
       continue;
     }
-    if (!co_await tidy(id)) {
-      check_later(id, runtime_.random.jitter(kRevisitPause));
-    }
-    visits_.erase(id);
+    co_await visit(id);
     if (workers_.size() > workers_allowed()) {
       break;
     }
@@ -225,6 +224,36 @@ Task<> Finisher::work() {
       co_await Sleep(runtime_.clock, 1ms);
     }
   }
+}
+
+Future<bool> Finisher::finish(ImageId id) {
+  const Promise<bool> finished(runtime_.clock);
+  errands_.spawn(run_errand(id, finished));
+  return finished.future();
+}
+
+Task<> Finisher::run_errand(ImageId id, Promise<bool> finished) {
+  const Time given_up_at = runtime_.clock.now() + kStuckAfter;
+  while (visits_.contains(id) && runtime_.clock.now() < given_up_at) {
+    co_await Sleep(runtime_.clock, kErrandPause);
+  }
+  if (visits_.contains(id) || errands_.size() > kMaxErrands) {
+    check_later(id, kTick);
+    finished.set(false);
+    co_return;
+  }
+  const bool is_tidy = co_await visit(id);
+  finished.set(is_tidy && dht_.leads(id.key));
+}
+
+Task<bool> Finisher::visit(ImageId id) {
+  visits_.emplace(id, Visit{.began = runtime_.clock.now()});
+  const bool is_tidy = co_await tidy(id);
+  if (!is_tidy) {
+    check_later(id, runtime_.random.jitter(kRevisitPause));
+  }
+  visits_.erase(id);
+  co_return is_tidy;
 }
 
 Task<bool> Finisher::tidy(ImageId id) {

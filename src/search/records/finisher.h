@@ -25,7 +25,10 @@ class Finisher {
   // Registers the records' write guard.
   Finisher(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index);
 
-  size_t backlog() const { return due_.size() + workers_.size(); }
+  size_t backlog() const { return due_.size() + workers_.size() + errands_.size(); }
+  // Visits the record at once, or after the visit that is under way. True if this peer led it to the end of the visit,
+  // which goes on even if nobody waits for it.
+  Future<bool> finish(ImageId id);
 
  private:
   struct Visit {
@@ -44,7 +47,9 @@ class Finisher {
   Task<> sweep(dht::Range range, Duration extra_wait);
   void start_workers();
   Task<> work();
+  Task<> run_errand(ImageId id, Promise<bool> finished);
   // These return false if the record needs another visit.
+  Task<bool> visit(ImageId id);
   Task<bool> tidy(ImageId id);
   Task<bool> send_to_first_holder(ImageId id);
   Task<bool> delete_image(StoredRecord record);
@@ -78,6 +83,7 @@ class Finisher {
   // Set when a record did not fit the queue, so that only a sweep can find it.
   bool overflowed_ = false;
   TaskScope workers_;
+  TaskScope errands_;
   TaskScope watcher_;
 };
 

@@ -23,10 +23,7 @@ std::vector<T> unpack_all(std::string_view bytes) {
 
 void add_to_catalogue(dht::Batch& batch, char kind, ImageId id, Slot slot, dht::Version version,
                       std::string_view value) {
-  static const Tag kUnnamed = tag_of("");
-  const size_t shard = catalogue_shard(slot.name == kUnnamed ? Tag{id.tail} : slot.name);
-  batch.add(
-      {catalogue_key(slot.publisher, shard), catalogue_prefix(kind, slot.name).append(bytes_of(id)), version, value});
+  batch.add({catalogue_key(id, slot), catalogue_name(kind, id, slot), version, value});
 }
 
 }  // namespace
@@ -135,6 +132,15 @@ dht::Key catalogue_key(Tag publisher, size_t shard) { return dht::Key{hash64(byt
 size_t catalogue_shard(Tag name) { return static_cast<uint64_t>(name) % kCatalogueShards; }
 
 std::string catalogue_prefix(char kind, Tag name) { return std::string(1, kind).append(bytes_of(name)); }
+
+dht::Key catalogue_key(ImageId id, Slot slot) {
+  static const Tag kUnnamed = tag_of("");
+  return catalogue_key(slot.publisher, catalogue_shard(slot.name == kUnnamed ? Tag{id.tail} : slot.name));
+}
+
+std::string catalogue_name(char kind, ImageId id, Slot slot) {
+  return catalogue_prefix(kind, slot.name).append(bytes_of(id));
+}
 
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label) {

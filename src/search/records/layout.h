@@ -19,6 +19,8 @@ inline constexpr char kDoneKind = 'd';
 inline constexpr char kFenceKind = 'f';
 inline constexpr char kIntentKind = 'i';
 inline constexpr char kListingKind = 'l';
+// No part of a record. See search/notes.
+inline constexpr char kNoteKind = 'n';
 inline constexpr char kClaimKind = 'o';
 // Never stored. It asks whether a listing with this label would have room.
 inline constexpr char kProbeKind = 'q';
@@ -107,6 +109,9 @@ dht::Key catalogue_key(Tag publisher, size_t shard);
 size_t catalogue_shard(Tag name);
 // `kind` is that of catalogue entries, of intents or of claims.
 std::string catalogue_prefix(char kind, Tag name);
+// Of one listing's catalogue entry or intent.
+dht::Key catalogue_key(ImageId id, Slot slot);
+std::string catalogue_name(char kind, ImageId id, Slot slot);
 // `encoded_label` is nothing for a listing that was removed.
 void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
                          std::optional<std::string_view> encoded_label);

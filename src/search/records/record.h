@@ -13,9 +13,14 @@
 #include "index/postings/filing.h"
 #include "search/image_id.h"
 #include "search/publisher_key.h"
+#include "search/records/rank.h"
 #include "vision/code.h"
 
 namespace mosaic::search {
+
+namespace layout {
+enum class Tag : uint64_t;
+}  // namespace layout
 
 inline constexpr size_t kMaxListingNameBytes = 1024;
 inline constexpr size_t kMaxTitleBytes = 2048;

@@ -9,12 +9,17 @@ namespace mosaic::search {
 namespace {
 
 std::string signed_bytes(const dht::Entry& entry, const wire::Statement& statement) {
-  std::string bytes = statement.has_thumbnail() ? "mosaic statement 2" : "mosaic statement 1";
+  std::string bytes;
+  if (statement.stamp() != 0) {
+    bytes = "mosaic stamp";
+    append(bytes, statement.stamp());
+  }
+  bytes += statement.has_thumbnail() ? "mosaic statement 2" : "mosaic statement 1";
   if (statement.has_thumbnail()) {
     append(bytes, statement.thumbnail());
   }
   append(bytes, entry.key);
-  append(bytes, entry.version);
+  append(bytes, rank_of(statement, entry.version).version);
   append(bytes, static_cast<uint8_t>(statement.removed()));
   append(bytes, static_cast<uint8_t>(entry.name.size()));
   return bytes.append(entry.name).append(statement.label());
@@ -49,12 +54,72 @@ Edits parse_edits(const EncodedEdits& encoded) {
   return {.texts = {at(0), at(1), at(2)}, .withdrawal = at(3)};
 }
 
+wire::Rank encode_rank(Rank rank) {
+  wire::Rank encoded;
+  encoded.set_stamp(static_cast<uint64_t>(rank.stamp));
+  encoded.set_version(static_cast<uint64_t>(rank.version));
+  return encoded;
+}
+
+Rank parse_rank(const wire::Rank& encoded) { return {Stamp{encoded.stamp()}, dht::Version{encoded.version()}}; }
+
+std::optional<wire::Statement> parse_statement(std::string_view value) {
+  wire::Statement statement;
+  if (value.empty() || !statement.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
+    return std::nullopt;
+  }
+  return statement;
+}
+
+Rank rank_of(const wire::Statement& statement, dht::Version stored_at) {
+  return {Stamp{statement.stamp()},
+          statement.signed_version() != 0 ? dht::Version{statement.signed_version()} : stored_at};
+}
+
+Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at) {
+  return listing.has_published() ? parse_rank(listing.published()) : rank_of(listing, stored_at);
+}
+
+wire::Statement portable(const wire::Statement& statement, dht::Version stored_at) {
+  wire::Statement kept;
+  kept.set_publisher(statement.publisher());
+  kept.set_label(statement.label());
+  kept.set_removed(statement.removed());
+  kept.set_signature(statement.signature());
+  if (statement.has_thumbnail()) {
+    kept.set_thumbnail(statement.thumbnail());
+  }
+  kept.set_stamp(statement.stamp());
+  kept.set_signed_version(static_cast<uint64_t>(rank_of(statement, stored_at).version));
+  if (statement.has_published()) {
+    *kept.mutable_published() = statement.published();
+  }
+  kept.set_withdrawal_stamp(statement.withdrawal_stamp());
+  kept.set_withdrawn_by_merge(statement.withdrawn_by_merge());
+  kept.set_past(statement.past());
+  return kept;
+}
+
+std::string shown_label(const wire::Statement& listing) {
+  if (!listing.withdrawn_by_merge()) {
+    return listing.label();
+  }
+  Label label = layout::parse_label(listing.label()).value_or(Label());
+  label.thumbnail_withdrawn = true;
+  return layout::encode_label(label);
+}
+
 void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& record, dht::Version version,
                  const NewListing& listing) {
   const layout::Geometry geometry = record.geometry();
   wire::Statement statement;
   statement.set_label(layout::encode_label(listing.label));
   statement.set_thumbnail(static_cast<uint64_t>(layout::tag_of(listing.thumbnail)));
+  statement.set_stamp(static_cast<uint64_t>(listing.stamp));
+  if (listing.published) {
+    *statement.mutable_published() = encode_rank(*listing.published);
+  }
+  statement.set_withdrawal_stamp(static_cast<uint64_t>(listing.withdrawal_stamp));
   statement.set_amends(static_cast<uint64_t>(listing.amends));
   statement.set_origin(static_cast<uint64_t>(listing.origin));
   statement.set_keeps_geometry(listing.keeps_geometry);
@@ -84,9 +149,10 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
 }
 
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
-                   const std::optional<std::string>& name) {
+                   const std::optional<std::string>& name, Stamp stamp) {
   wire::Statement statement;
   statement.set_removed(true);
+  statement.set_stamp(static_cast<uint64_t>(stamp));
   const auto slot = layout::Slot::of(key.id(), name.value_or(""));
   const std::string entry_name =
       name ? layout::slot_name(layout::kListingKind, id, slot) : layout::tombstone_name(id, slot.publisher);

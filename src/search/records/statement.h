@@ -1,5 +1,5 @@
-// Signed entries: listings and tombstones. A signature covers the entry's key, name and version too, so it cannot be
-// moved to another image or replayed after a removal.
+// Signed entries: listings and tombstones. A signature covers the entry's key and name and its rank too, so it cannot
+// be moved to another image or replayed after a removal.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,11 @@ namespace mosaic::search {
 struct NewListing {
   Label label;
   std::string thumbnail;
+  Stamp stamp = Stamp::none;
+  // Of the last write that would have made the listing if it had been removed. Nothing if this is one.
+  std::optional<Rank> published;
+  // Of the last write that decided whether the thumbnail is withdrawn.
+  Stamp withdrawal_stamp = Stamp::none;
   // Of the live listing from which it keeps what was left out.
   dht::Version amends = dht::Version::none;
   // Of that listing too.
@@ -43,11 +48,26 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
                  const NewListing& listing);
 // Covers the publisher's lower versions of the listing of that name, or without a name of all its listings.
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
-                   const std::optional<std::string>& name);
+                   const std::optional<std::string>& name, Stamp stamp = Stamp::none);
 
 using EncodedEdits = google::protobuf::RepeatedField<uint64_t>;
 EncodedEdits encode_edits(const Edits& edits);
 Edits parse_edits(const EncodedEdits& encoded);
+
+wire::Rank encode_rank(Rank rank);
+Rank parse_rank(const wire::Rank& encoded);
+
+// Checks no signature. Nothing for an empty value, which is what clean-up leaves of a dead listing.
+std::optional<wire::Statement> parse_statement(std::string_view value);
+// In these, `stored_at` is the version of the statement's entry.
+Rank rank_of(const wire::Statement& statement, dht::Version stored_at);
+// By this a listing ranks against another fork's tombstones, so that an edit undoes no removal.
+Rank published_rank_of(const wire::Statement& listing, dht::Version stored_at);
+// The statement as it may be stored under any version of any network: without all that speaks of this network's
+// versions, or of the one write that brought it.
+wire::Statement portable(const wire::Statement& statement, dht::Version stored_at);
+// The encoded label, with a withdrawal that a merge has added.
+std::string shown_label(const wire::Statement& listing);
 
 // Nothing unless the entry was made by one of the above, with the key of the publisher that its name gives.
 std::optional<wire::Statement> genuine_statement(const dht::Entry& entry);

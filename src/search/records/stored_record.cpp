@@ -25,7 +25,7 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
   } else {
     listing.live = true;
     listing.publisher = std::move(*statement.mutable_publisher());
-    listing.encoded_label = std::move(*statement.mutable_label());
+    listing.encoded_label = shown_label(statement);
     listing.replaces = std::move(*statement.mutable_replaces());
     listing.inherited = statement.inherited();
     listing.never_given = statement.never_given();
@@ -34,7 +34,9 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
     listing.edits = parse_edits(statement.edited_at());
     listing.turn = {dht::Version{statement.claim()}, statement.left_out(), statement.brought_thumbnail(),
                     statement.brought_detail()};
-    if (statement.has_thumbnail()) {
+    if (statement.withdrawn_by_merge()) {
+      listing.thumbnail = layout::tag_of("");
+    } else if (statement.has_thumbnail()) {
       listing.thumbnail = layout::Tag{statement.thumbnail()};
     }
   }

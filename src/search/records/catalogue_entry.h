@@ -1,0 +1,23 @@
+// A catalogue's entry keeps the signed statement that decides its listing. That outlives the record's range, so a
+// restore cannot undo a removal or an edit that only the catalogue still knows.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "search/records/layout.h"
+
+namespace mosaic::search {
+
+// `statement` is an entry of the record: the slot's listing, or a tombstone that covers it. The version is the same.
+void add_to_catalogue(dht::Batch& batch, layout::Slot slot, const dht::Entry& statement);
+
+// The encoded label. Nothing if the listing was removed.
+std::optional<std::string> listed_label(std::string_view catalogue_value);
+
+// That one entry of the record, portable. Nothing if the catalogue's entry is from before stamps, or no tombstone ended
+// its listing.
+std::optional<dht::Batch> statement_in_catalogue(const dht::Entry& entry);
+
+}  // namespace mosaic::search
