@@ -214,6 +214,8 @@ wire::Config to_wire(const Config& config) {
   out.set_unanimous(config.unanimous);
   out.set_split_in(config.split_in);
   out.set_halves_take_turns(config.halves_take_turns);
+  out.set_needs_two_machines(config.needs_two_machines);
+  out.set_rebuild(config.rebuild);
   return out;
 }
 
@@ -224,7 +226,9 @@ Config from_wire(const wire::Config& config) {
              .extra_holders = config.extra_holders(),
              .unanimous = config.unanimous(),
              .split_in = config.split_in(),
-             .halves_take_turns = config.halves_take_turns()};
+             .halves_take_turns = config.halves_take_turns(),
+             .needs_two_machines = config.needs_two_machines(),
+             .rebuild = config.rebuild()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});

@@ -78,6 +78,10 @@ struct Config {
   Epoch split_in = 0;
   // In that epoch the upper half's serving holders are the lower half's, with the first moved to the end.
   bool halves_take_turns = false;
+  // The network has had three machines that stay up, so no write is saved on one alone, whoever seems to be gone.
+  bool needs_two_machines = false;
+  // Drawn by the range's last forced recovery, or zero. Copies of different rebuilds may have forked.
+  uint64_t rebuild = 0;
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;

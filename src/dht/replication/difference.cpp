@@ -330,7 +330,7 @@ wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) con
   const bool has_data = request.history_since() == 0 ? replica->is_whole()
                                                      : replica->config().history_since == request.history_since() &&
                                                            replica->config().lists(context_.self);
-  return has_data && replica->config().range == range ? wire::GRANTED : wire::REFUSED;
+  return has_data && !replica->is_leftover() && replica->config().range == range ? wire::GRANTED : wire::REFUSED;
 }
 
 Task<wire::DifferenceReply> Difference::answer(wire::DifferenceRequest request) {
