@@ -293,6 +293,14 @@ std::optional<Epoch> Dht::leads(Key key) const {
   return replica != nullptr && replica->leads() ? std::optional(replica->config().epoch) : std::nullopt;
 }
 
+std::optional<Holding> Dht::holding(Key key) const {
+  const Replica* replica = parts_->replicas.containing(key);
+  if (replica == nullptr) {
+    return std::nullopt;
+  }
+  return Holding{replica->config().range, replica->config().epoch, replica->config().rebuild};
+}
+
 bool Dht::is_current(Key key) const { return parts_->replicas.can_answer(key); }
 
 size_t Dht::holder_count(Key key) const {

@@ -90,6 +90,14 @@ struct Recovery {
   std::optional<std::string> failure;
 };
 
+// Of the newest configuration that a peer knows for a key, whatever its part in it.
+struct Holding {
+  Range range;
+  Epoch epoch = 0;
+  // See Config::rebuild.
+  uint64_t rebuild = 0;
+};
+
 // Runs at the first holder before it stores an entry. A reason refuses all of that write's entries under the key.
 using WriteGuard = std::function<std::optional<std::string>(const Entry&)>;
 
@@ -189,6 +197,7 @@ class Dht {
   void add_write_guard(WriteGuard guard);
   // The epoch in which this peer is the key's first holder, if it is.
   std::optional<Epoch> leads(Key key) const;
+  std::optional<Holding> holding(Key key) const;
   // Whether this peer's copy of the key has every acknowledged write, as its lease shows.
   bool is_current(Key key) const;
   // Serving or filling, as far as this peer has a part in the key's range.

@@ -14,8 +14,8 @@ namespace mosaic::dht {
 namespace {
 
 // The holders fill from all the survivors' disks.
-Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch) {
-  Config rebuilt{.range = range, .epoch = epoch, .history_since = epoch};
+Config rebuilt_from(Range range, const std::vector<PeerInfo>& survivors, Epoch epoch, uint64_t rebuild) {
+  Config rebuilt{.range = range, .epoch = epoch, .history_since = epoch, .rebuild = rebuild};
   for (const PeerInfo& peer : varied(survivors, kVoters)) {
     const bool holds = rebuilt.members.size() < kHolders;
     rebuilt.members.push_back({peer, holds ? Role::filling : Role::witness, holds ? epoch : 0});
@@ -178,7 +178,7 @@ void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findi
   // Random, so that two operators do not give one epoch two meanings.
   const Epoch epoch = least + static_cast<Epoch>(context_.runtime.random.below(kEpochLeap));
   wire::Configs rebuilt;
-  *rebuilt.add_configs() = to_wire(rebuilt_from(config.range, survivors, epoch));
+  *rebuilt.add_configs() = to_wire(rebuilt_from(config.range, survivors, epoch, context_.runtime.random()));
   replicas_.announce(rebuilt, survivors);
 }
 
