@@ -1,0 +1,154 @@
+#include "search/archive/export.h"
+
+#include <algorithm>
+#include <array>
+
+#include "search/records/statement.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr std::array kExportedKinds = {layout::kCatalogueKind, layout::kListingKind, 'n'};
+static_assert(std::ranges::is_sorted(kExportedKinds));
+// With one more listing, its thumbnail and the largest body, an item still fits a page.
+constexpr size_t kFullItemBytes = size_t{64} * 1024;
+// What a file or a message adds to an item.
+constexpr size_t kItemOverheadBytes = 32;
+// The peer serves searches on the same thread.
+constexpr size_t kMaxEntriesScanned = 4096;
+
+// Collects statements of one record, and adds what the live ones need.
+class RecordItem {
+ public:
+  RecordItem(storage::DiskStore& store, ImageId id) : store_(store), record_(StoredRecord::read(store, id)) {}
+
+  void add(const dht::Entry& statement) {
+    const std::optional<layout::ParsedName> name = layout::parse_name(statement);
+    if (is_tombstone(statement)) {
+      entries_.add(statement);
+    } else if (name && name->name) {
+      const layout::Slot slot{*name->publisher, *name->name};
+      const auto listing = std::ranges::find(record_.listings, slot, &StoredListing::slot);
+      if (listing != record_.listings.end() && listing->live) {
+        has_live_listing_ = true;
+        entries_.add(statement);
+        entries_.add({statement.key, layout::slot_name(layout::kThumbnailKind, record_.id, slot), statement.version,
+                      record_.read_thumbnail(store_, *listing)});
+      }
+    }
+  }
+
+  size_t bytes() const { return entries_.bytes().size(); }
+
+  dht::Batch finish() && {
+    for (const char kind : {layout::kSummaryKind, layout::kBodyKind}) {
+      const std::string name = layout::part_name(kind, record_.id);
+      if (const auto part = has_live_listing_ ? store_.get(record_.id.key, name) : std::nullopt) {
+        entries_.add({record_.id.key, name, part->version, part->value});
+      }
+    }
+    return std::move(entries_);
+  }
+
+ private:
+  storage::DiskStore& store_;
+  StoredRecord record_;
+  dht::Batch entries_;
+  bool has_live_listing_ = false;
+};
+
+// The first exported entry at or after the cursor.
+std::optional<ExportCursor> seek(storage::DiskStore& store, const ExportCursor& from, dht::Key last) {
+  std::optional<ExportCursor> found;
+  const auto offer = [&](const dht::Entry& entry) {
+    if (!found || entry.key < found->key) {
+      found = {entry.key, std::string(entry.name)};
+    }
+    return false;
+  };
+  if (from.name.empty()) {
+    for (const char kind : kExportedKinds) {
+      store.scan_names(kind, from.key, last, offer);
+    }
+    return found;
+  }
+  for (const char kind : kExportedKinds) {
+    if (!found && kind >= from.name.front()) {
+      store.scan(from.key, std::max(from.name, std::string(1, kind)), from.key,
+                 [&](const dht::Entry& entry) { return entry.name.starts_with(kind) && offer(entry); });
+    }
+  }
+  return found || from.key >= last ? found : seek(store, {dht::Key{static_cast<uint64_t>(from.key) + 1}, {}}, last);
+}
+
+struct Step {
+  dht::Batch entries;
+  std::string last_name;
+  size_t scanned = 0;
+};
+
+// The item that begins with this entry. It is empty if all that it has looked at is dead.
+Step read_item(storage::DiskStore& store, const ExportCursor& at) {
+  Step step{.last_name = at.name};
+  const auto scan = [&](std::string_view prefix, const auto& add) {
+    store.scan(at.key, at.name, at.key, [&](const dht::Entry& entry) {
+      if (!entry.name.starts_with(prefix)) {
+        return false;
+      }
+      step.last_name = entry.name;
+      return add(entry) < kFullItemBytes && ++step.scanned < kMaxEntriesScanned;
+    });
+  };
+  const std::optional<layout::ParsedName> name = layout::parse_name({.key = at.key, .name = at.name});
+  if (at.name.starts_with(layout::kListingKind) && name) {
+    RecordItem item(store, name->id);
+    scan(layout::part_name(layout::kListingKind, name->id), [&](const dht::Entry& entry) {
+      item.add(entry);
+      return item.bytes();
+    });
+    step.entries = std::move(item).finish();
+    return step;
+  }
+  // Each entry of a catalogue belongs to another record, but a shard's notes are saved together.
+  scan(at.name.starts_with(layout::kCatalogueKind) ? at.name : at.name.substr(0, 1), [&](const dht::Entry& entry) {
+    step.entries.add(entry);
+    return step.entries.bytes().size();
+  });
+  return step;
+}
+
+}  // namespace
+
+ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last) {
+  ExportPage page;
+  size_t bytes = 0;
+  for (size_t scanned = 0; (page.next = seek(store, from, last)) && scanned < kMaxEntriesScanned;) {
+    Step step = read_item(store, *page.next);
+    scanned += step.scanned;
+    bytes += step.entries.bytes().size() + kItemOverheadBytes;
+    if (bytes > kMaxExportPageBytes && !page.items.empty()) {
+      break;
+    }
+    if (!step.entries.empty()) {
+      page.items.push_back({lineage, std::move(step.entries)});
+    }
+    from = {page.next->key, step.last_name + '\0'};
+  }
+  return page;
+}
+
+std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint32_t lineage, ImageId id, layout::Slot slot) {
+  RecordItem item(store, id);
+  for (const std::string& name :
+       {layout::tombstone_name(id, slot.publisher), layout::slot_name(layout::kListingKind, id, slot)}) {
+    if (const std::optional<storage::StoredValue> stored = store.get(id.key, name)) {
+      item.add({id.key, name, stored->version, stored->value});
+    }
+  }
+  dht::Batch entries = std::move(item).finish();
+  return entries.empty() ? std::nullopt : std::optional(CopiedItem{lineage, std::move(entries)});
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,36 @@
+// Copies out of a store what cannot be recomputed: records, catalogue entries and notes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "search/records/absorb_item.h"
+#include "search/records/layout.h"
+#include "storage/disk_store.h"
+
+namespace mosaic::search {
+
+// The first entry that has yet to be looked at.
+struct ExportCursor {
+  dht::Key key{};
+  std::string name;
+};
+
+struct ExportPage {
+  std::vector<CopiedItem> items;
+  // Nothing on the last page.
+  std::optional<ExportCursor> next;
+};
+
+inline constexpr size_t kMaxExportPageBytes = size_t{176} * 1024;
+
+// The next items up to the end of key `last`. `lineage` is the digest of the store's. What is damaged is left out, and
+// the store reports it.
+ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last);
+
+// What the record has of one listing, live or ended. Nothing if it has never heard of it.
+std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint32_t lineage, ImageId id, layout::Slot slot);
+
+}  // namespace mosaic::search

@@ -1,0 +1,23 @@
+// The one way to merge a copy of a record into the network: from a backup, from another past, or from a catalogue.
+#pragma once
+
+#include "dht/dht.h"
+#include "search/outcome.h"
+#include "search/records/absorb_item.h"
+#include "search/records/finisher.h"
+
+namespace mosaic::search {
+
+class Absorber {
+ public:
+  // Registers its handlers.
+  Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
+           Finisher& finisher);
+
+  // Has the first holder merge statements of one record, with any of their thumbnails, its summary and its body. A
+  // catalogue's entry does for the statement that it keeps. On success the result is saved, and the postings and the
+  // catalogue reflect it. After `busy` any part may take effect, and a repeat is safe. Any other failure is for good.
+  Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+};
+
+}  // namespace mosaic::search

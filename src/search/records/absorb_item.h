@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "dht/entry.h"
+
+namespace mosaic::search {
+
+// Entries under one key, copied out of a store, that can be merged into any network by themselves and in any order.
+struct CopiedItem {
+  // The digest of the lineage whose versions they have.
+  uint32_t lineage = 0;
+  dht::Batch entries;
+};
+
+// What became of the listings, removals and notes in some items. The network had the rest, or something later.
+struct Absorbed {
+  size_t taken = 0;
+  // Neither they nor the network's own have a stamp, and they come from different pasts. The network's stay.
+  size_t undecided = 0;
+  // Listings that a publish could not have added either: the image has no room, or another has its key.
+  size_t refused = 0;
+
+  Absorbed& operator+=(const Absorbed& other) {
+    taken += other.taken;
+    undecided += other.undecided;
+    refused += other.refused;
+    return *this;
+  }
+};
+
+}  // namespace mosaic::search
