@@ -10,7 +10,7 @@ namespace mosaic::search {
 
 namespace {
 
-constexpr std::array kExportedKinds = {layout::kCatalogueKind, layout::kListingKind, 'n'};
+constexpr std::array kExportedKinds = {layout::kCatalogueKind, layout::kListingKind, layout::kNoteKind};
 static_assert(std::ranges::is_sorted(kExportedKinds));
 // With one more listing, its thumbnail and the largest body, an item still fits a page.
 constexpr size_t kFullItemBytes = size_t{64} * 1024;
