@@ -24,19 +24,22 @@ class RecordItem {
  public:
   RecordItem(storage::DiskStore& store, ImageId id) : store_(store), record_(StoredRecord::read(store, id)) {}
 
-  void add(const dht::Entry& statement) {
-    const std::optional<layout::ParsedName> name = layout::parse_name(statement);
-    if (is_tombstone(statement)) {
-      entries_.add(statement);
-    } else if (name && name->name) {
-      const layout::Slot slot{*name->publisher, *name->name};
-      const auto listing = std::ranges::find(record_.listings, slot, &StoredListing::slot);
-      if (listing != record_.listings.end() && listing->live) {
-        has_live_listing_ = true;
-        entries_.add(statement);
-        entries_.add({statement.key, layout::slot_name(layout::kThumbnailKind, record_.id, slot), statement.version,
-                      record_.read_thumbnail(store_, *listing)});
-      }
+  // Of a listing that has ended, it keeps only the entry's name.
+  void add(dht::Entry entry) {
+    const std::optional<wire::Statement> statement = parse_statement(entry.value);
+    const std::optional<layout::ParsedName> name = layout::parse_name(entry);
+    const auto listing = std::ranges::find_if(record_.listings, [&](const StoredListing& any) {
+      return any.live && name && any.slot.publisher == name->publisher && any.slot.name == name->name;
+    });
+    const bool is_live = statement && listing != record_.listings.end();
+    const std::string value =
+        statement && (is_live || statement->removed()) ? portable(*statement, entry.version).SerializeAsString() : "";
+    entry.value = value;
+    entries_.add(entry);
+    if (is_live) {
+      has_live_listing_ = true;
+      entries_.add({entry.key, layout::slot_name(layout::kThumbnailKind, record_.id, listing->slot), entry.version,
+                    record_.read_thumbnail(store_, *listing)});
     }
   }
 
@@ -89,7 +92,7 @@ struct Step {
   size_t scanned = 0;
 };
 
-// The item that begins with this entry. It is empty if all that it has looked at is dead.
+// The item that begins with this entry.
 Step read_item(storage::DiskStore& store, const ExportCursor& at) {
   Step step{.last_name = at.name};
   const auto scan = [&](std::string_view prefix, const auto& add) {
@@ -121,10 +124,10 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
 
 }  // namespace
 
-ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last) {
+ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last, size_t max_items) {
   ExportPage page;
   size_t bytes = 0;
-  for (size_t scanned = 0; (page.next = seek(store, from, last)) && scanned < kMaxEntriesScanned;) {
+  for (size_t scanned = 0; (page.next = seek(store, from, last)) && scanned < kMaxEntriesScanned && page.items.size() < max_items;) {
     Step step = read_item(store, *page.next);
     scanned += step.scanned;
     bytes += step.entries.bytes().size() + kItemOverheadBytes;

@@ -1,19 +1,23 @@
 // Merges the items of an archive into the network, from any peer.
 #pragma once
 
+#include "search/notes/notes.h"
 #include "search/records/absorb.h"
 
 namespace mosaic::search {
 
-class Notes;
-
 class Restorer {
  public:
-  Restorer(dht::Dht& dht, Absorber& records, Notes& notes);
+  Restorer(dht::Dht& dht, Absorber& records, Notes& notes) : dht_(dht), records_(records), notes_(notes) {}
 
   // Takes any item that was exported. It costs about as much as a publish, and waits at the same door. After `busy` any
   // part may take effect, and a repeat is safe. Any other failure is for good.
   Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+
+ private:
+  dht::Dht& dht_;
+  Absorber& records_;
+  Notes& notes_;
 };
 
 }  // namespace mosaic::search

@@ -3,7 +3,9 @@
 
 #include "dht/dht.h"
 #include "search/outcome.h"
+#include "search/records/absorb.pb.h"
 #include "search/records/absorb_item.h"
+#include "search/records/absorb_run.h"
 #include "search/records/finisher.h"
 
 namespace mosaic::search {
@@ -18,6 +20,18 @@ class Absorber {
   // catalogue's entry does for the statement that it keeps. On success the result is saved, and the postings and the
   // catalogue reflect it. After `busy` any part may take effect, and a repeat is safe. Any other failure is for good.
   Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+
+ private:
+  Task<wire::AbsorbReply> serve(wire::AbsorbRequest request);
+  Task<std::optional<AbsorbRun::CatalogueEntries>> read_catalogues(const Offer* offer, Time deadline);
+
+  Runtime& runtime_;
+  transport::Rpc& rpc_;
+  dht::Dht& dht_;
+  storage::DiskStore& store_;
+  index::Index& index_;
+  Finisher& finisher_;
+  TaskScope serving_;
 };
 
 }  // namespace mosaic::search

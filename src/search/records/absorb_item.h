@@ -7,6 +7,8 @@
 
 namespace mosaic::search {
 
+inline constexpr size_t kMaxCopiedItemBytes = size_t{176} * 1024;
+
 // Entries under one key, copied out of a store, that can be merged into any network by themselves and in any order.
 struct CopiedItem {
   // The digest of the lineage whose versions they have.
@@ -19,7 +21,7 @@ struct Absorbed {
   size_t taken = 0;
   // Neither they nor the network's own have a stamp, and they come from different pasts. The network's stay.
   size_t undecided = 0;
-  // Listings that a publish could not have added either: the image has no room, or another has its key.
+  // Listings that a publish could not have added either: another image has the same key.
   size_t refused = 0;
 
   Absorbed& operator+=(const Absorbed& other) {

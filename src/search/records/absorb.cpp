@@ -1,0 +1,120 @@
+#include "search/records/absorb.h"
+
+#include "dht/directory/directory.h"
+#include "dht/reads/reads.h"
+#include "search/records/write_failures.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr transport::Method kAbsorb{62, transport::Priority::write};
+// The question is the name of a catalogue's entry. The answer is its version and value, or empty.
+constexpr dht::ServiceId kCatalogueEntryService{27};
+// Each holds an item, about 100 KB.
+constexpr size_t kMaxServed = 256;
+constexpr Duration kLongestTry = 10s;
+constexpr Duration kUsualTry = 1s;
+constexpr Duration kFirstPause = 50ms;
+constexpr Duration kLongestPause = 2s;
+
+}  // namespace
+
+Absorber::Absorber(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
+                   Finisher& finisher)
+    : runtime_(runtime), rpc_(rpc), dht_(dht), store_(store), index_(index), finisher_(finisher) {
+  rpc.answer<wire::AbsorbRequest>(
+      kAbsorb, serving_, [this](transport::Contact, wire::AbsorbRequest request) { return serve(std::move(request)); });
+  const auto read_entry = [&store](dht::Key key, std::string_view name, std::string& out) {
+    if (const auto stored = name.starts_with(layout::kCatalogueKind) ? store.get(key, name) : std::nullopt) {
+      out.append(bytes_of(stored->version)).append(stored->value);
+    }
+  };
+  dht.reads().serve(kCatalogueEntryService, {.answer = read_entry, .must_be_confirmed = true});
+}
+
+Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline) {
+  const std::optional<Offer> offer = Offer::parse(item);
+  if (!offer || item.entries.bytes().size() > kMaxCopiedItemBytes) {
+    co_return bad_request("a copy of a record is malformed, or was changed after its publisher had signed it");
+  }
+  if (offer->statements.empty() && offer->slots.empty()) {
+    co_return Absorbed();
+  }
+  wire::AbsorbRequest request;
+  request.set_lineage(item.lineage);
+  request.set_entries(item.entries.bytes());
+  Clock& clock = runtime_.clock;
+  for (Duration pause = kFirstPause; clock.now() < deadline; pause = std::min(2 * pause, kLongestPause)) {
+    const Duration time_limit = std::min(deadline - clock.now(), kLongestTry);
+    request.set_time_limit_ms(static_cast<uint32_t>(time_limit / 1ms));
+    const std::vector<dht::PeerInfo> holders = dht_.directory().route(offer->id.key).value_or(dht::Route{}).holders;
+    std::optional<transport::Reply> replied;
+    if (!holders.empty()) {
+      replied = co_await rpc_.call(holders.front().contact(), kAbsorb, request.SerializeAsString(),
+                                   {.timeout = time_limit, .expected_hold = kUsualTry});
+    }
+    wire::AbsorbReply reply;
+    if (replied && reply.ParseFromString(replied->body) && reply.saved()) {
+      co_return Absorbed{reply.taken(), reply.undecided(), reply.refused()};
+    }
+    dht_.directory().absorb(reply.route());
+    if (!replied) {
+      dht_.directory().refresh_in_background(offer->id.key);
+    }
+    co_await Sleep(clock, std::clamp(deadline - clock.now(), Duration(0), runtime_.random.jitter(pause)));
+  }
+  co_return not_saved("a copy of a record");
+}
+
+Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
+  const Time deadline = runtime_.clock.now() + std::min<Duration>(request.time_limit_ms() * 1ms, kLongestTry);
+  wire::AbsorbReply reply;
+  std::optional<dht::Batch> entries = dht::Batch::parse(std::move(*request.mutable_entries()));
+  std::optional<Offer> offer =
+      entries && serving_.size() <= kMaxServed ? Offer::parse({request.lineage(), std::move(*entries)}) : std::nullopt;
+  if (!offer) {
+    co_return reply;
+  }
+  const ImageId id = offer->id;
+  if (!dht_.leads(id.key)) {
+    reply.set_route(dht_.directory().describe_route(id.key));
+    co_return reply;
+  }
+  std::optional<AbsorbRun::CatalogueEntries> catalogue = co_await read_catalogues(&*offer, deadline);
+  if (!catalogue) {
+    co_return reply;
+  }
+  AbsorbRun run(runtime_.clock, dht_, store_, index_, std::move(*offer), deadline);
+  const std::optional<Absorbed> absorbed = co_await run.run(std::move(*catalogue));
+  // Its writes have passed no guard, so only this tells the finisher of them, even of those that failed.
+  const bool is_finished = co_await finisher_.finish(id);
+  if (absorbed && is_finished) {
+    reply.set_saved(true);
+    reply.set_taken(absorbed->taken);
+    reply.set_undecided(absorbed->undecided);
+    reply.set_refused(absorbed->refused);
+  }
+  co_return reply;
+}
+
+Task<std::optional<AbsorbRun::CatalogueEntries>> Absorber::read_catalogues(const Offer* offer, Time deadline) {
+  std::vector<std::string> names;
+  AbsorbRun::CatalogueEntries entries;
+  bool has_failed = false;
+  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
+    has_failed |= !answer;
+    if (ByteReader reader(answer.value_or("")); !reader.done()) {
+      entries[names[tag]] = {reader.read<dht::Version>(), std::string(reader.rest())};
+    }
+  });
+  for (const auto& [name, slot] : offer->slots) {
+    session.add(kCatalogueEntryService, layout::catalogue_key(offer->id, slot),
+                layout::catalogue_name(layout::kCatalogueKind, offer->id, slot), names.size());
+    names.push_back(name);
+  }
+  co_await session.finish();
+  co_return has_failed ? std::nullopt : std::optional(std::move(entries));
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,120 @@
+#include "search/records/absorb_merge.h"
+
+#include <compare>
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr auto kInDoubt = std::partial_ordering::unordered;
+
+// Versions alone order only the statements of one past.
+std::partial_ordering compare(const LooseStatement& one, const LooseStatement& other,
+                              Rank (LooseStatement::*rank)() const) {
+  const Rank a = (one.*rank)();
+  const Rank b = (other.*rank)();
+  const bool are_unstamped = a.stamp == Stamp::none && b.stamp == Stamp::none;
+  return are_unstamped && one.statement.past() != other.statement.past() ? kInDoubt : a <=> b;
+}
+
+std::partial_ordering compare_fates(const LooseStatement& one, const LooseStatement& other) {
+  return compare(one, other, &LooseStatement::rank_of_fate);
+}
+
+// The texts are the later listing's. Its writer may not have known of a publish or a withdrawal on the other side.
+LooseStatement combine(LooseStatement later, const LooseStatement& earlier) {
+  if (compare_fates(earlier, later) > 0) {
+    *later.statement.mutable_published() = encode_rank(earlier.rank_of_fate());
+    later.statement.set_past(earlier.statement.past());
+  }
+  if (earlier.statement.withdrawal_stamp() > later.statement.withdrawal_stamp()) {
+    later.statement.set_withdrawal_stamp(earlier.statement.withdrawal_stamp());
+    later.statement.clear_withdrawn_by_merge();
+    if (earlier.is_withdrawn()) {
+      later.withdraw();
+    }
+  }
+  later.offer_thumbnail(earlier.thumbnail);
+  return later;
+}
+
+// Of one entry name. False if a listing is in doubt.
+bool merge_into(LooseStatement& kept, const LooseStatement& offered) {
+  const bool are_listings = kept.is_listing() && offered.is_listing();
+  const auto order = offered.statement.signature() == kept.statement.signature()
+                         ? std::partial_ordering::equivalent
+                         : compare(offered, kept, are_listings ? &LooseStatement::rank : &LooseStatement::rank_of_fate);
+  if (order == kInDoubt) {
+    return !kept.is_listing() && !offered.is_listing();
+  }
+  if (are_listings) {
+    kept = order > 0 ? combine(offered, kept) : combine(kept, offered);
+  } else if (order > 0) {
+    kept = offered;
+  }
+  return true;
+}
+
+}  // namespace
+
+LooseStatement::LooseStatement(const wire::Statement& stored, dht::Version stored_at, uint32_t lineage)
+    : statement(portable(stored, stored_at)) {
+  if (rank_of_fate().stamp == Stamp::none && statement.past() == 0) {
+    // A network from before lineages has the digest zero.
+    statement.set_past((uint64_t{1} << 32) | lineage);
+  }
+}
+
+bool LooseStatement::is_withdrawn() const {
+  return layout::parse_label(shown_label(statement)).value_or(Label()).thumbnail_withdrawn;
+}
+
+void LooseStatement::withdraw() {
+  if (!is_withdrawn()) {
+    statement.set_withdrawn_by_merge(true);
+  }
+  thumbnail.clear();
+}
+
+void LooseStatement::offer_thumbnail(std::string_view offered) {
+  // A listing of 0.4.0 does not say which is its thumbnail.
+  if (is_listing() && thumbnail.empty() && offered.size() <= vision::kMaxThumbnailBytes && !is_withdrawn() &&
+      (!statement.has_thumbnail() || layout::Tag{statement.thumbnail()} == layout::tag_of(offered))) {
+    thumbnail = offered;
+  }
+}
+
+bool LooseStatement::operator==(const LooseStatement& other) const {
+  return thumbnail == other.thumbnail && statement.SerializeAsString() == other.statement.SerializeAsString();
+}
+
+std::string_view wide_name_of(std::string_view entry_name) {
+  static const size_t kLength = layout::tombstone_name({}, {}).size();
+  return entry_name.substr(0, kLength);
+}
+
+Merged merge(const LooseStatements& kept, const LooseStatements& offered) {
+  Merged merged;
+  LooseStatements by_name = kept;
+  for (const auto& [name, statement] : offered) {
+    const auto [place, is_new] = by_name.try_emplace(name, statement);
+    merged.undecided += is_new || merge_into(place->second, statement) ? 0 : 1;
+  }
+  // A publisher's wide tombstone sorts before the rest of its entries.
+  for (auto& [name, statement] : by_name) {
+    const auto wide = merged.statements.find(wide_name_of(name));
+    const auto order =
+        wide == merged.statements.end() ? std::partial_ordering::greater : compare_fates(statement, wide->second);
+    if (order >= 0) {
+      merged.statements.emplace(name, std::move(statement));
+    } else if (order == kInDoubt) {
+      merged.undecided += statement.is_listing() && (offered.contains(name) || offered.contains(wide->first)) ? 1 : 0;
+      if (const auto own = kept.find(name); own != kept.end() && !std::is_lt(compare_fates(own->second, wide->second))) {
+        merged.statements.insert(*own);
+      }
+    }
+  }
+  return merged;
+}
+
+}  // namespace mosaic::search
