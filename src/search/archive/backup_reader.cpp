@@ -46,7 +46,8 @@ ExportPage export_served(dht::Dht& dht, storage::DiskStore& store, dht::Key key,
   return page;
 }
 
-wire::ExportAnswer answer(dht::Dht& dht, storage::DiskStore& store, dht::Key key, const wire::ExportQuestion& question) {
+wire::ExportAnswer answer(dht::Dht& dht, storage::DiskStore& store, dht::Key key,
+                          const wire::ExportQuestion& question) {
   wire::ExportAnswer answer;
   answer.set_lineage(dht.lineage().digest());
   ExportPage page;
@@ -100,7 +101,8 @@ BackupReader::BackupReader(dht::Dht& dht, storage::DiskStore& store) : dht_(dht)
 
 Task<Outcome<BackupPage>> BackupReader::read(BackupQuery query, Time deadline) {
   const dht::Range part{dht::Key{uint64_t{query.part} << (64 - kDepthOfAPart)}, kDepthOfAPart};
-  const std::optional<ExportCursor> from = query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
+  const std::optional<ExportCursor> from =
+      query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
   if (!from || !part.contains(from->key)) {
     co_return bad_request("`after` must be the `next` of an earlier page of the same part");
   }

@@ -124,10 +124,12 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
 
 }  // namespace
 
-ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last, size_t max_items) {
+ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor from, dht::Key last,
+                       size_t max_items) {
   ExportPage page;
   size_t bytes = 0;
-  for (size_t scanned = 0; (page.next = seek(store, from, last)) && scanned < kMaxEntriesScanned && page.items.size() < max_items;) {
+  for (size_t scanned = 0;
+       (page.next = seek(store, from, last)) && scanned < kMaxEntriesScanned && page.items.size() < max_items;) {
     Step step = read_item(store, *page.next);
     scanned += step.scanned;
     bytes += step.entries.bytes().size() + kItemOverheadBytes;

@@ -109,7 +109,8 @@ Merged merge(const LooseStatements& kept, const LooseStatements& offered) {
       merged.statements.emplace(name, std::move(statement));
     } else if (order == kInDoubt) {
       merged.undecided += statement.is_listing() && (offered.contains(name) || offered.contains(wide->first)) ? 1 : 0;
-      if (const auto own = kept.find(name); own != kept.end() && !std::is_lt(compare_fates(own->second, wide->second))) {
+      if (const auto own = kept.find(name);
+          own != kept.end() && !std::is_lt(compare_fates(own->second, wide->second))) {
         merged.statements.insert(*own);
       }
     }

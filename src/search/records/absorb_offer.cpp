@@ -40,7 +40,8 @@ std::optional<Offer> parse_record(const dht::Batch& entries, uint32_t lineage) {
     if (name->name) {
       offer.slots.emplace(entry.name, layout::Slot{*name->publisher, *name->name});
     }
-    if (const std::optional<wire::Statement> statement = genuine_statement(entry); statement && fits_limits(*statement)) {
+    if (const std::optional<wire::Statement> statement = genuine_statement(entry);
+        statement && fits_limits(*statement)) {
       offer.statements.emplace(entry.name, LooseStatement(*statement, entry.version, lineage));
     } else if (!entry.value.empty()) {
       return std::nullopt;

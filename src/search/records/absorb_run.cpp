@@ -132,7 +132,8 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
   }
   plan_around_wide(stored, plan);
   // The oldest listing's thumbnail is the image's.
-  std::ranges::stable_sort(plan.named, {}, [&](const std::string& name) { return plan.wanted.at(name).rank_of_fate(); });
+  std::ranges::stable_sort(plan.named, {},
+                           [&](const std::string& name) { return plan.wanted.at(name).rank_of_fate(); });
   return plan;
 }
 
@@ -204,9 +205,10 @@ void AbsorbRun::plan_around_wide(const LooseStatements& stored, Plan& plan) cons
 
 dht::Version AbsorbRun::lowest_allowed(const Plan& plan, const std::string& name) const {
   const ImageId id = offer_.id;
-  dht::Version highest = std::max({reserved_, plan.record.fence, plan.brings_parts ? plan.record.body_version : reserved_,
-                                   store_.version_of(id.key, name).value_or(reserved_),
-                                   store_.version_of(id.key, wide_name_of(name)).value_or(reserved_)});
+  dht::Version highest =
+      std::max({reserved_, plan.record.fence, plan.brings_parts ? plan.record.body_version : reserved_,
+                store_.version_of(id.key, name).value_or(reserved_),
+                store_.version_of(id.key, wide_name_of(name)).value_or(reserved_)});
   store_.scan_prefix(id.key, layout::slot_name(layout::kSealKind, id, slot_of(name)), [&](const dht::Entry& seal) {
     highest = std::max(highest, seal.version);
     return true;
