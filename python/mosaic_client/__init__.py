@@ -93,14 +93,15 @@ class _Response:
     fields: dict[str, Any] | None
     """None unless the body is a JSON object."""
     retry_after_s: float
-    has_clock: bool
-    """A proxy's own answers have none."""
+    run: str
+    """That of the peer's clock. A proxy's own answers have none."""
 
 
 class _PeerClocks:
     """The clocks of the peers at one URL, by which a client tells them when a write is too late. See docs/http.md."""
 
-    _MOST_RUNS = 16
+    # Their limits still fit the 8 KiB that proxies commonly allow for one header.
+    MOST_RUNS = 256
     _FRESH_FOR_S = 30
     # Each of two clocks may be off by 2%.
     _SLOWEST_RATE = 0.96
@@ -117,7 +118,7 @@ class _PeerClocks:
                 self._fresh_until = time.monotonic() + self._FRESH_FOR_S
                 self._readings.pop(run, None)
                 self._readings[run] = (int(milliseconds), time.monotonic())
-                self._readings = dict(list(self._readings.items())[-self._MOST_RUNS :])
+                self._readings = dict(list(self._readings.items())[-self.MOST_RUNS :])
 
     def is_stale(self) -> bool:
         return time.monotonic() > self._fresh_until
@@ -153,17 +154,19 @@ def _response_of(response: http.client.HTTPResponse) -> _Response:
         response.status,
         fields if isinstance(fields, dict) else None,
         int(retry_after) if retry_after.isdecimal() else 1,
-        "Mosaic-Clock" in response.headers,
+        response.getheader("Mosaic-Clock", "").partition(".")[0],
     )
+
+
+def _is_write(method: str, path: str) -> bool:
+    return method != "GET" and path != "/v1/search"
 
 
 def _is_answer_of_a_peer(method: str, path: str, fields: dict[str, Any]) -> bool:
     """A proxy may answer with JSON of its own, and give an id to the request."""
-    if method == "DELETE":
-        return "removed" in fields
-    if field := {"/v1/search": "results", "/v1/listings": "listings", "/v1/status": "ready"}.get(path):
-        return field in fields
-    return re.fullmatch("[0-9a-f]{32}", str(fields.get("id"))) is not None
+    if _is_write(method, path):
+        return fields.get("saved") is True
+    return {"/v1/search": "results", "/v1/status": "ready"}.get(path, "listings") in fields
 
 
 def _listing_parameters(
@@ -314,7 +317,7 @@ class Client:
         texts = {name: _text_of(value) for name, value in given.items()}
         query = urlencode(texts, quote_via=quote)
         target = f"{path}?{query}" if query else path
-        is_write = method != "GET" and path != "/v1/search"
+        is_write = _is_write(method, path)
         write_time_s = _WRITE_TIME_S + len(body) / _USUAL_LINE_BYTES_A_SECOND
         deadline = time.monotonic() + self._patience_s
         is_repeated = False
@@ -347,12 +350,30 @@ class Client:
         """Once this has returned or raised, the request cannot override a later write."""
         if self._clocks.is_stale() and (response := self._send("GET", "/v1/token")).status != 200:
             return response
-        limit = time.monotonic() + time_s
-        not_after = self._clocks.not_after(limit)
+        for _ in range(_PeerClocks.MOST_RUNS):
+            limit = time.monotonic() + time_s
+            not_after = self._clocks.not_after(limit)
+            response = self._write_until(limit, not_after, method, target, body)
+            # A peer refuses, before it does anything, a write that has no limit by its own clock.
+            was_for_other_clocks = response.status == 503 and not_after and response.run not in not_after
+            if not was_for_other_clocks or not self._learn_clocks():
+                break
+        return response
+
+    def _learn_clocks(self) -> bool:
+        """Asks until a proxy leads to some peer twice, which is cheaper than sending a picture to each of them."""
+        runs: set[str] = set()
+        while (run := self._send("GET", "/v1/token").run) not in runs:
+            if len(runs) == _PeerClocks.MOST_RUNS:
+                return False
+            runs.add(run)
+        return True
+
+    def _write_until(self, limit: float, not_after: str, method: str, target: str, body: bytes) -> _Response:
         may_be_under_way = False
         try:
             response = self._send(method, target, body, {"Mosaic-Not-After": not_after} if not_after else {})
-            may_be_under_way = not response.has_clock
+            may_be_under_way = not response.run
             return response
         except OSError as error:
             may_be_under_way = not isinstance(error, ConnectionRefusedError)

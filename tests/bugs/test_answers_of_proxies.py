@@ -9,7 +9,6 @@ from end_to_end.proxy import proxying
 
 from mosaic_client import Client
 
-from .marks import open_bug
 from .peers import TOKEN, command, sure
 from .pictures import encoded, picture, save
 
@@ -81,9 +80,10 @@ def test_the_id_of_a_request_is_no_acknowledgement(site):
             Client(url, TOKEN).publish(file, name="a")
 
 
-@open_bug("answers-of-a-proxy-pass-for-data")
 def test_the_id_of_a_request_is_no_acknowledgement_though_it_looks_like_that_of_an_image(site):
     peer, *_ = site.found(3)
     accepted = 200, b'{"id": "444535f9378a3dfa1b8604bc9e05a303"}'
     with proxying(lambda request: accepted if request.is_write() else request.send_to(peer)) as url:
         assert command("publish", save("a.jpg", picture(1)), "--peer", url).returncode == 1
+        with pytest.raises(OSError, match="not as a Mosaic peer"):
+            Client(url, TOKEN).publish("a.jpg")

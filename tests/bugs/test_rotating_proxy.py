@@ -1,28 +1,27 @@
 """A write succeeds behind a proxy that takes its peers in turn."""
 
-from contextlib import suppress
-from itertools import cycle
-
 import pytest
-from end_to_end.proxy import BUSY, proxying
+from end_to_end.proxy import in_rotation, proxying
 
 from mosaic_client import Busy, Client
 
 from .images import descriptors
-from .marks import open_bug
-from .peers import TOKEN
+from .peers import TOKEN, command
+from .pictures import picture, save
 
 
-@pytest.mark.parametrize("count", [pytest.param(18, marks=open_bug("proxy-that-rotates-over-many-peers")), 4])
+@pytest.mark.parametrize("count", [256, 18, 4])
 def test_a_lone_write_is_saved(site, count):
     peer, *_ = site.found(3)
-    runs = cycle(f"{number:016x}" for number in range(count))
-
-    def as_the_next_peer(request):
-        run = next(runs)
-        is_refused = run not in request.headers.pop("Mosaic-Not-After", run)
-        return *(BUSY if is_refused else request.send_to(peer)[:2]), f"{run}.0"
-
-    with proxying(as_the_next_peer) as url, suppress(Busy):
+    with proxying(in_rotation(peer, count)) as url:
         Client(url, TOKEN, patience_s=30).publish(descriptors(1), name="a")
-    assert len(peer.catalogue()) == 1
+        assert len(peer.catalogue()) == 1
+        assert command("publish", save("b.jpg", picture(1)), "--peer", url).returncode == 0
+    assert len(peer.catalogue()) == 2
+
+
+def test_more_peers_than_clocks_are_busy(site):
+    peer, *_ = site.found(3)
+    with proxying(in_rotation(peer, 300)) as url, pytest.raises(Busy):
+        Client(url, TOKEN, patience_s=0).publish(descriptors(1), name="a")
+    assert not peer.catalogue()

@@ -5,6 +5,7 @@ import threading
 from contextlib import contextmanager
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import cycle
 
 BUSY = 503, b'{"error": "busy", "message": "try again"}'
 
@@ -51,7 +52,7 @@ def proxying(answer):
             self.end_headers()
             self.wfile.write(body)
 
-        do_GET = do_POST = do_PATCH = do_DELETE = respond
+        do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = respond
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -69,5 +70,17 @@ def before_first_write(peer, act):
         if request.is_write() and waiting:
             waiting.pop()()
         return request.send_to(peer)
+
+    return answer
+
+
+def in_rotation(peer, count):
+    """An `answer` that imitates the clocks of so many peers, and takes them in turn."""
+    runs = cycle([f"{number:016x}" for number in range(count)])
+
+    def answer(request):
+        run = next(runs)
+        is_refused = run not in request.headers.pop("Mosaic-Not-After", run)
+        return *(BUSY if is_refused else request.send_to(peer)[:2]), f"{run}.0"
 
     return answer

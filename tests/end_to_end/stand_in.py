@@ -29,18 +29,21 @@ class StandIn:
             return 503, {"error": "busy", "message": "try again"}
         if path.startswith("/v1/listings"):
             return 200, {"listings": [], "next": ""}
+        if path.startswith("/v1/notes"):
+            return 200, {"saved": True} if method == "PUT" else {"notes": [], "next": ""}
         if "/mine" in path:
-            return 200, {"listings": [], "removed": False, "any_name_removed": False}
+            return 200, {"listings": [], "ended": [], "removed": False, "any_name_removed": False}
         if path.startswith("/v1/search"):
             return 200, self.search(split(body))
         if method == "POST":
             if self.fault != "forgets publishes":
                 self.images[id_of(split(body))] = set(split(body))
-            return 200, {"id": id_of(split(body))}
+            return 200, {"saved": True, "id": id_of(split(body))}
         if method == "DELETE":
             if self.fault != "ignores removals":
                 self.images.pop(path.split("/")[3], None)
-            return (500, {}) if self.fault == "fails removals" else (200, {"removed": 1, "other_listings": 0})
+            removal = {"saved": True, "removed": 1, "other_listings": 0}
+            return (500, {}) if self.fault == "fails removals" else (200, removal)
         if path.endswith("/audit"):
             return 200, {"min_copies": 2 if self.fault == "keeps two copies" else 3}
         return 200, {"ready": True}
@@ -82,7 +85,7 @@ def serving(fault):
             self.end_headers()
             self.wfile.write(text)
 
-        do_GET = do_POST = do_DELETE = respond
+        do_GET = do_POST = do_PUT = do_DELETE = respond
 
     class Server(ThreadingHTTPServer):
         request_queue_size = 1024

@@ -197,7 +197,7 @@ def test_each_page_of_a_document_is_published_found_and_removed(peer, scan):
     answer = peer.request("POST", "/v1/search?page=5", scan.read_bytes(), "image/tiff").json()
     assert (answer["results"][0]["id"], answer["page"], answer["pages"]) == (third, 5, 5)
     answer = peer.request("POST", "/v1/images", scan.read_bytes(), "image/tiff").json()
-    assert answer == {"id": first, "page": 2, "pages": 5}
+    assert answer == {"saved": True, "id": first, "page": 2, "pages": 5}
 
     peer.run("remove", third)
     assert sync(peer, scan)["status"] == "unchanged"

@@ -141,7 +141,11 @@ def test_a_client_from_a_config_file_holds_nothing_and_has_its_own_key(operator,
     assert (status["peers"], status["stored"]["postings"]) == (3, 0)
     assert 25e6 < status["stored"]["room_bytes"] < 50e6
     assert (status["region"], status["machine"]) == ("home", "laptop")
-    assert peers[0].request("DELETE", f"/v1/images/{image_id}").json() == {"removed": 0, "other_listings": 1}
+    assert peers[0].request("DELETE", f"/v1/images/{image_id}").json() == {
+        "saved": True,
+        "removed": 0,
+        "other_listings": 1,
+    }
 
     mosaic("key", "export", tmp_path / "copy.key", "--publisher-key", key)
     assert "--force" in refusal("key", "import", tmp_path / "copy.key")

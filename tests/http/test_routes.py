@@ -44,8 +44,16 @@ def test_an_image_is_published_found_and_removed_at_different_peers(apis, descri
     assert audit == {"postings": 100, "min_copies": 4, "min_machines": 4}
     assert label | {"id": image_id} in apis[3].call("GET", "/v1/listings")["listings"]
 
-    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {"removed": 1, "other_listings": 0}
-    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {"removed": 0, "other_listings": 0}
+    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {
+        "saved": True,
+        "removed": 1,
+        "other_listings": 0,
+    }
+    assert apis[3].call("DELETE", "/v1/images/{id}", image_id=image_id) == {
+        "saved": True,
+        "removed": 0,
+        "other_listings": 0,
+    }
     assert image_id not in [result["id"] for result in apis[1].search(descriptors)["results"]]
     apis[0].call("GET", "/v1/images/{id}", image_id=image_id, status=404)
 
@@ -89,6 +97,7 @@ def test_a_field_that_is_left_out_stays_and_an_empty_one_is_cleared(apis, descri
     image_id = apis[0].publish(descriptors, "name=kept&title=Oak&url=u&rights=CC0")
     apis[1].publish(descriptors, "name=kept&url=")
     edited = apis[2].call("PATCH", "/v1/images/{id}", "name=kept&title=Elm", image_id=image_id)
+    assert edited.pop("saved") is True
     assert edited == {"id": image_id, "name": "kept", "title": "Elm", "url": "", "rights": "CC0"}
     assert apis[3].call("GET", "/v1/listings", "name=kept")["listings"] == [edited]
     apis[3].call("PATCH", "/v1/images/{id}", "name=other&title=Elm", image_id=image_id, status=404)

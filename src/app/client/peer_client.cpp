@@ -11,7 +11,6 @@
 #include "app/client/token.h"
 #include "app/peer/addresses.h"
 #include "runtime/clock.h"
-#include "search/image_id.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -19,9 +18,15 @@ namespace {
 constexpr auto kFirstPause = 100ms;
 constexpr auto kLongestPause = 2000ms;
 
-bool writes_listings(const ClientRequest& request) {
-  return request.method != "GET" &&
-         (request.target.starts_with("/v1/images") || request.target.starts_with("/v1/listings"));
+bool is_ordered_write(const ClientRequest& request) {
+  const auto is_target = [&](std::string_view route) { return request.target.starts_with(route); };
+  return request.method != "GET" && (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes"));
+}
+
+// A peer refuses, before it does anything, a write that has no limit by its own clock.
+bool was_for_other_clocks(const ClientRequest& request, const ClientResponse& response) {
+  return response.busy() && !request.not_after.empty() &&
+         request.not_after.find(PeerClocks::run_of(response.clock)) == std::string::npos;
 }
 
 const ClientRequest& clock_request() {
@@ -78,10 +83,20 @@ ClientResponse PeerClient::try_write(ClientRequest request) {
       clocks_.note_none(SteadyClock::now());
     }
   }
+  ClientResponse response = write_by_known_clocks(request);
+  // Such a refusal says nothing of load, and brings one more clock.
+  for (size_t learned = 0; learned < PeerClocks::kMostRuns && was_for_other_clocks(request, response); ++learned) {
+    response = write_by_known_clocks(request);
+  }
+  return response;
+}
+
+ClientResponse PeerClient::write_by_known_clocks(ClientRequest& request) {
   const SteadyClock::time_point began = SteadyClock::now();
   const SteadyClock::time_point limit = began + write_time_;
   request.not_after = clocks_.not_after(limit);
   ClientResponse response = exchange(request);
+  was_repeated_ |= response.was_sent_twice;
   if (response.busy() && SteadyClock::now() > limit) {
     // The line may be too slow for that time.
     write_time_ = std::min<SteadyClock::duration>(2 * (SteadyClock::now() - began), request.timeout);
@@ -102,13 +117,14 @@ ClientResponse PeerClient::fetch(const ClientRequest& request) {
   };
   const auto try_once = [&] {
     const SteadyClock::duration allowed = write_time_;
-    ClientResponse response = writes_listings(request) ? try_write(request) : exchange(request);
+    ClientResponse response = is_ordered_write(request) ? try_write(request) : exchange(request);
     // A write that was given too little time says nothing of the network. That time has a bound, so this ends.
     began = write_time_ > allowed ? SteadyClock::now() : began;
     return response;
   };
+  was_repeated_ = false;
   ClientResponse response = try_once();
-  was_repeated_ = response.was_sent_twice;
+  was_repeated_ |= response.was_sent_twice;
   for (auto pause = kFirstPause; response.busy() && SteadyClock::now() + pause < deadline();
        pause = std::min(2 * pause, kLongestPause)) {
     std::this_thread::sleep_for(pause);
@@ -162,10 +178,14 @@ std::string PeerClient::download(std::string target, std::string_view kind, bool
 }
 
 Json PeerClient::save(const ClientRequest& request) {
-  Json answer = call(request, "id");
-  if (!answer["id"].is_string() || !search::ImageId::parse(answer["id"].get<std::string>())) {
-    throw CommandError("no_answer", fmt::format("{} does not answer as a Mosaic peer does", options_.url));
+  Json answer = call(request);
+  if (answer["saved"] != Json(true)) {
+    throw CommandError("no_answer",
+                       fmt::format("{} does not answer as a Mosaic peer does, so the write may not be saved. "
+                                   "A proxy may have answered, or a peer of an older version",
+                                   options_.url));
   }
+  answer.erase("saved");
   return answer;
 }
 

@@ -65,9 +65,9 @@ class PeerClient {
 
   bool answers();
   // The body of a 200 answer, which must have `field` if that is given, since a proxy may answer with JSON of its own.
-  // Once it has returned or thrown, no try of a write to listings can override a later write.
+  // Once it has returned or thrown, no try of a write to listings or notes can override a later write.
   Json call(const ClientRequest& request, const char* field = nullptr);
-  // The same for a write whose answer must have an image's id, since a proxy may give one to the request.
+  // The same for a write, whose answer must have `"saved": true`. Returns the other fields.
   Json save(const ClientRequest& request);
   // A file that is known to have come to its end, and that passes `is_whole`. `kind` names it in the error.
   std::string download(std::string target, std::string_view kind, bool (*is_whole)(std::string_view));
@@ -91,6 +91,8 @@ class PeerClient {
   ClientResponse fetch(const ClientRequest& request);
   ClientResponse exchange(const ClientRequest& request);
   ClientResponse try_write(ClientRequest request);
+  // Sets the request's `not_after`.
+  ClientResponse write_by_known_clocks(ClientRequest& request);
   Json all_pages(std::vector<Parameter> parameters);
 
   const PeerOptions& options_;

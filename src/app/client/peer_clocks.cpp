@@ -7,7 +7,6 @@
 namespace mosaic::app::client {
 namespace {
 
-constexpr size_t kMostRuns = 16;
 constexpr std::chrono::seconds kFreshFor(30);
 // Each of two clocks may be off by 2%.
 constexpr double kSlowestRate = 0.96;

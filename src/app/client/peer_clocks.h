@@ -13,6 +13,9 @@ namespace mosaic::app::client {
 
 class PeerClocks {
  public:
+  // Their limits still fit the 8 KiB that proxies commonly allow for one header.
+  static constexpr size_t kMostRuns = 256;
+
   // With the Mosaic-Clock header of each answer, which is empty if it had none.
   void note(std::string_view header, SteadyClock::time_point received);
   // The peer itself has answered without a clock, as older ones do, so there is no use in asking again soon.

@@ -13,12 +13,13 @@ namespace mosaic::app {
 namespace {
 
 constexpr std::string_view kIdMark = "{id}";
+constexpr size_t kMaxNotesBytes = size_t{8} << 20;
 constexpr size_t kMaxVocabularyBytes = size_t{64} << 20;
 constexpr Duration kReadTime = 5s;
 constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 constexpr Duration kOperationTime = 10min;
 
-enum class Body : uint8_t { none, image, vocabulary };
+enum class Body : uint8_t { none, image, notes, vocabulary };
 
 struct Route {
   std::string_view method;
@@ -30,7 +31,7 @@ struct Route {
   // Otherwise it is answered even before this peer has found its network.
   bool needs_network = true;
   Body body = Body::none;
-  // For those that need no token, and would otherwise hold much memory or others' places at the door.
+  // For those that would otherwise hold much memory or others' places at the door.
   size_t most_at_once = SIZE_MAX;
 
   bool changes_something() const { return needs_token && method != "GET"; }
@@ -92,6 +93,18 @@ constexpr std::array kRoutes = {
           .parameters = "name deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true},
+    Route{.method = "GET",
+          .path = "/v1/notes",
+          .handler = get_notes,
+          .parameters = "kind key after deadline_ms",
+          .needs_token = true,
+          .most_at_once = 128},
+    Route{.method = "PUT",
+          .path = "/v1/notes",
+          .handler = put_notes,
+          .time_limit = kWriteTime,
+          .needs_token = true,
+          .body = Body::notes},
     Route{.method = "GET", .path = "/v1/status", .handler = get_status, .parameters = "detail", .needs_network = false},
     Route{.method = "GET",
           .path = "/v1/token",
@@ -209,6 +222,8 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
   switch ((*route)->body) {
     case Body::image:
       return ImageReader::limit_for(request.content_type);
+    case Body::notes:
+      return BodyLimit{kMaxNotesBytes, "; send fewer notes at once"};
     case Body::vocabulary:
       return BodyLimit{kMaxVocabularyBytes, " for a vocabulary"};
     case Body::none:

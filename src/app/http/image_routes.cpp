@@ -89,7 +89,7 @@ Outcome<HttpResponse> respond(const Outcome<search::Removal>& removal) {
   if (!removal) {
     return removal.failure();
   }
-  return json_response({{"removed", removal->removed}, {"other_listings", removal->other_listings}});
+  return saved_response({{"removed", removal->removed}, {"other_listings", removal->other_listings}});
 }
 
 std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::string_view name) {
@@ -118,12 +118,12 @@ std::optional<std::set<search::ImageId>> parse_ids(std::string_view text) {
 }
 
 // Tells which page was read, if the file has others.
-HttpResponse with_paging(Json answer, const vision::Paging& paging) {
+Json with_paging(Json answer, const vision::Paging& paging) {
   if (paging.pages > 1) {
     answer["page"] = paging.page;
     answer["pages"] = paging.pages;
   }
-  return json_response(answer);
+  return answer;
 }
 
 }  // namespace
@@ -157,13 +157,13 @@ Reply publish_image(Call call) {
     if (!published) {
       co_return published.failure();
     }
-    co_return with_paging({{"id", published->id.text()}, {"replaced", published->replaced}}, paging);
+    co_return saved_response(with_paging({{"id", published->id.text()}, {"replaced", published->replaced}}, paging));
   }
   const auto id = co_await publisher.publish(std::move(*call.image), std::move(edit), call.write_limit());
   if (!id) {
     co_return id.failure();
   }
-  co_return with_paging({{"id", id->text()}}, paging);
+  co_return saved_response(with_paging({{"id", id->text()}}, paging));
 }
 
 Reply edit_listing(Call call) {
@@ -177,7 +177,7 @@ Reply edit_listing(Call call) {
   }
   Json answer = {{"id", published->id.text()}};
   add_label(answer, published->label);
-  co_return json_response(answer);
+  co_return saved_response(answer);
 }
 
 Reply search_images(Call call) {
@@ -217,7 +217,7 @@ Reply search_images(Call call) {
   if (!answer) {
     co_return answer.failure();
   }
-  co_return with_paging(describe(*answer), paging);
+  co_return json_response(with_paging(describe(*answer), paging));
 }
 
 Reply get_image(Call call) {
@@ -312,6 +312,9 @@ Reply list_listings(Call call) {
     Json& object = listings.emplace_back();
     object["id"] = item.id.text();
     add_label(object, item.label);
+    if (item.label.thumbnail_withdrawn) {
+      object["thumbnail_withdrawn"] = true;
+    }
   }
   co_return json_response({{"publisher", search::to_hex(bytes_of(query.publisher))},
                            {"listings", std::move(listings)},

@@ -16,6 +16,12 @@ inline HttpResponse json_response(const Json& body) {
   return {.body = body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
 }
 
+// Acknowledges a write. A proxy's own answer may have the status 200 and an id, so clients trust only this field.
+inline HttpResponse saved_response(Json body = Json::object()) {
+  body["saved"] = true;
+  return json_response(body);
+}
+
 // JSON's numbers cannot hold 64 bits.
 template <typename Number>
 std::string hex_number(Number number) {

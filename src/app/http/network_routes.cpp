@@ -132,7 +132,7 @@ Reply import_words(Call call) {
   if (!co_await call.site.node.index().propose(std::move(plans), call.deadline())) {
     co_return Failure{Failure::Kind::busy, "some of the words' holders did not answer in time; it is safe to repeat"};
   }
-  co_return json_response({{"retirements", count}});
+  co_return saved_response({{"retirements", count}});
 }
 
 Reply make_invite(Call call) {

@@ -67,6 +67,10 @@ Reply remove_image(Call call);
 Reply list_listings(Call call);
 Reply remove_listings(Call call);
 
+// note_routes.cpp
+Reply get_notes(Call call);
+Reply put_notes(Call call);
+
 // network_routes.cpp
 Reply list_peers(Call call);
 Reply list_words(Call call);
