@@ -71,6 +71,10 @@ Reply remove_listings(Call call);
 Reply get_notes(Call call);
 Reply put_notes(Call call);
 
+// backup_routes.cpp
+Reply read_backup(Call call);
+Reply restore_items(Call call);
+
 // network_routes.cpp
 Reply list_peers(Call call);
 Reply list_words(Call call);
