@@ -26,16 +26,16 @@ configure:
 	@scripts/install-packages $(BUILD_PACKAGES)
 	@cmake --preset release >/dev/null
 
-test: configure
-	@scripts/install-packages $(TEST_PACKAGES)
-	ninja -C build -j $(JOBS)
-	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest --dist loadfile --numprocesses $$(($(JOBS) / 8))
+# ALSO may name `bugs`, which needs root, and `lint`.
+test: programs
+	@scripts/install-packages $(TEST_PACKAGES) $(if $(filter bugs,$(ALSO)),$(BUG_TEST_PACKAGES)) \
+	  $(if $(filter lint,$(ALSO)),$(LINT_PACKAGES))
+	@$(PYTHON) scripts/run_checks.py --also $(ALSO)
 
 # These mostly wait for the peers' own timers, so many run at once.
 test-bugs: programs
 	@scripts/install-packages $(BUG_TEST_PACKAGES)
-	$(PYTHON) -m pytest tests/bugs --numprocesses $$(($(JOBS) * 3 / 4))
+	$(PYTHON) -m pytest tests/bugs --dist loadgroup --numprocesses $$(($(JOBS) * 3 / 4))
 
 # The tests again, under the address and undefined-behaviour sanitizers and then the thread sanitizer.
 # No test reads the output of a peer in the background, so the sanitizers write to files, and any such file is a failure.

@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -20,6 +21,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 PROGRAM = Path(os.environ.get("MOSAIC_PROGRAM", REPOSITORY / "build/bin/mosaic"))
 # Below the ephemeral ports.
 first_ports = range(10_000, 30_000, 2)
+# Where `keep_logs` puts them, if anywhere.
+kept_logs: Path | None = None
 
 
 class CommandFailed(Exception):
@@ -45,6 +48,17 @@ def wait_for(condition: Callable[[], object], what: str, timeout_s: float = 120)
 def first_port(usual: int | None = None) -> int:
     """Where to start looking for free ports: MOSAIC_FIRST_PORT, `usual`, or any of `first_ports`."""
     return int(os.environ.get("MOSAIC_FIRST_PORT", usual or random.choice(first_ports)))
+
+
+def keep_logs(folder: Path) -> None:
+    """Saves what the peers below a folder have printed, before it is deleted."""
+    if kept_logs is None:
+        return
+    for log in {*folder.glob("*.log"), *folder.glob("*/*.log")}:
+        if not log.name.startswith("store-"):
+            copy = kept_logs / log.relative_to(folder.parent)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copyfile(log, copy)
 
 
 @dataclass(frozen=True)
@@ -146,3 +160,4 @@ def running_network(
             yield network
         finally:
             mosaic("cluster", "down", "--dir", network.folder, check=False)
+            keep_logs(network.folder)

@@ -35,4 +35,4 @@ target_link_libraries(extractor_tests PRIVATE mosaic_app mosaic_extractor GTest:
 target_link_libraries(extractor_tests PRIVATE :libopencv_features2d.a :libopencv_imgproc.a ${OPENCV_CORE_ARCHIVE}
   :liblapack.so.3 :libblas.so.3)
 add_dependencies(extractor_tests mosaic-extract)
-add_test(NAME extractor COMMAND extractor_tests)
+gtest_discover_tests(extractor_tests TEST_PREFIX extractor_ DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES)

@@ -11,6 +11,5 @@ add_executable(stress_tests tests/simulator/stress/rows_test.cpp)
 target_link_libraries(stress_tests PRIVATE mosaic_stress GTest::gtest_main)
 
 enable_testing()
-# Each row takes up to minutes on one core, so they run side by side.
-include(GoogleTest)
-gtest_discover_tests(stress_tests TEST_PREFIX stress_ DISCOVERY_MODE PRE_TEST)
+# Each row takes up to minutes on one core, so they start first.
+gtest_discover_tests(stress_tests TEST_PREFIX stress_ DISCOVERY_MODE PRE_TEST PROPERTIES COST 100)

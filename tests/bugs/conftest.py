@@ -2,7 +2,7 @@ import ctypes
 import os
 import subprocess
 import tempfile
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -19,27 +19,11 @@ def system_call(name, *arguments):
         raise OSError(ctypes.get_errno(), name)
 
 
-def pytest_collection_modifyitems(items):
-    """The longest first, so that no worker is left with one at the end. Workers take two at once, hence in turn."""
-    items.sort(key=lambda item: next((mark.args[0] for mark in item.iter_markers("takes_minutes")), 0))
-    items[:] = [items[place // 2 if place % 2 else -1 - place // 2] for place in range(len(items))]
-
-
 @pytest.fixture
 def scratch():
     # Not tmp_path, which keeps gigabytes of stores, and which other users cannot enter.
     with tempfile.TemporaryDirectory(prefix="mosaic-") as folder:
         yield Path(folder)
-
-
-@pytest.fixture
-def ahead_of_other_tests():
-    """This thread, and all that it starts, gets a core first. Without the right to that, it runs like the others."""
-    usual = os.getpriority(os.PRIO_PROCESS, 0)
-    with suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, usual - 15)
-    yield
-    os.setpriority(os.PRIO_PROCESS, 0, usual)
 
 
 @pytest.fixture
@@ -62,7 +46,7 @@ def own_namespaces(scratch):
 @pytest.fixture(autouse=True)
 def site(scratch, own_namespaces, monkeypatch):
     """Every test has an empty home, an empty working folder, and the token of its peers."""
-    for name in ("XDG_CACHE_HOME", "XDG_CONFIG_HOME", "MOSAIC_PEER", "MOSAIC_INVITE"):
+    for name in ("XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_STATE_HOME", "MOSAIC_PEER", "MOSAIC_INVITE"):
         monkeypatch.delenv(name, raising=False)
     for name in ("home", "work"):
         (scratch / name).mkdir()

@@ -24,5 +24,5 @@ def open_bug(name, *, sometimes=False):
 
 takes_minutes = pytest.mark.takes_minutes
 # For a test that allows no `busy`, or aims at a moment. Peers rightly shed load once they wait 15 ms for a core.
-needs_prompt_cores = pytest.mark.usefixtures("ahead_of_other_tests")
+needs_prompt_cores = pytest.mark.needs_prompt_cores
 needs_many_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="so many peers would starve")
