@@ -91,7 +91,7 @@ def verdicts(results: Path, needs_privileges: bool) -> Iterator[tuple[str, str, 
     for file in sorted(results.glob("*.xml")):
         for case in ElementTree.parse(file).iter("testcase"):
             name = " ".join(dict.fromkeys([case.get("classname", ""), case.get("name", "")]))
-            said = "\n".join(part.text or part.get("message", "") for part in case)
+            said = "\n".join(part.text or part.get("message") or "" for part in case)
             kinds = {part.tag for part in case}
             lacked_privileges = "skipped" in kinds and LACKS_PRIVILEGES.search(said)
             if kinds & {"failure", "error"} or (lacked_privileges and needs_privileges):

@@ -17,3 +17,6 @@ In an encoding of one byte, so do three other characters, or a sign such as "©"
 
 **Cost.** A sound sheet is refused if a line has those signs by chance. The message names the line, and saving the sheet as UTF-8 ends that.
 The last tester of the clients, a model, found such lines in five encodings, as "PĂŞUNE" in windows-1250 and "AMANHÃ…" in windows-1252. They are valid UTF-8 too, and a looser rule would garble more, so the refusal stays, with an expected failure.
+
+**Outcome.** The guess is deleted. Its three forms each either garbled a line or refused a sound one with no way past, because the bytes do fit both readings.
+Now every line beyond ASCII that is valid UTF-8 is refused, with both readings in the message, and `--only-encoding` is the user's word for the sheet. Four sound sheets of the tests that passed before now need it. Two older encodings in one sheet still cannot be told.

@@ -17,3 +17,7 @@ Now a row whose file exists is never a part, and a part need not fit if the row 
 
 **Open,** found by the last tester of the clients, a model. So does a row for a missing file without a picture's ending, such as `2.jgp`, after a short row. It looks just like a second part with a comma, and to accept that would publish wrong rights.
 The refusal stays, and now also advises correcting the file's name. It has an expected failure.
+
+**Outcome.** A line that names no file, and has no picture's ending, now fails together with each row that it may have been cut from, and the other rows go on. That also stops the half text of a cut in the last column.
+The open test could not pass, since its table is also a cut row. Its successor requires that both lines fail and a third is published.
+To fail the row before *every* such line would hit sound exports, in which objects without a picture and subheadings are common. Spreadsheets pad those to the full width, so a padded line after a full row fails alone.

@@ -19,3 +19,5 @@ That one's cache is empty. With the cache of 9d7d5af itself, the last tester of 
 **Tests.** `tests/bugs/test_tiff_trailers.py` is the tester's script. Four cases failed without the fix. Its C2PA file is an imitation. Three cases of damage are controls.
 
 **Cost.** The page's id is the same, and no format changes.
+
+**Outcome.** Features version 4 drops every trailing directory of that kind, behind any number of pages. The thumbnail has its former id again, since a sync now tells a superseded listing from a removed one. See [pictures that were passed over](../pictures-passed-over.md). BigTIFFs with a trailer are still refused.

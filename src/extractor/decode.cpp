@@ -6,37 +6,22 @@
 #include <opencv2/core.hpp>
 
 #include "extractor/colour_profile.h"
-#include "extractor/formats/camera_raw.h"
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
+#include "vision/unread_formats.h"
 
 namespace mosaic::extractor {
 namespace {
 
 using vips::VImage;
+using Signature = vision::FileSignature;
 using namespace std::string_view_literals;
 
 // Features depend on brightness alone, and do not notice a smaller change. So most photographs in Display P3 or Adobe
 // RGB need no conversion, and have one id with or without their profile. See journal/reading-files.md.
 constexpr double kNoticeableBrightnessChange = 16;
 
-struct Signature {
-  size_t offset = 0;
-  std::string_view bytes;
-
-  bool is_in(std::string_view file) const { return file.size() >= offset && file.substr(offset).starts_with(bytes); }
-};
-
-// Some of these would pass for a TIFF or HEIC.
-constexpr auto kOtherFormats = std::to_array<std::pair<Signature, std::string_view>>({
-    {{0, "%PDF"}, "a PDF document"},
-    {{0, "8BPS"}, "a Photoshop document"},
-    {{0, "II*\0\x10\0\0\0CR"sv}, kCameraRaw},
-    {{4, "ftypcrx "}, kCameraRaw},
-    {{4, "ftypisom"}, "a video"},
-    {{4, "ftypmp4"}, "a video"},
-    {{4, "ftypqt  "}, "a video"},
-});
+constexpr auto kVideos = std::to_array<Signature>({{4, "ftypisom"}, {4, "ftypmp4"}, {4, "ftypqt  "}});
 
 constexpr auto kFormats = std::to_array<std::pair<Signature, Reader>>({
     {{0, "\xFF\xD8"}, read_jpeg},
@@ -58,11 +43,10 @@ constexpr auto kFormats = std::to_array<std::pair<Signature, Reader>>({
 });
 
 Reader reader_of(std::string_view file) {
-  for (const auto& [signature, name] : kOtherFormats) {
-    if (signature.is_in(file)) {
-      throw Refused(Refused::Kind::unsupported,
-                    fmt::format("this is {}, not a JPEG, PNG or other picture file; export a picture from it", name));
-    }
+  const bool is_video = std::ranges::any_of(kVideos, [&](const Signature& video) { return video.is_in(file); });
+  if (const std::optional<std::string_view> name = is_video ? "a video" : vision::unread_format_of(file)) {
+    throw Refused(Refused::Kind::unsupported,
+                  fmt::format("this is {}, not a JPEG, PNG or other picture file; export a picture from it", *name));
   }
   for (const auto& [signature, reader] : kFormats) {
     if (signature.is_in(file)) {

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxPictureBytes = size_t{256} << 20;
 
 // Raise this whenever the features of some file change, since its image id changes with them. The extractor must still
 // read files as every earlier version did, so that the commands can find the listings made then.
-inline constexpr uint32_t kFeaturesVersion = 3;
+inline constexpr uint32_t kFeaturesVersion = 4;
 
 // How a file is to be read.
 struct Reading {

@@ -7,7 +7,6 @@ from unicodedata import normalize
 
 import pytest
 
-from .marks import open_bug
 from .pictures import picture, save
 
 composed = partial(normalize, "NFC")
@@ -82,41 +81,49 @@ def test_a_row_that_fits_two_spellings_is_refused(site):
     assert "rename one" in done.stdout + done.stderr
 
 
-@pytest.mark.parametrize(
-    ("encoding", "title", "added", "added_as", "is_read"),
-    [
-        ("windows-1252", "Étude", "Café", "utf-8", False),
-        ("windows-1251", "Утро", "Вечер", "utf-8", False),
-        ("gbk", "风景", "北京", "utf-8", False),
-        ("windows-1252", "Étude", "JOSÉ\u2019S BAR", "windows-1252", True),
-        ("windows-1250", "Léto", "RÓŻA", "windows-1250", True),
-        ("cp874", "ภาพถ่าย", "แดง", "cp874", True),
-        ("gbk", "风景", "图1", "gbk", True),
-        ("windows-1252", "Étude", "„Hand, Fuß“", "windows-1252", True),
-    ],
-)
-def test_rows_in_two_encodings_are_refused(site, encoding, title, added, added_as, is_read):
-    peer, *_ = site.found(3)
+def sheet_with(encoding, title, added, added_as):
+    """The words of the command that publishes it."""
     save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
     rows = f"file,title\r\na.jpg,{title}\r\n".encode(encoding) + f'b.jpg,"{added}"\r\n'.encode(added_as)
     Path("m.csv").write_bytes(rows)
-    done = peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", encoding)
-    assert (titles(peer), "line 3" in done.stderr) == ((sorted([title, added]), False) if is_read else ([], True))
+    return "publish", "scans", "--manifest", "m.csv", "--encoding", encoding
 
 
-@open_bug("manifest-in-two-encodings")
-def test_a_row_with_few_signs_of_another_encoding_is_not_garbled(site):
+@pytest.mark.parametrize(
+    ("encoding", "title", "added"),
+    [
+        ("windows-1252", "Étude", "Café"),
+        ("windows-1251", "Утро", "Вечер"),
+        ("gbk", "风景", "北京"),
+        ("gbk", "风景", "Москва"),
+    ],
+)
+def test_rows_in_two_encodings_are_refused(site, encoding, title, added):
     peer, *_ = site.found(3)
-    save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
-    Path("m.csv").write_bytes("file,title\r\na.jpg,风景\r\n".encode("gbk") + "b.jpg,Москва\r\n".encode())
-    peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", "gbk")
-    assert set(titles(peer)) <= {"风景", "Москва"}
+    done = peer.run(*sheet_with(encoding, title, added, "utf-8"))
+    assert (titles(peer), "line 3" in done.stderr, added in done.stderr) == ([], True, True)
 
 
-@open_bug("manifest-in-two-encodings")
-def test_a_sound_row_that_looks_like_utf8_is_read(site):
+@pytest.mark.parametrize(
+    ("encoding", "title", "added"),
+    [
+        ("windows-1252", "Étude", "JOSÉ\u2019S BAR"),
+        ("windows-1250", "Léto", "RÓŻA"),
+        ("windows-1250", "Léto", "PĂŞUNE"),
+        ("cp874", "ภาพถ่าย", "แดง"),
+        ("gbk", "风景", "图1"),
+    ],
+)
+def test_a_sound_row_that_is_also_utf8_is_read_once_confirmed(site, encoding, title, added):
     peer, *_ = site.found(3)
-    save("scans/a.jpg", picture(1)), save("scans/b.jpg", picture(2))
-    Path("m.csv").write_bytes("file,title\r\na.jpg,Léto\r\nb.jpg,PĂŞUNE\r\n".encode("windows-1250"))
-    peer.run("publish", "scans", "--manifest", "m.csv", "--encoding", "windows-1250")
-    assert titles(peer) == ["Léto", "PĂŞUNE"]
+    command = sheet_with(encoding, title, added, encoding)
+    done = peer.run(*command)
+    assert (titles(peer), added in done.stderr, "--only-encoding" in done.stderr) == ([], True, True)
+    peer.must(*command, "--only-encoding")
+    assert titles(peer) == sorted([title, added])
+
+
+def test_a_row_that_is_only_in_part_utf8_is_read(site):
+    peer, *_ = site.found(3)
+    peer.must(*sheet_with("windows-1252", "Étude", "„Hand, Fuß“", "windows-1252"))
+    assert titles(peer) == ["Étude", "„Hand, Fuß“"]

@@ -1,11 +1,12 @@
 """A camera's raw file is refused with its cause, and is not called damaged."""
 
+import json
 import struct
 from pathlib import Path
 
 import pytest
 
-from .pictures import encoded, picture
+from .pictures import encoded, picture, save
 
 PREVIEW = encoded(picture(1))
 PIXELS = bytes(range(256)) * 48
@@ -80,3 +81,24 @@ def test_a_phase_one_file_still_removes_the_preview_that_was_published_from_it(s
     preview = peer.save(phase_one_file().replace(b"IIIICwaR", bytes(8)), name="a.iiq")
     peer.must("remove", "a.iiq")
     assert not peer.has(preview)
+
+
+def test_a_picture_that_cannot_be_read_fails_and_other_files_are_ignored(site):
+    peer, *_ = site.found(3)
+    save("scans/a.jpg", picture(1))
+    Path("scans/notes.txt").write_text("Box 4")
+    peer.must("publish", "scans")
+    pictures = {
+        "plate.psd": b"8BPS\0\1",
+        "no ending": b"8BPS\0\1",
+        "letter.pdf": b"%PDF-1.4\n",
+        "canon.CR2": b"II*\0\x10\0\0\0CR",
+        "fuji.001": b"FUJIFILMCCD-RAW 0201",
+        "unmarked.tga": bytes(18),
+    }
+    for name, start in pictures.items():
+        Path("scans", name).write_bytes(start + PIXELS)
+    done = peer.run("publish", "scans", "--json")
+    statuses = {Path(entry["file"]).name: entry["status"] for entry in json.loads(done.stdout)["files"]}
+    assert statuses == dict.fromkeys(pictures, "failed") | {"a.jpg": "unchanged", "notes.txt": "ignored"}
+    assert done.returncode == 1

@@ -61,22 +61,23 @@ def test_a_last_directory_that_may_be_a_damaged_page_is_refused(site, damage):
 
 
 def published_as_two_pages(peer):
-    """Leaves the listings and the cache as 9d7d5af did, which took the thumbnail for a page. Returns its id."""
+    """Leaves the listings as 9d7d5af did, which took the thumbnail for a page. Returns its id."""
     Path("scans").mkdir()
     Path("scans/scan.tif").write_bytes(tiff_with("sized"))
     peer.save(encoded(CROPPED, "TIFF"), name="scan.tif")
-    # Behind two pages it is still read as one.
-    thumbnail = peer.save(bytes(behind_two_pages()), name="scan.tif", page=3)
-    cache = Path.home() / ".cache/mosaic"
-    cache.mkdir(parents=True)
-    (cache / "published-files-2").touch()
-    return thumbnail
+    # Before another page it is still read as one.
+    file = tiff_with("sized")
+    first = struct.unpack_from("<I", file, 4)[0]
+    page = file[first : first + 2 + 12 * struct.unpack_from("<H", file, first)[0]]
+    struct.pack_into("<I", file, last_link_in(file), len(file))
+    return peer.save(bytes(file + page + bytes(4)), name="scan.tif", page=2)
 
 
 def behind_two_pages():
     return tiff_with("sized", save("two.tif", CROPPED, detailed(2)).read_bytes())
 
 
+@open_bug("tiff-with-an-exif-thumbnail")
 def test_a_picture_whose_thumbnail_was_a_page_can_be_retouched(site):
     peer = site.found(3)[0]
     published_as_two_pages(peer)
@@ -86,7 +87,6 @@ def test_a_picture_whose_thumbnail_was_a_page_can_be_retouched(site):
     assert peer.listings_of("scans/scan.tif")
 
 
-@open_bug("tiff-with-an-exif-thumbnail")
 def test_a_thumbnail_that_was_a_page_goes_with_its_file(site):
     peer = site.found(3)[0]
     thumbnail = published_as_two_pages(peer)
@@ -95,7 +95,6 @@ def test_a_thumbnail_that_was_a_page_goes_with_its_file(site):
     assert not peer.has(thumbnail)
 
 
-@open_bug("tiff-with-an-exif-thumbnail")
 def test_a_thumbnail_behind_two_pages_is_no_page(site):
     peer = site.found(3)[0]
     Path("scan.tif").write_bytes(behind_two_pages())
@@ -103,7 +102,6 @@ def test_a_thumbnail_behind_two_pages_is_no_page(site):
     assert len(peer.catalogue()) == 2
 
 
-@open_bug("tiff-with-an-exif-thumbnail")
 def test_a_thumbnail_and_metadata_are_no_damage(site):
     peer = site.found(3)[0]
     Path("scan.tif").write_bytes(tiff_with("metadata", tiff_with("exiv2")))

@@ -303,6 +303,22 @@ TEST_F(Viewer, APyramidWhoseLevelsAreMarkedAsPagesIsOnePage) {
   EXPECT_EQ(features(file, {.version = 2}).descriptors, features(file).descriptors);
 }
 
+TEST_F(Viewer, AnUnmarkedPyramidIsOnePage) {
+  const VImage large = painting_.zoom(2, 2);
+  const VImage odd = large.crop(0, 0, large.width() - 1, large.height() - 1);
+  for (const VImage& page : {large, odd}) {
+    const std::string file = tiff_of({{page, tile}, {painting_, tile}, {painting_.subsample(2, 2), tile}});
+    EXPECT_EQ(features(file).paging.pages, 1);
+    EXPECT_EQ(features(file, {.version = 3}).paging.pages, 3);
+    EXPECT_EQ(features(file, {.version = 3}).descriptors, features(file).descriptors);
+  }
+}
+
+TEST_F(Viewer, OnePageOfHalfTheSizeIsNoLevel) {
+  const std::string file = tiff_of({{painting_.zoom(2, 2), tile}, {other_, tile}});
+  expect_shows(file, other_, {.page = 2});
+}
+
 TEST_F(Viewer, ASelectionHidesNothingInTilesAndPlanes) {
   const auto with_extra = [&](uint16_t kind) {
     return tiff_of({{painting_.bandjoin(left_half_), [&](TIFF* tiff) {

@@ -15,6 +15,7 @@
 #include "app/http/message.h"
 #include "app/http/text.h"
 #include "vision/features_format.h"
+#include "vision/unread_formats.h"
 
 namespace mosaic::app::client {
 namespace {
@@ -36,6 +37,17 @@ constexpr auto kSystemFolders = std::to_array<std::string_view>(
 
 std::string ending_of(const fs::path& path) { return lower_case(path.extension().string()); }
 
+bool claims_a_picture(const fs::directory_entry& file) {
+  if (has_image_ending(file) || vision::is_ending_of_unread_format(ending_of(file))) {
+    return true;
+  }
+  std::string start(vision::kSignatureBytes, ' ');
+  if (std::error_code ignored; file.is_regular_file(ignored)) {
+    std::ifstream(file.path(), std::ios::binary).read(start.data(), start.size());
+  }
+  return vision::unread_format_of(start).has_value();
+}
+
 void add_folder(const fs::path& folder, const fs::path& name, SystemFolders system_folders,
                 std::vector<InputFile>& files) {
   std::error_code error;
@@ -50,7 +62,7 @@ void add_folder(const fs::path& folder, const fs::path& name, SystemFolders syst
       continue;
     }
     if (!entry.is_directory(error) || entry.is_symlink(error)) {
-      files.push_back({.path = entry, .name = name / own_name, .optional = !has_image_ending(entry)});
+      files.push_back({.path = entry, .name = name / own_name, .optional = !claims_a_picture(entry)});
     } else if (std::ranges::count(kSystemFolders, lower_case(own_name.string())) == 0) {
       add_folder(entry, name / own_name, system_folders, files);
     } else if (system_folders == SystemFolders::enter) {
@@ -177,6 +189,10 @@ std::vector<FormerId> former_ids_of(const InputFile& file, ExtractorPool& extrac
     try {
       if (version == 1) {
         ids.push_back({search::ImageId::of(read_image(file, extractors, {.version = version}).descriptors)});
+        continue;
+      }
+      // Version 3 differs from the next only in which directories of a TIFF are pages, and version 2 found those too.
+      if (version == 3 && std::ranges::none_of(ids, [](const FormerId& former) { return former.page > 1; })) {
         continue;
       }
       for (const vision::Features& page : read_pages(file, extractors, version)) {

@@ -18,7 +18,7 @@ struct InputFile {
   // Its path below the folder that was given, or its own name if it was given itself. Never a full local path.
   // It need not be UTF-8.
   std::string name;
-  // Found in a folder, and its ending promises no image: if it holds none, that is no failure.
+  // Found in a folder, and neither its ending nor its start promises a picture: if it holds none, that is no failure.
   bool optional = false;
   // Why it cannot be read, if that is known already.
   std::string problem;

@@ -1,14 +1,12 @@
 #include "app/client/manifest.h"
 
 #include <fmt/core.h>
-#include <iconv.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
 #include <fstream>
 #include <map>
-#include <memory>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -18,6 +16,7 @@
 
 #include "app/client/csv.h"
 #include "app/client/output.h"
+#include "app/client/text_encoding.h"
 #include "app/http/text.h"
 
 namespace mosaic::app::client {
@@ -160,122 +159,27 @@ void require_no_surplus_cells(std::span<const CsvRow> table) {
   }
 }
 
-// A line break in a cell without quotes leaves two parts, of which only one names a file. They fit into one row, unless
-// the cell has separators too. Returns the line of the part with the file, by that of the other.
-std::map<size_t, size_t> find_broken_rows(std::span<const CsvRow> table, size_t file_position) {
-  const auto file_of = [&](const CsvRow& row) {
-    return file_position < row.cells.size() ? row.cells[file_position] : "";
-  };
+// A line break in a cell without quotes leaves parts, of which only one names a file. Returns the lines of the rows
+// from which the one at `index` may have been cut, if it turns out to name none.
+std::vector<size_t> lines_it_may_belong_to(std::span<const CsvRow> table, size_t index, size_t file_position) {
+  const std::vector<std::string>& cells = table[index].cells;
   const size_t width = table.front().cells.size();
-  std::map<size_t, size_t> lines;
-  for (size_t index = 2; index < table.size(); ++index) {
-    const CsvRow& first = table[index - 1];
-    const CsvRow& second = table[index];
-    const bool first_has_file = has_image_ending(file_of(first));
-    if (is_header(first) || is_header(second) || first_has_file == has_image_ending(file_of(second))) {
-      continue;
+  if (file_position < cells.size() && has_image_ending(cells[file_position])) {
+    return {};
+  }
+  // As a spreadsheet writes a note, or an object that has no picture.
+  const bool is_padded = cells.size() >= width && (cells[file_position].empty() || cells.back().empty());
+  std::vector<size_t> lines;
+  if (const CsvRow& before = table[index - 1]; !is_header(before)) {
+    const bool is_short = before.cells.size() < width;
+    if (is_padded ? is_short && !cells.front().empty() : is_short || file_position + 1 < width) {
+      lines.push_back(before.line);
     }
-    const bool fit = first.cells.size() + second.cells.size() - 1 <= width;
-    if (first_has_file && (fit || (first.cells.size() < width && !file_of(second).empty()))) {
-      lines.emplace(second.line, first.line);
-    } else if (!first_has_file && fit && file_position > 0) {
-      lines.emplace(first.line, second.line);
-    }
+  }
+  if (index + 1 < table.size() && !is_header(table[index + 1]) && file_position > 0 && !is_padded) {
+    lines.push_back(table[index + 1].line);
   }
   return lines;
-}
-
-// REQUIRES: the row names no file that exists.
-void require_whole(const ManifestRow& row) {
-  if (row.line_of_other_part > 0) {
-    throw std::runtime_error(fmt::format(
-        "lines {} and {} of the manifest may be one row; quote a cell that holds a line break, correct the file's "
-        "name, or delete a line that is no row",
-        std::min(row.line, row.line_of_other_part), std::max(row.line, row.line_of_other_part)));
-  }
-}
-
-// Programs that say Shift JIS mean Windows' kind. iconv's own has no tilde and no backslash.
-std::string as_commonly_meant(const std::string& encoding) {
-  static constexpr std::array kShiftJis{"shift_jis", "shift-jis", "sjis", "ms_kanji", "csshiftjis"};
-  return std::ranges::count(kShiftJis, lower_case(encoding)) > 0 ? "CP932" : encoding;
-}
-
-// Windows has quotes, dashes and letters where the ISO encodings have U+0080 to U+009F, which no text uses.
-void require_no_upper_controls(std::string_view text, const std::string& encoding) {
-  const auto control = std::ranges::adjacent_find(
-      text, [](unsigned char first, unsigned char second) { return first == 0xc2 && second < 0xa0; });
-  if (control != text.end()) {
-    throw std::runtime_error(
-        fmt::format("line {} has a control character if it is read as {}. Save the sheet as \"CSV UTF-8\", or give "
-                    "Windows' own --encoding, such as windows-1252",
-                    1 + std::count(text.begin(), control, '\n'), encoding));
-  }
-}
-
-std::string to_utf8(std::string bytes, const std::string& encoding) {
-  iconv_t opened = iconv_open("UTF-8", as_commonly_meant(encoding).c_str());
-  if (reinterpret_cast<intptr_t>(opened) == -1) {
-    throw std::runtime_error(fmt::format("\"{}\" is not an encoding; `iconv --list` names them", encoding));
-  }
-  const std::unique_ptr<void, decltype(&iconv_close)> converter(opened, iconv_close);
-  std::string text(3 * bytes.size(), '\0');
-  char* from = bytes.data();
-  char* to = text.data();
-  size_t unread = bytes.size();
-  size_t room = text.size();
-  // Some converters hold back a letter until they see whether an accent follows. The second call lets it go.
-  const bool is_whole =
-      iconv(opened, &from, &unread, &to, &room) != SIZE_MAX && iconv(opened, nullptr, nullptr, &to, &room) != SIZE_MAX;
-  text.resize(text.size() - room);
-  if (const size_t bad = std::min(text.find('\0'), text.size()); !is_whole || bad < text.size()) {
-    throw std::runtime_error(
-        fmt::format("line {} {} {} text. Save the sheet as \"CSV UTF-8\", or give its --encoding, such as "
-                    "windows-1252 or utf-16",
-                    1 + std::count(text.begin(), text.begin() + bad, '\n'),
-                    bad < text.size() ? "has a NUL character, which is not" : "is not", encoding));
-  }
-  return text;
-}
-
-// Whether a line is valid UTF-8, and unlikely to be so by chance. One or two characters often are, as in "JOSÉ’S", and
-// any number in an encoding of Chinese, Japanese or Korean.
-bool is_meant_as_utf8(std::string_view line, const std::string& encoding) {
-  const auto count_from = [&](int lowest) {
-    return std::ranges::count_if(line, [&](unsigned char byte) { return byte >= lowest; });
-  };
-  if (count_from(0xc2) == 0 || as_utf8(line) != line) {
-    return false;
-  }
-  const auto is_small_letter = [&](size_t at) { return at < line.size() && line[at] >= 'a' && line[at] <= 'z'; };
-  const auto is_capital = [&](size_t at) { return at < line.size() && line[at] >= 'A' && line[at] <= 'Z'; };
-  for (size_t at = 0; at < line.size(); ++at) {
-    const auto byte = static_cast<unsigned char>(line[at]);
-    const bool is_accent_in_word =
-        (byte >= 0xc3 && byte <= 0xc5 && (is_small_letter(at - 1) || is_small_letter(at + 2))) ||
-        (byte == 0xc3 && is_capital(at - 1));
-    if (is_accent_in_word) {
-      return true;
-    }
-  }
-  const bool has_dash_or_quote = line.find("\xe2\x80") != std::string_view::npos;
-  const auto begins_character = [](unsigned char byte) { return (byte & 0xc0) != 0x80; };
-  return has_dash_or_quote || count_from(0xe0) > 1 ||
-         ((count_from(0xc2) > 2 || line.find('\xc2') != std::string_view::npos) &&
-          std::ranges::count_if(to_utf8(std::string(line), encoding), begins_character) == std::ssize(line));
-}
-
-// Sheets that were joined, or rows that another program added, may each have an encoding of their own.
-void require_no_utf8_lines(std::string_view bytes, const std::string& encoding) {
-  for (size_t begin = 0, end = 0; begin < bytes.size(); begin = end + 1) {
-    end = std::min(bytes.find_first_of("\r\n", begin), bytes.size());
-    if (is_meant_as_utf8(bytes.substr(begin, end - begin), encoding)) {
-      throw std::runtime_error(fmt::format(
-          "line {} has UTF-8 text, and others do not, so {} would garble it. Correct the rows, and save the "
-          "whole sheet as \"CSV UTF-8\"",
-          1 + std::ranges::count(bytes.substr(0, begin), '\n'), encoding));
-    }
-  }
 }
 
 // How a manifest may spell a path. The parts that are not UTF-8 may be escaped as in a listing's name, or else come
@@ -363,14 +267,11 @@ Manifest parse_manifest(std::string_view utf8) {
       manifest.rows.push_back(
           {row.line,
            cell(Column::file).value_or(""),
-           {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)}});
+           {cell(Column::name).value_or(""), cell(Column::title), cell(Column::url), cell(Column::rights)},
+           lines_it_may_belong_to(table.rows, &row - table.rows.data(), positions.at(Column::file))});
     }
   }
   require_no_surplus_cells(table.rows);
-  std::map<size_t, size_t> other_parts = find_broken_rows(table.rows, positions.at(Column::file));
-  for (ManifestRow& row : manifest.rows) {
-    row.line_of_other_part = other_parts[row.line];
-  }
   if (manifest.rows.empty()) {
     throw std::runtime_error("there is no row below the headings, and only files with a row are published");
   }
@@ -381,7 +282,7 @@ Manifest parse_manifest(std::string_view utf8) {
   return manifest;
 }
 
-Manifest read_manifest(const fs::path& path, const std::string& encoding) {
+Manifest read_manifest(const fs::path& path, const std::string& encoding, bool is_only_encoding) {
   try {
     std::ifstream input(path, std::ios::binary);
     if (!input || (fs::is_regular_file(path) && fs::file_size(path) > kMaxManifestBytes)) {
@@ -389,16 +290,7 @@ Manifest read_manifest(const fs::path& path, const std::string& encoding) {
     }
     std::ostringstream bytes;
     bytes << input.rdbuf();
-    const std::string text = to_utf8(bytes.str(), encoding);
-    // Nearly any bytes pass for a one-byte encoding, but hardly any text of one passes for UTF-8.
-    if (text.size() > bytes.view().size() && bytes.view().find('\0') == std::string_view::npos) {
-      if (as_utf8(bytes.view()) == bytes.view()) {
-        throw std::runtime_error(fmt::format("it is UTF-8 text, and not {}; leave out --encoding", encoding));
-      }
-      require_no_utf8_lines(bytes.view(), encoding);
-      require_no_upper_controls(text, encoding);
-    }
-    Manifest manifest = parse_manifest(text);
+    Manifest manifest = parse_manifest(decode_sheet(bytes.str(), encoding, is_only_encoding));
     manifest.encoding = encoding;
     return manifest;
   } catch (const std::runtime_error& error) {
@@ -529,10 +421,20 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
   const auto problem = [&](const ManifestRow& row, const std::string& text) {
     match.problems.push_back(fmt::format("line {}: {}", row.line, text));
   };
+  std::set<size_t> cut_lines;
+  const auto lacks_file = [&](const ManifestRow& row, const std::string& text) {
+    problem(row, text);
+    for (const size_t line : row.may_belong_to) {
+      cut_lines.insert(line);
+      match.problems.push_back(fmt::format(
+          "lines {} and {} may be one row, so neither was used; quote a cell that holds a line break, correct the "
+          "file's name, or delete a line that is no row",
+          std::min(row.line, line), std::max(row.line, line)));
+    }
+  };
   for (const ManifestRow& row : manifest.rows) {
     if (row.file.empty()) {
-      require_whole(row);
-      problem(row, "the row names no file");
+      lacks_file(row, "the row names no file");
       continue;
     }
     const std::string name = composed(path_in(row));
@@ -558,8 +460,7 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       problem(row, fmt::format("\"{}\" could be {} or {}; add its folder", row.file, files[fitting[0]].path.string(),
                                files[fitting[1]].path.string()));
     } else if (fitting.empty() && !exists) {
-      require_whole(row);
-      problem(row, fmt::format("there is no file \"{}\"", row.file));
+      lacks_file(row, fmt::format("there is no file \"{}\"", row.file));
     } else if (fitting.empty() && lies_in_one_of(folders, path)) {
       problem(row, fmt::format(
                        "\"{}\" is hidden or behind a link to a folder, so it was not read; give it or its folder too",
@@ -578,6 +479,9 @@ ManifestMatch match_manifest(const Manifest& manifest, const fs::path& manifest_
       }
     }
   }
+  std::ranges::replace_if(
+      match.row_of_file, [&](const ManifestRow* row) { return row != nullptr && cut_lines.contains(row->line); },
+      nullptr);
   return match;
 }
 

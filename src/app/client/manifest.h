@@ -16,8 +16,8 @@ struct ManifestRow {
   size_t line = 0;
   std::string file;
   LabelChange label;
-  // Unless there is such a file, a line break has cut it off the row in this line. 0 if no row suggests that.
-  size_t line_of_other_part = 0;
+  // Unless there is such a file, a line break may have cut it off the rows in these lines.
+  std::vector<size_t> may_belong_to;
 };
 
 struct Manifest {
@@ -30,9 +30,9 @@ struct Manifest {
   std::string encoding = "UTF-8";
 };
 
-// Both throw std::runtime_error, with the line and what to do. `encoding` is a name that iconv knows.
+// Both throw std::runtime_error, with the line and what to do. The encoding is as for `decode_sheet`.
 Manifest parse_manifest(std::string_view utf8);
-Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding);
+Manifest read_manifest(const std::filesystem::path& path, const std::string& encoding, bool is_only_encoding = false);
 
 struct ManifestMatch {
   // For each file its row, or null.
@@ -43,8 +43,8 @@ struct ManifestMatch {
 
 // A row names a file by its name in the folder being published, by its path from `manifest_folder`, by that name after
 // the folder's own, or by the last part of its path alone. A row for a file that exists but is not among `files` is no
-// problem, unless it lies in one of the `folders` that they were found in. Throws std::runtime_error if a line
-// break has cut a row in two.
+// problem, unless it lies in one of the `folders` that they were found in. A row that a line break may have cut
+// goes to no file.
 ManifestMatch match_manifest(const Manifest& manifest, const std::filesystem::path& manifest_folder,
                              std::span<const InputFile> files, std::span<const std::filesystem::path> folders = {});
 

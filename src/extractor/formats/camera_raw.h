@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <string_view>
 
+#include "vision/unread_formats.h"
+
 namespace mosaic::extractor {
 
-constexpr std::string_view kCameraRaw = "a camera's raw file";
+using vision::kCameraRaw;
 
 // Of a directory's photometric interpretation.
 bool is_sensor_data(uint32_t photometric);

@@ -16,32 +16,17 @@
 #include "extractor/formats/formats.h"
 #include "extractor/formats/libvips.h"
 #include "extractor/formats/tiff_planes.h"
+#include "extractor/formats/tiff_pyramid.h"
 #include "extractor/formats/tiff_trailer.h"
 
 namespace mosaic::extractor {
 namespace {
 
 using vips::VImage;
+using Directory = TiffDirectory;
 
 // JPEG 2000 as libvips writes it, with false colours in the levels of a pyramid.
 constexpr uint16_t kCompressionOfLibvips = 33004;
-
-// Where libvips finds a directory.
-struct Place {
-  int page = 0;
-  int subifd = -1;
-};
-
-struct Directory {
-  Place place;
-  uint64_t offset = 0;
-  Shape shape;
-  uint16_t compression = COMPRESSION_NONE;
-  // A preview, a level of a pyramid or a mask.
-  bool is_auxiliary = false;
-  bool is_tiled = false;
-  bool is_raw = false;
-};
 
 // The codecs for JPEG and fax make up what is missing, and only warn. libvips opens the file, so the handler
 // has no context of ours.
@@ -115,7 +100,7 @@ class Tiff {
   Tiff& operator=(const Tiff&) = delete;
 
   // In the file's order, each followed by its subdirectories. Throws Refused if a page may be missing from them.
-  std::vector<Directory> directories() {
+  std::vector<Directory> directories(uint32_t version) {
     std::vector<Directory> found;
     std::vector<std::vector<uint64_t>> children;
     for (;;) {
@@ -124,7 +109,7 @@ class Tiff {
       uint64_t* offsets = nullptr;
       TIFFGetField(tiff_.get(), TIFFTAG_SUBIFD, &count, &offsets);
       children.emplace_back(offsets, offsets + count);
-      if (TIFFLastDirectory(tiff_.get()) != 0 || is_last_before_trailer(found)) {
+      if (TIFFLastDirectory(tiff_.get()) != 0 || is_last_before_trailers(found, version)) {
         break;
       }
       require(TIFFReadDirectory(tiff_.get()) != 0);
@@ -322,12 +307,12 @@ class Tiff {
   }
 
   // Cameras put such a directory behind their previews too.
-  bool is_last_before_trailer(std::span<const Directory> found) const {
-    const Trailer trailer = trailer_after(cursor_.file, found.back().offset);
-    const bool is_thumbnail =
-        trailer == Trailer::small_jpeg && found.size() == 1 && found.front().compression != COMPRESSION_OJPEG;
-    return (trailer == Trailer::without_size || is_thumbnail) && !found.front().is_auxiliary &&
-           !has_sensor_data(cursor_.file);
+  bool is_last_before_trailers(std::span<const Directory> found, uint32_t version) const {
+    const std::vector<Trailer> trailers = trailers_after(cursor_.file, found.back().offset);
+    const bool small_jpeg_is_page =
+        found.back().compression == COMPRESSION_OJPEG || version == 2 || (version == 3 && found.size() > 1);
+    return !trailers.empty() && !(small_jpeg_is_page && trailers.front() == Trailer::small_jpeg) &&
+           !found.front().is_auxiliary && !has_sensor_data(cursor_.file);
   }
 
   std::span<const uint16_t> extra_channels() const {
@@ -344,7 +329,7 @@ class Tiff {
     return stretch > 1.05 && stretch < 4.5 ? aspect : 1;
   }
 
-  Directory describe(Place place) const {
+  Directory describe(Directory::Place place) const {
     return {.place = place,
             .offset = TIFFCurrentDirOffset(tiff_.get()),
             .shape = {.width = field<uint32_t>(TIFFTAG_IMAGEWIDTH),
@@ -353,47 +338,14 @@ class Tiff {
             .compression = field(TIFFTAG_COMPRESSION),
             .is_auxiliary = (field<uint32_t>(TIFFTAG_SUBFILETYPE) & (FILETYPE_REDUCEDIMAGE | FILETYPE_MASK)) != 0,
             .is_tiled = TIFFIsTiled(tiff_.get()) != 0,
+            .fits_one_tile = field<uint32_t>(TIFFTAG_TILEWIDTH) >= field<uint32_t>(TIFFTAG_IMAGEWIDTH) &&
+                             field<uint32_t>(TIFFTAG_TILELENGTH) >= field<uint32_t>(TIFFTAG_IMAGELENGTH),
             .is_raw = is_sensor_data(field(TIFFTAG_PHOTOMETRIC))};
   }
 
   Cursor cursor_;
   std::unique_ptr<TIFF, decltype(&TIFFClose)> tiff_{nullptr, TIFFClose};
 };
-
-// ImageMagick marks a pyramid's levels as pages. It halves the picture until a side is this short, as no document does.
-void drop_levels_marked_as_pages(std::vector<Directory>& directories) {
-  constexpr int64_t kLongestLastSide = 64;
-  for (auto page = directories.begin(); page != directories.end(); ++page) {
-    auto last = page;
-    while (!page->is_auxiliary && std::next(last) != directories.end() && !std::next(last)->is_auxiliary &&
-           std::next(last)->shape.width == last->shape.width / 2 &&
-           std::next(last)->shape.height == last->shape.height / 2) {
-      ++last;
-      if (std::min(last->shape.width, last->shape.height) <= kLongestLastSide) {
-        page = std::prev(directories.erase(std::next(page), std::next(last)));
-        break;
-      }
-    }
-  }
-}
-
-// The smallest level of the page's pyramid that is large enough. Levels follow their page, and unlike previews they
-// are tiled.
-const Directory& level_to_read(std::span<const Directory> from_page, double pixels) {
-  constexpr int64_t kRoundingPixels = 5;
-  const Shape& full = from_page.front().shape;
-  size_t level = 0;
-  for (; level + 1 < from_page.size() && full.pixel_aspect == 1; ++level) {
-    const Directory& next = from_page[level + 1];
-    if (!next.is_auxiliary || !next.is_tiled ||
-        std::abs(next.shape.width - (full.width >> (level + 1))) > kRoundingPixels ||
-        std::abs(next.shape.height - (full.height >> (level + 1))) > kRoundingPixels ||
-        std::max(next.shape.width, next.shape.height) < full.working_side(pixels)) {
-      break;
-    }
-  }
-  return from_page[level];
-}
 
 void require_readable(const Tiff& tiff) {
   const uint16_t bits = tiff.field(TIFFTAG_BITSPERSAMPLE);
@@ -410,13 +362,11 @@ Picture read_tiff(std::string_view file, Wish wish) {
     throw Refused::rare(kCameraRaw);
   }
   Tiff tiff(file);
-  std::vector<Directory> directories = tiff.directories();
+  std::vector<Directory> directories = tiff.directories(wish.version);
   if (std::ranges::any_of(directories, &Directory::is_raw)) {
     throw Refused::rare(kCameraRaw);
   }
-  if (wish.version > 2) {
-    drop_levels_marked_as_pages(directories);
-  }
+  drop_unmarked_levels(directories, wish.version);
   std::vector<size_t> pages;
   for (size_t position = 0; position < directories.size(); ++position) {
     const Directory& directory = directories[position];
