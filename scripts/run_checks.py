@@ -55,10 +55,10 @@ def groups_for(also: list[str]) -> list[Group]:
     ]
     if "lint" in also:
         computing.append(Stage("lint", ["make", "lint", "JOBS={jobs}"]))
-    groups = [Group(13, computing), Group(7, [pytest_stage("peers", 1, "", ["tests"])])]
+    groups = [Group(9, computing), Group(6, [pytest_stage("peers", 1, "", ["tests"])])]
     if "bugs" in also:
-        groups.append(Group(4, [pytest_stage("prompt-bugs", 2, "needs_prompt_cores", ["tests/bugs"])]))
-        groups.append(Group(8, [pytest_stage("waiting-bugs", 5, "not needs_prompt_cores", ["tests/bugs"])]))
+        groups.append(Group(5, [pytest_stage("prompt-bugs", 1, "needs_prompt_cores", ["tests/bugs"])]))
+        groups.append(Group(12, [pytest_stage("waiting-bugs", 2.5, "not needs_prompt_cores", ["tests/bugs"])]))
     return groups
 
 

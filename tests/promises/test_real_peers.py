@@ -12,6 +12,8 @@ from .record import NOT_SENT, read_record
 from .runs import RECORD_FILE
 
 CHECK = Path(__file__).with_name("check")
+# They share one run.
+pytestmark = pytest.mark.xdist_group("promises")
 
 
 @pytest.fixture(scope="module")
@@ -28,6 +30,7 @@ def record(run):
     return read_record(run[0] / RECORD_FILE)
 
 
+@pytest.mark.takes_minutes(4.5)
 def test_promises_hold_through_crashes_pauses_and_bad_disks(run, record):
     folder, done = run
     assert done.returncode == 0, f"The record and the logs are in {folder}\n{done.stdout}{done.stderr}"

@@ -2,11 +2,14 @@
 
 import subprocess
 
+import pytest
+
 from .record import read_record
 from .runs import RECORD_FILE
 from .test_real_peers import CHECK
 
 
+@pytest.mark.takes_minutes(1.5)
 def test_promises_hold_through_racing_edits_and_abandoned_writes(tmp_path):
     folder, faults = tmp_path / "run", ["abandoned_writes", "distant_client"]
     command = [CHECK, "run", "--dir", folder, "--rate", "15", "--wide", "--faults", *faults]
