@@ -41,6 +41,14 @@ uint32_t digest_of(const wire::Lineage& lineage) {
   return is_blank(lineage) ? 0 : static_cast<uint32_t>(hash64(bytes_of(last), lineage.root()));
 }
 
+wire::Lineage noted_in(const Store& store) {
+  wire::Lineage lineage;
+  if (const auto note = store.notes().find(kNote); note != store.notes().end()) {
+    lineage.ParseFromString(note->second);
+  }
+  return lineage;
+}
+
 bool names(const Replica& replica, PeerId peer) {
   return std::ranges::count(replica.config().members, peer, [](const Member& member) { return member.peer.id; }) > 0;
 }
@@ -66,14 +74,14 @@ void add_within(int most, google::protobuf::RepeatedField<Number>& numbers, Numb
 Lineage::Lineage(Context& context, const std::map<Key, Replica>& replicas)
     : context_(context),
       replicas_(replicas),
+      own_(noted_in(context.store)),
+      digest_(digest_of(own_)),
       started_(context.now()),
       recovery_awaited_until_(started_ + kTimeToMeetKin) {
-  if (const auto note = context_.store.notes().find(kNote); note != context_.store.notes().end()) {
-    own_.ParseFromString(note->second);
-  }
-  digest_ = digest_of(own_);
   context_.rpc.check_lineage(this);
 }
+
+uint32_t Lineage::digest_in(const Store& store) { return digest_of(noted_in(store)); }
 
 void Lineage::save() {
   if (std::exchange(digest_, digest_of(own_)) != digest_of(own_)) {

@@ -40,6 +40,9 @@ class Lineage final : public transport::LineageCheck {
   Lineage& operator=(const Lineage&) = delete;
   ~Lineage() override { context_.rpc.check_lineage(nullptr); }
 
+  // For a folder that no peer is using.
+  static uint32_t digest_in(const Store& store);
+
   // Does nothing if this peer has a lineage.
   void found(uint64_t root);
   // One for the anchor's voters to decide.
