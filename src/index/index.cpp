@@ -1,5 +1,6 @@
 #include "index/index.h"
 
+#include <set>
 #include <utility>
 
 #include "index/postings/auditor.h"
@@ -17,14 +18,15 @@ struct Index::Parts {
       : store(store),
         vocabulary(runtime.disk, dht.gossip()),
         traffic(runtime.clock.now()),
-        lookup_service(dht.reads(), store, vocabulary.known(), traffic),
+        lookup_service(dht.reads(), store, vocabulary.known(), traffic, is_mending),
         auditor(runtime.clock, dht, store, vocabulary.known()),
         writer(runtime, dht, vocabulary),
-        handovers(runtime, dht, store, vocabulary, writer, options.handover_postings_per_second),
+        handovers(runtime, dht, store, vocabulary, writer, is_mending, options.handover_postings_per_second),
         census(runtime.clock, rpc, dht, store, traffic, handovers),
         word_planner(runtime, {dht, store, vocabulary.known(), writer, handovers, traffic, census}, options) {}
 
   storage::DiskStore& store;
+  IsMending is_mending = [](Word /*word*/) { return false; };
   SharedVocabulary vocabulary;
   TrafficMeter traffic;
   LookupService lookup_service;
@@ -61,9 +63,11 @@ Task<bool> Index::erase(dht::Key image, dht::Version version, const std::vector<
                         const Filing& filing, dht::WriteOptions options) {
   std::vector<FoundPosting> found;
   found.reserve(codes.size());
-  for (const vision::Code& code : codes) {
-    const auto ordinal = static_cast<uint16_t>(found.size());
-    found.push_back({ordinal, code, filing.word_of(ordinal)});
+  for (uint16_t ordinal = 0; const vision::Code& code : codes) {
+    for (const Word word : words_of_posting(code, image, filing.word_of(ordinal))) {
+      found.push_back({ordinal, code, word});
+    }
+    ++ordinal;
   }
   return erase_found(image, version, std::move(found), options);
 }
@@ -80,6 +84,61 @@ Task<bool> Index::erase_found(dht::Key image, dht::Version version, std::vector<
 
 Task<std::optional<Audit>> Index::audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline) {
   return parts_->auditor.audit(image, std::move(codes), std::move(filing), deadline);
+}
+
+std::vector<Word> Index::words_of_posting(const vision::Code& code, dht::Key image, Word filed_under) const {
+  std::vector<Word> words = vocabulary().words_by_every_plan(code, image, filed_under);
+  if (words.empty()) {
+    words.push_back(vocabulary().word_for(code, image, filed_under));
+  }
+  return words;
+}
+
+void Index::set_mending(IsMending is_mending) { parts_->is_mending = std::move(is_mending); }
+
+Task<std::optional<size_t>> Index::save_lacking(std::vector<WantedPosting> wanted, dht::WriteOptions options) {
+  const std::optional<std::vector<WantedPosting>> lacking =
+      co_await parts_->auditor.find_lacking(std::move(wanted), options);
+  if (!lacking) {
+    co_return std::nullopt;
+  }
+  std::vector<RoutedPosting> postings;
+  postings.reserve(lacking->size());
+  for (const WantedPosting& one : *lacking) {
+    postings.push_back({one.posting, one.posting.value.value().code, one.word});
+  }
+  if (!co_await parts_->writer.write(std::move(postings), options)) {
+    co_return std::nullopt;
+  }
+  co_return lacking->size();
+}
+
+std::vector<Succession> Index::successions(Word first, Word last, size_t count) const {
+  std::set<Word> words = parts_->vocabulary.retired_between(first, last);
+  parts_->store.scan_names(storage::kEndingName.front(), first, last, [&words](const dht::Entry& ending) {
+    words.insert(ending.key);
+    return true;
+  });
+  std::vector<Succession> all;
+  for (auto word = words.begin(); word != words.end() && all.size() < count; ++word) {
+    std::set<Word> successors;
+    const auto follow = [&successors](const Plan& plan) {
+      for (size_t i = 0; i < plan.fanout(); ++i) {
+        successors.insert(plan.successor(i));
+      }
+    };
+    if (const std::optional<Ending> ending = stored_ending(parts_->store, *word)) {
+      follow(ending->plan);
+    }
+    if (const Plan* retirement = vocabulary().unchecked_retirement_of(*word)) {
+      follow(*retirement);
+    }
+    for (const Plan* plan : vocabulary().plans_of(*word)) {
+      follow(*plan);
+    }
+    all.push_back({*word, {successors.begin(), successors.end()}});
+  }
+  return all;
 }
 
 IndexStatus Index::status() const {

@@ -8,6 +8,7 @@
 
 #include "dht/dht.h"
 #include "index/index_options.h"
+#include "index/mending.h"
 #include "index/postings/filing.h"
 #include "index/reports.h"
 #include "index/vocabulary/vocabulary.h"
@@ -49,6 +50,16 @@ class Index {
                          dht::WriteOptions options);
   // Asks every holder which of the image's postings it stores. Nothing if no holder of some word answered.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
+
+  // Where it may lie, as far as this peer knows. That is one word, unless its way passes rival plans.
+  std::vector<Word> words_of_posting(const vision::Code& code, dht::Key image, Word filed_under) const;
+
+  void set_mending(IsMending is_mending);
+  // Asks a holder of each word which of the postings it lacks, and saves those. Returns how many they were, or nothing
+  // if the write was given up.
+  Task<std::optional<size_t>> save_lacking(std::vector<WantedPosting> wanted, dht::WriteOptions options);
+  // Of the first `count` words from `first` to `last` that this peer stores as ending or knows as retired, in order.
+  std::vector<Succession> successions(Word first, Word last, size_t count) const;
 
   IndexStatus status() const;
   // The `count` largest and busiest words and as many handovers, asked of every peer, or of a sample in a large

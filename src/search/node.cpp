@@ -15,12 +15,12 @@ struct Node::Parts {
         dht(runtime, rpc, store, options.dht),
         index(runtime, rpc, dht, store, options.index),
         records(dht.reads(), store),
-        catalogues(dht.reads(), store),
+        repair_marks(dht, store),
+        catalogues(runtime.clock, dht, store, repair_marks),
         notes(runtime.clock, dht, store, options.publisher_seed),
         finisher(runtime, dht, store, index),
-        repair_marks(runtime.clock, dht, store),
-        recovery_repair(runtime, dht, store, index, repair_marks),
-        publisher(runtime, dht, index, records, catalogues, repair_marks, options.publisher_seed),
+        recovery_repair(runtime, dht, store, index, catalogues, repair_marks),
+        publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
@@ -32,10 +32,10 @@ struct Node::Parts {
   dht::Dht dht;
   index::Index index;
   RecordReader records;
+  RepairMarks repair_marks;
   CatalogueReader catalogues;
   Notes notes;
   Finisher finisher;
-  RepairMarks repair_marks;
   RecoveryRepair recovery_repair;
   Publisher publisher;
   Searcher searcher;
@@ -50,6 +50,7 @@ Searcher& Node::searcher() { return parts_->searcher; }
 RecordReader& Node::records() { return parts_->records; }
 CatalogueReader& Node::catalogues() { return parts_->catalogues; }
 Notes& Node::notes() { return parts_->notes; }
+const RepairCounters& Node::repair_counters() const { return parts_->recovery_repair.counters(); }
 transport::Rpc& Node::rpc() { return parts_->rpc; }
 storage::DiskStore& Node::store() { return parts_->store; }
 dht::Dht& Node::dht() { return parts_->dht; }

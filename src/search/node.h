@@ -17,6 +17,8 @@
 
 namespace mosaic::search {
 
+struct RepairCounters;
+
 struct NodeOptions {
   transport::NetworkSecret secret{};
   // The address that other peers know this one by.
@@ -61,6 +63,7 @@ class Node {
   uint64_t images_stored() const;
   // Records that this peer has yet to check for an unfinished publish or for clean-up.
   size_t records_to_tidy() const;
+  const RepairCounters& repair_counters() const;
 
  private:
   Task<Outcome<Record>> get_live(RecordQuery query, Time deadline);

@@ -73,7 +73,7 @@ bool RouteTable::learn(Range range, Epoch epoch, std::span<const PeerId> ids) {
     return false;
   }
   if (era_of(epoch) > era_of(outer != nullptr ? outer->epoch : 0)) {
-    ++eras_learned_;
+    knows_later_era_ = true;
     if (on_later_era_) {
       on_later_era_();
     }

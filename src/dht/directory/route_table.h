@@ -49,9 +49,9 @@ class RouteTable : public Topic {
   bool covers_ring() const;
   // How many of the routes that were news had fewer than kHolders.
   uint64_t short_routes_learned() const { return short_routes_learned_; }
-  // Grows whenever a route puts a key in a later era.
-  uint64_t eras_learned() const { return eras_learned_; }
-  // `handler` then runs too. It must not use the table.
+  // Whether any range is known to have been rebuilt.
+  bool knows_later_era() const { return knows_later_era_; }
+  // `handler` runs whenever a route puts a key in a later era. It must not use the table.
   void on_later_era(std::function<void()> handler) { on_later_era_ = std::move(handler); }
 
  private:
@@ -66,7 +66,7 @@ class RouteTable : public Topic {
   RingTable<RouteRow> rows_;
   std::map<Range, std::vector<PeerId>> many_holders_;
   uint64_t short_routes_learned_ = 0;
-  uint64_t eras_learned_ = 0;
+  bool knows_later_era_ = false;
   std::function<void()> on_later_era_;
   // No row has ever been wider.
   uint8_t shallowest_ = Range::kMaxDepth;

@@ -68,6 +68,10 @@ ReadServer::ReadServer(SpareCores& spare_cores, transport::Rpc& rpc, Directory& 
   rpc.serve(kReadMethod, [this](transport::Request request) { on_request(std::move(request)); });
 }
 
+void ReadServer::withhold(ServiceId id, std::function<bool(Key)> is_withheld) {
+  withheld_.at(static_cast<size_t>(id)) = std::move(is_withheld);
+}
+
 void ReadServer::serve(ServiceId id, ReadService service) {
   check(static_cast<size_t>(id) < kServiceCount && find(id) == nullptr, "a read service has an id of its own");
   services_[static_cast<size_t>(id)] = std::move(service);
@@ -175,7 +179,9 @@ void ReadServer::prepare(std::span<const ServiceQuestion> questions) {
 Verdict ReadServer::append_answer(const ServiceQuestion& asked, std::span<const Key> confirmed, std::string& out) {
   const Key key = asked.question.key;
   const ReadService* service = find(asked.service);
-  if (service != nullptr && (!service->must_be_confirmed || std::ranges::binary_search(confirmed, key))) {
+  const auto& withholds = withheld_[static_cast<size_t>(asked.service) % kServiceCount];
+  if (service != nullptr && !(withholds && withholds(key)) &&
+      (!service->must_be_confirmed || std::ranges::binary_search(confirmed, key))) {
     const size_t start = out.size();
     service->answer(key, asked.question.bytes, out);
     // Only now: a pause during the read could have outlasted the lease.

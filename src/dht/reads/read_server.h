@@ -54,6 +54,7 @@ class ReadServer {
              ReadCounters& counters);
 
   void serve(ServiceId id, ReadService service);
+  void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
   // Whether the questions need `answer_later`, for the voters' word or for a spare core.
   bool must_wait(std::span<const ServiceQuestion> questions);
   // The reply to questions that need not wait.
@@ -78,6 +79,7 @@ class ReadServer {
   ReplicaView& replicas_;
   ReadCounters& counters_;
   std::array<ReadService, kServiceCount> services_;
+  std::array<std::function<bool(Key)>, kServiceCount> withheld_;
   // Kept between messages for their capacity.
   std::vector<ServiceQuestion> parsed_;
   std::vector<Question> batch_;

@@ -44,6 +44,10 @@ Reads::Reads(Runtime& runtime, transport::Rpc& rpc, Directory& directory, Replic
 Reads::~Reads() = default;
 
 void Reads::serve(ServiceId id, ReadService service) { context_->server.serve(id, std::move(service)); }
+
+void Reads::withhold(ServiceId id, std::function<bool(Key)> is_withheld) {
+  context_->server.withhold(id, std::move(is_withheld));
+}
 const ReadCounters& Reads::counters() const { return context_->counters; }
 
 Task<std::optional<std::string>> Reads::read(ServiceId service, Key key, std::string question, Time deadline) {

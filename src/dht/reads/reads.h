@@ -76,6 +76,8 @@ class Reads {
   ~Reads();
 
   void serve(ServiceId id, ReadService service);
+  // This peer declines the service's questions about such keys, and their askers go on trying until the deadline.
+  void withhold(ServiceId id, std::function<bool(Key)> is_withheld);
 
   // Nothing if no holder answered by the deadline.
   Task<std::optional<std::string>> read(ServiceId service, Key key, std::string question, Time deadline);

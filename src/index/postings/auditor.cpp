@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include "dht/config.h"
@@ -178,6 +180,46 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
                   std::ranges::min(found, {}, &Found::machines).machines};
 }
 
+Task<std::optional<std::vector<WantedPosting>>> Auditor::find_lacking(std::vector<WantedPosting> wanted,
+                                                                      dht::WriteOptions options) {
+  // One question covers an image's postings in one word.
+  const auto subject = [](const WantedPosting& one) { return std::tuple(one.word, one.posting.id.image, one.since); };
+  std::ranges::sort(wanted, {}, subject);
+  std::map<uint64_t, std::span<const WantedPosting>> unanswered;
+  for (auto first = wanted.begin(); first != wanted.end();) {
+    const auto end = std::ranges::upper_bound(wanted, subject(*first), {}, subject);
+    unanswered.emplace(unanswered.size(), std::span(std::exchange(first, end), end));
+  }
+  std::vector<WantedPosting> lacking;
+  const auto take_answer = [&](uint64_t tag, std::optional<std::string_view> bytes) {
+    if (wire::AuditAnswer answer; bytes && answer.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
+      std::ranges::copy_if(unanswered.extract(tag).mapped(), std::back_inserter(lacking), [&](const auto& one) {
+        return !answer.ending().empty() || std::ranges::count(answer.stored_ordinals(), one.posting.id.ordinal) == 0;
+      });
+    }
+  };
+  while (!unanswered.empty()) {
+    if (clock_.now() >= options.deadline || (options.is_wanted && !options.is_wanted())) {
+      co_return std::nullopt;
+    }
+    dht::ReadSession session(dht_.reads(), std::min(options.deadline, clock_.now() + kPatience), take_answer);
+    for (const auto& [tag, postings] : unanswered) {
+      wire::AuditQuestion question;
+      question.set_image(static_cast<uint64_t>(postings.front().posting.id.image));
+      question.set_since(static_cast<uint64_t>(postings.front().since));
+      for (const WantedPosting& one : postings) {
+        question.add_ordinals(one.posting.id.ordinal);
+      }
+      session.add(kAuditService, postings.front().word, question.SerializeAsString(), tag);
+    }
+    co_await session.finish();
+    if (!unanswered.empty()) {
+      co_await Sleep(clock_, kPatience);
+    }
+  }
+  co_return lacking;
+}
+
 void Auditor::answer(Word word, std::string_view question, std::string& out) {
   wire::AuditQuestion asked;
   wire::AuditAnswer answer;
@@ -187,7 +229,7 @@ void Auditor::answer(Word word, std::string_view question, std::string& out) {
   for (const uint32_t ordinal : asked.ordinals()) {
     const std::optional<storage::Posting> posting =
         store_.find_posting(word, {dht::Key{asked.image()}, static_cast<uint16_t>(ordinal)});
-    if (posting && posting->value) {
+    if (posting && posting->value && posting->version >= dht::Version{asked.since()}) {
       answer.add_stored_ordinals(ordinal);
     }
   }

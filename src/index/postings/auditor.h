@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dht/dht.h"
+#include "index/mending.h"
 #include "index/postings/filing.h"
 #include "index/reports.h"
 #include "index/vocabulary/vocabulary.h"
@@ -20,6 +21,10 @@ class Auditor {
   // Yields to searches as a publish does. Nothing under overload, if silent or filling holders leave a count too low,
   // or if the deadline comes while a holder may yet answer.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
+  // Asks one holder of each word, until all have answered or a write with these options would be given up. A word that
+  // is ending lacks them all, since its successors may.
+  Task<std::optional<std::vector<WantedPosting>>> find_lacking(std::vector<WantedPosting> wanted,
+                                                               dht::WriteOptions options);
 
  private:
   void answer(Word word, std::string_view question, std::string& out);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/postings/ending.h"
 #include "index/postings/lookup_wire.h"
 #include "index/services.h"
 
@@ -25,8 +26,8 @@ void parse_lookups(std::span<const dht::Question> questions, std::vector<storage
 }  // namespace
 
 LookupService::LookupService(dht::Reads& reads, storage::DiskStore& store, const Vocabulary& vocabulary,
-                             TrafficMeter& traffic)
-    : store_(store), vocabulary_(vocabulary), traffic_(traffic) {
+                             TrafficMeter& traffic, const IsMending& is_mending)
+    : store_(store), vocabulary_(vocabulary), traffic_(traffic), is_mending_(is_mending) {
   reads.serve(
       kLookupService,
       {.answer = [this](Word word, std::string_view question, std::string& out) { answer(word, question, out); },
@@ -41,6 +42,7 @@ void LookupService::prepare(std::span<const dht::Question> questions) {
   parse_lookups(questions, prepared_);
   next_prepared_ = 0;
   told_.clear();
+  were_mending_.clear();
   answers_.resize(std::max(answers_.size(), prepared_.size()));
   store_.look_up(prepared_, std::span(answers_).first(prepared_.size()));
 }
@@ -48,7 +50,14 @@ void LookupService::prepare(std::span<const dht::Question> questions) {
 Task<> LookupService::prepare_aside(std::span<const dht::Question> questions) {
   std::vector<storage::Lookup> lookups;
   parse_lookups(questions, lookups);
+  std::set<Word> mending;
+  for (const storage::Lookup& lookup : lookups) {
+    if (is_mending_(lookup.word)) {
+      mending.insert(lookup.word);
+    }
+  }
   co_await store_.look_up_aside(lookups, &answers_);
+  were_mending_ = std::move(mending);
   prepared_ = std::move(lookups);
   next_prepared_ = 0;
   told_.clear();
@@ -71,13 +80,15 @@ void LookupService::answer(Word word, std::string_view question, std::string& ou
   }
   // The ending is read after the list, so that a list which has been deleted is never taken for an empty one.
   const auto reply = [&](const storage::Nearest& nearest) {
-    std::optional<Ending> ending = stored_ending(store_, word);
-    // A word that `recover` has rebuilt may lack its ending.
-    if (const Plan* retirement = ending ? nullptr : vocabulary_.retirement_of(word)) {
-      ending = {*retirement, Phase::retired};
+    // A word that `recover` has rebuilt may lack its ending, or have a plan of its own.
+    const std::optional<Ending> ending = stored_ending(store_, word);
+    std::vector<const Plan*> plans = vocabulary_.plans_of(word);
+    if (ending && !vocabulary_.knows(ending->plan)) {
+      plans.push_back(&ending->plan);
     }
-    const bool with_plan = ending && ending->phase == Phase::retired && told_.insert(word).second;
-    append_answer(out, nearest, lookup->code, ending, with_plan);
+    const bool is_retired = ending ? ending->phase == Phase::retired : !plans.empty();
+    const bool is_mending = !is_retired && (were_mending_.contains(word) || is_mending_(word));
+    append_answer(out, nearest, lookup->code, plans, is_retired && told_.insert(word).second, is_mending);
   };
   if (next_prepared_ < prepared_.size() && prepared_[next_prepared_] == *lookup) {
     reply(answers_[next_prepared_++]);

@@ -8,6 +8,8 @@ namespace {
 // Beside the background distance.
 constexpr uint16_t kCutShortBit = 0x8000;
 static_assert(vision::kMaxDistance < kCutShortBit);
+// Beside the list's length.
+constexpr uint32_t kMendingBit = uint32_t{1} << 31;
 
 }  // namespace
 
@@ -38,34 +40,38 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 }
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   const std::optional<Ending>& ending, bool with_plan) {
-  append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
+                   std::span<const Plan* const> plans, bool with_plans, bool is_mending) {
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, kMendingBit - 1));
+  append(out, length | (is_mending ? kMendingBit : 0));
   append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short ? kCutShortBit : 0)));
   append(out, nearest.hit_count);
   for (const storage::Hit& hit : nearest.hits()) {
     hit.append_to(out);
   }
-  if (!ending) {
+  if (plans.empty()) {
     return;
   }
-  const Plan& plan = ending->plan;
-  if (plan.rule() == Rule::stripe) {
-    append(out, static_cast<uint8_t>(plan.fanout()));
-    for (size_t stripe = 0; stripe < plan.fanout(); ++stripe) {
-      append(out, plan.successor(stripe));
+  std::vector<Word> successors;
+  for (const Plan* plan : plans) {
+    for (size_t stripe = 0; plan->rule() == Rule::stripe && stripe < plan->fanout(); ++stripe) {
+      successors.push_back(plan->successor(stripe));
     }
-  } else {
-    append(out, uint8_t{1});
-    append(out, plan.successor_for(code, {}));
+    if (plan->rule() != Rule::stripe) {
+      successors.push_back(plan->successor_for(code, {}));
+    }
   }
-  if (with_plan) {
-    plan.append_to(out);
+  append(out, static_cast<uint16_t>(successors.size()));
+  out += bytes_of_all(std::span<const Word>(successors));
+  for (const Plan* plan : plans.first(with_plans ? plans.size() : 0)) {
+    plan->append_to(out);
   }
 }
 
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect) {
   ByteReader reader(bytes);
-  nearest.list_length = reader.read<uint32_t>();
+  const auto length = reader.read<uint32_t>();
+  nearest.list_length = length & ~kMendingBit;
+  redirect.is_mending = (length & kMendingBit) != 0;
   const auto background = reader.read<uint16_t>();
   nearest.background = background & ~kCutShortBit;
   nearest.is_cut_short = (background & kCutShortBit) != 0;
@@ -75,14 +81,17 @@ bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& r
     nearest.hit_slots[hit] = storage::Hit::read(reader);
   }
   if (!reader.done()) {
-    redirect.successors.resize(reader.read<uint8_t>());
+    redirect.successors.resize(reader.read<uint16_t>());
     for (Word& successor : redirect.successors) {
       successor = reader.read<Word>();
     }
   }
-  if (!reader.done()) {
-    redirect.retirement = Plan::parse(reader.rest());
-    return redirect.retirement.has_value();
+  while (reader.ok() && !reader.done()) {
+    std::optional<Plan> retirement = Plan::read(reader);
+    if (!retirement) {
+      return false;
+    }
+    redirect.retirements.push_back(std::move(*retirement));
   }
   return reader.ok();
 }

@@ -3,10 +3,11 @@
 
 #include <boost/container/static_vector.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
-#include "index/postings/ending.h"
+#include "index/vocabulary/plan.h"
 #include "storage/lookup.h"
 
 namespace mosaic::index {
@@ -24,16 +25,19 @@ class LookupQuestion {
 
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes);
 
-// What a holder adds to its hits when the word is ending.
+// What a holder adds to its hits when they may not be all.
 struct Redirect {
   // The words to ask next.
   std::vector<Word> successors;
   // Only once the word has retired, and in a message's first answer for it.
-  std::optional<Plan> retirement;
+  std::vector<Plan> retirements;
+  // See IsMending.
+  bool is_mending = false;
 };
 
+// `plans` are those by which the word is ending or has retired.
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
-                   const std::optional<Ending>& ending, bool with_plan = false);
+                   std::span<const Plan* const> plans, bool with_plans = false, bool is_mending = false);
 // False if the bytes are malformed.
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -60,7 +61,7 @@ uint32_t Lookups::add(const storage::Lookup& lookup) {
       return number;
     }
   }
-  ask(number, lookup.word);
+  ask(number, lookup.word, vocabulary_.known().words_by_every_plan(lookup.code, std::nullopt, kFirstWord));
   if (progress_[number].reads_sent > 1) {
     gatherings_.try_emplace(number);
   }
@@ -68,10 +69,17 @@ uint32_t Lookups::add(const storage::Lookup& lookup) {
 }
 
 // A word that this lookup has asked before is asked again: postings may have merged into it since.
-void Lookups::ask(uint32_t number, dht::Key word) {
+void Lookups::ask(uint32_t number, dht::Key word, std::vector<dht::Key> others) {
   Progress& progress = progress_[number];
   words_.clear();
   vocabulary_.known().words_for(lookups_[number].code, word, words_);
+  std::ranges::copy(vocabulary_.known().words_by_every_plan(lookups_[number].code, std::nullopt, word),
+                    std::back_inserter(others));
+  for (const Word other : others) {
+    if (std::ranges::count(words_, other) == 0) {
+      words_.push_back(other);
+    }
+  }
   const LookupQuestion question(lookups_[number]);
   for (const Word live : words_) {
     if (progress.reads_sent == kMaxReadsPerLookup) {
@@ -90,8 +98,9 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   storage::Nearest nearest;
   Redirect redirect;
   if (answer && parse_answer(*answer, nearest, redirect)) {
-    if (redirect.retirement) {
-      vocabulary_.learn(std::move(*redirect.retirement));
+    progress.is_mending |= redirect.is_mending;
+    for (Plan& retirement : redirect.retirements) {
+      vocabulary_.learn(std::move(retirement));
     }
     for (const Word successor : redirect.successors) {
       ask(number, successor);
@@ -115,6 +124,7 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
     const storage::Nearest* whole = progress.failed ? nullptr : ended.nearest.get();
     on_end_(number, whole);
     for (const uint32_t twin : ended.twins) {
+      progress_[twin].is_mending = progress_[number].is_mending;
       on_end_(twin, whole);
     }
   }

@@ -23,16 +23,18 @@ constexpr Duration kPacingSlack = 3ms;
 constexpr Duration kCheckpointPeriod = 1s;
 constexpr Duration kReminderPeriod = 30s;
 constexpr Duration kReminderTime = 10s;
+constexpr Duration kMendingPoll = 500ms;
 
 }  // namespace
 
 Handovers::Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, SharedVocabulary& vocabulary,
-                     PostingWriter& writer, uint64_t postings_per_second)
+                     PostingWriter& writer, const IsMending& is_mending, uint64_t postings_per_second)
     : runtime_(runtime),
       dht_(dht),
       store_(store),
       vocabulary_(vocabulary),
       writer_(writer),
+      is_mending_(is_mending),
       postings_per_second_(postings_per_second) {
   dht_.add_write_guard([this](const dht::Entry& entry) { return guard(entry); });
 }
@@ -67,6 +69,9 @@ std::optional<std::string> Handovers::guard(const dht::Entry& entry) {
 
 void Handovers::begin(Plan plan) {
   const Word word = plan.word();
+  if (is_mending_(word) && !store_.version_of(word, storage::kEndingName) && !vocabulary_.known().knows(plan)) {
+    return;
+  }
   if (running_.try_emplace(word, Ending{std::move(plan)}).second) {
     scope_.spawn(run(word));
   }
@@ -89,6 +94,10 @@ Task<bool> Handovers::hand_over(Ending& ending) {
   // choice are one step.
   if (std::optional<Ending> stored = stored_ending(store_, word)) {
     ending = std::move(*stored);
+  } else if (const Plan* retirement = vocabulary_.known().retirement_of(word)) {
+    // Holders that a recovery has overruled retired it, without what this list has taken since. Nothing is recorded
+    // until that is copied, since an ending that is known to have retired deletes the list.
+    ending = {*retirement, Phase::frozen};
   }
   if (ending.phase == Phase::retired || !dht_.leads(word)) {
     co_return false;
@@ -99,7 +108,14 @@ Task<bool> Handovers::hand_over(Ending& ending) {
     }
     ending.phase = Phase::frozen;
   }
-  if (!co_await copy_list(ending) || !dht_.leads(word)) {
+  if (!co_await copy_list(ending)) {
+    co_return false;
+  }
+  // What the list lacks is going straight to the successors, whose holders cannot tell when it has all come.
+  while (is_mending_(word) && dht_.leads(word)) {
+    co_await Sleep(runtime_.clock, kMendingPoll);
+  }
+  if (!dht_.leads(word)) {
     co_return false;
   }
   // The retirement is a fact from here on, whether or not this write reaches every holder: those that miss it hear of
@@ -156,7 +172,7 @@ Task<bool> Handovers::copy_list(Ending& ending) {
     }
     ending.copied_below = sent.front().next.value_or(ending.copied_below);
     sent.pop_front();
-    if (runtime_.clock.now() >= checkpoint && dht_.leads(word)) {
+    if (runtime_.clock.now() >= checkpoint && dht_.leads(word) && store_.version_of(word, storage::kEndingName)) {
       checkpoint = runtime_.clock.now() + kCheckpointPeriod;
       // A checkpoint that is lost only costs copying again.
       std::ignore = record(ending);
@@ -226,13 +242,20 @@ void Handovers::review() {
   const bool reminds = runtime_.clock.now() >= next_reminder_;
   next_reminder_ = reminds ? runtime_.clock.now() + kReminderPeriod : next_reminder_;
   for (const Word word : ending_words(store_)) {
-    if (const Plan* retirement = vocabulary_.known().retirement_of(word)) {
+    std::optional<Ending> ending = stored_ending(store_, word);
+    if (ending && vocabulary_.known().knows(ending->plan)) {
       // If the disk refuses, the next review tries again.
-      std::ignore = store_.apply(Ending{*retirement, Phase::retired}.as_entry());
-    } else if (std::optional<Ending> ending = dht_.leads(word) ? stored_ending(store_, word) : std::nullopt) {
+      std::ignore = store_.apply(Ending{std::move(ending->plan), Phase::retired}.as_entry());
+    } else if (ending && dht_.leads(word)) {
       begin(std::move(ending->plan));
-    } else if (std::optional<Ending> orphan = reminds ? stored_ending(store_, word) : std::nullopt) {
-      scope_.spawn(remind(std::move(orphan->plan)));
+    } else if (ending && reminds) {
+      scope_.spawn(remind(std::move(ending->plan)));
+    }
+  }
+  for (const storage::ListSummary& list : store_.lists_in({})) {
+    const Plan* retirement = vocabulary_.known().retirement_of(list.word);
+    if (retirement != nullptr && dht_.leads(list.word) && !store_.version_of(list.word, storage::kEndingName)) {
+      begin(*retirement);
     }
   }
   if (reminds) {
@@ -241,7 +264,7 @@ void Handovers::review() {
     }
   }
   for (const Word word : retired_words(store_)) {
-    if (vocabulary_.known().retirement_of(word) == nullptr) {
+    if (retirements_read_.insert(word).second || vocabulary_.known().retirement_of(word) == nullptr) {
       if (std::optional<Ending> ending = stored_ending(store_, word)) {
         vocabulary_.learn(std::move(ending->plan));
       }

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "dht/dht.h"
+#include "index/mending.h"
 #include "index/postings/ending.h"
 #include "index/postings/posting_writer.h"
 #include "index/reports.h"
@@ -19,9 +21,10 @@ namespace mosaic::index {
 class Handovers {
  public:
   Handovers(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, SharedVocabulary& vocabulary,
-            PostingWriter& writer, uint64_t postings_per_second);
+            PostingWriter& writer, const IsMending& is_mending, uint64_t postings_per_second);
 
   // Starts a handover, unless this peer is not the word's first holder. A plan that the word already has comes first.
+  // A word that is mending takes no new one.
   void begin(Plan plan);
   // Goes through the stored endings: resumes what has stalled or has been left to this peer, deletes the lists of words
   // known to have retired, and spreads retirements that only the store knows.
@@ -62,9 +65,12 @@ class Handovers {
   storage::DiskStore& store_;
   SharedVocabulary& vocabulary_;
   PostingWriter& writer_;
+  const IsMending& is_mending_;
   uint64_t postings_per_second_;
   // Ahead of the stored endings: a word is frozen here as soon as its proposal is saved.
   std::map<Word, Ending> running_;
+  // Each stored retirement is read at least once, since it may be a rival of the known one.
+  std::set<Word> retirements_read_;
   size_t chunks_in_flight_ = 0;
   std::vector<Promise<>> awaiting_room_;
   Time next_turn_{};

@@ -1,5 +1,7 @@
 #include "index/vocabulary/shared_vocabulary.h"
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "index/vocabulary/vocabulary_file.h"
@@ -63,12 +65,19 @@ void SharedVocabulary::merge(std::string_view fact) {
   }
 }
 
+std::set<Word> SharedVocabulary::retired_between(Word first, Word last) const {
+  std::set<Word> words;
+  for (size_t byte = first_byte(first); byte <= first_byte(last); ++byte) {
+    std::ranges::copy_if(retired_.at(byte), std::inserter(words, words.end()),
+                         [&](Word word) { return first <= word && word <= last; });
+  }
+  return words;
+}
+
 void SharedVocabulary::scan(dht::Range places, const Visitor& visit) const {
-  for (size_t byte = first_byte(places.first); byte <= first_byte(places.last()); ++byte) {
-    for (const Word word : retired_.at(byte)) {
-      if (const Plan* retirement = places.contains(word) ? vocabulary_.retirement_of(word) : nullptr) {
-        visit(retirement->bytes());
-      }
+  for (const Word word : retired_between(places.first, places.last())) {
+    for (const Plan* retirement : vocabulary_.plans_of(word)) {
+      visit(retirement->bytes());
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "dht/gossip/gossip.h"
@@ -22,6 +23,7 @@ class SharedVocabulary final : private dht::Topic {
   Lender<Vocabulary>::Loan lend() const { return lender_.lend(); }
   // REQUIRES: the plan's handover has finished.
   void learn(Plan retirement);
+  std::set<Word> retired_between(Word first, Word last) const;
 
  private:
   void merge(std::string_view fact) override;

@@ -27,14 +27,24 @@ uint32_t nearest_centre(const Plan& split, const vision::Code& code) { return sp
 }  // namespace
 
 bool Vocabulary::add(Plan retirement) {
-  if (const auto known = by_word_.find(retirement.word()); known != by_word_.end()) {
-    if (!known->second->intact()) {
-      *known->second = std::move(retirement);
+  const Word word = retirement.word();
+  if (const auto first = by_word_.find(word); first != by_word_.end()) {
+    Plan* known = first->second;
+    for (auto [rival, end] = rivals_.equal_range(word); rival != end; ++rival) {
+      known = rival->second->fingerprint() == retirement.fingerprint() ? rival->second : known;
     }
-    return false;
+    if (known->fingerprint() == retirement.fingerprint()) {
+      if (!known->intact()) {
+        *known = std::move(retirement);
+      }
+      return false;
+    }
   }
   Plan& added = retirements_.emplace_back(std::move(retirement));
-  by_word_.emplace(added.word(), &added);
+  if (const auto [first, is_only] = by_word_.emplace(word, &added); !is_only) {
+    const bool wins = added.fingerprint() < first->second->fingerprint();
+    rivals_.emplace(word, wins ? std::exchange(first->second, &added) : &added);
+  }
   ++counts_.at(static_cast<size_t>(added.rule()));
   digest_ ^= added.fingerprint();
   word_count_.reset();
@@ -45,6 +55,55 @@ bool Vocabulary::add(Plan retirement) {
 const Plan* Vocabulary::retirement_of(Word word) const {
   const Plan* plan = unchecked_retirement_of(word);
   return plan != nullptr && plan->intact() ? plan : nullptr;
+}
+
+std::vector<const Plan*> Vocabulary::plans_of(Word word) const {
+  std::vector<const Plan*> plans;
+  if (const Plan* retirement = retirement_of(word)) {
+    plans.push_back(retirement);
+  }
+  for (auto [rival, end] = rivals_.equal_range(word); rival != end; ++rival) {
+    if (rival->second->intact()) {
+      plans.push_back(rival->second);
+    }
+  }
+  return plans;
+}
+
+bool Vocabulary::knows(const Plan& plan) const {
+  return std::ranges::count(plans_of(plan.word()), plan.fingerprint(), &Plan::fingerprint) > 0;
+}
+
+std::vector<Word> Vocabulary::words_by_every_plan(const vision::Code& code, std::optional<dht::Key> image,
+                                                  Word from) const {
+  if (rivals_.empty()) {
+    return {};
+  }
+  std::vector<Word> live;
+  std::set<Word> reached{from};
+  std::vector<Word> open{from};
+  const auto reach = [&](Word word) {
+    if (reached.insert(word).second) {
+      open.push_back(word);
+    }
+  };
+  bool meets_rival = false;
+  while (!open.empty()) {
+    const Word word = open.back();
+    open.pop_back();
+    const std::vector<const Plan*> plans = plans_of(word);
+    meets_rival |= rivals_.contains(word);
+    if (retirement_of(word) == nullptr) {
+      live.push_back(word);
+    }
+    for (const Plan* plan : plans) {
+      reach(plan->successor_for(code, image.value_or(dht::Key{})));
+      for (size_t stripe = 0; plan->rule() == Rule::stripe && !image && stripe < plan->fanout(); ++stripe) {
+        reach(plan->successor(stripe));
+      }
+    }
+  }
+  return meets_rival ? live : std::vector<Word>();
 }
 
 Word Vocabulary::word_for(const vision::Code& code, dht::Key image, Word from) const {

@@ -6,6 +6,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "index/vocabulary/plan.h"
@@ -13,15 +15,18 @@
 
 namespace mosaic::index {
 
-// The retirements that one peer knows. They never conflict and may arrive in any order. With any subset of them a
-// code leads to a word whose holders either have its postings or know where those went.
+// The retirements that one peer knows. They may arrive in any order. With any subset of them a code leads to a word
+// whose holders either have its postings or know where those went.
+//
+// Only a recovery lets a word retire twice, by different plans. Both then stand. The one with the lower fingerprint is
+// the word's retirement, which new postings follow. The others are its rivals, whose successors keep what they have.
 class Vocabulary {
  public:
   // In large blocks, since a search reads hundreds of them, and finding a cold page costs more than reading from it.
   using Plans =
       boost::container::deque<Plan, void, boost::container::deque_options_t<boost::container::block_size<512>>>;
 
-  // False if the word's retirement was known already. It still replaces one that is no longer intact.
+  // False if this plan was known already. It still replaces one that is no longer intact.
   bool add(Plan retirement);
   // Null unless the word is known to have retired, by a plan that is intact. Valid as long as the vocabulary.
   const Plan* retirement_of(Word word) const;
@@ -30,7 +35,10 @@ class Vocabulary {
     const auto found = by_word_.find(word);
     return found == by_word_.end() ? nullptr : found->second;
   }
-  // In the order of learning. Ask whether one is intact before using its centres.
+  // The word's retirement and its rivals, as far as they are intact.
+  std::vector<const Plan*> plans_of(Word word) const;
+  bool knows(const Plan& plan) const;
+  // With the rivals, in the order of learning. Ask whether one is intact before using its centres.
   const Plans& retirements() const { return retirements_; }
   // See Plan::leave_centres_to. `index` is among `retirements`.
   void leave_centres_to(size_t index, const std::shared_ptr<const MappedFile>& file, size_t end) {
@@ -42,6 +50,9 @@ class Vocabulary {
   // Appends, once each, the words under `from` that may hold postings with the code. There is one unless the code leads
   // into stripes.
   void words_for(const vision::Code& code, Word from, std::vector<Word>& words) const;
+  // Nothing unless the code's way from `from` passes a word that has rivals. Otherwise every word to which any plan
+  // leads it: for a posting of that image, or without one for all images.
+  std::vector<Word> words_by_every_plan(const vision::Code& code, std::optional<dht::Key> image, Word from) const;
   Quantized quantize(const vision::Code& code) const;
   // Like `quantize` for a code that belongs under `from`, but without its border.
   Quantized follow(const vision::Code& code, Word from) const;
@@ -88,6 +99,7 @@ class Vocabulary {
 
   Plans retirements_;
   boost::unordered_flat_map<Word, Plan*, std::hash<Word>> by_word_;
+  std::multimap<Word, Plan*> rivals_;
   std::array<uint64_t, 3> counts_{};
   uint64_t digest_ = 0;
   uint64_t words_made_ = 1;

@@ -13,7 +13,7 @@ std::string vocabulary_record(const Plan& retirement) {
 std::string export_vocabulary(const Vocabulary& vocabulary) {
   std::string file(kVocabularyFileHeader);
   for (const Plan& retirement : vocabulary.retirements()) {
-    if (retirement.intact()) {
+    if (vocabulary.retirement_of(retirement.word()) == &retirement) {
       file += vocabulary_record(retirement.as_imported());
     }
   }

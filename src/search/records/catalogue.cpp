@@ -4,8 +4,9 @@
 
 #include <algorithm>
 
+#include "dht/directory/directory.h"
 #include "search/hex.h"
-#include "search/records/layout.h"
+#include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
 
 namespace mosaic::search {
@@ -15,7 +16,10 @@ namespace {
 using Items = CatalogueQuery::Items;
 
 constexpr dht::ServiceId kCatalogueService{17};
+constexpr dht::ServiceId kEndingService{19};
+constexpr dht::ServiceId kVersionService{20};
 constexpr char kAnswerMark = 1;
+constexpr Duration kMendingPoll = 200ms;
 // One answer's cost at a holder, which serves searches on the same thread.
 constexpr size_t kMaxAnswerBytes = size_t{64} * 1024;
 constexpr size_t kMaxEntriesScanned = 4096;
@@ -38,17 +42,17 @@ struct Cursor {
 static_assert(layout::kCatalogueShards == 256);
 
 // Nothing for an entry that is not wanted, or an intent that is closed.
-std::optional<std::string_view> label_to_show(storage::DiskStore& store, const dht::Entry& entry, bool removals) {
+std::optional<std::string> label_to_show(storage::DiskStore& store, const dht::Entry& entry, bool removals) {
   if (removals) {
-    return entry.value.empty() ? std::optional(std::string_view()) : std::nullopt;
+    return listed_label(entry.value) ? std::nullopt : std::optional(std::string());
   }
   if (!entry.name.starts_with(layout::kIntentKind)) {
-    return layout::catalogue_label(entry.value);
+    return listed_label(entry.value);
   }
   // Only a removal closes it. A live entry may be at this holder alone, and missing from the one that is read next.
   const std::optional<storage::StoredValue> listed = store.get(entry.key, layout::catalogue_name_of_intent(entry.name));
-  const bool open = !listed || listed->version < entry.version || !listed->value.empty();
-  return open ? std::optional(std::string_view()) : std::nullopt;
+  const bool open = !listed || listed->version < entry.version || listed_label(listed->value);
+  return open ? std::optional(std::string()) : std::nullopt;
 }
 
 wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const wire::CatalogueQuestion& question) {
@@ -63,7 +67,7 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
     if (!entry.name.starts_with(question.prefix())) {
       return false;
     }
-    if (const std::optional<std::string_view> label = label_to_show(store, entry, question.removals())) {
+    if (const std::optional<std::string> label = label_to_show(store, entry, question.removals())) {
       wire::CatalogueAnswer::Item& item = *answer.add_items();
       item.set_entry_name(std::string(entry.name));
       item.set_label(std::string(*label));
@@ -83,6 +87,7 @@ wire::CatalogueAnswer read_shard(storage::DiskStore& store, dht::Key key, const 
 // Adds a shard's items to the page, and sets `next` if the page ends within the shard.
 void take_items(const wire::CatalogueAnswer& answer, size_t shard, const CatalogueQuery& query, CataloguePage& page) {
   page.claim = dht::Version{answer.claim()};
+  page.partial |= query.items == Items::open_intents ? answer.lacks_names() : answer.lacks_entries();
   for (const wire::CatalogueAnswer::Item& item : answer.items()) {
     const std::optional<ImageId> id = layout::catalogue_image(item.entry_name());
     std::optional<Label> label = layout::parse_label(item.label());
@@ -107,21 +112,65 @@ size_t shards_to_fill(const CataloguePage& page, size_t limit, size_t shards_rea
   return std::min(std::max(std::min(by_items, by_bytes), 2 * shards_read) - shards_read, kShardsAtOnce);
 }
 
+std::string ending_of(storage::DiskStore& store, dht::Key key, ListingId listing) {
+  const auto [id, slot] = listing;
+  const std::string name = layout::catalogue_name(layout::kCatalogueKind, id, slot);
+  const std::optional<storage::StoredValue> entry = store.get(key, name);
+  if (!entry || listed_label(entry->value)) {
+    return {};
+  }
+  if (const std::optional<dht::Batch> tombstone = statement_in_catalogue({key, name, entry->version, entry->value})) {
+    return tombstone->bytes();
+  }
+  dht::Batch ending;
+  ending.add({id.key, layout::slot_name(layout::kListingKind, id, slot), entry->version, {}});
+  return ending.bytes();
+}
+
 }  // namespace
 
-CatalogueReader::CatalogueReader(dht::Reads& reads, storage::DiskStore& store) : reads_(reads) {
-  reads.serve(kCatalogueService, {.answer =
-                                      [&store](dht::Key key, std::string_view bytes, std::string& out) {
-                                        wire::CatalogueQuestion question;
-                                        if (question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                                          out += kAnswerMark;
-                                          read_shard(store, key, question).AppendToString(&out);
-                                        }
-                                      },
-                                  .must_be_confirmed = true});
+CatalogueReader::CatalogueReader(Clock& clock, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks)
+    : clock_(clock), dht_(dht) {
+  const auto answer_page = [&store, &marks](dht::Key key, std::string_view bytes, std::string& out) {
+    if (wire::CatalogueQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      wire::CatalogueAnswer answer = read_shard(store, key, question);
+      answer.set_lacks_names(marks.lacks(RepairStep::names, key));
+      answer.set_lacks_entries(marks.lacks(RepairStep::catalogue, key));
+      out += kAnswerMark;
+      answer.AppendToString(&out);
+    }
+  };
+  const auto answer_ending = [&store](dht::Key key, std::string_view listing, std::string& out) {
+    out += ending_of(store, key, ByteReader(listing).read<ListingId>());
+  };
+  const auto answer_version = [&store](dht::Key key, std::string_view entry_name, std::string& out) {
+    append(out, store.version_of(key, entry_name).value_or(dht::Version::none));
+  };
+  dht.reads().serve(kCatalogueService, {.answer = answer_page, .must_be_confirmed = true});
+  dht.reads().serve(kEndingService, {.answer = answer_ending, .must_be_confirmed = true});
+  dht.reads().serve(kVersionService, {.answer = answer_version, .must_be_confirmed = true});
 }
 
 Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time deadline) {
+  // A page that is cut short by its deadline must leave time for the records.
+  const bool finds_lost =
+      query.finds_lost && query.items == Items::listings && dht_.directory().routes().knows_later_era();
+  Outcome<CataloguePage> page =
+      co_await read_page(query, finds_lost ? deadline - ((deadline - clock_.now()) / 2) : deadline);
+  while (page && page->partial && query.items == Items::open_intents) {
+    if (clock_.now() + kMendingPoll >= deadline) {
+      co_return Failure{Failure::Kind::busy, "the catalogue is still being repaired after a recovery; try again"};
+    }
+    co_await Sleep(clock_, kMendingPoll);
+    page = co_await read_page(query, deadline);
+  }
+  if (page && finds_lost && !co_await find_lost(query.publisher, page->items, deadline)) {
+    page->partial = true;
+  }
+  co_return page;
+}
+
+Task<Outcome<CataloguePage>> CatalogueReader::read_page(CatalogueQuery query, Time deadline) {
   const std::optional<Cursor> cursor = query.after.empty() ? Cursor{} : from_hex<Cursor>(query.after);
   if (!cursor) {
     co_return Failure{Failure::Kind::bad_request, "`after` must be the `next` of an earlier page"};
@@ -132,8 +181,8 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   if (query.name && query.name->empty()) {
     co_return Failure{Failure::Kind::bad_request, "the name is empty; listings without a name are known by their id"};
   }
-  if (!query.name && query.items != Items::listings) {
-    co_return bad_request("give a name too: the catalogue does not keep the names of removed listings");
+  if (!query.name && query.items == Items::open_intents) {
+    co_return bad_request("intents are read by name");
   }
   const auto slot = layout::Slot::of(query.publisher, query.name.value_or(""));
   const size_t first_shard = query.name ? layout::catalogue_shard(slot.name) : cursor->shard;
@@ -145,7 +194,7 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
   question.set_after(cursor->entry_name.data(), cursor->entry_name.size());
 
   std::vector<std::optional<wire::CatalogueAnswer>> answers;
-  dht::ReadSession session(reads_, deadline, [&answers](uint64_t tag, std::optional<std::string_view> bytes) {
+  dht::ReadSession session(dht_.reads(), deadline, [&answers](uint64_t tag, std::optional<std::string_view> bytes) {
     if (wire::CatalogueAnswer answer; bytes && bytes->starts_with(kAnswerMark) &&
                                       answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
       answers[tag] = std::move(answer);
@@ -177,6 +226,39 @@ Task<Outcome<CataloguePage>> CatalogueReader::list(CatalogueQuery query, Time de
     }
   }
   co_return page;
+}
+
+Task<bool> CatalogueReader::find_lost(PublisherId publisher, std::span<CatalogueItem> items, Time deadline) {
+  bool all_answered = true;
+  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
+    all_answered &= answer.has_value();
+    items[tag].lost = answer && ByteReader(*answer).read<dht::Version>() < items[tag].version;
+  });
+  for (size_t i = 0; i < items.size(); ++i) {
+    const CatalogueItem& item = items[i];
+    const dht::RouteRow* route = dht_.directory().routes().find(item.id.key);
+    if (route != nullptr && item.version < dht::dawn_of(dht::era_of(route->epoch))) {
+      const auto slot = layout::Slot::of(publisher, item.label.name);
+      session.add(kVersionService, item.id.key, layout::slot_name(layout::kListingKind, item.id, slot), i);
+    }
+  }
+  co_await session.finish();
+  co_return all_answered;
+}
+
+Task<std::optional<std::vector<dht::Batch>>> CatalogueReader::endings(std::vector<ListingId> listings, Time deadline) {
+  std::vector<dht::Batch> endings(listings.size());
+  bool all_answered = true;
+  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
+    std::optional<dht::Batch> ending = answer ? dht::Batch::parse(std::string(*answer)) : std::nullopt;
+    all_answered &= ending.has_value();
+    endings[tag] = std::move(ending).value_or(dht::Batch());
+  });
+  for (size_t i = 0; i < listings.size(); ++i) {
+    session.add(kEndingService, layout::catalogue_key(listings[i].image, listings[i].slot), bytes_of(listings[i]), i);
+  }
+  co_await session.finish();
+  co_return all_answered ? std::optional(std::move(endings)) : std::nullopt;
 }
 
 }  // namespace mosaic::search

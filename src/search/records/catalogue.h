@@ -3,13 +3,16 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "dht/reads/reads.h"
 #include "search/outcome.h"
+#include "search/records/layout.h"
 #include "search/records/record.h"
+#include "search/records/repair_marks.h"
 #include "storage/disk_store.h"
 
 namespace mosaic::search {
@@ -18,6 +21,8 @@ struct CatalogueItem {
   ImageId id;
   Label label;
   dht::Version version{};
+  // A recovery has lost its record, or set that back to before this version. See CatalogueQuery::finds_lost.
+  bool lost = false;
 };
 
 struct CataloguePage {
@@ -28,14 +33,17 @@ struct CataloguePage {
   std::string next;
   // With a name: the latest claim to it, at the moment at which the items were read.
   dht::Version claim = dht::Version::none;
+  // It may lack listings, or show some that are removed or lost. A rebuilt range is still getting its entries back, or
+  // has not answered for its records.
+  bool partial = false;
 };
 
 struct CatalogueQuery {
   static constexpr size_t kMaxItems = 1000;
-  // All but listings need a name, and have empty labels.
+  // All but listings have empty labels, and intents need a name.
   enum class Items : uint8_t {
     listings,
-    // Publishes that have begun and have not been removed.
+    // Publishes that have begun and have not been removed. Writes go by these, so they are never partial.
     open_intents,
     // Listings that were removed or replaced.
     removals,
@@ -48,19 +56,33 @@ struct CatalogueQuery {
   // From 1 to kMaxItems. A page may have fewer and still not be the last.
   size_t limit = kMaxItems;
   Items items = Items::listings;
+  // Costs a read for each item that is older than the last recovery of its record's range.
+  bool finds_lost = false;
+};
+
+struct ListingId {
+  ImageId image;
+  layout::Slot slot;
 };
 
 // Reads catalogues, and answers such reads from this peer's store.
 class CatalogueReader {
  public:
-  CatalogueReader(dht::Reads& reads, storage::DiskStore& store);
+  CatalogueReader(Clock& clock, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks);
 
   // The order is arbitrary, but the same on every peer. At the deadline the page ends with what has been read, and
   // only one that has made no progress is `busy`.
   Task<Outcome<CataloguePage>> list(CatalogueQuery query, Time deadline);
+  // For each listing, the entry of its record that last ended it, or an empty batch. That is the signed tombstone, or
+  // an empty listing if the removal was entered without one. Nothing if a shard did not answer.
+  Task<std::optional<std::vector<dht::Batch>>> endings(std::vector<ListingId> listings, Time deadline);
 
  private:
-  dht::Reads& reads_;
+  Task<Outcome<CataloguePage>> read_page(CatalogueQuery query, Time deadline);
+  Task<bool> find_lost(PublisherId publisher, std::span<CatalogueItem> items, Time deadline);
+
+  Clock& clock_;
+  dht::Dht& dht_;
 };
 
 }  // namespace mosaic::search

@@ -15,50 +15,44 @@ namespace {
 constexpr size_t kPostingsPerTurn = 256;
 constexpr Duration kPauseBetweenTurns = 4ms;
 
-struct Findings {
-  std::map<dht::Key, std::vector<index::FoundPosting>> leftovers_by_image;
-  // The name at which the word's next turn begins.
-  std::optional<std::string> next;
-};
-
-Findings find_leftovers(storage::DiskStore& store, index::Word word, std::string_view from,
-                        const DeadBelow& dead_below) {
-  Findings turn;
-  std::vector<storage::Posting> postings;
-  store.scan(word, from, word, [&](const dht::Entry& entry) {
-    const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
-    if (posting && postings.size() == kPostingsPerTurn) {
-      turn.next = entry.name;
-    } else if (posting) {
-      postings.push_back(*posting);
-    }
-    return posting && !turn.next;
-  });
-  for (const storage::Posting& posting : postings) {
-    if (posting.value && posting.version < dead_below(posting.id.image)) {
-      turn.leftovers_by_image[posting.id.image].push_back({posting.id.ordinal, posting.value->code, word});
-    }
-  }
-  return turn;
-}
-
 }  // namespace
 
-Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* index, index::Word word,
-                      DeadBelow dead_below) {
-  bool found = false;
-  for (std::optional<std::string> from = std::string(1, storage::kPostingKind); from;) {
-    Findings turn = find_leftovers(*store, word, *from, dead_below);
-    from = std::move(turn.next);
-    std::vector<Task<bool>> erasures;
-    for (auto& [image, postings] : turn.leftovers_by_image) {
-      found = true;
-      erasures.push_back(index->erase_found(image, dead_below(image), std::move(postings), {.background = true}));
+std::set<dht::Key> WordSweep::read_on(dht::Version below) {
+  std::set<dht::Key> images;
+  kept_.clear();
+  size_t seen = 0;
+  store_.scan(word_, storage::PostingName(std::exchange(next_, std::nullopt).value()).view(), word_,
+              [&](const dht::Entry& entry) {
+                const std::optional<storage::Posting> posting = storage::Posting::parse(entry);
+                if (!posting || !images_.contains(posting->id.image)) {
+                  return false;
+                }
+                if (seen++ == kPostingsPerTurn) {
+                  next_ = posting->id;
+                } else if (posting->value && posting->version < below) {
+                  kept_.push_back(*posting);
+                  images.insert(posting->id.image);
+                }
+                return !next_;
+              });
+  return images;
+}
+
+Task<bool> WordSweep::erase(DeadBelow dead_below) {
+  std::map<dht::Key, std::vector<index::FoundPosting>> dead;
+  for (const storage::Posting& posting : kept_) {
+    if (posting.version < dead_below(posting.id.image)) {
+      dead[posting.id.image].push_back({posting.id.ordinal, posting.value.value().code, word_});
     }
-    co_await when_all(*clock, std::move(erasures));
-    co_await Sleep(*clock, kPauseBetweenTurns);
   }
-  co_return found;
+  std::vector<Task<bool>> erasures;
+  erasures.reserve(dead.size());
+  for (auto& [image, postings] : dead) {
+    erasures.push_back(index_.erase_found(image, dead_below(image), std::move(postings), {.background = true}));
+  }
+  co_await when_all(clock_, std::move(erasures));
+  co_await Sleep(clock_, kPauseBetweenTurns);
+  co_return !dead.empty();
 }
 
 Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index) {
@@ -74,8 +68,10 @@ Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, i
     }
     again = false;
     for (const storage::ListSummary& list : store->lists_in(dht::Range{})) {
-      again |= co_await sweep_word(clock, store, index, list.word,
-                                   [store](dht::Key image) { return cleaned_at(*store, image); });
+      for (WordSweep sweep(*clock, *store, *index, list.word, {}); !sweep.has_ended();) {
+        sweep.read_on(dht::Version::final);
+        again |= co_await sweep.erase([store](dht::Key image) { return cleaned_at(*store, image); });
+      }
     }
   }
 }

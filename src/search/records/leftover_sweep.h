@@ -1,8 +1,10 @@
-// A backup that is older than postings' tombstones last has postings that nothing contradicts any more. A larger
-// network deletes such a copy before filling it. The smallest cannot spare it, but there every peer has every record.
+// Postings that have outlived their records do no harm, but take room.
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
+#include <vector>
 
 #include "dht/dht.h"
 #include "index/index.h"
@@ -14,12 +16,30 @@ inline constexpr Duration kLeftoverSweepDelay = 5min;
 // Gives the version below which all of an image's postings are dead.
 using DeadBelow = std::function<dht::Version(dht::Key image)>;
 
-// Erases such postings of this peer's list at every holder, a few at a time. False if there are none.
-Task<bool> sweep_word(Clock* clock, storage::DiskStore* store, index::Index* index, index::Word word,
-                      DeadBelow dead_below);
+// Goes through the postings that some images have in one of this peer's lists, a few at a time.
+class WordSweep {
+ public:
+  WordSweep(Clock& clock, storage::DiskStore& store, index::Index& index, index::Word word, dht::Range images)
+      : clock_(clock), store_(store), index_(index), word_(word), images_(images), next_({images.first, 0}) {}
 
-// Once after a start, erases at every holder the postings in this peer's store whose image has been cleaned up.
-// Does nothing in a network with more peers than a range has holders.
+  bool has_ended() const { return !next_; }
+  // Reads the next few, and keeps those below the version. Returns their images.
+  std::set<dht::Key> read_on(dht::Version below);
+  // Erases the dead among those at every holder. False if there are none.
+  Task<bool> erase(DeadBelow dead_below);
+
+ private:
+  Clock& clock_;
+  storage::DiskStore& store_;
+  index::Index& index_;
+  index::Word word_;
+  dht::Range images_;
+  std::optional<storage::PostingId> next_;
+  std::vector<storage::Posting> kept_;
+};
+
+// A disk that is older than postings' tombstones last has postings that nothing contradicts any more. In the smallest
+// network every peer has every record. So once after a start, it erases the postings whose image has been cleaned up.
 Task<> sweep_leftovers(Clock* clock, dht::Dht* dht, storage::DiskStore* store, index::Index* index);
 
 }  // namespace mosaic::search

@@ -108,18 +108,6 @@ Task<std::optional<Winner>> Names::find_winner(std::string name, dht::Version cl
 }
 
 Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {
-  while (co_await repairs_.await_names(deadline)) {
-    // The read may have waited for the very recovery that makes it incomplete.
-    const uint64_t level = repairs_.level();
-    Outcome<Namesakes> namesakes = co_await read_catalogue(name, deadline);
-    if (!namesakes || repairs_.level() == level) {
-      co_return namesakes;
-    }
-  }
-  co_return Failure{Failure::Kind::busy, "the catalogue is still being repaired after a recovery; try again"};
-}
-
-Task<Outcome<Namesakes>> Names::read_catalogue(std::string name, Time deadline) {
   Namesakes namesakes;
   // Intents lead to every listing but those published by version 0.1.0, which wrote none.
   for (const auto items : {CatalogueQuery::Items::open_intents, CatalogueQuery::Items::listings}) {

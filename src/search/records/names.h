@@ -10,7 +10,6 @@
 #include "dht/dht.h"
 #include "search/records/catalogue.h"
 #include "search/records/record_reader.h"
-#include "search/records/repair_marks.h"
 
 namespace mosaic::search {
 
@@ -53,9 +52,8 @@ struct Winner {
 
 class Names {
  public:
-  Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, RepairMarks& repairs,
-        const PublisherKey& key)
-      : clock_(clock), dht_(dht), records_(records), catalogues_(catalogues), repairs_(repairs), key_(key) {}
+  Names(Clock& clock, dht::Dht& dht, RecordReader& records, CatalogueReader& catalogues, const PublisherKey& key)
+      : clock_(clock), dht_(dht), records_(records), catalogues_(catalogues), key_(key) {}
 
   // Versions of different records cannot be compared, so a replacement first saves a claim at the name's own key. It
   // then saves its intent, and goes ahead only if `find` shows no later claim. Of two that go ahead, the later
@@ -77,7 +75,6 @@ class Names {
   dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes) const;
 
  private:
-  Task<Outcome<Namesakes>> read_catalogue(std::string name, Time deadline);
   // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
   Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, Time deadline);
 
@@ -85,7 +82,6 @@ class Names {
   dht::Dht& dht_;
   RecordReader& records_;
   CatalogueReader& catalogues_;
-  RepairMarks& repairs_;
   const PublisherKey& key_;
 };
 

@@ -235,13 +235,13 @@ struct Publisher::Job {
 };
 
 Publisher::Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records,
-                     CatalogueReader& catalogues, RepairMarks& repairs, const PublisherSeed& seed)
+                     CatalogueReader& catalogues, const PublisherSeed& seed)
     : runtime_(runtime),
       dht_(dht),
       index_(index),
       records_(records),
       key_(seed),
-      names_(runtime.clock, dht, records, catalogues, repairs, key_),
+      names_(runtime.clock, dht, records, catalogues, key_),
       remover_(runtime.clock, dht, records, names_, key_) {}
 
 Task<Outcome<ImageId>> Publisher::publish(vision::Features features, ListingEdit edit, WriteLimit limit) {

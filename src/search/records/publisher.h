@@ -33,7 +33,7 @@ class Publisher {
   static constexpr Duration kTimeLimit = 10s;
 
   Publisher(Runtime& runtime, dht::Dht& dht, index::Index& index, RecordReader& records, CatalogueReader& catalogues,
-            RepairMarks& repairs, const PublisherSeed& seed);
+            const PublisherSeed& seed);
 
   const PublisherId& id() const { return key_.id(); }
 

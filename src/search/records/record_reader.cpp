@@ -10,7 +10,6 @@ namespace mosaic::search {
 
 namespace {
 
-constexpr dht::ServiceId kRecordService{16};
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
 // Keeps an answer within one message. The finisher sees to any others.

@@ -10,6 +10,8 @@
 
 namespace mosaic::search {
 
+inline constexpr dht::ServiceId kRecordService{16};
+
 struct RecordQuery {
   // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB. A filed
   // body comes with the filing of its postings.

@@ -1,10 +1,11 @@
-// How far each range has got with the repair that follows a forced recovery. docs/formats/records.md has the entries.
+// How far a range that a recovery has rebuilt has got with its repair. docs/formats/repair.md has the entries.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
-#include <vector>
+#include <utility>
 
 #include "dht/dht.h"
 #include "dht/era.h"
@@ -12,39 +13,52 @@
 
 namespace mosaic::search {
 
-// A range takes them in this order.
-enum class RepairStep : uint8_t { names, catalogue, postings, leftovers, moved_leftovers };
+// The numbers are stored. Lower ones are those of an earlier release.
+enum class RepairStep : uint8_t {
+  // Its catalogue shards have an intent for every live listing that has a name.
+  names = 8,
+  // They have every listing's entry.
+  catalogue,
+  // Its records have the removals that only the catalogues kept.
+  removals,
+  // Finds the words that lead into it. It is a part of the next, and has no mark.
+  feeders,
+  // Its words have every live image's postings, and so have all words for its records.
+  postings,
+  // No posting is left of the records that it lost.
+  leftovers,
+};
+
+// A range, as one recovery rebuilt it or one around it.
+struct Rebuild {
+  dht::Range range;
+  dht::Era era = 0;
+  uint64_t id = 0;
+
+  auto operator<=>(const Rebuild&) const = default;
+};
 
 class RepairMarks {
  public:
-  // Answers other peers' questions from this store.
-  RepairMarks(Clock& clock, dht::Dht& dht, storage::DiskStore& store);
+  RepairMarks(dht::Dht& dht, storage::DiskStore& store) : dht_(dht), store_(store) {}
 
-  // The eras of all keys, added up. Zero if no range is known to have been rebuilt. Every recovery raises it.
-  uint64_t level();
-  // As far as this peer's routes show.
-  dht::Era era_at(dht::Key key) const;
+  // Nothing unless this peer has a part in the key's range, and that has ever been rebuilt.
+  std::optional<Rebuild> rebuild_at(dht::Key key) const;
+  // Whether this peer's copy of the key may lack what the step brings.
+  bool lacks(RepairStep step, dht::Key key);
+  // Such keys lack everything, since an overruled copy is being handed in. It is asked at every lookup.
+  void also_mend_while(std::function<bool(dht::Key)> is_awaited) { is_awaited_ = std::move(is_awaited); }
 
-  // The narrowest range around this one that has a mark for the step, at this level or above, and in this era.
-  std::optional<dht::Range> find(RepairStep step, dht::Range range, uint64_t level, dht::Era era) const;
-  static dht::Batch mark(RepairStep step, dht::Range range, uint64_t level, dht::Era era);
-
-  // Waits until names lead to all live listings again. False if the deadline passed.
-  Task<bool> await_names(Time deadline);
-  // Whether each range that was ever rebuilt has saved its records' postings again, at the present level.
-  Task<bool> are_postings_saved(Time deadline);
+  // Whether this store has the mark of the range, or of one around it.
+  bool has_taken(RepairStep step, const Rebuild& rebuild);
+  static dht::Batch mark(RepairStep step, const Rebuild& rebuild);
 
  private:
-  // Asks only the ranges that have yet to say yes.
-  Task<bool> have_all_taken(RepairStep step, dht::Era least_era, Time deadline);
-
-  Clock& clock_;
   dht::Dht& dht_;
   storage::DiskStore& store_;
-  uint64_t level_ = 0;
-  uint64_t eras_counted_ = 0;
-  // At `level_`.
-  std::set<std::pair<RepairStep, dht::Range>> taken_;
+  std::function<bool(dht::Key)> is_awaited_;
+  // A step is never undone, so lookups need not search the store.
+  std::set<std::pair<Rebuild, RepairStep>> taken_;
 };
 
 }  // namespace mosaic::search

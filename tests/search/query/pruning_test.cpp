@@ -157,7 +157,7 @@ TEST_F(PruningTest, ADatagramHoldsItsLookupsAndTheirAnswers) {
   std::string answer;
   storage::Nearest four{};
   four.hit_count = 4;
-  index::append_answer(answer, four, {}, std::nullopt);
+  index::append_answer(answer, four, {}, {});
   EXPECT_LE(kLookupsInDatagram * (kMostFraming + index::LookupQuestion({}).bytes().size()), transport::kFragmentBytes);
   EXPECT_LE(kLookupsInDatagram * (kMostFraming + answer.size()), transport::kFragmentBytes);
 }

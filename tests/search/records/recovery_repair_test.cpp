@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include "search/records/recovery_repair.h"
 
 #include <numeric>
 #include <set>
@@ -99,6 +99,56 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     return texts;
   }
 
+  CataloguePage whole_catalogue() {
+    return *world.run(node().catalogues().list({.publisher = node().publisher().id(), .finds_lost = true}, soon()));
+  }
+
+  std::set<std::string> listed_as_lost() {
+    const CataloguePage page = whole_catalogue();
+    EXPECT_FALSE(page.partial);
+    std::set<std::string> names;
+    for (const CatalogueItem& item : page.items) {
+      if (item.lost) {
+        names.insert(item.label.name);
+      }
+    }
+    return names;
+  }
+
+  // Only the postings can find it.
+  Outcome<SearchAnswer> search_for_near_copy(uint32_t number) {
+    vision::Features copy = made_up_image(number);
+    copy.descriptors.pop_back();
+    return world.run(node().searcher().search({.image = std::move(copy)}));
+  }
+
+  // Searches for each image in turn, until one round of answers is complete. Returns how many were partial.
+  size_t search_until_complete(const std::vector<uint32_t>& numbers) {
+    size_t partial = 0;
+    const Time end = network.in(kRepairTime, asked);
+    for (size_t complete = 0, turn = 0; complete < numbers.size() && !HasFailure(); ++turn) {
+      const uint32_t number = numbers[turn % numbers.size()];
+      const Outcome<SearchAnswer> answer = search_for_near_copy(number);
+      partial += answer && answer->partial() ? 1 : 0;
+      complete = answer && !answer->partial() ? complete + 1 : 0;
+      const auto is_it = [&](const SearchResult& result) { return result.record.id == id_of(made_up_image(number)); };
+      EXPECT_TRUE(complete == 0 || std::ranges::any_of(answer->results, is_it))
+          << "a complete answer misses " << number;
+      EXPECT_LT(network.in(0s, asked), end);
+      world.run_for(5ms);
+    }
+    return partial;
+  }
+
+  RepairCounters repair_counters() {
+    RepairCounters sum;
+    for (const size_t peer : survivors) {
+      sum.postings_checked += network.node(peer).repair_counters().postings_checked;
+      sum.postings_resent += network.node(peer).repair_counters().postings_resent;
+    }
+    return sum;
+  }
+
   bool counts_as_removed(uint32_t number) {
     const CatalogueQuery query{
         .publisher = node().publisher().id(), .name = name_of(number), .items = CatalogueQuery::Items::removals};
@@ -151,27 +201,86 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
   uint32_t next_number = 0;
 };
 
-TEST_P(AfterRecovery, ARevivedImageCanBeRemovedByNameAtOnce) { expect_removal_by_name(revive()); }
-
-TEST_P(AfterRecovery, ARevivedImageHasItsPostings) {
+TEST_P(AfterRecovery, AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept) {
   const std::vector<uint32_t> numbers = revive();
-  world.run_for(kRepairTime);
-  // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(numbers)), "listed()");
-  expect_all_postings(numbers);
-  expect_removal_by_name(numbers);
+  ASSERT_GE(network.images_stored(), numbers.size());
+  for (const Duration wait : {Duration(0), kRepairTime}) {
+    world.run_for(wait);
+    for (const uint32_t number : numbers) {
+      EXPECT_FALSE(is_live(number));
+    }
+  }
+  EXPECT_TRUE(listed().empty());
+  EXPECT_EQ(network.images_stored(), 0);
+  EXPECT_EQ(network.postings_stored(), 0);
+  const ListingEdit careful{.name = name_of(numbers[0]), .unless_removed = true};
+  EXPECT_FALSE(network.publish(asked, made_up_image(numbers[0]), careful));
 }
 
-TEST_P(AfterRecovery, ARevivedImageIsReplacedAtOnce) {
+TEST_P(AfterRecovery, AnImageThatAnOldCopyHasCanBePublishedAgainOrReplacedAtOnce) {
   const std::vector<uint32_t> numbers = revive();
-  for (const uint32_t number : numbers) {
-    const Outcome<Published> published = network.replace(asked, made_up_image(~number), {.name = name_of(number)});
-    ASSERT_TRUE(published) << published.failure().message;
-    EXPECT_EQ(published->replaced, 1);
+  const std::vector<uint32_t> again(numbers.begin(), numbers.begin() + 4);
+  for (const uint32_t number : again) {
+    EXPECT_TRUE(network.publish(asked, made_up_image(number), {.name = name_of(number)}));
+  }
+  for (const uint32_t number : std::span(numbers).subspan(again.size())) {
+    EXPECT_TRUE(network.replace(asked, made_up_image(~number), {.name = name_of(number)}));
     EXPECT_FALSE(is_live(number));
   }
   world.run_for(kRepairTime);
   EXPECT_EQ(network.list(asked).size(), numbers.size());
+  EXPECT_EQ(search_until_complete(again), 0);
+}
+
+TEST_P(AfterRecovery, AnImageWhoseRemovalWasLostAltogetherHasItsPostingsAndItsName) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(true, true);
+  set_back([&] {
+    for (const uint32_t number : numbers) {
+      EXPECT_TRUE(network.remove(kOurs, id_of(made_up_image(number))));
+    }
+  });
+  world.run_for(kRepairTime);
+  EXPECT_EQ(listed(), names_of(numbers));
+  expect_all_postings(numbers);
+  expect_removal_by_name(numbers);
+}
+
+TEST_P(AfterRecovery, NoCompleteSearchMissesASurvivingImage) {
+  doomed = range_of(index::kFirstWord);
+  const std::vector<uint32_t> numbers = publish(false, false);
+  lose_doomed_range();
+  EXPECT_GT(search_until_complete(numbers), 0);
+}
+
+TEST_P(AfterRecovery, NoCompletePageOfACatalogueLacksASurvivingListing) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(false, true);
+  lose_doomed_range();
+  CataloguePage page = whole_catalogue();
+  for (int tries = 0; tries < 1000 && (page.partial || !page.next.empty()); ++tries) {
+    world.run_for(10ms);
+    page = whole_catalogue();
+  }
+  EXPECT_FALSE(page.partial);
+  EXPECT_EQ(page.items.size(), numbers.size());
+}
+
+TEST_P(AfterRecovery, OnlyTheLostPostingsAreSentAgain) {
+  doomed = range_apart_from_postings();
+  const index::Plan stripes = index::Plan::stripe(index::kFirstWord, 64, index::Cause::imported, 0);
+  ASSERT_TRUE(world.run(network.node(kOurs).index().propose({stripes}, network.in(10s, kOurs))));
+  std::vector<uint32_t> numbers;
+  for (int batch = 0; batch < 12; ++batch) {
+    std::ranges::copy(publish(false, false), std::back_inserter(numbers));
+  }
+  const size_t lost = std::ranges::count_if(
+      numbers, [&](uint32_t number) { return !survives(stripes.successor_for({}, id_of(made_up_image(number)).key)); });
+  ASSERT_GT(lost, 0);
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  expect_all_postings(numbers);
+  EXPECT_EQ(repair_counters().postings_resent, lost * kPostingsPerImage);
 }
 
 TEST_P(AfterRecovery, TheCatalogueKeepsTextsThatTheRecordHasLost) {
@@ -184,6 +293,7 @@ TEST_P(AfterRecovery, TheCatalogueKeepsTextsThatTheRecordHasLost) {
   });
   world.run_for(kRepairTime);
   EXPECT_EQ(listed(&Label::title), std::set<std::string>{"new"});
+  EXPECT_EQ(listed_as_lost(), names_of(numbers));
 }
 
 TEST_P(AfterRecovery, ACatalogueThatWasSetBackLearnsOfRemovalsAgain) {
@@ -221,8 +331,7 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   lose_doomed_range();
   world.run_for(kRepairTime);
   EXPECT_EQ(listed().size(), kept.size() + lost.size());
-  // An open bug: journal/bugs/catalogue-differs-from-records-after-recover.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), names_of(kept)), "listed()");
+  EXPECT_EQ(listed_as_lost(), names_of(lost));
   expect_all_postings(kept);
 
   EXPECT_FALSE(counts_as_removed(lost[0]));
@@ -230,6 +339,7 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
   EXPECT_TRUE(network.replace(asked, made_up_image(~lost[1]), {.name = name_of(lost[1])}));
   EXPECT_TRUE(world.run(node().publisher().remove_named(name_of(lost[2]), soon())));
   EXPECT_EQ(network.list(asked).size(), kept.size() + lost.size() - 1);
+  EXPECT_EQ(listed_as_lost(), names_of({lost.begin() + 3, lost.end()}));
 }
 
 TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {

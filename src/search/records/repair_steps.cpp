@@ -1,0 +1,227 @@
+#include "search/records/repair_steps.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "search/records/leftover_sweep.h"
+#include "search/records/new_record.h"
+
+namespace mosaic::search {
+
+namespace {
+
+constexpr dht::ServiceId kDeadBelowService{18};
+constexpr Duration kReadTime = 10s;
+constexpr Duration kPause = 1s;
+
+}  // namespace
+
+RepairSteps::RepairSteps(Clock& clock, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
+                         CatalogueReader& catalogues, RepairMarks& marks)
+    : clock_(clock), dht_(dht), store_(store), index_(index), catalogues_(catalogues), marks_(marks) {
+  dht.reads().serve(kDeadBelowService,
+                    {.answer = [this](dht::Key key, std::string_view /*question*/, std::string& out) {
+                      if (const std::optional<dht::Version> version = dead_below(key)) {
+                        append(out, *version);
+                      }
+                    }});
+}
+
+std::vector<index::WantedPosting> RepairSteps::wanted_postings(ImageId id) const {
+  const StoredRecord record = StoredRecord::read(store_, id);
+  const std::optional<StoredBody> stored = record.has_live_listing() ? record.read_body(store_) : std::nullopt;
+  const std::optional<index::Filing> filing = read_filing(store_, id);
+  if (!stored || !filing) {
+    return {};
+  }
+  const dht::Version version = stored->version_of_postings(marks_.rebuild_at(id.key).value_or(Rebuild()).era);
+  std::vector<index::WantedPosting> wanted;
+  for (uint16_t ordinal = 0; const storage::PostingValue& value : postings_of(stored->body)) {
+    for (const index::Word word : index_.words_of_posting(value.code, id.key, filing->word_of(ordinal))) {
+      wanted.push_back({{{id.key, ordinal}, version, value}, stored->version, word});
+    }
+    ++ordinal;
+  }
+  return wanted;
+}
+
+Task<bool> RepairSteps::take(RepairStep step, Rebuild rebuild, dht::Key led, RepairLoad load) {
+  switch (step) {
+    case RepairStep::names:
+      co_return co_await announce_names(led, std::move(load.images));
+    case RepairStep::catalogue:
+      co_return co_await enter_listings(led, std::move(load.images));
+    case RepairStep::removals:
+      co_return co_await end_revived(led, std::move(load.images), rebuild.era);
+    case RepairStep::postings:
+      co_return co_await save_postings(led, std::move(load));
+    case RepairStep::leftovers:
+      co_return co_await erase_leftovers(std::move(load.words), rebuild);
+    case RepairStep::feeders:
+      break;
+  }
+  co_return true;
+}
+
+// An intent needs no room on a full disk, and claims only that a listing may exist. So nothing need be waited for.
+Task<bool> RepairSteps::announce_names(dht::Key led, std::vector<ImageId> images) {
+  const layout::Tag unnamed = layout::tag_of("");
+  dht::Batch intents;
+  for (const ImageId id : images) {
+    for (const StoredListing& listing : StoredRecord::read(store_, id).listings) {
+      if (listing.live && listing.slot.name != unnamed) {
+        layout::add_intent(intents, id, listing.slot, listing.version);
+      }
+    }
+  }
+  // Users wait for this step.
+  dht::WriteOptions options = while_leading(led);
+  options.background = false;
+  co_return leads_all(images) && co_await save(std::move(intents), std::move(options));
+}
+
+// A later entry stays. It is the last copy of what the publisher gave, since the record has lost that.
+Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images) {
+  // A listing that is not done may be at this holder alone, and yet its entry may have gone to the lost holders.
+  std::vector<std::pair<ImageId, StoredListing>> awaited;
+  for (const ImageId id : images) {
+    for (StoredListing& listing : StoredRecord::read(store_, id).unsettled_listings(store_)) {
+      awaited.emplace_back(id, std::move(listing));
+    }
+  }
+  while (!awaited.empty() && leads_all(images)) {
+    co_await Sleep(clock_, kPause);
+    std::erase_if(awaited, [this](const auto& one) {
+      const StoredRecord record = StoredRecord::read(store_, one.first);
+      const bool is_torn = one.second.live && !record.read_body(store_);
+      return record.is_done(store_, one.second) || is_torn || is_settled(store_, one.first);
+    });
+  }
+  dht::Batch entries;
+  for (const ImageId id : images) {
+    const StoredRecord record = StoredRecord::read(store_, id);
+    for (const StoredListing& listing : record.listings) {
+      if (record.is_done(store_, listing)) {
+        listing.add_to_catalogue(entries, id);
+      }
+    }
+  }
+  co_return leads_all(images) && co_await save(std::move(entries), while_leading(led));
+}
+
+// Stores the very entry that the record has lost. The finisher then cleans up.
+Task<bool> RepairSteps::end_revived(dht::Key led, std::vector<ImageId> images, dht::Era era) {
+  std::vector<ListingId> listings;
+  std::vector<dht::Version> versions;
+  for (const ImageId id : images) {
+    for (const StoredListing& listing : StoredRecord::read(store_, id).listings) {
+      if (listing.live && listing.version < dht::dawn_of(era)) {
+        listings.push_back({id, listing.slot});
+        versions.push_back(listing.version);
+      }
+    }
+  }
+  std::optional<std::vector<dht::Batch>> endings;
+  while (leads_all(images) && !(endings = co_await catalogues_.endings(listings, clock_.now() + kReadTime))) {
+    co_await Sleep(clock_, kPause);
+  }
+  if (!endings) {
+    co_return false;
+  }
+  dht::WriteOptions options = while_leading(led);
+  options.past_guards = true;
+  std::vector<Task<bool>> writes;
+  for (size_t i = 0; i < listings.size(); ++i) {
+    if (dht::Batch& ending = (*endings)[i]; !ending.empty() && (*ending.begin()).version > versions[i]) {
+      writes.push_back(save(std::move(ending), options));
+    }
+  }
+  co_return std::ranges::all_of(co_await when_all(clock_, std::move(writes)), std::identity());
+}
+
+Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {
+  // No posting is written before its filing is at every holder, at a version that outranks any rival.
+  std::vector<Future<bool>> filings;
+  for (const ImageId id : load.images) {
+    const bool is_open = !is_settled(store_, id) && StoredRecord::read(store_, id).has_live_listing();
+    const std::optional<index::Filing> filing = is_open ? read_filing(store_, id) : std::nullopt;
+    if (!dht_.leads(id.key)) {
+      co_return false;
+    }
+    if (filing) {
+      dht::Batch chosen;
+      chosen.add({id.key, layout::part_name(layout::kFilingKind, id), dht_.next_version(id.key), filing->bytes()});
+      filings.push_back(dht_.write_as_first_holder(chosen));
+    }
+  }
+  for (Future<bool>& saved : filings) {
+    if (!co_await saved) {
+      co_return false;
+    }
+  }
+  counters_.postings_checked += load.postings.size();
+  const std::optional<size_t> resent = co_await index_.save_lacking(std::move(load.postings), while_leading(led));
+  counters_.postings_resent += resent.value_or(0);
+  co_return resent.has_value();
+}
+
+Task<bool> RepairSteps::erase_leftovers(std::vector<index::Word> words, Rebuild rebuild) {
+  for (const index::Word word : words) {
+    for (WordSweep sweep(clock_, store_, index_, word, rebuild.range); !sweep.has_ended();) {
+      std::set<dht::Key> unknown = sweep.read_on(dht::dawn_of(rebuild.era));
+      std::map<dht::Key, dht::Version> dead;
+      while (!unknown.empty() && dht_.leads(word)) {
+        dht::ReadSession session(dht_.reads(), clock_.now() + kReadTime,
+                                 [&](uint64_t image, std::optional<std::string_view> answer) {
+                                   if (answer && answer->size() == sizeof(dht::Version)) {
+                                     dead[dht::Key{image}] = ByteReader(*answer).read<dht::Version>();
+                                     unknown.erase(dht::Key{image});
+                                   }
+                                 });
+        for (const dht::Key image : unknown) {
+          session.add(kDeadBelowService, image, {}, static_cast<uint64_t>(image));
+        }
+        co_await session.finish();
+        co_await Sleep(clock_, unknown.empty() ? 0s : kPause);
+      }
+      if (!dht_.leads(word)) {
+        co_return false;
+      }
+      co_await sweep.erase([&dead](dht::Key image) { return dead.at(image); });
+    }
+  }
+  co_return true;
+}
+
+std::optional<dht::Version> RepairSteps::dead_below(dht::Key image) const {
+  const std::optional<Rebuild> rebuild = marks_.rebuild_at(image);
+  if (!rebuild) {
+    return std::nullopt;
+  }
+  for (const ImageId id : images_under(store_, image)) {
+    const StoredRecord record = StoredRecord::read(store_, id);
+    if (record.has_live_listing() && record.body_version < dht::dawn_of(rebuild->era)) {
+      return dht::Version::none;
+    }
+    // It was published again, and the old postings may be all that it has so far.
+    if (record.has_live_listing() && !is_settled(store_, id)) {
+      return record.unsettled_listings(store_).empty() ? std::optional(dht::Version::none) : std::nullopt;
+    }
+  }
+  return dht::eve_of(rebuild->era);
+}
+
+bool RepairSteps::leads_all(const std::vector<ImageId>& images) const {
+  return std::ranges::all_of(images, [this](ImageId id) { return dht_.leads(id.key).has_value(); });
+}
+
+Task<bool> RepairSteps::save(dht::Batch batch, dht::WriteOptions options) {
+  co_return (co_await dht_.write(std::move(batch), std::move(options))).status == dht::WriteResult::Status::saved;
+}
+
+dht::WriteOptions RepairSteps::while_leading(dht::Key key) const {
+  return {.background = true, .is_wanted = [this, key] { return dht_.leads(key).has_value(); }};
+}
+
+}  // namespace mosaic::search
