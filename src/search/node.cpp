@@ -19,6 +19,9 @@ struct Node::Parts {
         catalogues(runtime.clock, dht, store, repair_marks),
         notes(runtime.clock, dht, store, options.publisher_seed),
         finisher(runtime, dht, store, index),
+        absorber(runtime, rpc, dht, store, index, finisher),
+        restorer(dht, absorber, notes),
+        backups(dht, store),
         recovery_repair(runtime, dht, store, index, catalogues, repair_marks),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
@@ -36,6 +39,9 @@ struct Node::Parts {
   CatalogueReader catalogues;
   Notes notes;
   Finisher finisher;
+  Absorber absorber;
+  Restorer restorer;
+  BackupReader backups;
   RecoveryRepair recovery_repair;
   Publisher publisher;
   Searcher searcher;
@@ -50,6 +56,8 @@ Searcher& Node::searcher() { return parts_->searcher; }
 RecordReader& Node::records() { return parts_->records; }
 CatalogueReader& Node::catalogues() { return parts_->catalogues; }
 Notes& Node::notes() { return parts_->notes; }
+Restorer& Node::restorer() { return parts_->restorer; }
+BackupReader& Node::backups() { return parts_->backups; }
 const RepairCounters& Node::repair_counters() const { return parts_->recovery_repair.counters(); }
 transport::Rpc& Node::rpc() { return parts_->rpc; }
 storage::DiskStore& Node::store() { return parts_->store; }

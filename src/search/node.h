@@ -8,6 +8,8 @@
 
 #include "dht/dht.h"
 #include "index/index.h"
+#include "search/archive/backup_reader.h"
+#include "search/archive/restorer.h"
 #include "search/notes/notes.h"
 #include "search/query/searcher.h"
 #include "search/records/catalogue.h"
@@ -44,6 +46,8 @@ class Node {
   RecordReader& records();
   CatalogueReader& catalogues();
   Notes& notes();
+  Restorer& restorer();
+  BackupReader& backups();
   // Fails with `not_found` unless the image has a live listing.
   Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
   // That of a listing of this publisher and this name. Without a publisher, this peer's own goes before any other.
