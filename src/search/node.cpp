@@ -22,7 +22,7 @@ struct Node::Parts {
         absorber(runtime, rpc, dht, store, index, finisher),
         restorer(dht, absorber, notes),
         backups(dht, store),
-        recovery_repair(runtime, dht, store, index, catalogues, repair_marks),
+        recovery_repair(runtime, dht, store, index, catalogues, absorber, repair_marks),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);

@@ -261,4 +261,21 @@ Task<std::optional<std::vector<dht::Batch>>> CatalogueReader::endings(std::vecto
   co_return all_answered ? std::optional(std::move(endings)) : std::nullopt;
 }
 
+Task<std::optional<std::vector<dht::Version>>> CatalogueReader::versions(std::vector<ListingId> listings,
+                                                                         Time deadline) {
+  std::vector<dht::Version> versions(listings.size());
+  bool all_answered = true;
+  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> answer) {
+    all_answered &= answer.has_value();
+    versions[tag] = ByteReader(answer.value_or("")).read<dht::Version>();
+  });
+  for (size_t i = 0; i < listings.size(); ++i) {
+    const auto [id, slot] = listings[i];
+    session.add(kVersionService, layout::catalogue_key(id, slot),
+                layout::catalogue_name(layout::kCatalogueKind, id, slot), i);
+  }
+  co_await session.finish();
+  co_return all_answered ? std::optional(std::move(versions)) : std::nullopt;
+}
+
 }  // namespace mosaic::search

@@ -76,6 +76,8 @@ class CatalogueReader {
   // For each listing, the entry of its record that last ended it, or an empty batch. That is the signed tombstone, or
   // an empty listing if the removal was entered without one. Nothing if a shard did not answer.
   Task<std::optional<std::vector<dht::Batch>>> endings(std::vector<ListingId> listings, Time deadline);
+  // Of their entries, or none.
+  Task<std::optional<std::vector<dht::Version>>> versions(std::vector<ListingId> listings, Time deadline);
 
  private:
   Task<Outcome<CataloguePage>> read_page(CatalogueQuery query, Time deadline);

@@ -29,7 +29,7 @@ constexpr Duration kTimeBetweenSweeps = 15s;
 constexpr uint32_t kMostSweeps = 4;
 
 // Users wait for the first, so it never queues behind postings.
-constexpr std::array kCatalogueCourse = {RepairStep::names, RepairStep::catalogue};
+constexpr std::array kCatalogueCourse = {RepairStep::names, RepairStep::catalogue, RepairStep::edits};
 constexpr std::array kIndexCourse = {RepairStep::removals, RepairStep::postings, RepairStep::leftovers};
 constexpr std::array kStepsUntilWhole = {RepairStep::catalogue, RepairStep::postings};
 
@@ -74,13 +74,13 @@ std::set<index::Word> feeders_of(dht::Range range, const std::multimap<index::Wo
 }  // namespace
 
 RecoveryRepair::RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                               CatalogueReader& catalogues, RepairMarks& marks)
+                               CatalogueReader& catalogues, Absorber& absorber, RepairMarks& marks)
     : runtime_(runtime),
       dht_(dht),
       store_(store),
       index_(index),
       marks_(marks),
-      steps_(runtime.clock, dht, store, index, catalogues, marks),
+      steps_(runtime.clock, dht, store, index, catalogues, absorber, marks),
       jobs_(runtime.clock, dht, store, index, steps_) {
   index.set_mending([&marks](index::Word word) { return marks.lacks(RepairStep::postings, word); });
   dht.reads().withhold(kRecordService, [this](dht::Key key) { return may_show_removed_listing(key); });
@@ -181,7 +181,8 @@ Task<bool> RecoveryRepair::take(RepairStep step, Rebuild rebuild) {
   if (step == RepairStep::leftovers) {
     return erase_leftovers(rebuild);
   }
-  return ask(rebuild, step == RepairStep::removals ? rebuild.range : dht::Range(), request_for(step, rebuild));
+  const bool is_own = step == RepairStep::removals || step == RepairStep::edits;
+  return ask(rebuild, is_own ? rebuild.range : dht::Range(), request_for(step, rebuild));
 }
 
 // A record's first holder may not know that a word is being handed over into the range, or has been.

@@ -15,7 +15,7 @@ namespace mosaic::search {
 class RecoveryRepair {
  public:
   RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                 CatalogueReader& catalogues, RepairMarks& marks);
+                 CatalogueReader& catalogues, Absorber& absorber, RepairMarks& marks);
   ~RecoveryRepair();
 
   // Saves whichever intents, catalogue entries and postings of the images under the key are lacking. False if this

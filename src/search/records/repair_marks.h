@@ -21,6 +21,8 @@ enum class RepairStep : uint8_t {
   catalogue,
   // Its records have the removals that only the catalogues kept.
   removals,
+  // They have all else that outranks their listings there, such as later texts.
+  edits,
   // Finds the words that lead into it. It is a part of the next, and has no mark.
   feeders,
   // Its words have every live image's postings, and so have all words for its records.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "dht/consensus/lineage.h"
 #include "search/records/leftover_sweep.h"
 #include "search/records/new_record.h"
 
@@ -15,11 +16,34 @@ constexpr dht::ServiceId kDeadBelowService{18};
 constexpr Duration kReadTime = 10s;
 constexpr Duration kPause = 1s;
 
+// The live ones that were stored before the era.
+struct OldListings {
+  OldListings(storage::DiskStore& store, const std::vector<ImageId>& images, dht::Era era) {
+    for (const ImageId id : images) {
+      for (const StoredListing& listing : StoredRecord::read(store, id).listings) {
+        if (listing.live && listing.version < dht::dawn_of(era)) {
+          ids.push_back({id, listing.slot});
+          versions.push_back(listing.version);
+        }
+      }
+    }
+  }
+
+  std::vector<ListingId> ids;
+  std::vector<dht::Version> versions;
+};
+
 }  // namespace
 
 RepairSteps::RepairSteps(Clock& clock, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
-                         CatalogueReader& catalogues, RepairMarks& marks)
-    : clock_(clock), dht_(dht), store_(store), index_(index), catalogues_(catalogues), marks_(marks) {
+                         CatalogueReader& catalogues, Absorber& absorber, RepairMarks& marks)
+    : clock_(clock),
+      dht_(dht),
+      store_(store),
+      index_(index),
+      catalogues_(catalogues),
+      absorber_(absorber),
+      marks_(marks) {
   dht.reads().serve(kDeadBelowService,
                     {.answer = [this](dht::Key key, std::string_view /*question*/, std::string& out) {
                       if (const std::optional<dht::Version> version = dead_below(key)) {
@@ -54,6 +78,8 @@ Task<bool> RepairSteps::take(RepairStep step, Rebuild rebuild, dht::Key led, Rep
       co_return co_await enter_listings(led, std::move(load.images));
     case RepairStep::removals:
       co_return co_await end_revived(led, std::move(load.images), rebuild.era);
+    case RepairStep::edits:
+      co_return co_await merge_edits(std::move(load.images), rebuild.era);
     case RepairStep::postings:
       co_return co_await save_postings(led, std::move(load));
     case RepairStep::leftovers:
@@ -110,20 +136,12 @@ Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images
   co_return leads_all(images) && co_await save(std::move(entries), while_leading(led));
 }
 
-// Stores the very entry that the record has lost. The finisher then cleans up.
+// Readers wait for this, so it only stores the very entry that the record has lost. That needs no room, and no other
+// range.
 Task<bool> RepairSteps::end_revived(dht::Key led, std::vector<ImageId> images, dht::Era era) {
-  std::vector<ListingId> listings;
-  std::vector<dht::Version> versions;
-  for (const ImageId id : images) {
-    for (const StoredListing& listing : StoredRecord::read(store_, id).listings) {
-      if (listing.live && listing.version < dht::dawn_of(era)) {
-        listings.push_back({id, listing.slot});
-        versions.push_back(listing.version);
-      }
-    }
-  }
+  const OldListings listings(store_, images, era);
   std::optional<std::vector<dht::Batch>> endings;
-  while (leads_all(images) && !(endings = co_await catalogues_.endings(listings, clock_.now() + kReadTime))) {
+  while (leads_all(images) && !(endings = co_await catalogues_.endings(listings.ids, clock_.now() + kReadTime))) {
     co_await Sleep(clock_, kPause);
   }
   if (!endings) {
@@ -132,12 +150,32 @@ Task<bool> RepairSteps::end_revived(dht::Key led, std::vector<ImageId> images, d
   dht::WriteOptions options = while_leading(led);
   options.past_guards = true;
   std::vector<Task<bool>> writes;
-  for (size_t i = 0; i < listings.size(); ++i) {
-    if (dht::Batch& ending = (*endings)[i]; !ending.empty() && (*ending.begin()).version > versions[i]) {
+  for (size_t i = 0; i < listings.ids.size(); ++i) {
+    if (dht::Batch& ending = (*endings)[i]; !ending.empty() && (*ending.begin()).version > listings.versions[i]) {
       writes.push_back(save(std::move(ending), options));
     }
   }
   co_return std::ranges::all_of(co_await when_all(clock_, std::move(writes)), std::identity());
+}
+
+Task<bool> RepairSteps::merge_edits(std::vector<ImageId> images, dht::Era era) {
+  const OldListings listings(store_, images, era);
+  const std::optional<std::vector<dht::Version>> listed =
+      co_await catalogues_.versions(listings.ids, clock_.now() + kReadTime);
+  if (!listed) {
+    co_return false;
+  }
+  std::vector<Task<Outcome<Absorbed>>> merges;
+  for (size_t i = 0; i < listings.ids.size(); ++i) {
+    if (const auto [id, slot] = listings.ids[i]; (*listed)[i] != listings.versions[i]) {
+      CopiedItem item{.lineage = dht_.lineage().digest()};
+      item.entries.add({id.key, layout::slot_name(layout::kListingKind, id, slot), listings.versions[i], {}});
+      merges.push_back(absorber_.absorb(std::move(item), clock_.now() + kReadTime));
+    }
+  }
+  co_return std::ranges::all_of(co_await when_all(clock_, std::move(merges)), [](const Outcome<Absorbed>& merged) {
+    return merged || merged.failure().kind != Failure::Kind::busy;
+  });
 }
 
 Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {

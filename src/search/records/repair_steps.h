@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "index/index.h"
+#include "search/records/absorb.h"
 #include "search/records/catalogue.h"
 #include "search/records/repair_marks.h"
 #include "search/records/stored_record.h"
@@ -36,7 +37,7 @@ struct RepairLoad {
 class RepairSteps {
  public:
   RepairSteps(Clock& clock, dht::Dht& dht, storage::DiskStore& store, index::Index& index, CatalogueReader& catalogues,
-              RepairMarks& marks);
+              Absorber& absorber, RepairMarks& marks);
 
   // At the words that take them now. None unless the image is live.
   std::vector<index::WantedPosting> wanted_postings(ImageId id) const;
@@ -49,6 +50,7 @@ class RepairSteps {
   Task<bool> announce_names(dht::Key led, std::vector<ImageId> images);
   Task<bool> enter_listings(dht::Key led, std::vector<ImageId> images);
   Task<bool> end_revived(dht::Key led, std::vector<ImageId> images, dht::Era era);
+  Task<bool> merge_edits(std::vector<ImageId> images, dht::Era era);
   Task<bool> save_postings(dht::Key led, RepairLoad load);
   Task<bool> erase_leftovers(std::vector<index::Word> words, Rebuild rebuild);
 
@@ -64,6 +66,7 @@ class RepairSteps {
   storage::DiskStore& store_;
   index::Index& index_;
   CatalogueReader& catalogues_;
+  Absorber& absorber_;
   RepairMarks& marks_;
   RepairCounters counters_;
 };

@@ -283,7 +283,7 @@ TEST_P(AfterRecovery, OnlyTheLostPostingsAreSentAgain) {
   EXPECT_EQ(repair_counters().postings_resent, lost * kPostingsPerImage);
 }
 
-TEST_P(AfterRecovery, TheCatalogueKeepsTextsThatTheRecordHasLost) {
+TEST_P(AfterRecovery, ARecordGetsBackTheTextsThatTheCatalogueKept) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> numbers = publish(true, false);
   set_back([&] {
@@ -293,7 +293,10 @@ TEST_P(AfterRecovery, TheCatalogueKeepsTextsThatTheRecordHasLost) {
   });
   world.run_for(kRepairTime);
   EXPECT_EQ(listed(&Label::title), std::set<std::string>{"new"});
-  EXPECT_EQ(listed_as_lost(), names_of(numbers));
+  for (const uint32_t number : numbers) {
+    EXPECT_EQ(world.run(node().get(id_of(made_up_image(number)), {}, soon()))->listings.at(0).label.title,
+              listed_as_lost().contains(name_of(number)) ? "old" : "new");
+  }
 }
 
 TEST_P(AfterRecovery, ACatalogueThatWasSetBackLearnsOfRemovalsAgain) {
