@@ -56,6 +56,10 @@ class Commands {
     command.add_option("--encoding", options.manifest_encoding, "Of the manifest")
         ->capture_default_str()
         ->needs(manifest);
+    command
+        .add_flag("--only-encoding", options.is_only_encoding,
+                  "No line of the manifest is in UTF-8, though it may look so")
+        ->needs(manifest);
     command.add_flag("--replace", options.replace, "Remove your earlier images of the same name, as after a rescan");
     command.add_flag(
         "--force", options.force,

@@ -22,6 +22,7 @@ struct PublishOptions {
   std::string name_prefix;
   std::filesystem::path manifest;
   std::string manifest_encoding = "UTF-8";
+  bool is_only_encoding = false;
   bool replace = false;
   bool force = false;
   bool dry_run = false;

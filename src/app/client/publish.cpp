@@ -109,7 +109,7 @@ void note_unused_columns(const Manifest& manifest) {
 
 // Reports to the batch the rows that do not fit, and the files that have none.
 Plan plan_by_manifest(std::span<const InputFile> files, const PublishOptions& options, Batch& batch) {
-  const Manifest manifest = read_manifest(options.manifest, options.manifest_encoding);
+  const Manifest manifest = read_manifest(options.manifest, options.manifest_encoding, options.is_only_encoding);
   std::vector<std::filesystem::path> folders = options.paths;
   std::erase_if(folders, [](const std::filesystem::path& path) {
     std::error_code ignored;
