@@ -83,9 +83,13 @@ void CopyCounter::find_successors() {
 void CopyCounter::count_peers() {
   count_ = {};
   unwell_.clear();
+  unreachable_.clear();
   machines_.clear();
   peers_.rows().ascend({}, [&](const PeerRow& row) {
     machines_[row.info.id] = row.info.machine;
+    if (row.condition.unreachable && std::ranges::find(silent_, row.info) == silent_.end()) {
+      unreachable_[row.info.id] = row.info;
+    }
     if (row.condition.leaving) {
       return true;
     }
@@ -104,6 +108,9 @@ void CopyCounter::count_peers() {
     }
     if (row.condition.stalled) {
       count_.stalled.push_back(row.info);
+    }
+    if (row.condition.mending) {
+      count_.mending.push_back(row.info);
     }
     return true;
   });
@@ -125,7 +132,9 @@ void CopyCounter::count(const RouteRow& route) {
   const bool doubts_strangers = peers_.count() < kLeastPeersForTeams;
   size_t dead = 0;
   size_t full = 0;
+  size_t unreachable = 0;
   for (const PeerId holder : routes_.holders(route)) {
+    unreachable += note_if_unreachable(holder) ? 1 : 0;
     const auto unwell = unwell_.find(holder);
     if (unwell == unwell_.end()) {
       dead += doubts_strangers && peers_.find(holder) == nullptr ? 1 : 0;
@@ -137,8 +146,9 @@ void CopyCounter::count(const RouteRow& route) {
     }
   }
   const size_t copies = route.holder_count - dead;
-  count_.fewest_copies = count_.ranges++ == 0 ? copies : std::min(count_.fewest_copies, copies);
-  count_.short_ranges += copies < count_.wanted_copies ? 1 : 0;
+  const size_t within_reach = copies - std::min(copies, unreachable);
+  count_.fewest_copies = count_.ranges++ == 0 ? within_reach : std::min(count_.fewest_copies, within_reach);
+  count_.short_ranges += within_reach < count_.wanted_copies ? 1 : 0;
   count_.confined_ranges += is_confined(route) ? 1 : 0;
   // A route leaves out the holders that are filling, and those take writes too.
   if (copies < kMinCopies && (dead > 0 || peers_.count() < kMinCopies)) {
@@ -146,6 +156,14 @@ void CopyCounter::count(const RouteRow& route) {
   } else if (copies - full < kMinCopies && (full > 0 || peers_.count() < count_.full.size() + kMinCopies)) {
     ++count_.full_ranges;
   }
+}
+
+bool CopyCounter::note_if_unreachable(PeerId holder) {
+  const auto found = unreachable_.find(holder);
+  if (found != unreachable_.end() && std::ranges::count(count_.unreachable, found->second) == 0) {
+    count_.unreachable.push_back(found->second);
+  }
+  return found != unreachable_.end();
 }
 
 bool CopyCounter::is_confined(const RouteRow& route) const {

@@ -38,6 +38,9 @@ class CopyCounter {
     std::vector<PeerInfo> slow;
     std::vector<PeerInfo> full;
     std::vector<PeerInfo> stalled;
+    std::vector<PeerInfo> mending;
+    // Holders that strangers cannot reach. They take writes, but count as no copy.
+    std::vector<PeerInfo> unreachable;
     std::vector<Lost> lost;
   };
 
@@ -61,6 +64,8 @@ class CopyCounter {
   void find_successors();
   void count_peers();
   void count(const RouteRow& route);
+  // Adds it to the count if it is.
+  bool note_if_unreachable(PeerId holder);
   bool is_confined(const RouteRow& route) const;
 
   const PeerTable& peers_;
@@ -74,6 +79,7 @@ class CopyCounter {
   std::vector<PeerInfo> silent_;
   // The full peers, and the lost ones with their places in the count.
   boost::unordered_flat_map<PeerId, std::optional<size_t>> unwell_;
+  boost::unordered_flat_map<PeerId, PeerInfo> unreachable_;
   // For each lost peer's address, the peer that was there last, be it alive, lost or left.
   std::map<Address, PeerRow> last_at_address_;
   // Of the peers that are not lost.

@@ -53,6 +53,8 @@ class Directory {
   void report_staying() { peers_.report_staying(); }
   // Spreads this peer's condition if it has changed.
   void declare(const Condition& condition) { peers_.declare(condition); }
+  void declare_unreachable(bool is_unreachable) { peers_.declare_unreachable(is_unreachable); }
+  void declare_mending(bool is_mending) { peers_.declare_mending(is_mending); }
 
   // These leave out peers that are gone, are only clients or were only seen in a route, and include this one otherwise.
   size_t peer_count() const { return peers_.count(); }

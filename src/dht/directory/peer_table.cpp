@@ -18,12 +18,12 @@ constexpr size_t kFewLost = 4;
 constexpr size_t kPeersForEachLost = 14;
 constexpr Duration kOutageMemory = 90s;
 
-enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16 };
+enum Flag : uint8_t { kGone = 1, kSlow = 2, kFull = 4, kStalled = 8, kLeaving = 16, kUnreachable = 32, kMending = 64 };
 
 uint8_t flags_of(const PeerRow& row) {
   const Condition& is = row.condition;
   return (row.gone() ? kGone : 0) | (is.slow ? kSlow : 0) | (is.full ? kFull : 0) | (is.stalled ? kStalled : 0) |
-         (is.leaving ? kLeaving : 0);
+         (is.leaving ? kLeaving : 0) | (is.unreachable ? kUnreachable : 0) | (is.mending ? kMending : 0);
 }
 
 // In the order of a fact, which ends with the flags.
@@ -39,7 +39,7 @@ std::optional<PeerRow> parse(std::string_view fact, uint32_t age_seconds) {
   std::apply([&]<typename... Field>(Field&... field) { ((field = reader.read<Field>()), ...); }, fields_of(row));
   const auto has = [flags = reader.read<uint8_t>()](Flag flag) { return (flags & flag) != 0; };
   row.gone_at = has(kGone) ? age_seconds + 1 : 0;
-  row.condition = {has(kSlow), has(kFull), has(kStalled), has(kLeaving)};
+  row.condition = {has(kSlow), has(kFull), has(kStalled), has(kLeaving), has(kUnreachable), has(kMending)};
   return reader.ok() && reader.done() ? std::optional(row) : std::nullopt;
 }
 
@@ -218,19 +218,46 @@ void PeerTable::mention(const PeerInfo& peer) {
 
 void PeerTable::report_gone(const PeerInfo& peer) {
   if (const PeerRow* row = find(peer.id); row != nullptr && !row->gone() && row->info.incarnation == peer.incarnation) {
-    store({row->info, row->stamp, age_seconds() + 1, {.leaving = peer.id == self_.id}});
+    const bool is_self = peer.id == self_.id;
+    store({row->info,
+           row->stamp,
+           age_seconds() + 1,
+           {.leaving = is_self, .unreachable = is_self && row->condition.unreachable}});
   }
 }
 
 void PeerTable::report_staying() {
   if (const PeerRow* row = find(self_.id); !client_only_ && row->gone()) {
-    store({.info = self_, .stamp = row->stamp + 1});
+    store({.info = self_, .stamp = row->stamp + 1, .condition = {.unreachable = row->condition.unreachable}});
   }
 }
 
 void PeerTable::declare(Condition condition) {
-  if (const PeerRow* row = find(self_.id); !client_only_ && !row->gone() && row->condition != condition) {
-    store({.info = self_, .stamp = row->stamp + 1, .condition = condition});
+  change_own_condition([&](Condition& own) {
+    condition.unreachable = own.unreachable;
+    condition.mending = own.mending;
+    own = own.leaving ? own : condition;
+  });
+}
+
+void PeerTable::declare_unreachable(bool is_unreachable) {
+  change_own_condition([=](Condition& own) { own.unreachable = is_unreachable; });
+}
+
+void PeerTable::declare_mending(bool is_mending) {
+  change_own_condition([=](Condition& own) { own.mending = is_mending; });
+}
+
+void PeerTable::change_own_condition(const std::function<void(Condition&)>& change) {
+  if (client_only_) {
+    return;
+  }
+  PeerRow own = *find(self_.id);
+  const Condition before = own.condition;
+  change(own.condition);
+  if (own.condition != before) {
+    ++own.stamp;
+    store(own);
   }
 }
 

@@ -25,6 +25,10 @@ struct Condition {
   bool stalled : 1 = false;
   // It is listed as gone by its own wish, and serves until others have taken over.
   bool leaving : 1 = false;
+  // Only peers that it has called reach it, so what it holds counts as no copy.
+  bool unreachable : 1 = false;
+  // It holds a range that a recovery rebuilt, and that is not whole yet.
+  bool mending : 1 = false;
 
   bool operator==(const Condition&) const = default;
 };
@@ -66,8 +70,10 @@ class PeerTable : public Topic {
   void mention(const PeerInfo& peer);
   void report_gone(const PeerInfo& peer);
   void report_staying();
-  // Spreads this peer's condition if it has changed.
+  // These spread this peer's condition if it has changed. The first leaves the other two's parts as they are.
   void declare(Condition condition);
+  void declare_unreachable(bool is_unreachable);
+  void declare_mending(bool is_mending);
   void forget_long_gone();
 
   const PeerInfo& self() const { return self_; }
@@ -118,6 +124,7 @@ class PeerTable : public Topic {
   // The other peers that are not alive.
   std::vector<PeerRow> missing() const;
   void store(const PeerRow& row);
+  void change_own_condition(const std::function<void(Condition&)>& change);
 
   Runtime& runtime_;
   Gossip& gossip_;
