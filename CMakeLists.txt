@@ -1,6 +1,10 @@
 cmake_minimum_required(VERSION 3.25)
 project(mosaic VERSION 0.4.0 LANGUAGES CXX)
 
+if(NOT CMAKE_SIZEOF_VOID_P EQUAL 8)
+  message(FATAL_ERROR "Mosaic needs a 64-bit system")
+endif()
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)

@@ -40,7 +40,8 @@ void require(int result) {
 }  // namespace
 
 void confine_this_process() {
-  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ERRNO(EPERM)), seccomp_release);
+  // Only this error makes glibc fall back from a new call to the older one that is allowed here.
+  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ERRNO(ENOSYS)), seccomp_release);
   require(filter ? 0 : -ENOMEM);
   const auto allow = [&](const auto& calls) {
     for (const int call : calls) {
@@ -58,9 +59,8 @@ void confine_this_process() {
     // A sanitizer tells whether memory can be read by writing it to a pipe.
     allow(std::array{SCMP_SYS(pipe), SCMP_SYS(pipe2)});
   }
-  // New threads, and no new processes. A filter cannot see the flags of clone3, and glibc takes ENOSYS for a cue.
+  // New threads, and no new processes. A filter cannot see the flags of clone3, so that stays refused.
   allow_if(SCMP_SYS(clone), {.arg = 0, .op = SCMP_CMP_MASKED_EQ, .datum_a = CLONE_THREAD, .datum_b = CLONE_THREAD});
-  require(seccomp_rule_add(filter.get(), SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0));
   // For abort().
   allow_if(SCMP_SYS(tgkill), {.arg = 0, .op = SCMP_CMP_EQ, .datum_a = static_cast<scmp_datum_t>(getpid())});
   // Limits may be read, and not set.

@@ -114,7 +114,7 @@ std::string_view way_out_of_confinement(const std::string& key_file) {
   const int listener = socket(AF_UNIX, SOCK_DGRAM, 0);
   const pid_t parent = getppid();
   confine_this_process();
-  const auto is_allowed = [](auto result) { return result >= 0 || errno != EPERM; };
+  const auto is_allowed = [](auto result) { return result >= 0 || errno != ENOSYS; };
   const rlimit lower{1, 1};
   const sockaddr own{.sa_family = AF_UNIX};
   const std::array<std::pair<std::string_view, bool>, 9> attempts{{

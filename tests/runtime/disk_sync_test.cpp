@@ -17,12 +17,18 @@
 namespace {
 
 thread_local std::vector<std::filesystem::path> synced_by_this_thread;
+// What the sync of any folder fails with, unless it is zero.
+std::atomic<int> error_of_folders = 0;
 
 }  // namespace
 
 // Stands before the C library's, since no file system shows which folders were synced.
 extern "C" int fsync(int fd) {
   synced_by_this_thread.push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)));
+  if (error_of_folders != 0 && std::filesystem::is_directory(synced_by_this_thread.back())) {
+    errno = error_of_folders;
+    return -1;
+  }
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
 
@@ -35,6 +41,18 @@ TEST_F(RealProcess, SyncsTheNameOfEveryFolderThatItMakes) {
   for (const std::filesystem::path& parent : {folder, folder / "a", folder / "a/b"}) {
     EXPECT_GT(std::ranges::count(synced_by_this_thread, std::filesystem::canonical(parent)), 0) << parent;
   }
+}
+
+TEST_F(RealProcess, WorksWhereFoldersHaveNoSyncButNotWhereItFails) {
+  error_of_folders = EINVAL;
+  process.emplace(Options{.data = folder / "shared", .listen = kAnyLoopbackPort});
+  for (const int error : {EINVAL, EIO}) {
+    error_of_folders = error;
+    const std::unique_ptr<AppendFile> file = runtime().disk.create(fmt::format("log{}", error));
+    EXPECT_EQ(file->append("saved") && wait(file->sync()), error == EINVAL);
+    EXPECT_EQ(wait(runtime().disk.replace("note", "saved")), error == EINVAL);
+  }
+  error_of_folders = 0;
 }
 
 // A file system on a device that promises more room than it has, so that the kernel's own writes can fail.

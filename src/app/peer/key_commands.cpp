@@ -78,6 +78,15 @@ fs::path find_key_file(const KeySettings& settings, const std::string& imported 
   return membership->publisher->key_file;
 }
 
+// Root imports for a peer that runs as another user.
+void give_to_owner_of(const fs::path& owned, const fs::path& file) {
+  if (struct stat facts{};
+      geteuid() == 0 && (stat(owned.c_str(), &facts) != 0 || lchown(file.c_str(), facts.st_uid, facts.st_gid) != 0)) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot give " + file.string() + " to the owner of " + owned.string());
+  }
+}
+
 void copy_key(const fs::path& from, const fs::path& to, bool force) {
   const search::PublisherSeed seed = read_key(from);
   const std::string line = search::to_hex(bytes_of(seed));
@@ -90,21 +99,12 @@ void copy_key(const fs::path& from, const fs::path& to, bool force) {
   const auto replaced = search::from_hex<search::PublisherSeed>(read_trimmed(to).value_or(""));
   if (replaced && *replaced != seed) {
     const fs::path kept = replaced_key_file(to, publisher_of(*replaced));
-    // A link keeps the owner, who may be the service's user.
-    fs::remove(kept);
-    fs::create_hard_link(fs::canonical(to), kept);
+    write_secret(kept, search::to_hex(bytes_of(*replaced)));
+    give_to_owner_of(to, kept);
     fmt::print("Kept the key that was there as {}\n", kept.string());
   }
   write_secret(to, line);
   fmt::print("Copied the secret key of publisher {} from {} to {}\n", publisher_of(seed), from.string(), to.string());
-}
-
-// Root imports for a peer that runs as another user.
-void give_to_folders_owner(const fs::path& file) {
-  if (struct stat folder{}; geteuid() == 0 && (stat(fs::absolute(file).parent_path().c_str(), &folder) != 0 ||
-                                               lchown(file.c_str(), folder.st_uid, folder.st_gid) != 0)) {
-    throw std::system_error(errno, std::generic_category(), "cannot give " + file.string() + " to its folder's owner");
-  }
 }
 
 }  // namespace
@@ -137,7 +137,7 @@ void add_key_commands(CLI::App& program) {
   add("import", "Publish under an exported key, from the peer's next start", true, [](const KeySettings& given) {
     const fs::path file = find_key_file(given, publisher_of(read_key(given.other_file)));
     copy_key(given.other_file, file, given.force);
-    give_to_folders_owner(file);
+    give_to_owner_of(fs::absolute(file).parent_path(), file);
   });
 }
 

@@ -1,9 +1,11 @@
 #include "app/peer/secret_files.h"
 
+#include <fcntl.h>
 #include <sodium.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstdio>
 #include <cstdlib>
 #include <fstream>
 #include <iterator>
@@ -46,6 +48,14 @@ fs::path write_draft(const fs::path& file, std::string_view line) {
     fail(error, "write", file);
   }
   return draft;
+}
+
+// Never replaces what another process has just made. FAT has no hard links, and NFS no such rename. Returns errno or 0.
+int name_unless_taken(const fs::path& draft, const fs::path& file) {
+  const bool is_named =
+      link(draft.c_str(), file.c_str()) == 0 ||
+      (errno != EEXIST && renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) == 0);
+  return is_named ? 0 : errno;
 }
 
 }  // namespace
@@ -95,8 +105,7 @@ std::string read_or_make_secret(const fs::path& file) {
     std::array<uint8_t, 32> secret{};
     randombytes_buf(secret.data(), secret.size());
     const fs::path draft = write_draft(file, search::to_hex(bytes_of(secret)));
-    // Unlike a rename, a link never replaces what another process has just made.
-    const int error = link(draft.c_str(), file.c_str()) == 0 ? 0 : errno;
+    const int error = name_unless_taken(draft, file);
     fs::remove(draft);
     if (error != 0 && (error != EEXIST || !fs::exists(file))) {
       fail(error, "write", file);

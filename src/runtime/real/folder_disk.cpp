@@ -228,7 +228,8 @@ class FolderDisk::Appender final : public AppendFile {
         return false;
       }
       const std::lock_guard lock(mutex);
-      if (!sync_failed && (fdatasync(file->handle()) != 0 || (!name_durable && fsync(disk.folder_->handle()) != 0))) {
+      if (!sync_failed &&
+          (fdatasync(file->handle()) != 0 || (!name_durable && !sync_open_folder(disk.folder_->handle())))) {
         sync_failed = true;
         write_again(*disk.folder_, name);
       }
@@ -413,7 +414,7 @@ Future<bool> FolderDisk::replace(const std::string& name, std::string contents) 
     const std::string unfinished = name + std::string(kUnfinishedSuffix);
     const Descriptor file(folder, unfinished, O_WRONLY | O_CREAT | O_TRUNC);
     if (file.valid() && write_all(file, contents) == contents.size() && fdatasync(file.handle()) == 0 &&
-        renameat(folder, unfinished.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0) {
+        renameat(folder, unfinished.c_str(), folder, name.c_str()) == 0 && sync_open_folder(folder)) {
       return true;
     }
     log_.warn(fmt::format("cannot write {}: {}", (path_ / name).string(), last_error()));

@@ -26,9 +26,11 @@ void make_folder(const fs::path& folder, mode_t mode) {
 
 }  // namespace
 
+bool sync_open_folder(int descriptor) { return fsync(descriptor) == 0 || errno == EINVAL; }
+
 void sync_folder(const fs::path& folder) {
   const int descriptor = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const bool synced = descriptor >= 0 && fsync(descriptor) == 0;
+  const bool synced = descriptor >= 0 && sync_open_folder(descriptor);
   const int error = errno;
   close(descriptor);
   if (!synced) {
