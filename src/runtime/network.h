@@ -35,6 +35,14 @@ inline constexpr size_t kMaxDatagramBytes = 1232;
 inline constexpr uint8_t kPatientBit = 0x80;
 inline constexpr Duration kLongestPatientWait = 250ms;
 
+// The whole of that byte, which also bounds the datagram's length. The kernel may join a sender's next datagrams to it,
+// and a packet that has grown so must not wait.
+inline constexpr size_t kPatientLengthUnit = 16;
+constexpr uint8_t patient_mark(size_t datagram_bytes) {
+  return kPatientBit | ((datagram_bytes + kPatientLengthUnit - 1) / kPatientLengthUnit);
+}
+static_assert(kMaxDatagramBytes <= kPatientLengthUnit * (kPatientBit - 1));
+
 inline bool is_patient(std::string_view datagram) { return !datagram.empty() && (datagram[0] & kPatientBit) != 0; }
 
 // Datagrams, which may be lost, repeated, delayed or reordered.

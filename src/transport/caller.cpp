@@ -11,6 +11,8 @@ constexpr int kLeastTries = 4;
 // A round trip leaves out the callee's part, by the callee's clock. If that part is long, drift can make the path look
 // shorter than it is, and then every later round trip would look like a queue.
 constexpr Duration kLongestExactHold = 100ms;
+// A control call that gets no word for this long may have gone to a peer of another version.
+constexpr Duration kSuspectSilence = 500ms;
 
 // The callee's clock may run fast, so it can be below zero.
 Duration round_trip_of(const Frame& frame, Time arrived) {
@@ -129,6 +131,10 @@ void Caller::wait(Call& call) {
 
 void Caller::on_silence(Call& call) {
   const Time now = runtime_.clock.now();
+  if (!call.heard && call.method.priority == Priority::control &&
+      now - (call.deadline - call.options.timeout) >= kSuspectSilence) {
+    channel_.ask_for_version(call.to.address);
+  }
   if (now >= call.deadline) {
     ++channel_.counters().timeouts;
     finish(call.id, std::nullopt);

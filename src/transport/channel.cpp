@@ -91,6 +91,12 @@ bool Channel::admits(size_t message_bytes, uint8_t method) {
   return false;
 }
 
+void Channel::ask_for_version(Address silent) {
+  if (versions_ != nullptr) {
+    versions_->ask(runtime_.network, silent);
+  }
+}
+
 void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::string_view payload) {
   frame.host = self_.address.host;
   frame.port = self_.address.port;
@@ -99,7 +105,9 @@ void Channel::add_to_batch(Incarnation to, uint64_t sequence, Frame frame, std::
   frame.queue = queue_code(meter_.report() + upload_limit_.backlog(Priority::search));
   const size_t start = batch_.size();
   cipher_.seal({.sender = self_.incarnation, .receiver = to, .sequence = sequence}, bytes_of(frame), payload, batch_);
-  batch_[start] = static_cast<char>(batch_[start] | (frame.patient != 0 ? kPatientBit : 0));
+  if (frame.patient != 0) {
+    batch_[start] = static_cast<char>(patient_mark(batch_.size() - start));
+  }
   Traffic& sent = counters_.sent[index_of(frame.priority)];
   ++sent.datagrams;
   sent.bytes += Cipher::kOverheadBytes + sizeof frame + payload.size();
@@ -112,6 +120,9 @@ void Channel::flush(Address to) {
 
 void Channel::receive(Address source, std::string_view datagram) {
   const std::optional<Cipher::Opened> opened = cipher_.open(datagram);
+  if (!opened && versions_ != nullptr && versions_->receive(runtime_.network, source, datagram)) {
+    return;
+  }
   ByteReader reader(opened ? opened->text : std::string_view());
   auto frame = reader.read<Frame>();
   if (!reader.ok() || is_patient(datagram) != (frame.patient != 0) || !well_formed(frame, reader.rest())) {
@@ -184,6 +195,9 @@ bool Channel::accept(const Envelope& envelope, const Frame& frame, std::string_v
       for_this_run ? sessions_.accept_from(envelope.sender, envelope.sequence) : Sessions::Verdict::past_era;
   if (verdict == Sessions::Verdict::fresh) {
     routes_.heard_from({.address = frame.sender(), .incarnation = envelope.sender});
+    if (versions_ != nullptr) {
+      versions_->note_same(frame.sender());
+    }
     return true;
   }
   if (verdict == Sessions::Verdict::past_era && awaits_answer(frame)) {

@@ -9,6 +9,7 @@
 #include "transport/routes.h"
 #include "transport/sessions.h"
 #include "transport/upload_limit.h"
+#include "transport/versions.h"
 
 namespace mosaic::transport {
 
@@ -28,6 +29,9 @@ class Channel {
   bool admits(size_t message_bytes, uint8_t method);
 
   void check_lineage(LineageCheck* check) { lineage_ = check; }
+  void check_versions(Versions* versions) { versions_ = versions; }
+  const Versions* versions() const { return versions_; }
+  void ask_for_version(Address silent);
 
   Contact self() const { return self_; }
   Routes& routes() { return routes_; }
@@ -49,6 +53,7 @@ class Channel {
   const CongestionMeter& meter_;
   Receiver receiver_;
   LineageCheck* lineage_ = nullptr;
+  Versions* versions_ = nullptr;
   Cipher cipher_;
   Sessions sessions_;
   Routes routes_;

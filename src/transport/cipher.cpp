@@ -12,7 +12,9 @@ namespace {
 void require(gcry_error_t error) { check(error == 0, "libgcrypt takes a well-formed call"); }
 
 gcry_cipher_hd_t open_handle() {
-  static const bool kStarted = sodium_init() >= 0 && gcry_check_version(nullptr) != nullptr;
+  static const bool kStarted = sodium_init() >= 0 && gcry_check_version(nullptr) != nullptr &&
+                               gcry_control(GCRYCTL_DISABLE_SECMEM, 0) == 0 &&
+                               gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
   check(kStarted, "libsodium and libgcrypt start");
   gcry_cipher_hd_t handle = nullptr;
   require(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0));
@@ -39,10 +41,10 @@ gcry_cipher_hd_t Cipher::Engine::ready_for(const Envelope& envelope, uint32_t sa
   return handle_.get();
 }
 
-Cipher::Cipher(const NetworkSecret& secret) {
+Cipher::Cipher(const NetworkSecret& secret, uint8_t version) : version_(version) {
   // The version is part of the key, which authenticates the version byte.
-  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), kFormatVersion, "datagram", secret.data());
-  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), kFormatVersion, "saltsalt", secret.data());
+  crypto_kdf_derive_from_key(network_key_.data(), network_key_.size(), version, "datagram", secret.data());
+  crypto_kdf_derive_from_key(salt_key_.data(), salt_key_.size(), version, "saltsalt", secret.data());
 }
 
 uint32_t Cipher::salt_of(std::string_view text) const {
@@ -54,7 +56,7 @@ uint32_t Cipher::salt_of(std::string_view text) const {
 }
 
 void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out) {
-  append(out, kFormatVersion);
+  append(out, version_);
   const size_t envelope_at = out.size();
   append(out, envelope);
   append(out, uint32_t{0});
@@ -72,8 +74,9 @@ void Cipher::seal(const Envelope& envelope, std::string_view head, std::string_v
 
 std::optional<Cipher::Opened> Cipher::open(std::string_view datagram) {
   ByteReader reader(datagram);
+  const auto first = reader.read<uint8_t>();
   if (datagram.size() < kOverheadBytes || datagram.size() > kMaxDatagramBytes ||
-      (reader.read<uint8_t>() & ~kPatientBit) != kFormatVersion) {
+      (first != version_ && first != patient_mark(datagram.size()))) {
     return std::nullopt;
   }
   const auto envelope = reader.read<Envelope>();

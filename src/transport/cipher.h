@@ -11,6 +11,9 @@ struct gcry_cipher_handle;
 
 namespace mosaic::transport {
 
+// Raise it in any release whose peers would misread those of the last. `Versions` then has both sides say so.
+inline constexpr uint8_t kWireVersion = 5;
+
 // In the clear. It decides the key, and with a salt the nonce. No run gives two datagrams the same one.
 struct Envelope {
   Incarnation sender;
@@ -22,7 +25,6 @@ struct Envelope {
 // needed.
 class Cipher {
  public:
-  static constexpr uint8_t kFormatVersion = 4;
   static constexpr size_t kTagBytes = 16;
   static constexpr size_t kOverheadBytes = 1 + sizeof(Envelope) + sizeof(uint32_t) + kTagBytes;
 
@@ -32,11 +34,11 @@ class Cipher {
     std::string_view text;
   };
 
-  explicit Cipher(const NetworkSecret& secret);
+  explicit Cipher(const NetworkSecret& secret, uint8_t version = kWireVersion);
 
   // Appends to `out` a datagram whose text is `head` and then `tail`.
   void seal(const Envelope& envelope, std::string_view head, std::string_view tail, std::string& out);
-  // Nothing unless a holder of the secret sealed exactly these bytes, but for kPatientBit.
+  // Nothing unless a holder of the secret sealed exactly these bytes, or the first has become their `patient_mark`.
   std::optional<Opened> open(std::string_view datagram);
 
  private:
@@ -54,6 +56,7 @@ class Cipher {
   // Two copies of one run, as from a snapshot of a machine's memory, count alike. The salt keeps their nonces apart.
   uint32_t salt_of(std::string_view text) const;
 
+  uint8_t version_;
   std::array<uint8_t, 32> network_key_{};
   std::array<uint8_t, 16> salt_key_{};
   Engine sealing_;

@@ -67,6 +67,13 @@ Contact Rpc::self() const { return parts_->channel.self(); }
 
 void Rpc::check_lineage(LineageCheck* check) { parts_->channel.check_lineage(check); }
 
+void Rpc::check_versions(Versions* versions) { parts_->channel.check_versions(versions); }
+
+std::optional<std::string> Rpc::version_mismatch() const {
+  const Versions* versions = parts_->channel.versions();
+  return versions != nullptr ? versions->mismatch() : std::nullopt;
+}
+
 void Rpc::serve(Method method, std::function<void(Request)> handler) {
   parts_->queue.serve(method.id, std::move(handler));
 }

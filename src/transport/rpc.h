@@ -17,6 +17,7 @@
 namespace mosaic::transport {
 
 class Caller;
+class Versions;
 
 class Rpc {
  public:
@@ -50,6 +51,10 @@ class Rpc {
   Contact self() const;
   // Without a check, the digest is zero. It must live until it is replaced, or until this is destroyed.
   void check_lineage(LineageCheck* check);
+  // From then on, peers that leave control calls unanswered are asked for their version. It must outlive this.
+  void check_versions(Versions* versions);
+  // See Versions::mismatch.
+  std::optional<std::string> version_mismatch() const;
 
   // A request may reach its handler more than once if its reply is lost, so handlers must be idempotent.
   void serve(Method method, std::function<void(Request)> handler);

@@ -99,7 +99,7 @@ TEST_F(RealProcess, DeliversSendsThatLeaveTogetherInOrderPastOneThatFails) {
 TEST_F(RealProcess, LeavesPatientDatagramsInTheirSocketForAWhile) {
   Network& network = runtime().network;
   const Address self = process->address();
-  const std::string patient(1, static_cast<char>(kPatientBit));
+  const std::string patient(1, static_cast<char>(patient_mark(1)));
   std::string order;
   network.set_receiver([&](Address /*from*/, std::string_view datagram) {
     order += is_patient(datagram) ? "p" : datagram;

@@ -101,6 +101,12 @@ Process::Process(const Options& options) : parts_(std::make_unique<Parts>(option
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
   handle_mapping_faults();
+  if (const size_t granted = parts_->socket.receive_buffer_bytes(); granted < UdpSocket::kBufferBytes) {
+    parts_->log.warn(fmt::format(
+        "the kernel gives the socket only {} KiB, so a large network's bursts of replies can overflow it and "
+        "slow searches. Run `sysctl net.core.rmem_max={}`, and start this peer again",
+        granted >> 10, UdpSocket::kBufferBytes));
+  }
 }
 
 Process::~Process() = default;

@@ -13,8 +13,6 @@ namespace {
 
 using boost::asio::ip::udp;
 
-// The kernel lowers this to net.core.rmem_max and wmem_max.
-constexpr int kSocketBufferBytes = 4 << 20;
 constexpr size_t kMaxPacketBytes = size_t{64} << 10;
 constexpr size_t kMaxBytesInSend = 46 * kMaxDatagramBytes;
 // The first packets of a wide fan-out should not wait long for the last to be sealed.
@@ -33,17 +31,25 @@ bool set_option(udp::socket& socket, int level, int name, const T& value) {
   return setsockopt(socket.native_handle(), level, name, &value, sizeof value) == 0;
 }
 
-void bind_for_receiving(udp::socket& socket, Address listen) {
+boost::system::error_code bind_for_receiving(udp::socket& socket, Address listen) {
   fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
   if (boost::system::error_code error; socket.bind(endpoint_of(listen), error)) {
-    throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
+    return error;
   }
-  socket.set_option(udp::socket::receive_buffer_size(kSocketBufferBytes));
+  socket.set_option(udp::socket::receive_buffer_size(UdpSocket::kBufferBytes));
   set_option(socket, SOL_UDP, UDP_GRO, 1);
   set_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
   if (listen.host == INADDR_ANY) {
     set_option(socket, SOL_IP, IP_PKTINFO, 1);
   }
+  return {};
+}
+
+// Linux before 4.18 ignores a packet's request to be cut, and sends it as one datagram.
+bool can_cut_packets(udp::socket& socket) {
+  int segment = 0;
+  socklen_t size = sizeof segment;
+  return getsockopt(socket.native_handle(), SOL_UDP, UDP_SEGMENT, &segment, &size) == 0;
 }
 
 template <typename T>
@@ -97,10 +103,13 @@ UdpSocket::UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen)
     : clock_(clock),
       socket_(io, udp::v4()),
       patient_socket_(io, udp::v4()),
+      max_packet_bytes_(can_cut_packets(socket_) ? kMaxBytesInSend : kMaxDatagramBytes),
       doze_timer_(clock),
       buffers_(std::make_unique_for_overwrite<char[]>(kPacketsInBatch * kMaxPacketBytes)) {
-  bind_for_receiving(socket_, listen);
-  socket_.set_option(udp::socket::send_buffer_size(kSocketBufferBytes));
+  if (const boost::system::error_code error = bind_for_receiving(socket_, listen)) {
+    throw std::runtime_error(fmt::format("cannot listen on {} (UDP): {}", listen.text(), error.message()));
+  }
+  socket_.set_option(udp::socket::send_buffer_size(kBufferBytes));
   // On a narrower path, routers may cut a datagram apart. Their word that it is too large often gets lost.
   set_option(socket_, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   open_patient_socket();
@@ -115,14 +124,23 @@ UdpSocket::~UdpSocket() {
 }
 
 void UdpSocket::open_patient_socket() {
-  // Only after the first is bound, so that binding it fails if another peer has the port.
+  // Only after the first is bound, so that binding it fails if another peer has the port. Linux allows that order
+  // without promising it.
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(patient_socket_, SOL_SOCKET, SO_REUSEPORT, 1);
-  bind_for_receiving(patient_socket_, address());
-  // Gives the socket's place among those of the port.
-  std::array<sock_filter, 3> steps = {{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-                                       BPF_STMT(BPF_ALU | BPF_DIV | BPF_K, kPatientBit), BPF_STMT(BPF_RET | BPF_A, 0)}};
-  if (!set_option(socket_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{steps.size(), steps.data()})) {
+  // Gives the socket's place among those of the port: 1 for a packet that is no longer than its `patient_mark` says.
+  std::array<sock_filter, 8> steps = {{
+      BPF_STMT(BPF_LDX | BPF_W | BPF_LEN, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kPatientBit, 0, 4),
+      BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, kPatientBit),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kPatientLengthUnit),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_X, 0, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  if (bind_for_receiving(patient_socket_, address()) ||
+      !set_option(socket_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{steps.size(), steps.data()})) {
     // Without steering it would get half of everything.
     patient_socket_.close();
   }
@@ -133,6 +151,12 @@ Address UdpSocket::address() const {
   return {.host = bound.address().to_v4().to_uint(), .port = bound.port()};
 }
 
+size_t UdpSocket::receive_buffer_bytes() const {
+  udp::socket::receive_buffer_size granted;
+  socket_.get_option(granted);
+  return granted.value();
+}
+
 void UdpSocket::send(Address to, std::string_view datagrams) {
   if (is_patient(datagrams)) {
     doze_.count(clock_.now(), 1);
@@ -140,8 +164,8 @@ void UdpSocket::send(Address to, std::string_view datagrams) {
       doze();
     }
   }
-  for (size_t start = 0; start < datagrams.size(); start += kMaxBytesInSend) {
-    const std::string_view bytes = datagrams.substr(start, kMaxBytesInSend);
+  for (size_t start = 0; start < datagrams.size(); start += max_packet_bytes_) {
+    const std::string_view bytes = datagrams.substr(start, max_packet_bytes_);
     const Packet packet{to, bytes.size()};
     if (holds_ == 0) {
       send_packets({&packet, 1}, bytes);
@@ -200,8 +224,8 @@ uint32_t UdpSocket::source_for(Address to) const {
 }
 
 void UdpSocket::await_datagrams() {
-  socket_.async_wait(udp::socket::wait_read, [this](boost::system::error_code error) {
-    if (error == boost::asio::error::operation_aborted) {
+  socket_.async_wait(udp::socket::wait_read, [this, life = std::weak_ptr(life_)](boost::system::error_code /*error*/) {
+    if (life.expired()) {
       return;
     }
     receive_all(socket_.native_handle());
@@ -210,11 +234,12 @@ void UdpSocket::await_datagrams() {
 }
 
 void UdpSocket::await_patient_datagrams() {
-  patient_socket_.async_wait(udp::socket::wait_read, [this](boost::system::error_code error) {
-    if (!error) {
-      read_patient_datagrams();
-    }
-  });
+  patient_socket_.async_wait(udp::socket::wait_read,
+                             [this, life = std::weak_ptr(life_)](boost::system::error_code error) {
+                               if (!error && !life.expired()) {
+                                 read_patient_datagrams();
+                               }
+                             });
 }
 
 void UdpSocket::read_patient_datagrams() {

@@ -20,6 +20,9 @@ namespace mosaic::real {
 // The kernel steers patient datagrams to a second socket on the same port, which is only read now and then.
 class UdpSocket final : public Network {
  public:
+  // What it asks for. The kernel lowers that to net.core.rmem_max and wmem_max.
+  static constexpr int kBufferBytes = 4 << 20;
+
   // Throws std::runtime_error if the address cannot be bound.
   UdpSocket(Clock& clock, boost::asio::io_context& io, Address listen);
   ~UdpSocket() override;
@@ -31,6 +34,7 @@ class UdpSocket final : public Network {
   void release_sends() override;
 
   Address address() const;
+  size_t receive_buffer_bytes() const;
 
  private:
   // Datagrams to one address, which the kernel cuts apart.
@@ -57,6 +61,9 @@ class UdpSocket final : public Network {
   Clock& clock_;
   boost::asio::ip::udp::socket socket_;
   boost::asio::ip::udp::socket patient_socket_;
+  const size_t max_packet_bytes_;
+  // A wait that has ended is not cancelled with its socket.
+  const std::shared_ptr<bool> life_ = std::make_shared<bool>();
   // The loop is woken for any socket that it knows of, so during a doze the patient one is only this handle.
   int dozing_handle_ = -1;
   Doze doze_;

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "runtime/runtime.h"
+#include "transport/cipher.h"
+
+namespace mosaic::transport {
+
+// Tells a peer of another wire version from a dead one, by notices whose format no version may change
+// (docs/formats/datagrams.md). Only the echo of a fresh challenge is believed, and no datagram draws more than one in
+// return, nor a longer one.
+class Versions {
+ public:
+  struct Version {
+    uint32_t wire = kWireVersion;
+    // For people. A notice carries 32 bytes of it.
+    std::string release;
+  };
+
+  static constexpr Duration kMemory = 15s;
+
+  Versions(const Runtime& runtime, const NetworkSecret& secret, Version own);
+
+  // For a peer that leaves a call unanswered. Repeats are paced.
+  void ask(Network& network, Address silent);
+  // Takes a datagram that is not of this wire version. False if it is none of its business either.
+  bool receive(Network& network, Address source, std::string_view datagram);
+  // The peer has spoken this wire version.
+  void note_same(Address peer) { others_.erase(peer); }
+
+  // Sentences about the peers that were asked and have lately named another version. Those that only call are merely
+  // logged, since a stray client says nothing of the network.
+  std::optional<std::string> mismatch() const;
+
+ private:
+  // Opaque to the other side.
+  struct Challenge {
+    uint64_t run = 0;
+    uint64_t address = 0;
+    uint32_t issued_ms = 0;
+    uint32_t was_asked = 0;
+
+    bool operator==(const Challenge&) const = default;
+  };
+  struct Notice;
+  struct Other {
+    Version version;
+    Time heard_at;
+  };
+
+  bool take_turn(const Network& network, Address to, bool was_asked);
+  Challenge challenge_for(Address peer, bool was_asked) const;
+  // False unless the challenge is this run's, and fresh.
+  bool believe(const Challenge& echoed, const Version& version);
+  std::string describe(Address peer, const Version& version, size_t more) const;
+
+  void send_notice(Network& network, Address to, const Challenge& challenge, const Challenge& echo);
+  bool receive_notice(Network& network, Address source, std::string_view datagram);
+  // Version 4 knows no notices, but says hello to a request of its own format that is meant for no run.
+  void provoke_hello(Network& network, Address to, bool was_asked);
+  bool receive_version_4(Network& network, Address source, std::string_view datagram);
+
+  const Clock& clock_;
+  Random& random_;
+  Log& log_;
+  const Version own_;
+  const uint64_t run_;
+  std::array<uint8_t, 32> key_{};
+  Cipher version_4_;
+  std::map<Address, Other> others_;
+  std::set<std::tuple<const Network*, Address, bool>> asked_;
+  Time next_turn_{};
+  Time next_warning_{};
+};
+
+}  // namespace mosaic::transport
