@@ -64,6 +64,29 @@ class Machine:
     def wait_until_ready(self):
         wait_for(lambda: self.status().get("ready"), f"{self.folder.name} to be ready")
 
+    def get(self, target):
+        command = self._inside("curl", "--silent", "--fail", f"http://127.0.0.1:7101{target}")
+        return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+
+    def drop_incoming(self, condition):
+        chain = f"chain input {{ type filter hook input priority 0; iifname eth0 {condition} drop; }}"
+        self.run("nft -f -", f"table ip firewall {{\n{chain}\n}}\n")
+
+    def forward(self, port):
+        """For a router. None ends the forwarding, though not for exchanges that are under way."""
+        self.run("nft flush chain ip router inward")
+        if port:
+            self.run(f"nft add rule ip router inward iifname eth0 udp dport {port} dnat to {HOME_ADDRESS}")
+
+    def let_in_hosts_called_from(self, port):
+        """Makes a router a restricted cone, which does not look at a known host's port."""
+        rules = f"""
+            add set ip router called {{ type ipv4_addr; flags dynamic; }}
+            insert rule ip router outward oifname eth0 udp sport {port} add @called {{ ip daddr }}
+            add rule ip router inward ip saddr @called udp dport {port} dnat to {HOME_ADDRESS}
+        """
+        self.run("nft -f -", rules)
+
     def bytes_sent(self):
         """As the kernel counts them, with Ethernet, IP and UDP headers."""
         lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()
@@ -95,21 +118,25 @@ class Internet:
         self._servers.append(server)
         return server
 
-    def home(self, forwarded_port=None):
-        """A machine at HOME_ADDRESS. Its `router` picks a new port for each destination, and loops nothing back."""
+    def home(self, forwarded_port=None, keeps_ports=False):
+        """A machine at HOME_ADDRESS. Its `router` loops nothing back, and may pick a new port for each destination."""
         router, home = self.server(), self._machine()
         home.router = router
         router.run(f"ip link add lan up type veth peer name eth0 netns {home.pid}")
         router.run("ip address add 192.168.1.1/24 dev lan")
         router.run("dd status=none of=/proc/sys/net/ipv4/ip_forward", "1")
-        forwarding = f"iifname eth0 udp dport {forwarded_port} dnat to {HOME_ADDRESS};" if forwarded_port else ""
+        ports = "" if keeps_ports else "fully-random"
         rules = f"""
             table ip router {{
-                chain inward {{ type nat hook prerouting priority dstnat; {forwarding} }}
-                chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade fully-random; }}
+                chain inward {{ type nat hook prerouting priority dstnat; }}
+                chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade {ports}; }}
             }}
         """
         router.run("nft -f -", rules)
+        router.forward(forwarded_port)
+        if keeps_ports:
+            # Or a stranger's packet would take the port for the router itself.
+            router.drop_incoming("ct state new")
         home.run(f"ip address add {HOME_ADDRESS}/24 dev eth0")
         home.run("ip link set eth0 up")
         home.run("ip route add default via 192.168.1.1")

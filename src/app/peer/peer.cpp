@@ -1,6 +1,8 @@
 #include "app/peer/peer.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -18,6 +20,7 @@
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "runtime/hash.h"
+#include "transport/versions.h"
 
 namespace mosaic::app {
 
@@ -105,10 +108,16 @@ bool has_lost_http_address(const PeerSettings& settings, const Membership& membe
          !is_this_machine(http);
 }
 
-// Hashed, since systemd asks programs not to reveal the machine's id.
-std::string this_machine() {
-  const std::string id = read_trimmed("/etc/machine-id").value_or("");
-  return fmt::format("{:016x}", hash64("mosaic machine " + (id.empty() ? boost::asio::ip::host_name() : id)));
+// Every container on a kernel sees its boot id, and no clone of a disk has it. journal/one-kernel-is-one-machine.md
+std::string this_machine(bool holds_copies) {
+  constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+  if (struct statfs mount{}; holds_copies && (statfs(kBootId, &mount) != 0 || mount.f_type != PROC_SUPER_MAGIC)) {
+    throw std::runtime_error(
+        "this container hides which computer it runs on, as LXC and systemd-nspawn do, so all copies of a picture "
+        "could "
+        "end up there. Give every peer on that computer the same --machine NAME");
+  }
+  return fmt::format("{:016x}", hash64("mosaic machine " + read_trimmed(kBootId).value_or("")));
 }
 
 Access choose_access(const PeerSettings& settings) {
@@ -291,7 +300,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   options.dht.contacts = membership.invite.contacts;
   std::erase(options.dht.contacts, options.address);
   if (options.dht.machine.empty()) {
-    options.dht.machine = this_machine();
+    options.dht.machine = this_machine(!options.dht.client_only);
   }
   // Whatever may still stop this start comes before the right to found is used up.
   const bool is_http_lost = has_lost_http_address(settings, membership, http_address);
@@ -311,7 +320,9 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
 
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
+  transport::Versions versions(runtime, options.secret, {.release = std::string(exact_version())});
   search::Node node(runtime, options);
+  node.rpc().check_versions(&versions);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
   const AddressWatch address_watch(runtime, process.io(), node, options, process.address(), [&](Place found) {
