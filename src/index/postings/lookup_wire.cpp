@@ -8,8 +8,6 @@ namespace {
 // Beside the background distance.
 constexpr uint16_t kCutShortBit = 0x8000;
 static_assert(vision::kMaxDistance < kCutShortBit);
-// Beside the list's length.
-constexpr uint32_t kMendingBit = uint32_t{1} << 31;
 
 }  // namespace
 
@@ -41,9 +39,8 @@ std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes)
 
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
                    std::span<const Plan* const> plans, bool with_plans, bool is_mending) {
-  const auto length = static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, kMendingBit - 1));
-  append(out, length | (is_mending ? kMendingBit : 0));
-  append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short ? kCutShortBit : 0)));
+  append(out, static_cast<uint32_t>(std::min<uint64_t>(nearest.list_length, UINT32_MAX)));
+  append(out, static_cast<uint16_t>(nearest.background | (nearest.is_cut_short || is_mending ? kCutShortBit : 0)));
   append(out, nearest.hit_count);
   for (const storage::Hit& hit : nearest.hits()) {
     hit.append_to(out);
@@ -69,9 +66,7 @@ void append_answer(std::string& out, const storage::Nearest& nearest, const visi
 
 bool parse_answer(std::string_view bytes, storage::Nearest& nearest, Redirect& redirect) {
   ByteReader reader(bytes);
-  const auto length = reader.read<uint32_t>();
-  nearest.list_length = length & ~kMendingBit;
-  redirect.is_mending = (length & kMendingBit) != 0;
+  nearest.list_length = reader.read<uint32_t>();
   const auto background = reader.read<uint16_t>();
   nearest.background = background & ~kCutShortBit;
   nearest.is_cut_short = (background & kCutShortBit) != 0;

@@ -25,17 +25,15 @@ class LookupQuestion {
 
 std::optional<storage::Lookup> parse_question(Word word, std::string_view bytes);
 
-// What a holder adds to its hits when they may not be all.
+// What a holder adds to its hits when the word is ending.
 struct Redirect {
   // The words to ask next.
   std::vector<Word> successors;
   // Only once the word has retired, and in a message's first answer for it.
   std::vector<Plan> retirements;
-  // See IsMending.
-  bool is_mending = false;
 };
 
-// `plans` are those by which the word is ending or has retired.
+// `plans` are those by which the word is ending or has retired. A list that is mending counts as cut short.
 void append_answer(std::string& out, const storage::Nearest& nearest, const vision::Code& code,
                    std::span<const Plan* const> plans, bool with_plans = false, bool is_mending = false);
 // False if the bytes are malformed.

@@ -98,7 +98,6 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
   storage::Nearest nearest;
   Redirect redirect;
   if (answer && parse_answer(*answer, nearest, redirect)) {
-    progress.is_mending |= redirect.is_mending;
     for (Plan& retirement : redirect.retirements) {
       vocabulary_.learn(std::move(retirement));
     }
@@ -124,7 +123,6 @@ void Lookups::on_read(uint64_t tag, std::optional<std::string_view> answer) {
     const storage::Nearest* whole = progress.failed ? nullptr : ended.nearest.get();
     on_end_(number, whole);
     for (const uint32_t twin : ended.twins) {
-      progress_[twin].is_mending = progress_[number].is_mending;
       on_end_(twin, whole);
     }
   }

@@ -31,8 +31,6 @@ class Lookups {
   void reserve(size_t lookups);
   // Lookups are numbered from zero. `lookup.word` is a word of `Vocabulary::quantize`, best or second.
   uint32_t add(const storage::Lookup& lookup);
-  // Whether an answered lookup has read a list that is mending, so that hits may be missing.
-  bool is_mending(uint32_t lookup) const { return progress_[lookup].is_mending; }
 
   static bool owns(uint64_t tag) { return (tag & kTagBit) != 0; }
   void on_read(uint64_t tag, std::optional<std::string_view> answer);
@@ -45,7 +43,6 @@ class Lookups {
     uint16_t reads_sent = 0;
     uint16_t reads_waiting = 0;
     bool failed = false;
-    bool is_mending = false;
   };
 
   // Of a lookup that takes several reads.

@@ -146,7 +146,6 @@ Task<> SearchRun::run(Round round, Time deadline) {
   lookups.emplace(index_, session, [&](uint32_t lookup, const storage::Nearest* answer) {
     if (lookup < twin_lookups.size()) {
       twins_->add(answer);
-      are_twins_mending_ |= lookups->is_mending(lookup);
       return;
     }
     const size_t owner = owners[lookup - twin_lookups.size()];
@@ -154,7 +153,6 @@ Task<> SearchRun::run(Round round, Time deadline) {
       asked_[owner].failed = true;
       return;
     }
-    asked_[owner].is_mending |= lookups->is_mending(lookup);
     asked_[owner].cut_short = asked_[owner].cut_short || answer->is_cut_short;
     Findings& found = findings_[owner];
     found.add(answer->hits(), answer->background);
@@ -249,19 +247,17 @@ Task<> SearchRun::compare(dht::Key image, Record record, Promise<> done) {
 
 Outcome<SearchAnswer> SearchRun::conclude(std::span<const Candidate> candidates) {
   SearchAnswer answer;
-  answer.words.failed = static_cast<uint32_t>(
-      std::ranges::count_if(asked_, [](const Asked& one) { return one.failed || one.is_mending; }));
+  answer.words.failed = static_cast<uint32_t>(std::ranges::count_if(asked_, &Asked::failed));
   answer.words.answered = static_cast<uint32_t>(asked_.size()) - answer.words.failed;
   answer.words.pruned = static_cast<uint32_t>(query_.body.codes.size() - asked_.size());
-  if (std::ranges::all_of(asked_, &Asked::failed)) {
+  if (answer.words.answered == 0) {
     return Failure{.kind = Failure::Kind::busy,
                    .message = "no peer answered this search's lookups in time; try again, or allow a longer deadline"};
   }
   // A list of hits or of twins that was cut short stands for one candidate that was never seen.
   answer.unverified =
       static_cast<uint32_t>(shortlist_.count(Standing::unreadable) + shortlist_.count_cut_short(findings_) +
-                            std::ranges::count_if(asked_, &Asked::cut_short) +
-                            (twins_ && (!twins_->complete() || are_twins_mending_) ? 1 : 0));
+                            std::ranges::count_if(asked_, &Asked::cut_short) + (twins_ && !twins_->complete() ? 1 : 0));
 
   note_distinct_votes(candidates);
   answer.results = std::move(verdicts_).results();

@@ -52,8 +52,6 @@ class SearchRun {
     uint8_t effort = 0;
     bool sent = false;
     bool failed = false;
-    // Its hits count, but may not be all.
-    bool is_mending = false;
     bool cut_short = false;
   };
 
@@ -100,7 +98,6 @@ class SearchRun {
   Shortlist shortlist_{options_.k, options_.exhaustive};
   // Only if the first round shows the need.
   std::optional<TwinSearch> twins_;
-  bool are_twins_mending_ = false;
   std::map<dht::Key, dht::Version> cleaned_at_;
   // By the tag of their read.
   std::vector<dht::Key> records_read_;

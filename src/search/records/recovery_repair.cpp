@@ -30,7 +30,8 @@ constexpr uint32_t kMostSweeps = 4;
 
 // Users wait for the first, so it never queues behind postings.
 constexpr std::array kCatalogueCourse = {RepairStep::names, RepairStep::catalogue, RepairStep::edits};
-constexpr std::array kIndexCourse = {RepairStep::removals, RepairStep::postings, RepairStep::leftovers};
+constexpr std::array kIndexCourse = {RepairStep::removals, RepairStep::postings, RepairStep::own_postings,
+                                     RepairStep::leftovers};
 constexpr std::array kStepsUntilWhole = {RepairStep::catalogue, RepairStep::postings};
 
 // Each is thought to have one first holder.
@@ -53,6 +54,7 @@ wire::RepairRequest request_for(RepairStep step, const Rebuild& rebuild) {
   request.set_depth(rebuild.range.depth);
   request.set_era(rebuild.era);
   request.set_rebuild(rebuild.id);
+  request.set_all_words(step == RepairStep::own_postings);
   return request;
 }
 
@@ -148,7 +150,7 @@ Task<> RecoveryRepair::watch_ranges() {
         }
       }
     }
-    std::ignore = is_mending;
+    dht_.directory().declare_mending(is_mending);
     jobs_.expire();
   }
 }
@@ -181,7 +183,7 @@ Task<bool> RecoveryRepair::take(RepairStep step, Rebuild rebuild) {
   if (step == RepairStep::leftovers) {
     return erase_leftovers(rebuild);
   }
-  const bool is_own = step == RepairStep::removals || step == RepairStep::edits;
+  const bool is_own = step == RepairStep::removals || step == RepairStep::edits || step == RepairStep::own_postings;
   return ask(rebuild, is_own ? rebuild.range : dht::Range(), request_for(step, rebuild));
 }
 

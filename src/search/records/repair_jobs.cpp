@@ -26,6 +26,8 @@ constexpr Duration kPoll = 10ms;
 dht::Key after(dht::Key key) { return dht::Key{static_cast<uint64_t>(key) + 1}; }
 dht::Key before(dht::Key key) { return dht::Key{static_cast<uint64_t>(key) - 1}; }
 
+bool sends_postings(RepairStep step) { return step == RepairStep::postings || step == RepairStep::own_postings; }
+
 bool is_well_formed(const wire::RepairRequest& request) {
   return request.step() >= static_cast<uint32_t>(RepairStep::names) &&
          request.step() <= static_cast<uint32_t>(RepairStep::leftovers) && request.depth() <= dht::Range::kMaxDepth;
@@ -136,7 +138,7 @@ Task<> RepairJobs::work(RepairStep step) {
       co_await Sleep(clock_, kPoll);
     } while (!std::ranges::all_of(deliveries, &Future<>::await_ready) && clock_.now() < began + kPatience);
     // The thinner the line or the busier the network, the longer the pause.
-    co_await Sleep(clock_, step == RepairStep::postings ? clock_.now() - began : 0s);
+    co_await Sleep(clock_, sends_postings(step) ? clock_.now() - began : 0s);
   }
   working_.erase(step);
 }
@@ -171,7 +173,7 @@ Task<bool> RepairJobs::read(Pass& pass) {
   if (pass.step == RepairStep::leftovers) {
     co_return add_words(pass);
   }
-  const size_t keys_per_turn = pass.step == RepairStep::postings ? kBodiesPerTurn : kKeysPerTurn;
+  const size_t keys_per_turn = sends_postings(pass.step) ? kBodiesPerTurn : kKeysPerTurn;
   dht::Key from = pass.first;
   for (size_t keys = 1;; ++keys) {
     std::optional<dht::Key> key;
@@ -179,7 +181,7 @@ Task<bool> RepairJobs::read(Pass& pass) {
       key = entry.key;
       return false;
     });
-    if (key && pass.step == RepairStep::postings) {
+    if (key && sends_postings(pass.step)) {
       add_postings(pass, *key);
     } else if (key) {
       add_listings(pass, *key);
@@ -216,29 +218,16 @@ bool RepairJobs::add_words(Pass& pass) const {
 }
 
 void RepairJobs::add_postings(Pass& pass, dht::Key key) const {
-  const auto own = std::ranges::find_if(pass.jobs, [key](const Job* job) { return job->rebuild.range.contains(key); });
   for (const ImageId id : images_under(store_, key)) {
     std::vector<index::WantedPosting> postings = steps_.wanted_postings(id);
     std::ranges::sort(postings, {}, &index::WantedPosting::word);
-    std::vector<bool> is_taken(postings.size());
-    const auto take = [&](RepairLoad& load, size_t posting) {
-      load.add(id);
-      load.postings.push_back(postings[posting]);
-      is_taken[posting] = true;
-      ++pass.weight;
-    };
     for (size_t i = 0; i < pass.jobs.size(); ++i) {
       for (const auto [first, last] : pass.jobs[i]->words) {
         for (auto one = std::ranges::lower_bound(postings, first, {}, &index::WantedPosting::word);
-             one != postings.end() && one->word <= last; ++one) {
-          take(pass.loads[i], one - postings.begin());
+             one != postings.end() && one->word <= last; ++one, ++pass.weight) {
+          pass.loads[i].add(id);
+          pass.loads[i].postings.push_back(*one);
         }
-      }
-    }
-    // A rebuilt range's own records may have missed a clean-up, so all their other postings are checked too.
-    for (size_t posting = 0; own != pass.jobs.end() && posting < postings.size(); ++posting) {
-      if (!is_taken[posting]) {
-        take(pass.loads[own - pass.jobs.begin()], posting);
       }
     }
   }

@@ -25,8 +25,10 @@ enum class RepairStep : uint8_t {
   edits,
   // Finds the words that lead into it. It is a part of the next, and has no mark.
   feeders,
-  // Its words have every live image's postings, and so have all words for its records.
+  // Its words have every live image's postings.
   postings,
+  // All words have those of its own records, which may have missed a clean-up.
+  own_postings,
   // No posting is left of the records that it lost.
   leftovers,
 };

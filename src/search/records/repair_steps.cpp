@@ -81,6 +81,7 @@ Task<bool> RepairSteps::take(RepairStep step, Rebuild rebuild, dht::Key led, Rep
     case RepairStep::edits:
       co_return co_await merge_edits(std::move(load.images), rebuild.era);
     case RepairStep::postings:
+    case RepairStep::own_postings:
       co_return co_await save_postings(led, std::move(load));
     case RepairStep::leftovers:
       co_return co_await erase_leftovers(std::move(load.words), rebuild);

@@ -45,11 +45,11 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
 
   bool survives(dht::Key key) { return strangers_to(key) != strangers_to(doomed.first); }
 
-  // Eight images whose records and catalogue entries lie in the doomed range, or else outlive it.
-  std::vector<uint32_t> publish(bool records_doomed, bool entries_doomed) {
+  // Images whose records and catalogue entries lie in the doomed range, or else outlive it.
+  std::vector<uint32_t> publish(bool records_doomed, bool entries_doomed, size_t count = 8) {
     const auto fits = [&](dht::Key key, bool is_doomed) { return is_doomed ? doomed.contains(key) : survives(key); };
     std::vector<uint32_t> numbers;
-    for (; numbers.size() < 8; ++next_number) {
+    for (; numbers.size() < count; ++next_number) {
       if (fits(shard_of(next_number), entries_doomed) && fits(id_of(made_up_image(next_number)).key, records_doomed)) {
         EXPECT_TRUE(network.publish(kOurs, made_up_image(next_number), {.name = name_of(next_number), .title = "old"}));
         numbers.push_back(next_number);
@@ -140,6 +140,28 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     return partial;
   }
 
+  void propose(const index::Plan& plan) {
+    EXPECT_TRUE(world.run(network.node(kOurs).index().propose({plan}, network.in(10s, kOurs))));
+  }
+
+  index::Plan spread_postings() {
+    const index::Plan stripes = index::Plan::stripe(index::kFirstWord, 64, index::Cause::imported, 0);
+    propose(stripes);
+    return stripes;
+  }
+
+  // For as long as `is_doomed_range_shut`, and these peers run.
+  void refuse_postings_in_doomed_range() {
+    for (const size_t peer : strangers_to(doomed.first)) {
+      network.node(peer).dht().add_write_guard([this](const dht::Entry& entry) {
+        const bool is_refused = is_doomed_range_shut && doomed.contains(entry.key) && storage::Posting::parse(entry);
+        return is_refused ? std::optional<std::string>("") : std::nullopt;
+      });
+    }
+  }
+
+  bool lacks(RepairStep step, dht::Key key) { return RepairMarks(node().dht(), node().store()).lacks(step, key); }
+
   RepairCounters repair_counters() {
     RepairCounters sum;
     for (const size_t peer : survivors) {
@@ -193,9 +215,11 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
   }
 
-  RecordNetwork network{GetParam()};
+  // A handover's second chunk follows the first after nearly a minute.
+  RecordNetwork network{GetParam(), 0, {.handover_postings_per_second = 20}};
   simulated::World& world = network.world;
   dht::Range doomed;
+  bool is_doomed_range_shut = true;
   std::vector<size_t> survivors;
   size_t asked = 0;
   uint32_t next_number = 0;
@@ -268,19 +292,67 @@ TEST_P(AfterRecovery, NoCompletePageOfACatalogueLacksASurvivingListing) {
 
 TEST_P(AfterRecovery, OnlyTheLostPostingsAreSentAgain) {
   doomed = range_apart_from_postings();
-  const index::Plan stripes = index::Plan::stripe(index::kFirstWord, 64, index::Cause::imported, 0);
-  ASSERT_TRUE(world.run(network.node(kOurs).index().propose({stripes}, network.in(10s, kOurs))));
-  std::vector<uint32_t> numbers;
-  for (int batch = 0; batch < 12; ++batch) {
-    std::ranges::copy(publish(false, false), std::back_inserter(numbers));
-  }
+  const index::Plan stripes = spread_postings();
+  const std::vector<uint32_t> numbers = publish(false, false, 96);
   const size_t lost = std::ranges::count_if(
       numbers, [&](uint32_t number) { return !survives(stripes.successor_for({}, id_of(made_up_image(number)).key)); });
   ASSERT_GT(lost, 0);
+  ASSERT_LT(lost, numbers.size() / 4);
   lose_doomed_range();
   world.run_for(kRepairTime);
   expect_all_postings(numbers);
-  EXPECT_EQ(repair_counters().postings_resent, lost * kPostingsPerImage);
+  // A rebuilt range also checks its own records' postings, so two steps may find the same one lacking.
+  EXPECT_GE(repair_counters().postings_resent, lost * kPostingsPerImage);
+  EXPECT_LE(repair_counters().postings_resent, 2 * lost * kPostingsPerImage);
+}
+
+TEST_P(AfterRecovery, WhatAHandoverHadCopiedIntoALostRangeIsSentAgain) {
+  doomed = range_apart_from_postings();
+  const std::vector<uint32_t> numbers = publish(false, false, 96);
+  propose(index::Plan::merge(index::kFirstWord, doomed.last(), index::Cause::imported));
+  world.run_for(2s);
+  lose_doomed_range();
+  ASSERT_TRUE(world.run_until(
+      [&] { return node().dht().is_current(doomed.last()) && !lacks(RepairStep::postings, doomed.last()); }));
+  ASSERT_EQ(node().index().status().merges, 0);
+  world.run_for(kRepairTime);
+  ASSERT_EQ(node().index().status().merges, 1);
+  expect_all_postings(numbers);
+}
+
+TEST_P(AfterRecovery, ARangeThatTakesNoPostingsHoldsUpNeitherAnotherNorItsCatalogues) {
+  doomed = range_apart_from_postings();
+  const index::Plan stripes = spread_postings();
+  const std::vector<uint32_t> numbers = publish(false, true, 96);
+  refuse_postings_in_doomed_range();
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  for (size_t i = 0; i < stripes.fanout(); ++i) {
+    EXPECT_EQ(lacks(RepairStep::postings, stripes.successor(i)), doomed.contains(stripes.successor(i)));
+  }
+  EXPECT_FALSE(whole_catalogue().partial);
+  EXPECT_EQ(listed(), names_of(numbers));
+
+  is_doomed_range_shut = false;
+  world.run_for(kRepairTime);
+  expect_all_postings(numbers);
+}
+
+TEST_P(AfterRecovery, ARangeGoesOnMendingThroughRestarts) {
+  doomed = range_of(index::kFirstWord);
+  const std::vector<uint32_t> numbers = publish(false, false);
+  refuse_postings_in_doomed_range();
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  const Outcome<SearchAnswer> answer = search_for_near_copy(numbers[0]);
+  ASSERT_TRUE(answer) << answer.failure().message;
+  EXPECT_TRUE(answer->partial());
+
+  for (const size_t peer : survivors) {
+    network.crash(peer);
+    network.start(peer);
+  }
+  search_until_complete(numbers);
 }
 
 TEST_P(AfterRecovery, ARecordGetsBackTheTextsThatTheCatalogueKept) {
@@ -347,10 +419,7 @@ TEST_P(AfterRecovery, ALostRecordLeavesItsEntryButNoPostings) {
 
 TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
   doomed = range_apart_from_postings();
-  std::vector<uint32_t> numbers;
-  for (int batch = 0; batch < 12; ++batch) {
-    std::ranges::copy(publish(true, false), std::back_inserter(numbers));
-  }
+  const std::vector<uint32_t> numbers = publish(true, false, 96);
   set_back([] {});
   const auto postings = [&] { return node().store().totals().postings; };
   asked = *std::ranges::max_element(survivors, {},
