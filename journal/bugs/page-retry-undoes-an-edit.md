@@ -12,3 +12,5 @@ elsewhere is not known to the page, so there the retry is simply the later write
 **Cost.** None.
 
 **Test.** `tests/web/test_failed_writes.py`: `test_a_retry_does_not_undo_a_later_change`. It failed before the fix.
+
+**Later.** This fix lost work beside a second tab, and was [replaced](../page-writes.md).

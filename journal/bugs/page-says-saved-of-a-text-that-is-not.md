@@ -12,3 +12,5 @@ them.
 **Cost.** None.
 
 **Test.** `tests/web/test_failed_writes.py`: `test_a_text_that_is_typed_back_after_a_failed_save_is_saved`. It failed before the fix.
+
+**Later.** This fix lost work beside a second tab, and was [replaced](../page-writes.md).

@@ -1,3 +1,6 @@
+import zlib
+
+import numpy as np
 import pytest
 from browsing import Page
 from selenium import webdriver
@@ -28,3 +31,16 @@ def page(browser, network):
     yield Page(browser, network.peers[1])
     # An error status is logged as "network". Anything else is a fault in a script, or a breach of the policy.
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+@pytest.fixture
+def pair(page, network, request):
+    """The names of two listings with the title "Old", which the page shows."""
+    names = [f"{zlib.crc32(request.node.name.encode())}-{letter}" for letter in "ab"]
+    for name in names:
+        body = np.random.default_rng(list(name.encode())).integers(0, 120, (5, 128), np.uint8).tobytes()
+        network.peers[0].request("POST", f"/v1/images?name={name}&title=Old", body, "application/x-descriptors")
+    page.enter_token()
+    page.one("#filter").send_keys(names[0][:-2])
+    page.until(lambda: len(page.all("#listings .card")) == 2)
+    return names

@@ -1,58 +1,12 @@
 """What the web page does when a write fails, is slow, or arrives late."""
 
 import os
-import zlib
 
-import numpy as np
 import pytest
+from browsing import PHONE
 from paintings import paint, village
 from selenium.webdriver.common.keys import Keys
-
-
-def spoil_writes(page, statements):
-    """Runs them in place of each write. `send()` passes it on, and `count` is its number."""
-    page.browser.execute_script(f"""
-        const realFetch = fetch, busy = () => Response.json({{error: "busy"}}, {{status: 503}});
-        let count = 0;
-        window.fetch = async (url, options) => {{
-          const send = () => realFetch(url, options);
-          const released = () => new Promise((resolve) => (window.release = resolve));
-          if (options.method === "GET" || url.includes("search")) return send();
-          ++count;
-          {statements}
-          return send();
-        }};""")
-
-
-def release_write(page):
-    page.until(lambda: page.browser.execute_script("return 'release' in window"))
-    page.browser.execute_script("release(); delete window.release")
-
-
-@pytest.fixture
-def pair(page, network, request):
-    """The names of two listings with the title "Old", which the page shows."""
-    names = [f"{zlib.crc32(request.node.name.encode())}-{letter}" for letter in "ab"]
-    for name in names:
-        body = np.random.default_rng(list(name.encode())).integers(0, 120, (5, 128), np.uint8).tobytes()
-        network.peers[0].request("POST", f"/v1/images?name={name}&title=Old", body, "application/x-descriptors")
-    page.enter_token()
-    page.one("#filter").send_keys(names[0][:-2])
-    page.until(lambda: len(page.all("#listings .card")) == 2)
-    return names
-
-
-def saved_titles(network, name):
-    return [
-        listing["title"] for listing in network.peers[2].request("GET", f"/v1/listings?name={name}").json()["listings"]
-    ]
-
-
-def type_title(page, title, *keys, opening=None):
-    if opening:
-        page.one(f'button[aria-label="Edit {opening}"]').click()
-    page.one('#editor [name="title"]').clear()
-    page.one('#editor [name="title"]').send_keys(title, *keys)
+from writing import publish_by_page, release_write, remove_by_page, saved_titles, spoil_writes, type_title
 
 
 def test_a_text_that_is_typed_back_after_a_failed_save_is_saved(page, network, pair):
@@ -99,11 +53,6 @@ def test_a_write_that_a_proxy_passes_on_late_overrides_nothing(page, network, pa
     page.until(lambda: "did not answer" in page.one("#edit-status").text)
     assert page.browser.execute_script("return late().then((response) => response.status)") == 503
     assert saved_titles(network, pair[0]) == ["Old"]
-
-
-def publish_by_page(page, path, title=""):
-    page.one("#publish-files").send_keys(str(path))
-    page.one("#publish-title").send_keys(title, Keys.ENTER)
 
 
 def test_files_that_failed_stay_listed_through_another_batch_and_a_reload(page, tmp_path):
@@ -195,3 +144,79 @@ def test_a_picture_that_was_replaced_meanwhile_is_not_called_removed(page, netwo
     page.browser.switch_to.alert.accept()
     page.until_it_says("Nothing was removed: rescanned.jpg")
     page.until_it_says("Restored")
+
+
+def test_the_id_of_a_request_is_no_acknowledgement(page, pair):
+    spoil_writes(page, 'return Response.json({id: "444535f9378a3dfa1b8604bc9e05a303"});')
+    type_title(page, "New", Keys.ENTER, opening=pair[0])
+    page.until(lambda: "Saving" not in page.texts("#mine-status")[0])
+    assert "did not answer" in page.one("#edit-status").text
+
+
+def test_a_picture_is_sent_at_most_twice_through_a_proxy_that_rotates(page, tmp_path):
+    page.browser.execute_script("""
+        const realFetch = fetch;
+        let turn = 0;
+        window.uploads = 0;
+        window.fetch = async (url, options) => {
+          const run = (turn++ % 256).toString(16).padStart(16, "0");
+          const {"Mosaic-Not-After": limits = run, ...headers} = options.headers ?? {};
+          uploads += Boolean(options.body);
+          const busy = Response.json({error: "busy"}, {status: 503});
+          const {body, status} = limits.includes(run) ? await realFetch(url, {...options, headers}) : busy;
+          return new Response(body, {status, headers: {"Mosaic-Clock": `${run}.0`}});
+        };""")
+    page.enter_token()
+    publish_by_page(page, paint(tmp_path / "rotated.jpg", village(93)))
+    page.until_it_says("Published ")
+    assert page.one("#batch").text == "Published 1 of 1 picture."
+    assert page.browser.execute_script("return uploads") == 2
+
+
+def test_a_reload_keeps_the_count_and_the_causes(page, tmp_path):
+    sound = paint(tmp_path / "sound.png", village(94))
+    (tmp_path / "cut.png").write_bytes(sound.read_bytes()[:200])
+    page.enter_token()
+    publish_by_page(page, f"{sound}\n{tmp_path / 'cut.png'}")
+    page.until_it_says("Published 1 of 2 pictures.")
+    for _ in range(2):
+        page.browser.refresh()
+        page.until_it_says("Published ")
+        assert "Published 1 of 2 pictures." in page.one("#batch").text
+        assert "cut.png: This picture cannot be read" in page.one("#batch").text
+
+
+def test_a_doubt_ends_when_the_list_shows_the_removal(page, pair):
+    spoil_writes(page, "if (count === 1) return await send(), busy();")
+    remove_by_page(page, pair[0])
+    page.until(lambda: len(page.all("#listings .card")) == 1)
+    assert page.one("#mine-status").text == ""
+
+
+def test_the_repeat_of_a_removal_that_took_effect_says_removed(page, network, pair):
+    spoil_writes(page, "if (count === 1) return (window.late = send), busy();")
+    remove_by_page(page, pair[0])
+    page.until_it_says("It may still be published.")
+    spoil_writes(page, "await late();")
+    remove_by_page(page, pair[0])
+    page.until(lambda: len(page.all("#listings .card")) == 1)
+    assert page.one("#mine-status").text == f"Removed {pair[0]}."
+    assert saved_titles(network, pair[0]) == []
+
+
+def test_failures_leave_most_of_a_phones_screen_free(page, network):
+    names = [f"stacked-{number}" for number in range(6)]
+    for name in names:
+        network.peers[0].request("POST", f"/v1/images?name={name}", bytes(range(128)), "application/x-descriptors")
+    spoil_writes(page, "return busy();")
+    page.resize(PHONE)
+    page.enter_token()
+    page.one("#filter").send_keys("stacked")
+    page.until(lambda: len(page.all("#listings .card")) == len(names))
+    for name in names:
+        remove_by_page(page, name)
+    page.until(lambda: page.texts("#mine-status")[0].count("It may still be published.") == len(names))
+    assert page.one("#mine-status").rect["height"] < PHONE[1] / 2
+    page.photograph("failures")
+    page.click("Dismiss")
+    assert page.texts("#mine-status") == [""]

@@ -220,6 +220,32 @@ def test_a_collection_is_counted_filtered_sorted_and_edited(page, network):
     assert (saved["title"], saved["rights"]) == ("Étude 71", "Public domain")
 
 
+def test_a_partial_list_and_a_lost_picture_are_called_so(page, pair):
+    rewrite_answers(page, "answer.partial = true; answer.listings?.forEach((listing) => (listing.lost = true));")
+    page.open("search")
+    page.open("mine")
+    page.until_it_says("This list may be incomplete")
+    assert page.texts("#listings .notice") == ["The network has lost this. Publish its file again."] * len(pair)
+
+
+def test_going_back_closes_the_editor(page, pair):
+    page.one(f'button[aria-label="Edit {pair[0]}"]').click()
+    page.browser.back()
+    page.until(page.one("#search-view").is_displayed)
+    page.open("network")
+
+
+def test_a_link_without_a_scheme_is_refused_with_a_hint(page, network, pair):
+    page.one(f'button[aria-label="Edit {pair[0]}"]').click()
+    link = page.one('#editor [name="url"]')
+    link.send_keys("museum.example/1", Keys.ENTER)
+    assert "https://" in link.get_property("validationMessage")
+    link.send_keys(Keys.HOME, "https://", Keys.ENTER)
+    page.until_it_says(f"Saved {pair[0]}.")
+    [saved] = network.peers[2].request("GET", f"/v1/listings?name={pair[0]}").json()["listings"]
+    assert saved["url"] == "https://museum.example/1"
+
+
 def test_a_batch_is_stopped_continued_and_retried(page, network, tmp_path):
     paths = [paint(tmp_path / f"batch-{number}.jpg", village(20 + number)) for number in range(4)]
     # The first file is answered busy once, and the third hangs once.

@@ -1,6 +1,6 @@
 // Requests to the peer that served this page. Paths are relative, so the page also works behind a proxy's prefix.
 
-import { doubtClock, isClockStale, notAfter, noteClock } from "./limits.js";
+import { MOST_RUNS, doubtClock, isClockStale, notAfter, noteClock } from "./limits.js";
 
 export class ApiError extends Error {
   // `code` is the peer's error code, or one of the page's own. errors.js has a sentence for each.
@@ -66,16 +66,31 @@ export async function write(method, path, options) {
   }
 }
 
-async function writeWithin(milliseconds, method, path, options) {
+// Asks until a proxy leads to some peer twice, which is cheaper than sending a picture to each of them.
+async function learnClocks(signal) {
+  const runs = new Set();
+  for (let asked = 0; asked === runs.size; ++asked) {
+    if (asked > MOST_RUNS) return false;
+    await request("GET", "token", { signal, onClock: (run) => runs.add(run) });
+  }
+  return true;
+}
+
+async function writeWithin(milliseconds, method, path, options, repeats = MOST_RUNS) {
   const limit = performance.now() + milliseconds;
   const header = notAfter(limit);
+  let isForOtherClocks = false;
+  const onClock = (run) => (isForOtherClocks = header && run && !header.includes(run));
   try {
-    const answer = await request(method, path, { ...options, headers: header ? { "Mosaic-Not-After": header } : {} });
+    const answer = await request(method, path, { ...options, onClock, headers: header ? { "Mosaic-Not-After": header } : {} });
     // A proxy may answer with JSON of its own, and give an id to the request.
-    const isOfAPeer = method === "DELETE" ? answer?.removed !== undefined : /^[0-9a-f]{32}$/.test(answer?.id);
-    if (!isOfAPeer) throw unanswered("unreachable");
+    if (answer?.saved !== true) throw unanswered("unreachable");
     return answer;
   } catch (error) {
+    // A peer refuses, before it does anything, a write that has no limit by its own clock.
+    if (error.code === "busy" && isForOtherClocks && repeats > 0 && (await learnClocks(options.signal))) {
+      return writeWithin(milliseconds, method, path, options, repeats - 1);
+    }
     if (header && error.mayBeUnderWay) {
       unsettledUntil = Math.max(unsettledUntil, limit);
       doubtClock();
@@ -88,7 +103,7 @@ async function writeWithin(milliseconds, method, path, options) {
 const unanswered = (code) => Object.assign(new ApiError(code), { mayBeUnderWay: true });
 
 // Throws nothing but an ApiError, whose code is "stopped" if `signal` ended the request.
-export async function request(method, path, { query = {}, file, signal, secret = token.get(), headers = {} } = {}) {
+export async function request(method, path, { query = {}, file, signal, secret = token.get(), headers = {}, onClock } = {}) {
   if (secret) headers.Authorization = `Bearer ${secret}`;
   if (file) {
     await checkFile(file);
@@ -104,7 +119,8 @@ export async function request(method, path, { query = {}, file, signal, secret =
   let response, answer;
   try {
     response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers, body: file, signal: ending.signal });
-    noteClock(response);
+    const run = noteClock(response);
+    onClock?.(run);
     answer = await response.json();
   } catch {
     if (ending.signal.aborted) throw unanswered(signal?.aborted ? "stopped" : "timeout");
@@ -128,8 +144,3 @@ async function causeWithFile({ error, message }) {
   if (error !== "unsupported_type") return error;
   return (await request("GET", "status")).reads_pictures ? error : "reads_no_pictures";
 }
-
-// With a listing, its own thumbnail and no other publisher's.
-export const thumbnailUrl = (id, listing) =>
-  `v1/images/${encodeURIComponent(id)}/thumbnail` +
-  (listing ? `?publisher=${listing.publisher}&name=${encodeURIComponent(listing.name)}` : "");

@@ -1,16 +1,21 @@
 // The title, link and rights in a form.
 
+import { parsedUrl } from "./parts.js";
+
 const MAX_BYTES = { title: 2048, url: 2048, rights: 1024 };
 
 export const FIELDS = Object.keys(MAX_BYTES);
 
-// Has the browser refuse text that the peer would.
-export function limitText(form) {
+function objection(field, text) {
+  if (new Blob([text]).size > MAX_BYTES[field]) return "This text is too long. Shorten it.";
+  return field === "url" && text && !parsedUrl(text) ? "Give the whole link, beginning with https://" : "";
+}
+
+// Has the browser refuse a typed text that the peer would, or a link that would lead nowhere.
+export function checkTexts(form) {
   for (const field of FIELDS) {
     const input = form.elements[field];
-    const check = () =>
-      input.setCustomValidity(new Blob([input.value]).size > MAX_BYTES[field] ? "This text is too long. Shorten it." : "");
-    input.addEventListener("input", check);
+    input.addEventListener("input", () => input.setCustomValidity(objection(field, input.value)));
     form.addEventListener("reset", () => input.setCustomValidity(""));
   }
 }

@@ -1,6 +1,7 @@
 // The peers' clocks, by which the page tells them when a write is too late. docs/http.md has the headers.
 
-const MOST_RUNS = 16;
+// Their limits still fit the 8 KiB that proxies commonly allow for one header.
+export const MOST_RUNS = 256;
 const FRESH_MS = 30_000;
 // Each of two clocks may be off by 2%.
 const SLOWEST_RATE = 0.96;
@@ -9,13 +10,15 @@ const SLOWEST_RATE = 0.96;
 const readings = new Map();
 let freshUntil = 0;
 
+// Returns the run, unless the answer has no clock.
 export function noteClock(response) {
   const [run, milliseconds] = (response.headers.get("Mosaic-Clock") ?? "").split(".");
-  if (!milliseconds) return;
+  if (!milliseconds) return undefined;
   freshUntil = performance.now() + FRESH_MS;
   readings.delete(run);
   readings.set(run, { milliseconds: Number(milliseconds), received: performance.now() });
   if (readings.size > MOST_RUNS) readings.delete(readings.keys().next().value);
+  return run;
 }
 
 export const isClockStale = () => performance.now() > freshUntil;

@@ -1,5 +1,6 @@
 // Chooses the view, and hands dropped and pasted files to it.
 
+import { closeEditor } from "./editor.js";
 import { loadCollection } from "./mine.js";
 import { watchNetwork } from "./network.js";
 import { byId } from "./parts.js";
@@ -12,6 +13,8 @@ const currentView = () => VIEWS.find((view) => location.hash === `#${view}`) ?? 
 
 function showView() {
   const current = currentView();
+  // In a hidden view it would block the whole page.
+  closeEditor();
   for (const view of VIEWS) {
     byId(`${view}-view`).hidden = view !== current;
     document.querySelector(`nav a[href="#${view}"]`).setAttribute("aria-current", view === current ? "page" : "false");

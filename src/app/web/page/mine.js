@@ -1,10 +1,13 @@
 // This publisher's listings: filtering, sorting, editing and removing.
 
 import { access, askAgainIfRefused } from "./access.js";
-import { request, thumbnailUrl, token, write } from "./api.js";
+import { ApiError, request, token, write } from "./api.js";
+import { openEditor } from "./editor.js";
 import { describeError } from "./errors.js";
-import { FIELDS, fieldsToSend, limitText } from "./label.js";
-import { button, byId, count, element, foreignText, listing, notice, number, picture } from "./parts.js";
+import { FIELDS } from "./label.js";
+import { forgetFailure, noteFailure, say, settleFailures, warnOfList } from "./outcomes.js";
+import { button, byId, count, element, foreignText, listing, notice, number } from "./parts.js";
+import { thumbnail } from "./thumbnails.js";
 
 const CARDS_AT_A_TIME = 60;
 
@@ -20,20 +23,14 @@ const ORDERS = {
 let collection = [];
 let isWhole = false;
 let loading = new AbortController();
-let loadWarning = null;
 let cardsWanted = CARDS_AT_A_TIME;
 
-// Fires "change" for each edit or removal that was saved, with the listing's `id`, `name`, and the `fields` or null.
-export const changes = new EventTarget();
-
-// By listing: the texts that were sent and not confirmed, and the notice of a failure. Both stay until a success.
-const unconfirmed = new Map();
-const failures = new Map();
+// The keys of the listings whose removal is under way.
+const removing = new Set();
 // Changes are sent one at a time, so that they are made in their order.
 let lastChange = Promise.resolve();
 const inTurn = (change) => (lastChange = lastChange.then(change, change));
 
-const say = (...notices) => byId("mine-status").replaceChildren(...failures.values(), ...notices);
 const nameOf = (own) => own.name || own.title || "this picture";
 const pathOf = (own) => `images/${encodeURIComponent(own.id)}`;
 const keyOf = (own) => `${own.id} ${own.name}`;
@@ -78,25 +75,27 @@ export async function loadCollection() {
   const loaded = [];
   try {
     let after = "";
+    let isPartial = false;
     do {
       const page = await request("GET", "listings", { query: after ? { after } : {}, signal });
       for (const item of page.listings) {
         const old = known.get(keyOf(item));
-        const isSame = old && FIELDS.every((field) => old[field] === item[field]);
+        const isSame = old && old.lost === item.lost && FIELDS.every((field) => old[field] === item[field]);
         loaded.push(isSame ? old : { ...item, publisher: page.publisher });
       }
       after = page.next;
+      isPartial ||= page.partial;
       if (!after || loaded.length > collection.length) {
-        [collection, isWhole] = [[...loaded], !after];
+        [collection, isWhole] = [[...loaded], !after && !isPartial];
         show();
       }
     } while (after);
-    // What was said of an edit or a removal meanwhile stays.
-    loadWarning?.remove();
+    if (isPartial) throw new ApiError("busy");
+    warnOfList(null);
+    settleFailures(new Map(loaded.map((own) => [keyOf(own), own])));
   } catch (error) {
     if (signal.aborted) return;
-    loadWarning = notice("warning", "This list may be incomplete or out of date. ", describeError(error), button("Try again", loadCollection));
-    say(loadWarning);
+    warnOfList(notice("warning", "This list may be incomplete or out of date. ", describeError(error), button("Try again", loadCollection)));
   } finally {
     if (loading.signal === signal) loading.abort();
   }
@@ -110,94 +109,77 @@ function replace(own, changed) {
   if (!loading.signal.aborted) loadCollection();
 }
 
-function noteSuccess(own, fields) {
-  unconfirmed.delete(keyOf(own));
-  failures.delete(keyOf(own));
-  changes.dispatchEvent(new CustomEvent("change", { detail: { id: own.id, name: own.name, fields } }));
+// The write may have taken effect all the same, which a new list will show.
+function reportFailure(own, what, error, tookEffect, remedy) {
+  askAgainIfRefused(error);
+  noteFailure(keyOf(own), [foreignText(nameOf(own)), `: ${what} `, describeError(error), remedy], tookEffect);
+  loadCollection();
 }
 
-function noteFailure(own, what, error) {
-  askAgainIfRefused(error);
-  const dismiss = button("Dismiss", () => {
-    failures.get(keyOf(own)).remove();
-    failures.delete(keyOf(own));
-  });
-  failures.set(keyOf(own), notice("error", foreignText(nameOf(own)), `: ${what} `, describeError(error), dismiss));
-  say();
+async function mayBeListed(name) {
+  const page = await request("GET", "listings", { query: { name } }).catch(() => null);
+  return !page || page.partial || page.listings.length > 0;
 }
 
 async function remove(own) {
+  const key = keyOf(own);
   if (!confirm(`Remove ${nameOf(own)} from the network?`)) return;
+  removing.add(key);
+  own.card.setAttribute("aria-busy", true);
+  say(notice("", "Removing ", foreignText(nameOf(own)), "…"));
   try {
     const answer = await inTurn(() => write("DELETE", pathOf(own), { query: { name: own.name } }));
-    noteSuccess(own, null);
+    // Otherwise an earlier try, or somebody else, has done just what was asked.
+    const mayBeReplaced = answer.removed === 0 && own.name && (await mayBeListed(own.name));
+    forgetFailure(key);
     const others = answer.other_listings > 0 && ` It can still be found by ${count(answer.other_listings, "other listing")}.`;
     const neighbour = own.card.nextSibling ?? own.card.previousSibling;
     replace(own);
     (neighbour?.querySelector("button") ?? byId("filter")).focus({ preventScroll: true });
-    if (answer.removed > 0) {
-      say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
-    } else {
+    if (mayBeReplaced) {
       const why = " had been removed or replaced already. Look in the list for a newer picture of that name.";
       say(notice("warning", "Nothing was removed: ", foreignText(nameOf(own)), why, others));
       loadCollection();
+    } else {
+      say(notice("", "Removed ", foreignText(nameOf(own)), ".", others));
     }
   } catch (error) {
-    noteFailure(own, "It may still be published.", error);
+    reportFailure(own, "It may still be published.", error, (listed) => !listed);
+  } finally {
+    removing.delete(key);
+    own.card.removeAttribute("aria-busy");
   }
 }
 
-function edit(own) {
-  const form = byId("edit-form");
-  form.reset();
-  byId("edit-name").replaceChildren(foreignText(nameOf(own)));
-  byId("edit-status").replaceChildren();
-  const key = keyOf(own);
-  for (const field of FIELDS) form.elements[field].value = unconfirmed.get(key)?.[field] ?? own[field];
-  const typed = () => fieldsToSend(form, () => true);
-  // A field drops line breaks, so one that was left alone is not sent.
-  let before = typed();
-
-  const save = async (texts, changedFields) => {
-    const isOnScreen = () => byId("editor").open && form.onsubmit === submit;
-    // A save that failed may have taken effect, so its fields are sent again even if they are as they were.
-    const fields = { ...unconfirmed.get(key), ...changedFields };
-    unconfirmed.set(key, fields);
-    try {
-      const changed = { ...(await write("PATCH", pathOf(own), { query: { name: own.name, ...fields } })), publisher: own.publisher };
-      noteSuccess(own, fields);
-      const closes = isOnScreen() && FIELDS.every((field) => typed()[field] === texts[field]);
-      if (closes) byId("editor").close();
-      else if (isOnScreen()) byId("edit-status").replaceChildren(notice("warning", "What you have typed since is not saved yet."));
-      replace(own, changed);
-      if (closes) changed.card?.querySelector("button").focus({ preventScroll: true });
-      say(notice("", "Saved ", foreignText(nameOf(own)), "."));
-    } catch (error) {
-      noteFailure(own, "Your change may not be saved.", error);
-      if (isOnScreen()) byId("edit-status").replaceChildren(notice("error", describeError(error)));
-    }
-  };
-  const submit = (event) => {
-    event.preventDefault();
-    const texts = typed();
-    const changedFields = fieldsToSend(form, (text, field) => text !== before[field]);
-    before = texts;
-    byId("edit-status").replaceChildren(notice("", "Saving…"));
-    say(notice("", "Saving ", foreignText(nameOf(own)), "…"));
-    inTurn(() => save(texts, changedFields));
-  };
-  form.onsubmit = submit;
-  byId("editor").showModal();
+async function save(own, fields, onSaved) {
+  say(notice("", "Saving ", foreignText(nameOf(own)), "…"));
+  try {
+    const answer = await inTurn(() => write("PATCH", pathOf(own), { query: { name: own.name, ...fields } }));
+    const changed = { ...answer, publisher: own.publisher };
+    forgetFailure(keyOf(own));
+    onSaved();
+    replace(own, changed);
+    if (document.activeElement === document.body) changed.card?.querySelector("button").focus({ preventScroll: true });
+    say(notice("", "Saved ", foreignText(nameOf(own)), "."));
+  } catch (error) {
+    const tookEffect = (listed) => listed && Object.keys(fields).every((field) => listed[field] === fields[field]);
+    const editAgain = () => edit(collection.find((each) => keyOf(each) === keyOf(own)) ?? own, fields);
+    reportFailure(own, "Your change may not be saved.", error, tookEffect, button("Edit again", editAgain));
+    throw error;
+  }
 }
+
+const edit = (own, draft) => openEditor(nameOf(own), own, (fields, onSaved) => save(own, fields, onSaved), draft);
 
 function ownCard(own) {
   const action = (label, act) => {
-    const control = button(label, () => act(own));
+    const control = button(label, () => removing.has(keyOf(own)) || act(own));
     control.setAttribute("aria-label", `${label} ${nameOf(own)}`);
     return control;
   };
   const actions = element("div", { className: "actions" }, action("Edit", edit), action("Remove", remove));
-  return element("li", { className: "card" }, picture(thumbnailUrl(own.id, own), ""), listing(own), actions);
+  const loss = own.lost && notice("warning", "The network has lost this. Publish its file again.");
+  return element("li", { className: "card" }, loss || thumbnail(own.id, { listing: own }), listing(own), actions);
 }
 
 function showFromTheStart() {
@@ -210,6 +192,4 @@ byId("more-listings").onclick = () => {
   cardsWanted += CARDS_AT_A_TIME;
   show();
 };
-byId("cancel-edit").onclick = () => byId("editor").close();
-limitText(byId("edit-form"));
 access.addEventListener("change", loadCollection);

@@ -25,17 +25,20 @@ export function place(outline, { x, y, width, height }) {
   Object.assign(outline.style, { left: percent(x), top: percent(y), width: percent(width), height: percent(height) });
 }
 
+// Stands in the place of a picture.
+export const missing = (words = "No preview") => element("span", { className: "missing" }, words);
+
 // `area` is outlined.
 export function picture(source, description, area) {
   const image = element("img", { src: source, alt: description, loading: "lazy" });
   const holder = element("span", { className: "picture" }, image);
   image.onload = () => holder.style.setProperty("--aspect", image.naturalWidth / image.naturalHeight);
-  image.onerror = () => holder.replaceChildren(element("span", { className: "missing" }, "No preview"));
+  image.onerror = () => holder.replaceChildren(missing());
   if (area) place(holder.appendChild(element("span", { className: "area" })), area);
   return holder;
 }
 
-function parsed(address) {
+export function parsedUrl(address) {
   try {
     return new URL(address);
   } catch {
@@ -45,7 +48,7 @@ function parsed(address) {
 
 // Only web addresses become links.
 function link(address) {
-  const url = parsed(address);
+  const url = parsedUrl(address);
   if (!url || !["http:", "https:"].includes(url.protocol)) return foreignText(address);
   const label = foreignText(url.host + (url.pathname === "/" ? "" : url.pathname));
   return element("a", { href: url.href, target: "_blank", rel: "noopener noreferrer nofollow" }, label);

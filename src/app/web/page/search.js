@@ -1,10 +1,11 @@
 // The search view.
 
-import { request, thumbnailUrl } from "./api.js";
+import { request } from "./api.js";
 import { describeError, isPassing } from "./errors.js";
 import { marker } from "./marker.js";
 import { button, byId, count, element, foreignText, listing, notice, picture } from "./parts.js";
 import { upright } from "./preview.js";
+import { thumbnail } from "./thumbnails.js";
 
 const FIRST_RESULTS = 30;
 const MOST_RESULTS = 200;
@@ -26,7 +27,7 @@ function resultCard(result) {
     "div",
     { className: "pair" },
     figure(picture(preview, "Your picture", result.query_area), "Yours"),
-    figure(picture(thumbnailUrl(result.id), "The picture found", result.result_area), "Found"),
+    figure(thumbnail(result.id, { description: "The picture found", area: result.result_area }), "Found"),
   );
   const words = element(
     "div",
