@@ -12,10 +12,13 @@
 
 **A gap,** found by the tester of the clients' fixes, a model: a gateway's `{"id": "req-81"}` still passed. All clients now need an id of 32 hexadecimal digits, so a gateway's id of just that form still passes.
 We tried to demand the image's own id in the commands, and gave that up: the tests' stand-in for a peer cannot compute it from features.
-The last tester of the clients, a model, showed that gap with the form of nginx's `$request_id`. No further field can be required, since a peer's answer to a plain publish has only `id`. It has an expected failure.
+The last tester of the clients, a model, showed that gap with the form of nginx's `$request_id`. No further field can be required, since a peer's answer to a plain publish has only `id`.
 
 **What cannot be told.** A vocabulary that is cut exactly between two records, by a proxy which then states the shorter length. It is a valid, smaller seed.
 
 **Tests.** `tests/bugs/test_answers_of_proxies.py`. Nine cases of the commands and Python failed without the fix, and two are controls. The page's check has no test.
 
 **Cost.** Downloads fail behind a proxy that ends its bodies only by closing the connection.
+
+**Closed.** Peers now add `"saved": true` to the answer to a write, and the commands, Python and the page require that in the place of the id's form. Requiring `publisher` was also proposed,
+but a removal and a note have no use for one, and a field with one meaning is easier to ask of other clients. The expected failure passes, and the page's check has a test.
