@@ -61,6 +61,8 @@ class Listing:
     url: str
     rights: str
     publisher: str
+    lost: bool = False
+    """If true, only the catalogue has it after a recovery. Publishing the image again brings it back."""
 
 
 @dataclass(frozen=True)
@@ -132,8 +134,8 @@ class _PeerClocks:
             )
 
 
-def _listing(fields: Mapping[str, str]) -> Listing:
-    return Listing(**{name: fields[name] for name in Listing.__annotations__})
+def _listing(fields: Mapping[str, Any]) -> Listing:
+    return Listing(**{name: fields[name] for name in Listing.__annotations__ if name in fields})
 
 
 def _listings_of(image: Mapping[str, Any]) -> list[Listing]:
@@ -302,12 +304,19 @@ class Client:
             return Removal(listed, 0, at_least=True)
 
     def listings(self) -> Iterator[Listing]:
-        """All that the peer's publisher has listed, in no particular order."""
+        """All that the peer's publisher has listed, in no particular order.
+
+        If a recovery has left the catalogue partial for now, it yields what there is and then raises Busy.
+        """
         after = None
+        is_partial = False
         while after != "":
             page = self._call("GET", "/v1/listings", {"after": after})
             yield from (_listing({"publisher": page["publisher"], **listing}) for listing in page["listings"])
             after = page["next"]
+            is_partial |= page.get("partial", False)
+        if is_partial:
+            raise Busy("busy", "the catalogue is still being mended after a recovery, and may lack listings")
 
     def status(self) -> dict[str, Any]:
         return self._call("GET", "/v1/status", {})

@@ -123,7 +123,7 @@ def test_a_rescan_replaces_and_a_name_removes(api, descriptors):
     api.call("GET", "/v1/images/{id}", image_id=old, status=404)
     assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan")["listings"]] == [new["id"]]
     assert [item["id"] for item in api.call("GET", "/v1/listings", "name=scan&removed=true")["listings"]] == [old]
-    api.call("GET", "/v1/listings", "removed=true", status=400)
+    assert old in [item["id"] for item in api.call("GET", "/v1/listings", "removed=true")["listings"]]
     assert api.call("DELETE", "/v1/listings", "name=scan")["removed"] == 1
     api.call("GET", "/v1/images/{id}", image_id=new["id"], status=404)
     assert api.call("DELETE", "/v1/listings", "name=scan", status=404)["error"] == "not_found"

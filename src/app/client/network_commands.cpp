@@ -115,7 +115,7 @@ void show_words(const PeerOptions& peer, const WordsOptions& options) {
     ClientRequest request = operation("/v1/vocabulary");
     request.content_type = "application/octet-stream";
     request.body = std::move(vocabulary).str();
-    const Json answer = client.call(request);
+    const Json answer = client.save(request);
     print_answer(peer, answer, fmt::format("Proposed {}.\n", counted(answer.at("retirements"), "retirement")));
   } else {
     const Json report = client.get(with_parameters("/v1/words", {{"limit", options.limit}}));

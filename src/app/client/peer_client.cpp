@@ -20,7 +20,8 @@ constexpr auto kLongestPause = 2000ms;
 
 bool is_ordered_write(const ClientRequest& request) {
   const auto is_target = [&](std::string_view route) { return request.target.starts_with(route); };
-  return request.method != "GET" && (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes"));
+  return request.method != "GET" &&
+         (is_target("/v1/images") || is_target("/v1/listings") || is_target("/v1/notes") || is_target("/v1/restore"));
 }
 
 // A peer refuses, before it does anything, a write that has no limit by its own clock.
@@ -228,11 +229,32 @@ Json PeerClient::own_record(const std::string& id, const std::string& name) {
   return get(with_parameters("/v1/images/" + id + "/mine", {{"name", name}}));
 }
 
+Json PeerClient::whole_page(const std::string& target) {
+  const auto deadline = SteadyClock::now() + std::chrono::duration<double>(options_.patience_s);
+  for (auto pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    Json page = call({.target = target}, "listings");
+    if (!page.value("partial", false)) {
+      return page;
+    }
+    if (is_partial_ != nullptr) {
+      *is_partial_ = true;
+      return page;
+    }
+    if (SteadyClock::now() + pause > deadline) {
+      throw CommandError("busy",
+                         fmt::format("the catalogue is still being mended after {} s; try again once `mosaic status` "
+                                     "says healthy",
+                                     options_.patience_s));
+    }
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 Json PeerClient::all_pages(std::vector<Parameter> parameters) {
   parameters.emplace_back("after", std::nullopt);
   std::vector<Json> all;
   do {
-    const Json page = get(with_parameters("/v1/listings", parameters));
+    const Json page = whole_page(with_parameters("/v1/listings", parameters));
     all.insert(all.end(), page.at("listings").begin(), page.at("listings").end());
     parameters.back() = {"after", page.at("next").get<std::string>()};
   } while (parameters.back().value);

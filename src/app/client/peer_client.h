@@ -77,6 +77,9 @@ class PeerClient {
 
   // The peer's own, in hexadecimal.
   const std::string& publisher();
+  // After a recovery a catalogue is partial for a while. The calls below wait for that to end, as they do for `busy`.
+  // After this call they set `*is_partial` instead.
+  void accept_partial_catalogues(bool* is_partial) { is_partial_ = is_partial; }
   // With an empty name, all of them. With an empty publisher, the peer's own.
   Json listings(const std::string& name, const std::string& publisher = "");
   // The same, however the name's accents are spelled.
@@ -93,6 +96,7 @@ class PeerClient {
   ClientResponse try_write(ClientRequest request);
   // Sets the request's `not_after`.
   ClientResponse write_by_known_clocks(ClientRequest& request);
+  Json whole_page(const std::string& target);
   Json all_pages(std::vector<Parameter> parameters);
 
   const PeerOptions& options_;
@@ -104,6 +108,7 @@ class PeerClient {
   SteadyClock::duration write_time_ = std::chrono::seconds(12);
   std::string publisher_;
   bool was_repeated_ = false;
+  bool* is_partial_ = nullptr;
 };
 
 }  // namespace mosaic::app::client

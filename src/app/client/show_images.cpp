@@ -49,13 +49,19 @@ void show_audit(const PeerOptions& peer, const std::filesystem::path& id_or_path
 }
 
 void show_listings(const PeerOptions& peer, const std::string& name, const std::string& publisher) {
-  const Json listings = PeerClient(peer).listings_named_like(as_utf8(name), publisher);
+  PeerClient client(peer);
+  bool is_partial = false;
+  client.accept_partial_catalogues(&is_partial);
+  const Json listings = client.listings_named_like(as_utf8(name), publisher);
   std::string text;
   for (const Json& listing : listings) {
-    text += fmt::format("{}  {}\n", shown(listing["id"]), describe_listing(listing));
+    text += fmt::format("{}  {}{}\n", shown(listing["id"]), describe_listing(listing),
+                        listing.value("lost", false) ? "  LOST: publish it again" : "");
   }
-  print_answer(peer, {{"listings", listings}}, text);
-  if (listings.empty() && !peer.json) {
+  print_answer(peer, is_partial ? Json{{"listings", listings}, {"partial", true}} : Json{{"listings", listings}}, text);
+  if (is_partial) {
+    fmt::print(stderr, "This list is partial: the network is still mending after a recovery.\n");
+  } else if (listings.empty() && !peer.json) {
     fmt::print(stderr, "No listings.\n");
   }
 }

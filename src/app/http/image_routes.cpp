@@ -255,9 +255,6 @@ Reply get_own_listings(Call call) {
                  {"other_listings", record->listings.size() - own.listings.size()},
                  {"removed", own.removed},
                  {"any_name_removed", own.any_name_removed}};
-  if (call.site.node.may_have_lost_postings()) {
-    answer["needs_audit"] = true;
-  }
   if (name) {
     answer["name_removed"] = own.name_removed;
   }
@@ -299,7 +296,8 @@ Reply list_listings(Call call) {
       .name = call.parameters.text("name"),
       .after = call.parameters.text("after").value_or(""),
       .limit = call.parameters.integer("limit", 1, kMost).value_or(kMost),
-      .items = call.parameters.flag("removed") ? Items::removals : Items::listings};
+      .items = call.parameters.flag("removed") ? Items::removals : Items::listings,
+      .finds_lost = true};
   if (call.parameters.failure()) {
     co_return *call.parameters.failure();
   }
@@ -315,10 +313,17 @@ Reply list_listings(Call call) {
     if (item.label.thumbnail_withdrawn) {
       object["thumbnail_withdrawn"] = true;
     }
+    if (item.lost) {
+      object["lost"] = true;
+    }
   }
-  co_return json_response({{"publisher", search::to_hex(bytes_of(query.publisher))},
-                           {"listings", std::move(listings)},
-                           {"next", page->next}});
+  Json answer = {{"publisher", search::to_hex(bytes_of(query.publisher))},
+                 {"listings", std::move(listings)},
+                 {"next", page->next}};
+  if (page->partial) {
+    answer["partial"] = true;
+  }
+  co_return json_response(answer);
 }
 
 Reply remove_listings(Call call) {

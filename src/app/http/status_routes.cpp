@@ -11,6 +11,7 @@
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
 #include "search/hex.h"
+#include "search/records/repair_steps.h"
 
 namespace mosaic::app {
 
@@ -224,6 +225,12 @@ void add_index_metrics(Metrics& metrics, search::Node& node) {
   metrics.add("mosaic_word_merges_total", "Words that retired by merging.", words.merges);
   metrics.add("mosaic_handovers_in_progress", "Of words that this peer holds.", words.in_progress);
   metrics.add("mosaic_postings_handed_over_total", "Copied to successors by this peer.", words.postings_handed_over);
+
+  const search::RepairCounters& repair = node.repair_counters();
+  metrics.add("mosaic_recovery_postings_checked_total", "Asked after for ranges that a recovery rebuilt.",
+              repair.postings_checked);
+  metrics.add("mosaic_recovery_postings_resent_total", "Of those, found lacking and saved again.",
+              repair.postings_resent);
 }
 
 }  // namespace
