@@ -26,7 +26,7 @@ inline constexpr size_t kMaxValueBytes = size_t{128} * 1024;
 // For entries that must travel together. It leaves room for what a message and a relay put around them.
 inline constexpr size_t kMaxUncutBatchBytes = size_t{248} * 1024;
 
-// Borrows its name and value. Entries that agree in key, name and version must agree in value.
+// Borrows its name and value. Entries that agree in key, name and version must mean the same: a copy keeps the first.
 struct Entry {
   Key key{};
   std::string_view name;

@@ -9,6 +9,7 @@
 #include "search/records/new_record.h"
 #include "search/records/publisher.h"
 #include "search/records/statement.h"
+#include "search/records/write_failures.h"
 
 namespace mosaic::search {
 
@@ -403,18 +404,17 @@ Task<bool> Finisher::settle_listings(StoredRecord record) {
       co_await save_in_turn(std::move(marks));
 }
 
-// A visit can wait for hours. A publisher who has removed the new image meanwhile counts on the old one,
-// and a holder that was away has not heard of that.
+// A removal makes the tombstones of a live listing harmless. One that was never live owes none.
 Task<bool> Finisher::end_replaced(ImageId id, StoredListing listing) {
   std::optional<dht::Batch> tombstones = dht::Batch::parse(listing.replaces);
   if (!tombstones || tombstones->empty()) {
     co_return true;
   }
   const auto is_wanted = [this, id, listing = std::move(listing)] {
-    return dht_.leads(id.key) && dht_.is_current(id.key) && is_still_live(store_, id, listing);
+    return dht_.leads(id.key) && is_still_live(store_, id, listing);
   };
-  dht::WriteOptions options{.background = true, .is_wanted = is_wanted, .harms_if_late = true};
-  co_return co_await save_tombstones(&dht_, std::move(*tombstones), std::move(options));
+  dht::WriteOptions options{.background = true, .is_wanted = is_wanted};
+  co_return is_saved(co_await save_tombstones(&dht_, std::move(*tombstones), std::move(options)));
 }
 
 Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {

@@ -5,6 +5,7 @@
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
+#include "search/records/tombstone_guard.h"
 
 namespace mosaic::search {
 
@@ -12,9 +13,6 @@ namespace {
 
 // What a listing adds to an answer besides its label.
 constexpr size_t kListingOverheadBytes = sizeof(PublisherId) + 16;
-
-// Only `just_after` gives an odd version.
-bool is_replacements(dht::Version tombstone) { return static_cast<uint64_t>(tombstone) % 2 == 1; }
 
 // A listing that asks to be stored, and the record that it would join.
 struct Arrival {
@@ -34,25 +32,18 @@ const StoredListing* live_listing(const StoredRecord& record, layout::Slot slot)
 Objection hand_over(storage::DiskStore& store, const StoredRecord& record, const StoredListing* stored) {
   const bool is_unused = record.has_unused_shared_thumbnail(store);
   if (stored == nullptr) {
-    return {.kind = Objection::Kind::listing_differs, .frees_shared_thumbnail = is_unused};
+    return {.kind = Objection::Kind::listing_differs, .thumbnail = {.frees_shared = is_unused}};
   }
   const auto shows_shared = [&](const StoredListing& listing) { return record.shows_shared_thumbnail(store, listing); };
+  const bool is_shared = shows_shared(*stored);
   Objection objection{
       .kind = Objection::Kind::listing_differs,
-      .version = stored->version,
-      .origin = stored->origin,
-      .label = layout::parse_label(stored->encoded_label).value_or(Label()),
-      .replaces = dht::Batch::parse(stored->replaces).value_or(dht::Batch()),
-      .inherited = stored->inherited,
-      .never_given = stored->never_given,
-      .edits = stored->edits,
-      .done = record.is_done(store, *stored),
-      .thumbnail = record.read_thumbnail(store, *stored),
-      .frees_shared_thumbnail =
-          is_unused || (shows_shared(*stored) && std::ranges::count_if(record.listings, shows_shared) == 1)};
+      .listing = record.as_own(store, *stored),
+      .thumbnail = {record.read_thumbnail(store, *stored), is_shared,
+                    is_unused || (is_shared && std::ranges::count_if(record.listings, shows_shared) == 1)}};
   // A listing of 0.4.0 does not say why its picture has no thumbnail.
-  objection.label.thumbnail_withdrawn |=
-      !stored->thumbnail && objection.thumbnail.empty() && record.summary && record.summary->keypoint_count > 0;
+  objection.listing.label.thumbnail_withdrawn |=
+      !stored->thumbnail && objection.thumbnail.bytes.empty() && record.summary && record.summary->keypoint_count > 0;
   return objection;
 }
 
@@ -62,14 +53,10 @@ bool changes_nothing(const Arrival& arrival, const StoredListing& stored) {
       stored.thumbnail != layout::Tag{arrival.statement.thumbnail()}) {
     return false;
   }
-  const bool owes_tombstones = !stored.replaces.empty() && !arrival.record.is_done(arrival.store, stored);
-  // Its age decides whose thumbnail the image shows.
-  const bool has_rank =
-      stored.thumbnail != layout::tag_of("") && std::ranges::any_of(arrival.record.listings, [&](const auto& other) {
-        return other.live && other.origin > stored.origin && other.thumbnail != layout::tag_of("") &&
-               other.thumbnail != stored.thumbnail;
-      });
-  return arrival.version <= stored.version || (arrival.statement.amends() == 0 && !owes_tombstones && !has_rank);
+  const bool is_of_its_line =
+      arrival.statement.amends() == 0 || dht::Version{arrival.statement.origin()} == stored.origin;
+  return arrival.version <= stored.version ||
+         (is_of_its_line && !arrival.record.owes_tombstones(arrival.store, stored));
 }
 
 std::optional<Objection> object_to_amendment(const Arrival& arrival) {
@@ -85,12 +72,16 @@ std::optional<Objection> object_to_amendment(const Arrival& arrival) {
 
 std::optional<Objection> object_to_revival(const Arrival& arrival) {
   const StoredRecord& record = arrival.record;
-  if (arrival.statement.unless_removed() && live_listing(record, arrival.slot) == nullptr &&
-      (std::ranges::count(record.listings, arrival.slot, &StoredListing::slot) > 0 ||
-       arrival.store.version_of(record.id.key, layout::tombstone_name(record.id, arrival.slot.publisher)))) {
-    return Objection{.kind = Objection::Kind::removed};
+  const wire::Statement& statement = arrival.statement;
+  if (!statement.unless_removed() || live_listing(record, arrival.slot) != nullptr) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const auto ended = std::ranges::find(record.listings, arrival.slot, &StoredListing::slot);
+  const std::optional<Rank> removed_at =
+      ended != record.listings.end() ? ended->rank : rank_of_removal(arrival.store, record.id, arrival.slot.publisher);
+  const std::optional<Rank> ignored =
+      statement.has_unless_removed_after() ? std::optional(parse_rank(statement.unless_removed_after())) : std::nullopt;
+  return removed_at > ignored ? std::optional(Objection{.kind = Objection::Kind::removed}) : std::nullopt;
 }
 
 std::optional<Objection> object_to_sealed(const Arrival& arrival) {
@@ -108,19 +99,21 @@ std::optional<Objection> object_to_sealed(const Arrival& arrival) {
 // A removal of all the publisher's listings cannot take out of the catalogue one that was not stored yet.
 std::optional<Objection> object_to_ended(const Arrival& arrival) {
   const ImageId id = arrival.record.id;
-  const std::optional<dht::Version> tombstone =
-      arrival.store.version_of(id.key, layout::tombstone_name(id, arrival.slot.publisher));
-  if (tombstone > arrival.version && !arrival.statement.known_to_be_ended() &&
-      arrival.store.version_of(id.key, layout::slot_name(layout::kListingKind, id, arrival.slot)) < arrival.version) {
-    return Objection{.kind = Objection::Kind::ended, .version = *tombstone};
+  const std::string name = layout::tombstone_name(id, arrival.slot.publisher);
+  const std::optional<storage::StoredValue> tombstone = arrival.store.get(id.key, name);
+  if (!tombstone || tombstone->version <= arrival.version || arrival.statement.known_to_be_ended() ||
+      arrival.store.version_of(id.key, layout::slot_name(layout::kListingKind, id, arrival.slot)) >= arrival.version) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  Objection objection{.kind = Objection::Kind::ended};
+  objection.tombstone.add({id.key, name, tombstone->version, tombstone->value});
+  return objection;
 }
 
 // The more detailed geometry wins. Among equals a publisher may correct its own, but not what another's listing shows.
 std::optional<Objection> object_to_geometry(const Arrival& arrival) {
   const StoredRecord& record = arrival.record;
-  if (!record.summary) {
+  if (!record.summary || arrival.statement.has_spared_from()) {
     return std::nullopt;
   }
   Body body = record.read_any_body(arrival.store);
@@ -178,9 +171,14 @@ std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::E
   if (!name || !name->name) {
     return std::nullopt;
   }
-  Arrival arrival{
-      .store = store, .record = StoredRecord::read(store, name->id), .slot = {*name->publisher, *name->name}};
-  arrival.statement.set_label(std::string(entry.value));
+  const Arrival arrival{.store = store,
+                        .record = StoredRecord::read(store, name->id),
+                        .slot = {*name->publisher, *name->name},
+                        .statement = parse_statement(entry.value).value_or(wire::Statement())};
+  const StoredListing* stored = live_listing(arrival.record, arrival.slot);
+  if (dht::Version{arrival.statement.amends()} != (stored != nullptr ? stored->version : dht::Version::none)) {
+    return hand_over(store, arrival.record, stored);
+  }
   const std::optional<Objection> objection = object_to_shared_key(arrival);
   return objection ? objection : object_to_size(arrival);
 }
@@ -194,18 +192,47 @@ std::optional<Objection> object_to_seal(storage::DiskStore& store, const dht::En
   return missed ? std::optional(hand_over(store, record, stored)) : std::nullopt;
 }
 
-// A later listing counts as published after the removal, unless it could not have been: it carries on an earlier one,
-// or was not to follow a removal.
-std::optional<Objection> object_to_removal(storage::DiskStore& store, const dht::Entry& entry) {
+// A statement must outrank each of a lower version that it can end or follow, or a merge would put that back.
+std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
   const layout::ParsedName name = *layout::parse_name(entry);
-  if (store.version_of(entry.key, entry.name) == entry.version) {
-    return std::nullopt;
+  const std::string wide = layout::tombstone_name(name.id, *name.publisher);
+  Rank highest;
+  const auto note = [&](const dht::Entry& related) {
+    const std::optional<wire::Statement> statement = parse_statement(related.value);
+    if (statement && related.version <= entry.version) {
+      highest = std::max(highest, rank_of(*statement, related.version));
+    }
+    return true;
+  };
+  store.scan_prefix(entry.key, entry.name, note);
+  if (const std::optional<storage::StoredValue> tombstone = store.get(entry.key, wide)) {
+    note({entry.key, wide, tombstone->version, tombstone->value});
   }
-  const bool misses_edit = std::ranges::any_of(StoredRecord::read(store, name.id).listings, [&](const auto& listing) {
-    return listing.live && listing.slot.publisher == name.publisher && (!name.name || listing.slot.name == name.name) &&
-           listing.version > entry.version && (listing.origin < entry.version || listing.unless_removed);
-  });
-  return misses_edit ? std::optional(Objection{.kind = Objection::Kind::edited_since}) : std::nullopt;
+  return highest > rank ? std::optional(Objection{.kind = Objection::Kind::stamp_too_low, .stamp = highest.stamp})
+                        : std::nullopt;
+}
+
+// `is_fresh` says that its writer is there to meet an objection.
+std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht::Entry& entry,
+                                           const wire::Statement& listing, bool is_fresh) {
+  const layout::ParsedName name = *layout::parse_name(entry);
+  const Arrival arrival{.store = store,
+                        .record = StoredRecord::read(store, name.id),
+                        .slot = {*name.publisher, *name.name},
+                        .version = entry.version,
+                        .statement = listing};
+  if (entry.version < arrival.record.fence) {
+    return Objection{.kind = Objection::Kind::below_fence};
+  }
+  if (is_fresh) {
+    for (const auto check : {object_to_shared_key, object_to_revival, object_to_sealed, object_to_amendment,
+                             object_to_geometry, object_to_ended}) {
+      if (std::optional<Objection> objection = check(arrival)) {
+        return objection;
+      }
+    }
+  }
+  return object_to_size(arrival);
 }
 
 // An empty entry only deletes the text of a listing that the fence has ended.
@@ -216,53 +243,6 @@ bool deletes_dead_text(storage::DiskStore& store, const dht::Entry& entry) {
 }
 
 }  // namespace
-
-Objection Objection::parse(std::string_view reason) {
-  wire::Objection encoded;
-  if (!encoded.ParseFromArray(reason.data(), static_cast<int>(reason.size()))) {
-    return {};
-  }
-  Objection objection{.kind = static_cast<Kind>(encoded.kind()),
-                      .filing = index::Filing::parse(encoded.filing()).value_or(index::Filing()),
-                      .geometry = {.summary = ByteReader(encoded.summary()).read<layout::Summary>()},
-                      .version = dht::Version{encoded.version()},
-                      .origin = dht::Version{encoded.origin()},
-                      .label = layout::parse_label(encoded.label()).value_or(Label()),
-                      .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
-                      .inherited = encoded.inherited(),
-                      .never_given = encoded.never_given(),
-                      .edits = parse_edits(encoded.edited_at()),
-                      .done = encoded.done(),
-                      .thumbnail = encoded.thumbnail(),
-                      .frees_shared_thumbnail = encoded.frees_shared_thumbnail()};
-  for (ByteReader reader(encoded.keypoints()); !reader.done();) {
-    objection.geometry.keypoints.push_back(reader.read<vision::Keypoint>());
-  }
-  for (ByteReader reader(encoded.insets()); !reader.done();) {
-    objection.geometry.insets.push_back(reader.read<vision::Inset>());
-  }
-  return objection;
-}
-
-std::string Objection::reason() const {
-  wire::Objection encoded;
-  encoded.set_kind(static_cast<uint8_t>(kind));
-  encoded.set_filing(filing.bytes());
-  encoded.set_summary(std::string(bytes_of(geometry.summary)));
-  encoded.set_keypoints(std::string(bytes_of_all(std::span(geometry.keypoints))));
-  encoded.set_insets(std::string(bytes_of_all(std::span(geometry.insets))));
-  encoded.set_version(static_cast<uint64_t>(version));
-  encoded.set_label(layout::encode_label(label));
-  encoded.set_origin(static_cast<uint64_t>(origin));
-  encoded.set_replaces(replaces.bytes());
-  encoded.set_inherited(static_cast<uint32_t>(inherited.to_ulong()));
-  encoded.set_never_given(static_cast<uint32_t>(never_given.to_ulong()));
-  *encoded.mutable_edited_at() = encode_edits(edits);
-  encoded.set_done(done);
-  encoded.set_thumbnail(thumbnail);
-  encoded.set_frees_shared_thumbnail(frees_shared_thumbnail);
-  return encoded.SerializeAsString();
-}
 
 std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& entry,
                                    std::optional<dht::Epoch> epoch) {
@@ -278,33 +258,25 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
   if (!entry.name.starts_with(layout::kListingKind) || deletes_dead_text(store, entry)) {
     return std::nullopt;
   }
-  std::optional<wire::Statement> statement = genuine_statement(entry);
+  const std::optional<wire::Statement> statement = genuine_statement(entry);
   if (!statement) {
     return Objection{.kind = Objection::Kind::bad_signature};
   }
-  if (statement->removed()) {
-    // A replacement's tombstone is signed once, and whoever sends it could not meet an objection.
-    const bool can_be_renewed = dht::epoch_of(entry.version) == epoch && !is_replacements(entry.version);
-    return can_be_renewed ? object_to_removal(store, entry) : std::nullopt;
+  const Rank rank = rank_of(*statement, entry.version);
+  const bool was_merged = statement->signed_version() != 0;
+  bool is_fresh = dht::epoch_of(entry.version) == epoch && !was_merged;
+  std::optional<Objection> objection;
+  if (!statement->removed()) {
+    objection = object_to_listing(store, entry, *statement, is_fresh);
+  } else if (store.version_of(entry.key, entry.name) == entry.version) {
+    return std::nullopt;
+  } else {
+    // One that a listing carries was signed once, and whoever sends it could not meet an objection.
+    const bool was_carried = counts_as_replaced(rank) && !statement->has_only_after();
+    is_fresh = statement->claim() != 0 || (is_fresh && !was_carried);
+    objection = is_fresh ? object_to_tombstone(store, entry, *statement) : std::nullopt;
   }
-  const layout::ParsedName name = *layout::parse_name(entry);
-  const Arrival arrival{.store = store,
-                        .record = StoredRecord::read(store, name.id),
-                        .slot = {*name.publisher, *name.name},
-                        .version = entry.version,
-                        .statement = std::move(*statement)};
-  if (entry.version < arrival.record.fence) {
-    return Objection{.kind = Objection::Kind::below_fence};
-  }
-  if (dht::epoch_of(entry.version) == epoch) {
-    for (const auto check : {object_to_shared_key, object_to_revival, object_to_sealed, object_to_amendment,
-                             object_to_geometry, object_to_ended}) {
-      if (std::optional<Objection> objection = check(arrival)) {
-        return objection;
-      }
-    }
-  }
-  return object_to_size(arrival);
+  return !objection && (is_fresh || was_merged) ? object_to_stamp(store, entry, rank) : objection;
 }
 
 }  // namespace mosaic::search

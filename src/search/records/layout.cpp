@@ -11,19 +11,11 @@ namespace mosaic::search::layout {
 
 namespace {
 
-// Tells a listing without a name, title or link from a removed one, whose value is empty.
-constexpr char kListedMark = 1;
-
 template <Packed T>
 std::vector<T> unpack_all(std::string_view bytes) {
   std::vector<T> values(bytes.size() / sizeof(T));
   bytes.copy(reinterpret_cast<char*>(values.data()), values.size() * sizeof(T));
   return values;
-}
-
-void add_to_catalogue(dht::Batch& batch, char kind, ImageId id, Slot slot, dht::Version version,
-                      std::string_view value) {
-  batch.add({catalogue_key(id, slot), catalogue_name(kind, id, slot), version, value});
 }
 
 }  // namespace
@@ -70,6 +62,11 @@ Seal Seal::parse(const dht::Entry& entry) {
   ByteReader reader(entry.name);
   reader.take(1);
   return {{entry.key, reader.read<uint64_t>()}, reader.read<Slot>(), reader.read<dht::Version>()};
+}
+
+Summary Summary::of(const Record& record) {
+  return {record.width, record.height, static_cast<uint16_t>(record.body.codes.size()),
+          static_cast<uint16_t>(record.body.keypoints.size())};
 }
 
 std::optional<Summary> Summary::parse(std::string_view bytes) {
@@ -142,14 +139,8 @@ std::string catalogue_name(char kind, ImageId id, Slot slot) {
   return catalogue_prefix(kind, slot.name).append(bytes_of(id));
 }
 
-void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
-                         std::optional<std::string_view> encoded_label) {
-  add_to_catalogue(batch, kCatalogueKind, id, slot, version,
-                   encoded_label ? std::string(1, kListedMark).append(*encoded_label) : std::string());
-}
-
 void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version) {
-  add_to_catalogue(batch, kIntentKind, id, slot, version, {});
+  batch.add({catalogue_key(id, slot), catalogue_name(kIntentKind, id, slot), version, {}});
 }
 
 void add_claim(dht::Batch& batch, Slot slot, dht::Version version) {
@@ -168,10 +159,6 @@ std::optional<ImageId> catalogue_image(std::string_view entry_name) {
   reader.take(1 + sizeof(Tag));
   const auto id = reader.read<ImageId>();
   return reader.ok() && reader.done() ? std::optional(id) : std::nullopt;
-}
-
-std::optional<std::string_view> catalogue_label(std::string_view entry_value) {
-  return entry_value.starts_with(kListedMark) ? std::optional(entry_value.substr(1)) : std::nullopt;
 }
 
 }  // namespace mosaic::search::layout

@@ -22,7 +22,7 @@ inline constexpr char kListingKind = 'l';
 // No part of a record. See search/notes.
 inline constexpr char kNoteKind = 'n';
 inline constexpr char kClaimKind = 'o';
-// Never stored. It asks whether a listing with this label would have room.
+// Never stored. It asks whether a listing would have room, and amends the one that is live.
 inline constexpr char kProbeKind = 'q';
 // No part of a record. It marks a step of the repair after a forced recovery as taken.
 inline constexpr char kRepairKind = 'r';
@@ -81,6 +81,8 @@ struct Summary {
   // Zero, or `descriptor_count`.
   uint16_t keypoint_count = 0;
 
+  // REQUIRES: the record was read with its body.
+  static Summary of(const Record& record);
   static std::optional<Summary> parse(std::string_view bytes);
 };
 
@@ -112,9 +114,6 @@ std::string catalogue_prefix(char kind, Tag name);
 // Of one listing's catalogue entry or intent.
 dht::Key catalogue_key(ImageId id, Slot slot);
 std::string catalogue_name(char kind, ImageId id, Slot slot);
-// `encoded_label` is nothing for a listing that was removed.
-void add_catalogue_entry(dht::Batch& batch, ImageId id, Slot slot, dht::Version version,
-                         std::optional<std::string_view> encoded_label);
 // Says that a listing of this version may exist. It is open until its catalogue entry is a removal that covers it.
 void add_intent(dht::Batch& batch, ImageId id, Slot slot, dht::Version version);
 // The latest claim to a name decides between replacements that race.
@@ -122,6 +121,5 @@ void add_claim(dht::Batch& batch, Slot slot, dht::Version version);
 std::string catalogue_name_of_intent(std::string_view intent_name);
 // Of a catalogue entry or an intent.
 std::optional<ImageId> catalogue_image(std::string_view entry_name);
-std::optional<std::string_view> catalogue_label(std::string_view entry_value);
 
 }  // namespace mosaic::search::layout

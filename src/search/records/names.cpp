@@ -3,16 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/records/guard.h"
+#include "search/records/catalogue_entry.h"
+#include "search/records/objection.h"
 #include "search/records/statement.h"
+#include "search/records/write_failures.h"
 
 namespace mosaic::search {
 
 namespace {
-
-bool is_saved(const dht::WriteResult& result) {
-  return result.status == dht::WriteResult::Status::saved && result.refusals.empty();
-}
 
 size_t count_texts(const Label& label) { return (~label.empty_texts()).count(); }
 
@@ -54,7 +52,8 @@ Legacy legacy_of(std::map<ImageId, OwnListing> listings, ImageId heir) {
   std::multimap<size_t, Label, std::greater<>> labels_by_texts;
   for (const auto& [id, listing] : listings) {
     if (id != heir) {
-      ++legacy.listings;
+      legacy.live.insert(id);
+      legacy.emptied_at = std::max(legacy.emptied_at, listing.emptied_at);
       if (!legacy.is_replaced(id, listing.version)) {
         labels_by_texts.emplace(count_texts(listing.label), listing.label);
       }
@@ -128,29 +127,31 @@ Task<Outcome<Namesakes>> Names::find(std::string name, Time deadline) {
   co_return namesakes;
 }
 
-dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& namesakes) const {
+dht::Batch Names::first_tombstones(const std::string& name, const Namesakes& namesakes,
+                                   const NewTombstone& tombstone) const {
   dht::Batch tombstones;
   for (const auto& [id, version] : namesakes.versions | std::views::take(kTombstonesAtOnce)) {
-    add_tombstone(tombstones, key_, id, dht::just_after(version), name);
+    add_tombstone(tombstones, key_, id, dht::just_after(version), name, tombstone);
   }
   return tombstones;
 }
 
-Task<bool> Names::end(std::string name, Namesakes namesakes, dht::WriteOptions options) {
+Task<dht::WriteResult> Names::end(std::string name, Namesakes namesakes, NewTombstone tombstone,
+                                  dht::WriteOptions options) {
+  dht::WriteResult result{.status = dht::WriteResult::Status::saved};
   auto& left = namesakes.versions;
-  while (!left.empty()) {
-    if (!co_await save_tombstones(&dht_, first_tombstones(name, namesakes), options)) {
-      co_return false;
-    }
+  while (!left.empty() && is_saved(result)) {
+    result = co_await save_tombstones(&dht_, first_tombstones(name, namesakes, tombstone), options);
     left.erase(left.begin(), std::ranges::next(left.begin(), kTombstonesAtOnce, left.end()));
   }
-  co_return true;
+  co_return result;
 }
 
 Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes namesakes, ImageId heir,
                                                OwnListing heirs_own, Time deadline) {
   auto& left = namesakes.versions;
   std::map<ImageId, OwnListing> live;
+  Stamp latest = Stamp::none;
   // It may have replaced some of them already.
   if (heirs_own.version != dht::Version::none) {
     live.emplace(heir, std::move(heirs_own));
@@ -168,21 +169,24 @@ Task<std::optional<Legacy>> Names::read_legacy(std::string name, Namesakes names
       if (!listing) {
         co_return std::nullopt;
       }
+      latest = std::max(latest, listing->rank.stamp);
       if (listing->version != dht::Version::none) {
         live.emplace(ids[i], std::move(*listing));
       }
     }
   }
-  co_return legacy_of(std::move(live), heir);
+  Legacy legacy = legacy_of(std::move(live), heir);
+  legacy.latest_stamp = latest;
+  co_return legacy;
 }
 
 Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, dht::Version last, Time deadline) {
-  std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
+  const std::optional<Record> record = co_await records_.read(RecordQuery::of_own(id, key_.id(), name), deadline);
   if (!record) {
     co_return std::nullopt;
   }
-  const auto found = std::ranges::find(record->own.listings, name, [](const auto& own) { return own.label.name; });
-  OwnListing listing = found == record->own.listings.end() ? OwnListing() : std::move(*found);
+  const OwnListing* found = record->own.find(name);
+  OwnListing listing = found != nullptr ? *found : OwnListing();
   // The intent is that of a write which is under way, or has failed.
   while (listing.version < last) {
     const layout::Seal seal{id, layout::Slot::of(key_.id(), name), listing.version};
@@ -195,24 +199,25 @@ Task<std::optional<OwnListing>> Names::read_last(std::string name, ImageId id, d
     if (result.refusals.empty()) {
       break;
     }
-    listing = Objection::parse(result.refusals.front().reason).listing();
+    listing = Objection::parse(result.refusals.front().reason).listing;
   }
+  listing.rank.stamp = std::max(listing.rank.stamp, record->own.latest_stamp());
   co_return listing;
 }
 
-Task<bool> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options) {
+Task<dht::WriteResult> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options) {
+  dht::WriteResult result = co_await dht->write(tombstones, options);
+  if (!is_saved(result)) {
+    co_return result;
+  }
   dht::Batch catalogue_entries;
   for (const dht::Entry& entry : tombstones) {
     if (const std::optional<layout::ParsedName> name = layout::parse_name(entry); name && name->name) {
-      layout::add_catalogue_entry(catalogue_entries, name->id, {*name->publisher, *name->name}, entry.version,
-                                  std::nullopt);
+      add_to_catalogue(catalogue_entries, {*name->publisher, *name->name}, entry);
     }
   }
-  if (!is_saved(co_await dht->write(std::move(tombstones), options))) {
-    co_return false;
-  }
   options.crowded = true;
-  co_return is_saved(co_await dht->write(std::move(catalogue_entries), options));
+  co_return co_await dht->write(std::move(catalogue_entries), options);
 }
 
 }  // namespace mosaic::search

@@ -5,11 +5,13 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "dht/dht.h"
 #include "search/records/catalogue.h"
 #include "search/records/record_reader.h"
+#include "search/records/statement.h"
 
 namespace mosaic::search {
 
@@ -30,8 +32,12 @@ struct Namesakes {
 struct Legacy {
   // From the listings that no other has replaced already. The one with most texts goes first.
   Label label;
-  // How many of the namesakes are live.
-  size_t listings = 0;
+  // Those of the namesakes that are live.
+  std::set<ImageId> live;
+  // The latest that any of them has.
+  dht::Version emptied_at = dht::Version::none;
+  // Their tombstones must have a later one.
+  Stamp latest_stamp = Stamp::none;
   // The latest tombstone that any of them, or the heir's own listing, carries for an image.
   std::map<ImageId, dht::Version> replaced_at;
   // If the heir's own listing has taken over from one of them before: its label, with their edits since.
@@ -69,13 +75,14 @@ class Names {
   // REQUIRES: `heir` is not among the namesakes.
   Task<std::optional<Legacy>> read_legacy(std::string name, Namesakes namesakes, ImageId heir, OwnListing heirs_own,
                                           Time deadline);
-  // Ends these listings, and spares any that their images have been given since.
-  Task<bool> end(std::string name, Namesakes namesakes, dht::WriteOptions options);
+  // Ends these listings, and spares any that their images have been given since. It stops at the first refusals.
+  Task<dht::WriteResult> end(std::string name, Namesakes namesakes, NewTombstone tombstone, dht::WriteOptions options);
   // Those that `end` would send first: all of them, unless there are hundreds.
-  dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes) const;
+  dht::Batch first_tombstones(const std::string& name, const Namesakes& namesakes, const NewTombstone& tombstone) const;
 
  private:
   // The image's listing of that name, with no version if none is live. Writes up to `last` that it lacks are refused.
+  // Either way, its stamp is the latest that the publisher has in the record.
   Task<std::optional<OwnListing>> read_last(std::string name, ImageId id, dht::Version last, Time deadline);
 
   Clock& clock_;
@@ -85,7 +92,7 @@ class Names {
   const PublisherKey& key_;
 };
 
-// Saves tombstones of named listings, and then takes those out of their catalogue.
-Task<bool> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options);
+// Saves tombstones of named listings, and then takes those out of their catalogue, unless one was refused.
+Task<dht::WriteResult> save_tombstones(dht::Dht* dht, dht::Batch tombstones, dht::WriteOptions options);
 
 }  // namespace mosaic::search

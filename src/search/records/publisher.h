@@ -10,10 +10,12 @@
 #include "index/index.h"
 #include "search/outcome.h"
 #include "search/records/catalogue.h"
+#include "search/records/done_marks.h"
+#include "search/records/listing_writer.h"
 #include "search/records/names.h"
-#include "search/records/new_record.h"
 #include "search/records/record_reader.h"
 #include "search/records/remover.h"
+#include "search/records/turns.h"
 #include "search/records/write_limit.h"
 
 namespace mosaic::search {
@@ -48,6 +50,9 @@ class Publisher {
   Task<Outcome<Published>> amend(ImageId id, ListingEdit edit, WriteLimit limit);
   // Removes this publisher's listing of that name, or without a name all of them.
   Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, WriteLimit limit);
+  // Ends that listing as a replacement would. Fails with `not_found` if it is live at another rank than `version`. One
+  // that was removed still counts as removed.
+  Task<Outcome<Removal>> supersede(ImageId id, std::string name, Rank version, WriteLimit limit);
   // Removes this publisher's listings of that name from every image, also those that an earlier publish which failed
   // with `busy` may yet bring.
   Task<Outcome<Removal>> remove_named(std::string name, WriteLimit limit);
@@ -55,29 +60,17 @@ class Publisher {
   Task<Outcome<Record>> read_own(ImageId id, std::optional<std::string> name, Time deadline);
 
  private:
-  enum class Purpose : uint8_t { add, replace, amend };
-  struct Job;
-
-  Task<Outcome<Published>> draft_and_save(vision::Features features, Job job);
-  Task<Outcome<Published>> save_all(Job* job);
-  Task<Outcome<dht::Version>> save_record(Job* job);
-  // These return a version under which the listing may be sent, unless the job is then superseded.
-  Task<Outcome<dht::Version>> announce(Job* job);
-  Task<Outcome<dht::Version>> announce_replacement(Job* job);
-  // Until `winner_due`, it waits for a winner to appear.
-  Task<bool> is_superseded(const Job* job, dht::Version claim, Time winner_due);
-  // Gives up the job's ticket, so no further try may follow. REQUIRES: every listing that it sent was refused.
-  Task<bool> was_ended_by_winner(Job* job);
-  Task<dht::WriteResult> send_record(const Job* job, dht::Version version);
-  Task<bool> may_correct_geometry(const Job* job);
+  Task<Outcome<Published>> draft_and_save(vision::Features features, PublishJob job);
+  Task<Outcome<Published>> save_all(PublishJob* job);
+  // Unless the job is then superseded.
+  Task<Outcome<dht::Version>> save_record(PublishJob* job);
+  Task<Outcome<Published>> give_way(const PublishJob* job);
+  Task<bool> save_postings_and_catalogue_entry(const PublishJob* job, dht::Version version);
+  // False if a tombstone would have missed a write to its listing.
+  Task<Outcome<bool>> end_replaced(PublishJob* job);
   // Whether the ranges of its postings and its catalogue entry all take writes.
-  Task<bool> try_ranges(const Job* job);
-  // For the listing to carry, in case this peer fails.
-  dht::Batch tombstones_of(const Job& job) const;
+  Task<bool> try_ranges(const PublishJob* job);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
-  void mark_done(ImageId id, layout::Slot slot, dht::Version version, bool at_once);
-  Task<> send_done_marks_soon();
-  Task<> save_done_marks(dht::Batch marks, bool through_hubs);
 
   Runtime& runtime_;
   dht::Dht& dht_;
@@ -85,12 +78,10 @@ class Publisher {
   RecordReader& records_;
   PublisherKey key_;
   Names names_;
+  ListingWriter writer_;
+  Turns turns_;
   Remover remover_;
-  // Tell the records' first holders that these publishes need no finishing. They travel late and together.
-  dht::Batch done_marks_;
-  // The marks that their holders may not have yet.
-  std::set<std::pair<dht::Key, dht::Version>> unsaved_marks_;
-  TaskScope tasks_;
+  DoneMarks done_marks_;
 };
 
 }  // namespace mosaic::search

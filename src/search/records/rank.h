@@ -38,4 +38,7 @@ struct Rank {
   auto operator<=>(const Rank&) const = default;
 };
 
+// Versions that are handed out are even. A tombstone is signed just after one to say that its listing has a successor.
+inline bool counts_as_replaced(Rank tombstone) { return static_cast<uint64_t>(tombstone.version) % 2 == 1; }
+
 }  // namespace mosaic::search

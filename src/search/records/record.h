@@ -1,6 +1,7 @@
 // What the network knows of one image.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstddef>
@@ -28,6 +29,7 @@ inline constexpr size_t kMaxUrlBytes = 2048;
 inline constexpr size_t kMaxRightsBytes = 1024;
 // Over all the live listings of one image, so that its record always fits one message.
 inline constexpr size_t kMaxListingBytesPerImage = size_t{96} * 1024;
+inline constexpr size_t kMaxOwnEndings = 1024;
 
 // What a publisher says about an image. Any part may be empty.
 struct Label {
@@ -77,6 +79,8 @@ struct ListingEdit {
   std::optional<bool> withdraws_thumbnail = std::nullopt;
   // Fail with `not_found` rather than bring back a listing that was removed or replaced.
   bool unless_removed = false;
+  // With that: tombstones up to this rank do not count.
+  std::optional<Rank> unless_removed_after = std::nullopt;
 
   Label::Texts left_out() const { return Label::Texts().set(0, !title).set(1, !url).set(2, !rights); }
   Label applied_to(const Label& before) const {
@@ -121,19 +125,35 @@ struct Turn {
 struct OwnListing {
   Label label;
   dht::Version version = dht::Version::none;
+  Rank rank;
   // The postings and the catalogue reflect this version.
   bool done = false;
   bool has_thumbnail = false;
-  // The tombstones of the listings that it replaces. Only their names and versions can be relied on.
+
+  // A read gives the rest only for the name that was asked for.
+  // The tombstones of the listings that it replaces. A read gives only their names and versions.
   dht::Batch replaces;
   // The texts that it only took over from those.
   Label::Texts inherited;
-  // Those that no write of this listing has given, whichever replacement took them over.
-  Label::Texts never_given;
   // The version at which it was first published, before any amendment.
   dht::Version origin = dht::Version::none;
+  // As in NewListing.
+  Rank published;
+  Stamp withdrawal_stamp = Stamp::none;
   Turn turn;
+  dht::Version emptied_at = dht::Version::none;
   Edits edits;
+};
+
+// A name under which the publisher has had a listing or a removal, and has no live listing.
+struct OwnEnding {
+  layout::Tag name{};
+  // Of the highest tombstone that covers it.
+  Rank rank;
+  // Its own tombstone is that of a replacement, or of `Publisher::supersede`.
+  bool replaced = false;
+  // The catalogue reflects it.
+  bool done = false;
 };
 
 // One publisher's part in a record.
@@ -145,6 +165,25 @@ struct OwnState {
   bool any_name_removed = false;
   // The same, for the name that was asked for.
   bool name_removed = false;
+  // At most kMaxOwnEndings, besides that of the name that was asked for.
+  std::vector<OwnEnding> ended;
+  // With `removed`: the rank of that tombstone.
+  std::optional<Rank> removed_at;
+
+  Stamp latest_stamp() const {
+    Rank latest = removed_at.value_or(Rank());
+    for (const OwnListing& listing : listings) {
+      latest = std::max(latest, listing.rank);
+    }
+    for (const OwnEnding& ending : ended) {
+      latest = std::max(latest, ending.rank);
+    }
+    return latest.stamp;
+  }
+  const OwnListing* find(const std::string& name) const {
+    const auto found = std::ranges::find(listings, name, [](const OwnListing& any) { return any.label.name; });
+    return found == listings.end() ? nullptr : &*found;
+  }
 };
 
 // Index i is the descriptor with ordinal i in the postings.
@@ -156,7 +195,7 @@ struct Body {
   std::vector<vision::Inset> insets;
 };
 
-// Unless `live`, only `cleaned_at`, `ended_slots` and `own` mean anything.
+// Unless `live`, only `cleaned_at` and `own` mean anything.
 struct Record {
   ImageId id;
   std::vector<Listing> listings;
@@ -172,8 +211,6 @@ struct Record {
   Body body;
   index::Filing filing;
   std::string thumbnail;
-  // The bytes of the layout::Slot of listings that are no longer live, but may still be in their catalogues.
-  std::vector<std::string> ended_slots;
   OwnState own;
 
   bool live() const { return !listings.empty(); }

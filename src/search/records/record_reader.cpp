@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/records/own_listing.h"
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
 #include "search/records/stored_record.h"
@@ -12,8 +13,6 @@ namespace {
 
 // The format's version. It also keeps the empty answer to an unreadable question from meaning "not published".
 constexpr char kAnswerMark = 1;
-// Keeps an answer within one message. The finisher sees to any others.
-constexpr int kMostEndedSlots = 512;
 
 std::string encode_question(const RecordQuery& query) {
   wire::RecordQuestion question;
@@ -23,7 +22,6 @@ std::string encode_question(const RecordQuery& query) {
   question.set_filing(query.extra == RecordQuery::Extra::filed_body);
   question.set_body(query.extra == RecordQuery::Extra::body || question.filing());
   question.set_thumbnail(query.extra == RecordQuery::Extra::thumbnail);
-  question.set_ended_slots(query.extra == RecordQuery::Extra::ended_slots);
   question.set_own_state(query.extra == RecordQuery::Extra::own_state);
   if (query.publisher) {
     question.set_publisher(static_cast<uint64_t>(layout::tag_of(bytes_of(*query.publisher))));
@@ -34,18 +32,24 @@ std::string encode_question(const RecordQuery& query) {
   return question.SerializeAsString();
 }
 
-void describe_ended(storage::DiskStore& store, const StoredRecord& record, wire::RecordAnswer& answer) {
-  for (const StoredListing& listing : record.unsettled_listings(store)) {
-    if (!listing.live && answer.ended_slots_size() < kMostEndedSlots) {
-      answer.add_ended_slots(std::string(bytes_of(listing.slot)));
-    }
+// With every part of all its listings, a publisher's state could outgrow a message.
+OwnListing abridged(OwnListing listing, bool is_named) {
+  if (!is_named) {
+    return {
+        .version = listing.version, .rank = listing.rank, .done = listing.done, .has_thumbnail = listing.has_thumbnail};
   }
+  for (const dht::Entry& entry : std::exchange(listing.replaces, {})) {
+    listing.replaces.add({entry.key, entry.name, entry.version, {}});
+  }
+  return listing;
 }
 
 void describe_own(storage::DiskStore& store, const StoredRecord& record, const wire::RecordQuestion& question,
                   wire::OwnState& state) {
   const layout::Tag publisher{question.publisher()};
-  state.set_removed(store.version_of(record.id.key, layout::tombstone_name(record.id, publisher)).has_value());
+  if (const std::optional<Rank> removed_at = rank_of_removal(store, record.id, publisher)) {
+    *state.mutable_removed_at() = encode_rank(*removed_at);
+  }
   uint32_t live_before = 0;
   for (const StoredListing& listing : record.listings) {
     const uint32_t index = std::exchange(live_before, live_before + (listing.live ? 1 : 0));
@@ -53,55 +57,38 @@ void describe_own(storage::DiskStore& store, const StoredRecord& record, const w
       continue;
     }
     const bool is_named = question.has_name() && listing.slot.name == layout::Tag{question.name()};
-    if (!listing.live) {
+    if (listing.live && record.summary) {
+      wire::OwnListing& own = *state.add_listings();
+      own = encode_own_listing(abridged(record.as_own(store, listing), is_named));
+      own.set_index(index);
+    } else if (!listing.live && (is_named || std::cmp_less(state.ended_size(), kMaxOwnEndings))) {
       state.set_any_name_removed(true);
       state.set_name_removed(state.name_removed() || is_named);
-    } else if (record.summary) {
-      wire::OwnState::Listing& own = *state.add_listings();
-      own.set_index(index);
-      own.set_version(static_cast<uint64_t>(listing.version));
-      own.set_origin(static_cast<uint64_t>(listing.origin));
-      own.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
-      own.set_never_given(static_cast<uint32_t>(listing.never_given.to_ulong()));
-      own.set_claim(static_cast<uint64_t>(listing.turn.claim));
-      own.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
-      own.set_brought_thumbnail(listing.turn.brought_thumbnail);
-      own.set_brought_detail(listing.turn.brought_detail);
-      *own.mutable_edited_at() = encode_edits(listing.edits);
-      own.set_done(record.is_done(store, listing));
-      own.set_has_thumbnail(listing.thumbnail ? listing.thumbnail != layout::tag_of("")
-                                              : !record.read_thumbnail(store, listing).empty());
-      const dht::Batch tombstones = dht::Batch::parse(is_named ? listing.replaces : "").value_or(dht::Batch());
-      dht::Batch unsigned_tombstones;
-      for (const dht::Entry& entry : tombstones) {
-        unsigned_tombstones.add({entry.key, entry.name, entry.version, {}});
-      }
-      own.set_replaces(unsigned_tombstones.bytes());
+      wire::OwnState::Ending& ending = *state.add_ended();
+      ending.set_name(static_cast<uint64_t>(listing.slot.name));
+      *ending.mutable_rank() = encode_rank(listing.rank);
+      ending.set_replaced(listing.replaced);
+      ending.set_done(record.is_done(store, listing));
     }
   }
 }
 
 // Nothing unless it fits the listings.
 std::optional<OwnState> parse_own(const wire::OwnState& encoded, const std::vector<Listing>& listings) {
-  OwnState state{.removed = encoded.removed(),
+  OwnState state{.removed = encoded.has_removed_at(),
                  .any_name_removed = encoded.any_name_removed(),
                  .name_removed = encoded.name_removed()};
-  for (const wire::OwnState::Listing& own : encoded.listings()) {
-    std::optional<dht::Batch> replaces = dht::Batch::parse(own.replaces());
-    if (own.index() >= listings.size() || !replaces) {
+  if (encoded.has_removed_at()) {
+    state.removed_at = parse_rank(encoded.removed_at());
+  }
+  for (const wire::OwnListing& own : encoded.listings()) {
+    if (own.index() >= listings.size()) {
       return std::nullopt;
     }
-    state.listings.push_back(
-        {.label = listings[own.index()].label,
-         .version = dht::Version{own.version()},
-         .done = own.done(),
-         .has_thumbnail = own.has_thumbnail(),
-         .replaces = std::move(*replaces),
-         .inherited = own.inherited(),
-         .never_given = own.never_given(),
-         .origin = dht::Version{own.origin()},
-         .turn = {dht::Version{own.claim()}, own.left_out(), own.brought_thumbnail(), own.brought_detail()},
-         .edits = parse_edits(own.edited_at())});
+    state.listings.push_back(parse_own_listing(own, listings[own.index()].label));
+  }
+  for (const wire::OwnState::Ending& ending : encoded.ended()) {
+    state.ended.push_back({layout::Tag{ending.name()}, parse_rank(ending.rank()), ending.replaced(), ending.done()});
   }
   return state;
 }
@@ -151,9 +138,6 @@ wire::RecordAnswer look_up(storage::DiskStore& store, dht::Key key, const wire::
   wire::RecordAnswer answer;
   for (const ImageId id : ids) {
     StoredRecord record = StoredRecord::read(store, id);
-    if (question.ended_slots()) {
-      describe_ended(store, record, answer);
-    }
     if (question.own_state()) {
       describe_own(store, record, question, *answer.mutable_own());
     }
@@ -186,24 +170,6 @@ Task<std::optional<Record>> RecordReader::read(RecordQuery query, Time deadline)
   co_return parse(co_await reads_.read(kRecordService, query.key, encode_question(query), deadline));
 }
 
-Task<std::vector<Record>> RecordReader::read_copies(RecordQuery query, Time all_due, Time deadline) {
-  const std::vector<dht::HolderAnswer> replies =
-      co_await reads_.read_all(kRecordService, query.key, encode_question(query), all_due);
-  std::vector<Record> copies;
-  for (const dht::HolderAnswer& reply : replies) {
-    if (std::optional<Record> copy = parse(reply.answer)) {
-      copies.push_back(std::move(*copy));
-    }
-  }
-  // Only a read of one holder waits for a range that is between leases.
-  if (copies.empty()) {
-    if (std::optional<Record> copy = co_await read(std::move(query), deadline)) {
-      copies.push_back(std::move(*copy));
-    }
-  }
-  co_return copies;
-}
-
 void RecordReader::add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag) {
   session.add(kRecordService, query.key, encode_question(query), tag);
 }
@@ -214,10 +180,8 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
       !answer.ParseFromArray(bytes->data() + 1, static_cast<int>(bytes->size() - 1))) {
     return std::nullopt;
   }
-  std::vector<std::string> ended_slots(answer.ended_slots().begin(), answer.ended_slots().end());
   if (answer.listings().empty()) {
     return Record{.cleaned_at = dht::Version{answer.cleaned_at()},
-                  .ended_slots = std::move(ended_slots),
                   .own = parse_own(answer.own(), {}).value_or(OwnState())};
   }
   const std::optional<layout::Summary> summary = layout::Summary::parse(answer.summary());
@@ -229,8 +193,7 @@ std::optional<Record> RecordReader::parse(std::optional<std::string_view> bytes)
                 .width = summary->width,
                 .height = summary->height,
                 .has_keypoints = summary->keypoint_count > 0,
-                .thumbnail = std::move(*answer.mutable_thumbnail()),
-                .ended_slots = std::move(ended_slots)};
+                .thumbnail = std::move(*answer.mutable_thumbnail())};
   for (const wire::Statement& statement : answer.listings()) {
     std::optional<Label> label = layout::parse_label(statement.label());
     if (!label) {

@@ -15,7 +15,7 @@ inline constexpr dht::ServiceId kRecordService{16};
 struct RecordQuery {
   // What to send besides the listings and the size: a body is about 21 KB, and a thumbnail up to 16 KB. A filed
   // body comes with the filing of its postings.
-  enum class Extra : uint8_t { none, body, filed_body, thumbnail, ended_slots, own_state };
+  enum class Extra : uint8_t { none, body, filed_body, thumbnail, own_state };
 
   dht::Key key{};
   // The rest of the id. A posting does not know it, and then the live record under the key answers.
@@ -43,9 +43,6 @@ class RecordReader {
 
   // Nothing means that no holder answered in time.
   Task<std::optional<Record>> read(RecordQuery query, Time deadline);
-  // From every holder that answers, so it also shows writes that have not reached them all. Empty if none did in time.
-  // After `all_due` it waits only if no holder has answered.
-  Task<std::vector<Record>> read_copies(RecordQuery query, Time all_due, Time deadline);
 
   // The same in two steps, for reads that share datagrams with others. A read that failed parses to nothing.
   static void add_to(dht::ReadSession& session, const RecordQuery& query, uint64_t tag);

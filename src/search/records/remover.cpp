@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/records/guard.h"
+#include "search/records/catalogue_entry.h"
+#include "search/records/objection.h"
 #include "search/records/statement.h"
 #include "search/records/write_failures.h"
 
@@ -14,15 +15,33 @@ namespace {
 using Status = dht::WriteResult::Status;
 
 constexpr size_t kImagesAtOnce = 256;
+// Several times what a publisher can have on one image. So many still fit a tombstone.
+constexpr size_t kMostNamesRead = 8192;
+
+Reading reading_of(const OwnState& own, const std::optional<std::string>& name) {
+  if (name) {
+    return {.names = {layout::tag_of(*name)}};
+  }
+  Reading reading;
+  for (const OwnListing& listing : own.listings) {
+    reading.names.insert(layout::tag_of(listing.label.name));
+  }
+  for (const OwnEnding& ending : own.ended) {
+    if (!ending.done) {
+      reading.names.insert(ending.name);
+    }
+  }
+  return reading;
+}
 
 }  // namespace
 
-Task<Outcome<Removal>> Remover::remove(ImageId id, std::optional<std::string> name, WriteLimit limit) {
+Task<Outcome<Removal>> Remover::remove(Target target, WriteLimit limit) {
   const dht::Ticket ticket = dht_.admission().admit_removal();
   if (!ticket) {
     co_return refusal(ticket);
   }
-  co_return co_await remove_from(id, std::move(name), std::move(limit));
+  co_return co_await remove_from(std::move(target), std::move(limit));
 }
 
 Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit) {
@@ -33,6 +52,7 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
   // A replacement that began meanwhile may have taken over the texts, or the place, of a listing that was found. It
   // saved its intent before that listing ended, so the next look finds it, and it then counts as the earlier write.
   Removals removals;
+  std::vector<dht::Version> claims;
   for (size_t looks = 1;; ++looks) {
     Outcome<Namesakes> namesakes = co_await names_.find(name, limit.deadline);
     if (!namesakes) {
@@ -41,8 +61,13 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
     if (namesakes->versions.empty()) {
       break;
     }
-    // Images that are published again and again hold up the removal only while they hand texts to each other. They are
-    // then removed together, since the texts may move faster than the looks.
+    // Texts move to another image only under a claim, and each claim brings one listing. If that took over a text
+    // before the first round of tombstones, the second has ended it. So plain publishes never hold up the removal.
+    claims.push_back(namesakes->claim);
+    if (std::ranges::count(claims, namesakes->claim) > 2) {
+      break;
+    }
+    // Images that take turns are removed together, since the texts may move faster than the looks.
     const auto was_removed = [&](const auto& namesake) { return removals.contains(namesake.first); };
     if (looks > 2 && std::ranges::all_of(namesakes->versions, was_removed)) {
       if (removals.size() <= kImagesAtOnce) {
@@ -50,7 +75,8 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
           namesakes->versions.emplace(id, dht::Version::none);
         }
       }
-      if (co_await has_begun_afresh(name, *namesakes, limit.deadline)) {
+      if (co_await was_emptied_since(claims.front(), name, *namesakes, limit.deadline) ||
+          (!namesakes->any_in_catalogue && co_await are_only_intents(name, *namesakes, limit.deadline))) {
         break;
       }
     }
@@ -66,30 +92,22 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
   co_return total;
 }
 
-Task<bool> Remover::has_begun_afresh(std::string name, Namesakes namesakes, Time deadline) {
-  // A replacement may have read the texts and not yet stored them. Once its intent is sealed, it must read again.
-  if (!namesakes.any_in_catalogue && !co_await names_.read_legacy(name, namesakes, {}, {}, deadline)) {
-    co_return false;
-  }
+Task<bool> Remover::was_emptied_since(dht::Version claim, std::string name, Namesakes namesakes, Time deadline) {
   std::vector<Task<std::optional<Record>>> reads;
   for (const ImageId id : namesakes.versions | std::views::keys | std::views::take(kImagesAtOnce)) {
     reads.push_back(records_.read(RecordQuery::of_own(id, key_.id(), name), deadline));
   }
-  const std::vector<std::optional<Record>> found = co_await when_all(clock_, std::move(reads));
-  bool is_listed = false;
-  for (const std::optional<Record>& record : found) {
-    if (!record) {
-      co_return false;
-    }
-    for (const OwnListing& listing : record->own.listings) {
-      if (listing.label.name == name && listing.never_given.any()) {
-        co_return false;
-      }
-      is_listed |= listing.label.name == name;
-    }
-  }
-  if (is_listed || namesakes.any_in_catalogue || namesakes.versions.size() > kImagesAtOnce) {
-    co_return is_listed;
+  co_return std::ranges::any_of(co_await when_all(clock_, std::move(reads)), [&](const std::optional<Record>& record) {
+    const OwnListing* listing = record ? record->own.find(name) : nullptr;
+    return listing != nullptr && listing->emptied_at > claim;
+  });
+}
+
+Task<bool> Remover::are_only_intents(std::string name, Namesakes namesakes, Time deadline) {
+  // A replacement may have read the texts and not yet stored them. Once its intent is sealed, it must read again.
+  const std::optional<Legacy> legacy = co_await names_.read_legacy(name, std::move(namesakes), {}, {}, deadline);
+  if (!legacy || !legacy->live.empty()) {
+    co_return false;
   }
   // The texts may have moved on to yet another image. That one entered the catalogue before it ended the last.
   const Outcome<Namesakes> afterwards = co_await names_.find(name, deadline);
@@ -104,7 +122,7 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
     std::vector<Task<Outcome<Removal>>> tasks;
     for (; !left.empty() && tasks.size() < kImagesAtOnce; left.erase(left.begin())) {
       ids.push_back(left.begin()->first);
-      tasks.push_back(remove_from(ids.back(), name, limit));
+      tasks.push_back(remove_from({.id = ids.back(), .name = name, .with_namesakes = true}, limit));
     }
     const std::vector<Outcome<Removal>> outcomes = co_await when_all(clock_, std::move(tasks));
     for (size_t i = 0; i < ids.size(); ++i) {
@@ -118,77 +136,106 @@ Task<std::optional<Failure>> Remover::remove_from_all(Namesakes namesakes, std::
   co_return std::nullopt;
 }
 
-Task<Outcome<Removal>> Remover::remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit) {
-  // The read only supplies the counts and the names. The tombstone is written whatever it shows.
-  const std::optional<Record> before = co_await records_.read(RecordQuery::of(id), limit.deadline);
+Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
+  // The read only supplies the counts and a first guess at the names. The tombstone is written whatever it shows.
+  const std::optional<Record> before =
+      co_await records_.read(RecordQuery::of_own(target.id, key_.id(), target.name), limit.deadline);
   if (!before) {
     co_return unread();
   }
-  std::vector<layout::Slot> slots;
-  for (const Listing& listing : before->listings) {
-    if (listing.publisher == key_.id() && (!name || *name == listing.label.name)) {
-      slots.push_back(layout::Slot::of(key_.id(), listing.label.name));
-    }
+  const OwnState& own = before->own;
+  const OwnListing* named = target.name ? own.find(*target.name) : nullptr;
+  if (target.only_at && named != nullptr && named->rank != target.only_at) {
+    co_return Failure{Failure::Kind::not_found, "this listing has been changed since that version; read it again"};
   }
-  const Removal removal{.removed = slots.size(), .other_listings = before->listings.size() - slots.size()};
-  const layout::Slot named = layout::Slot::of(key_.id(), name.value_or(""));
-  if (name) {
-    slots = {named};
-  }
+  const size_t removed = target.name ? static_cast<size_t>(named != nullptr) : own.listings.size();
+  const Removal removal{.removed = removed, .other_listings = before->listings.size() - removed};
 
-  const Outcome<dht::Version> version = co_await save_tombstone(id, name, limit);
-  if (!version) {
-    co_return version.failure();
-  }
-  if (!name) {
-    // A listing may have come since the read, or an earlier attempt may have ended one without reaching the catalogue.
-    // One that is still being saved may be at the first holder alone. A silent holder must leave time for the rest.
-    const Time halfway = clock_.now() + ((limit.deadline - clock_.now()) / 2);
-    const std::vector<Record> copies =
-        co_await records_.read_copies(RecordQuery::of(id, RecordQuery::Extra::ended_slots), halfway, limit.deadline);
-    if (copies.empty()) {
-      co_return not_saved("the removal");
-    }
-    for (const Record& copy : copies) {
-      for (const std::string& bytes : copy.ended_slots) {
-        const auto slot = ByteReader(bytes).read<layout::Slot>();
-        if (slot.publisher == named.publisher && std::ranges::count(slots, slot) == 0) {
-          slots.push_back(slot);
-        }
-      }
-    }
+  Reading reading = reading_of(own, target.name);
+  const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, own.latest_stamp(), &reading, limit);
+  if (!tombstone) {
+    co_return tombstone.failure();
   }
   dht::Batch catalogue_entries;
-  for (const layout::Slot& slot : slots) {
-    layout::add_catalogue_entry(catalogue_entries, id, slot, *version, std::nullopt);
+  for (const layout::Tag name : reading.names) {
+    add_to_catalogue(catalogue_entries, {layout::tag_of(bytes_of(key_.id())), name}, *tombstone->begin());
   }
-  const dht::WriteResult result =
-      co_await dht_.write(std::move(catalogue_entries), {.deadline = limit.deadline, .crowded = true});
-  if (result.status != Status::saved) {
+  if (!is_saved(co_await dht_.write(std::move(catalogue_entries), {.deadline = limit.deadline, .crowded = true}))) {
     co_return not_saved("the removal");
   }
   co_return removal;
 }
 
-Task<Outcome<dht::Version>> Remover::save_tombstone(ImageId id, std::optional<std::string> name, WriteLimit limit) {
-  while (const std::optional<dht::Version> version = co_await dht_.take_version(id.key, limit.deadline)) {
+Task<Outcome<dht::Batch>> Remover::save_tombstone(Target target, Stamp latest, Reading* reading, WriteLimit limit) {
+  for (bool as_replaced = target.only_at.has_value();;) {
+    const std::optional<dht::Version> version = co_await dht_.take_version(target.id.key, limit.deadline);
+    if (!version) {
+      co_return not_saved("the removal");
+    }
     if (!limit.is_awaited()) {
       co_return abandoned();
     }
     dht::Batch tombstone;
-    add_tombstone(tombstone, key_, id, *version, name);
-    const dht::WriteResult result = co_await dht_.write(
-        std::move(tombstone), {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
-    if (result.status == Status::saved && result.refusals.empty()) {
-      co_return *version;
+    add_tombstone(tombstone, key_, target.id, as_replaced ? dht::just_after(*version) : *version, target.name,
+                  {.stamp = stamp_after(latest, clock_),
+                   .only_after = target.only_at,
+                   .reading = target.with_namesakes ? std::nullopt : std::optional(*reading)});
+    const dht::WriteResult result =
+        co_await dht_.write(tombstone, {.deadline = limit.deadline, .only_in_epoch = dht::epoch_of(*version)});
+    if (is_saved(result)) {
+      co_return tombstone;
     }
-    const bool edited_since = !result.refusals.empty() &&
-                              Objection::parse(result.refusals.front().reason).kind == Objection::Kind::edited_since;
-    if (result.status != Status::epoch_over && !edited_since) {
-      break;
+    if (result.status == Status::epoch_over) {
+      continue;
+    }
+    Objection objection = Objection::parse(result.refusals.empty() ? "" : result.refusals.front().reason);
+    latest = std::max(latest, objection.stamp);
+    switch (objection.kind) {
+      case Objection::Kind::edited_since:
+      case Objection::Kind::stamp_too_low:
+        break;
+      case Objection::Kind::removed:
+        as_replaced = false;
+        break;
+      case Objection::Kind::unread:
+        reading->names.insert(objection.names.begin(), objection.names.end());
+        reading->backed_out.insert(objection.listing.version);
+        if (reading->names.size() > kMostNamesRead ||
+            !co_await back_out(target.id, std::move(objection.listing), limit)) {
+          co_return not_saved("the removal");
+        }
+        break;
+      case Objection::Kind::listing_differs:
+        // A first holder may have been replaced without knowing, so only a read proves it.
+        co_return Failure{Failure::Kind::busy, "the listing seems to have just been changed; try again"};
+      default:
+        co_return not_saved("the removal");
     }
   }
-  co_return not_saved("the removal");
+}
+
+Task<bool> Remover::back_out(ImageId id, OwnListing replacement, WriteLimit limit) {
+  std::vector<Task<bool>> tasks;
+  for (const dht::Entry& entry : replacement.replaces) {
+    dht::Batch tombstone;
+    tombstone.add(entry);
+    tasks.push_back(disarm(std::move(tombstone), replacement.label.name, id, limit));
+  }
+  co_return std::ranges::count(co_await when_all(clock_, std::move(tasks)), false) == 0;
+}
+
+Task<bool> Remover::disarm(dht::Batch tombstone, std::string name, ImageId carrier, WriteLimit limit) {
+  const std::optional<layout::ParsedName> old = layout::parse_name(*tombstone.begin());
+  if (!old) {
+    co_return true;
+  }
+  const ListingWriter::Renewal renewal = co_await writer_.renew(old->id, name, carrier, limit);
+  if (renewal != ListingWriter::Renewal::not_live) {
+    co_return renewal == ListingWriter::Renewal::saved;
+  }
+  // Only the first holder may have the tombstone so far, and the listing must not seem to have been spared.
+  const dht::WriteOptions options{.deadline = limit.deadline, .is_wanted = limit.is_awaited};
+  co_return is_saved(co_await save_tombstones(&dht_, std::move(tombstone), options));
 }
 
 }  // namespace mosaic::search

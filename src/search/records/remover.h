@@ -7,6 +7,7 @@
 #include <string>
 
 #include "dht/dht.h"
+#include "search/records/listing_writer.h"
 #include "search/records/names.h"
 #include "search/records/record_reader.h"
 #include "search/records/write_limit.h"
@@ -26,26 +27,46 @@ struct Removal {
 // earlier first holder took, and the present one objects if it has taken a later edit.
 class Remover {
  public:
-  Remover(Clock& clock, dht::Dht& dht, RecordReader& records, Names& names, const PublisherKey& key)
-      : clock_(clock), dht_(dht), records_(records), names_(names), key_(key) {}
+  struct Target {
+    ImageId id;
+    // Without one, all of the publisher's listings.
+    std::optional<std::string> name;
+    // As in `Publisher::supersede`.
+    std::optional<Rank> only_at;
+    // The name's other images are being removed too, so none is to be spared from a replacement.
+    bool with_namesakes = false;
+  };
 
-  Task<Outcome<Removal>> remove(ImageId id, std::optional<std::string> name, WriteLimit limit);
+  Remover(Clock& clock, dht::Dht& dht, RecordReader& records, Names& names, ListingWriter& writer,
+          const PublisherKey& key)
+      : clock_(clock), dht_(dht), records_(records), names_(names), writer_(writer), key_(key) {}
+
+  Task<Outcome<Removal>> remove(Target target, WriteLimit limit);
   Task<Outcome<Removal>> remove_named(std::string name, WriteLimit limit);
 
  private:
   using Removals = std::map<ImageId, Removal>;
 
-  // Whether no text of a listing that was removed can live on, among these images or beyond them.
-  Task<bool> has_begun_afresh(std::string name, Namesakes namesakes, Time deadline);
+  // Whether one of them stems from a replacement that found the name empty, after that claim. No earlier text lives on
+  // then. One record proves it, so the reads need not be a snapshot.
+  Task<bool> was_emptied_since(dht::Version claim, std::string name, Namesakes namesakes, Time deadline);
+  // Whether these intents have brought no listing, and can bring none with a text from before.
+  Task<bool> are_only_intents(std::string name, Namesakes namesakes, Time deadline);
   Task<std::optional<Failure>> remove_from_all(Namesakes namesakes, std::string name, WriteLimit limit,
                                                Removals* removals);
-  Task<Outcome<Removal>> remove_from(ImageId id, std::optional<std::string> name, WriteLimit limit);
-  Task<Outcome<dht::Version>> save_tombstone(ImageId id, std::optional<std::string> name, WriteLimit limit);
+  Task<Outcome<Removal>> remove_from(Target target, WriteLimit limit);
+  // Returns its one entry. Afterwards, `reading` has every name that it has ended.
+  Task<Outcome<dht::Batch>> save_tombstone(Target target, Stamp latest, Reading* reading, WriteLimit limit);
+  // Afterwards, each listing that this unfinished replacement was to end has ended, or is safe from it for good.
+  Task<bool> back_out(ImageId id, OwnListing replacement, WriteLimit limit);
+  // The same for one of the tombstones that it carries.
+  Task<bool> disarm(dht::Batch tombstone, std::string name, ImageId carrier, WriteLimit limit);
 
   Clock& clock_;
   dht::Dht& dht_;
   RecordReader& records_;
   Names& names_;
+  ListingWriter& writer_;
   const PublisherKey& key_;
 };
 

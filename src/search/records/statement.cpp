@@ -124,35 +124,57 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
   statement.set_origin(static_cast<uint64_t>(listing.origin));
   statement.set_keeps_geometry(listing.keeps_geometry);
   statement.set_unless_removed(listing.unless_removed);
+  if (listing.unless_removed_after) {
+    *statement.mutable_unless_removed_after() = encode_rank(*listing.unless_removed_after);
+  }
   statement.set_frees_shared_thumbnail(listing.frees_shared_thumbnail);
   statement.set_geometry(static_cast<uint64_t>(geometry.tag()));
   statement.set_detail(geometry.detail());
   statement.set_replaces(listing.replaces.bytes());
   statement.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
-  statement.set_never_given(static_cast<uint32_t>(listing.never_given.to_ulong()));
   statement.set_claim(static_cast<uint64_t>(listing.turn.claim));
   statement.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
   statement.set_brought_thumbnail(listing.turn.brought_thumbnail);
   statement.set_brought_detail(listing.turn.brought_detail);
+  statement.set_emptied_at(static_cast<uint64_t>(listing.emptied_at));
   *statement.mutable_edited_at() = encode_edits(listing.edits);
   statement.set_ranges_tried(listing.ranges_tried);
   statement.set_known_to_be_ended(listing.known_to_be_ended);
+  statement.set_keeps_nothing(listing.keeps_nothing);
+  if (listing.spared_from) {
+    statement.set_spared_from(static_cast<uint64_t>(*listing.spared_from));
+  }
   const ImageId id = record.id;
   const auto slot = layout::Slot::of(key.id(), listing.label.name);
   add_signed(batch, key, {id.key, layout::slot_name(layout::kListingKind, id, slot), version, {}},
              std::move(statement));
   // A torn write that keeps the thumbnail must keep the listing, which is how clean-up finds it.
-  batch.add({id.key, layout::slot_name(layout::kThumbnailKind, id, slot), version, listing.thumbnail});
+  if (!listing.leaves_thumbnail) {
+    batch.add({id.key, layout::slot_name(layout::kThumbnailKind, id, slot), version, listing.thumbnail});
+  }
   if (listing.frees_shared_thumbnail) {
     batch.add({id.key, layout::part_name(layout::kSharedThumbnailKind, id), version, {}});
   }
 }
 
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
-                   const std::optional<std::string>& name, Stamp stamp) {
+                   const std::optional<std::string>& name, const NewTombstone& tombstone) {
   wire::Statement statement;
   statement.set_removed(true);
-  statement.set_stamp(static_cast<uint64_t>(stamp));
+  statement.set_stamp(static_cast<uint64_t>(tombstone.stamp));
+  statement.set_claim(static_cast<uint64_t>(tombstone.claim));
+  if (tombstone.only_after) {
+    *statement.mutable_only_after() = encode_rank(*tombstone.only_after);
+  }
+  if (tombstone.reading) {
+    wire::Reading& reading = *statement.mutable_reading();
+    for (const layout::Tag read : tombstone.reading->names) {
+      reading.add_names(static_cast<uint64_t>(read));
+    }
+    for (const dht::Version listing : tombstone.reading->backed_out) {
+      reading.add_backed_out(static_cast<uint64_t>(listing));
+    }
+  }
   const auto slot = layout::Slot::of(key.id(), name.value_or(""));
   const std::string entry_name =
       name ? layout::slot_name(layout::kListingKind, id, slot) : layout::tombstone_name(id, slot.publisher);

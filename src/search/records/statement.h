@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -27,20 +28,45 @@ struct NewListing {
   // The record's geometry was copied from the stored one, and is no correction of it.
   bool keeps_geometry = false;
   bool unless_removed = false;
+  std::optional<Rank> unless_removed_after;
   // The write deletes the shared thumbnail.
   bool frees_shared_thumbnail = false;
   // Tombstones for whoever finishes the publish to send, since no other peer could sign them.
   dht::Batch replaces;
   // The texts that it only took over from those listings.
   Label::Texts inherited;
-  // Those that no write of this listing has given, whichever replacement took them over.
-  Label::Texts never_given;
   Turn turn;
+  // The latest claim, of all the replacements that led to it, whose turn found no live listing of the name.
+  dht::Version emptied_at = dht::Version::none;
   Edits edits;
   // Every range that its postings need has just taken a write, so the first holder's debt does not bar it.
   bool ranges_tried = false;
   // The writer has been told that a removal has overtaken it.
   bool known_to_be_ended = false;
+  // It would be the same if the listing that it amends had been removed.
+  bool keeps_nothing = false;
+  // It only renews that listing, whose replacement by the image with this key is being backed out of.
+  std::optional<dht::Key> spared_from;
+  // The slot's stored thumbnail is this one, and is not sent again.
+  bool leaves_thumbnail = false;
+};
+
+// What a removal knows of the listings that its tombstone ends.
+struct Reading {
+  // Those that it will take out of the catalogue.
+  std::set<layout::Tag> names;
+  // The versions of the unfinished replacements whose tombstones it has made harmless.
+  std::set<dht::Version> backed_out;
+};
+
+struct NewTombstone {
+  Stamp stamp = Stamp::none;
+  // Of the replacement whose coordinator sends it. It is then refused if it would miss.
+  dht::Version claim = dht::Version::none;
+  // It is refused if a listing of another rank is live.
+  std::optional<Rank> only_after;
+  // It is refused if it would end more than this.
+  std::optional<Reading> reading;
 };
 
 // Adds its thumbnail too. `record` must be sent in the same write.
@@ -48,7 +74,11 @@ void add_listing(dht::Batch& batch, const PublisherKey& key, const NewRecord& re
                  const NewListing& listing);
 // Covers the publisher's lower versions of the listing of that name, or without a name of all its listings.
 void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
-                   const std::optional<std::string>& name, Stamp stamp = Stamp::none);
+                   const std::optional<std::string>& name, const NewTombstone& tombstone);
+inline void add_tombstone(dht::Batch& batch, const PublisherKey& key, ImageId id, dht::Version version,
+                          const std::optional<std::string>& name, Stamp stamp = Stamp::none) {
+  add_tombstone(batch, key, id, version, name, NewTombstone{.stamp = stamp});
+}
 
 using EncodedEdits = google::protobuf::RepeatedField<uint64_t>;
 EncodedEdits encode_edits(const Edits& edits);

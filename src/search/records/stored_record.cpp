@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
 #include "search/records/statement.h"
 
@@ -9,36 +10,65 @@ namespace mosaic::search {
 
 namespace {
 
-StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tombstone, dht::Version fence) {
-  wire::Statement statement;
-  const bool has_text = !entry.value.empty() &&
-                        statement.ParseFromArray(entry.value.data(), static_cast<int>(entry.value.size())) &&
-                        !statement.removed();
-  StoredListing listing{.slot = slot, .version = entry.version, .has_text = has_text};
-  if (!has_text) {
-    return listing;
+// The tombstone that covers all of one publisher's listings.
+struct WideTombstone {
+  std::optional<layout::Tag> publisher;
+  dht::Version version = dht::Version::none;
+  Rank rank;
+  std::string portable_statement;
+
+  static WideTombstone of(const dht::Entry& entry, layout::Tag publisher) {
+    const wire::Statement statement = parse_statement(entry.value).value_or(wire::Statement());
+    return {publisher, entry.version, rank_of(statement, entry.version),
+            portable(statement, entry.version).SerializeAsString()};
   }
-  if (entry.version < tombstone) {
-    listing.version = tombstone;
-  } else if (entry.version < fence) {
+};
+
+void describe_live(wire::Statement statement, StoredListing& listing) {
+  listing.live = true;
+  listing.publisher = std::move(*statement.mutable_publisher());
+  listing.encoded_label = shown_label(statement);
+  listing.replaces = std::move(*statement.mutable_replaces());
+  listing.inherited = statement.inherited();
+  listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : listing.version;
+  listing.published = published_rank_of(statement, listing.version);
+  listing.withdrawal_stamp = Stamp{statement.withdrawal_stamp()};
+  listing.unless_removed = statement.unless_removed();
+  listing.keeps_nothing = statement.keeps_nothing();
+  if (statement.has_spared_from()) {
+    listing.spared_from = dht::Key{statement.spared_from()};
+  }
+  listing.emptied_at = dht::Version{statement.emptied_at()};
+  listing.edits = parse_edits(statement.edited_at());
+  listing.turn = {dht::Version{statement.claim()}, statement.left_out(), statement.brought_thumbnail(),
+                  statement.brought_detail()};
+  if (statement.withdrawn_by_merge()) {
+    listing.thumbnail = layout::tag_of("");
+  } else if (statement.has_thumbnail()) {
+    listing.thumbnail = layout::Tag{statement.thumbnail()};
+  }
+}
+
+StoredListing judge(const dht::Entry& entry, layout::Slot slot, const WideTombstone& tombstone, dht::Version fence) {
+  std::optional<wire::Statement> statement = parse_statement(entry.value);
+  StoredListing listing{
+      .slot = slot, .version = entry.version, .rank = tombstone.rank, .has_text = statement && !statement->removed()};
+  if (statement && statement->removed()) {
+    const Rank own = rank_of(*statement, entry.version);
+    listing.rank = std::max(own, tombstone.rank);
+    listing.replaced = counts_as_replaced(own);
+    listing.statement = entry.value;
+  } else if (listing.has_text ? entry.version < tombstone.version : entry.version <= tombstone.version) {
+    // Clean-up has left an empty entry at the version that ended the listing.
+    listing.version = listing.has_text ? tombstone.version : entry.version;
+    listing.statement = tombstone.portable_statement;
+    listing.ended_with_all = true;
+  } else if (listing.has_text && entry.version < fence) {
     listing.version = fence;
-  } else {
-    listing.live = true;
-    listing.publisher = std::move(*statement.mutable_publisher());
-    listing.encoded_label = shown_label(statement);
-    listing.replaces = std::move(*statement.mutable_replaces());
-    listing.inherited = statement.inherited();
-    listing.never_given = statement.never_given();
-    listing.origin = statement.origin() != 0 ? dht::Version{statement.origin()} : entry.version;
-    listing.unless_removed = statement.unless_removed();
-    listing.edits = parse_edits(statement.edited_at());
-    listing.turn = {dht::Version{statement.claim()}, statement.left_out(), statement.brought_thumbnail(),
-                    statement.brought_detail()};
-    if (statement.withdrawn_by_merge()) {
-      listing.thumbnail = layout::tag_of("");
-    } else if (statement.has_thumbnail()) {
-      listing.thumbnail = layout::Tag{statement.thumbnail()};
-    }
+  } else if (listing.has_text) {
+    listing.rank = rank_of(*statement, entry.version);
+    listing.statement = entry.value;
+    describe_live(std::move(*statement), listing);
   }
   return listing;
 }
@@ -46,8 +76,9 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, dht::Version tom
 }  // namespace
 
 void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id) const {
-  layout::add_catalogue_entry(batch, id, slot, version,
-                              live ? std::optional<std::string_view>(encoded_label) : std::nullopt);
+  const std::string name =
+      ended_with_all ? layout::tombstone_name(id, slot.publisher) : layout::slot_name(layout::kListingKind, id, slot);
+  search::add_to_catalogue(batch, slot, {id.key, name, version, statement});
 }
 
 StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
@@ -58,16 +89,16 @@ StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
     record.body_version = summary->version;
   }
 
-  std::optional<layout::Tag> last_remover;
-  dht::Version last_tombstone{};
+  WideTombstone tombstone;
   store.scan_prefix(id.key, layout::part_name(layout::kListingKind, id), [&](const dht::Entry& entry) {
     const std::optional<layout::ParsedName> name = layout::parse_name(entry);
     if (name && name->name) {
-      const dht::Version tombstone = name->publisher == last_remover ? last_tombstone : dht::Version::none;
+      if (name->publisher != tombstone.publisher) {
+        tombstone = {};
+      }
       record.listings.push_back(judge(entry, {*name->publisher, *name->name}, tombstone, record.fence));
-    } else if (name) {
-      last_remover = name->publisher;
-      last_tombstone = entry.version;
+    } else if (name && name->publisher) {
+      tombstone = WideTombstone::of(entry, *name->publisher);
       record.removed_at = std::max(record.removed_at, entry.version);
     }
     return true;
@@ -79,6 +110,27 @@ bool StoredRecord::has_live_listing() const { return std::ranges::any_of(listing
 
 bool StoredRecord::is_done(storage::DiskStore& store, const StoredListing& listing) const {
   return store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, listing.slot)) >= listing.version;
+}
+
+bool StoredRecord::owes_tombstones(storage::DiskStore& store, const StoredListing& listing) const {
+  return !listing.replaces.empty() && !is_done(store, listing);
+}
+
+OwnListing StoredRecord::as_own(storage::DiskStore& store, const StoredListing& listing) const {
+  return {.label = layout::parse_label(listing.encoded_label).value_or(Label()),
+          .version = listing.version,
+          .rank = listing.rank,
+          .done = is_done(store, listing),
+          .has_thumbnail =
+              listing.thumbnail ? listing.thumbnail != layout::tag_of("") : !read_thumbnail(store, listing).empty(),
+          .replaces = dht::Batch::parse(listing.replaces).value_or(dht::Batch()),
+          .inherited = listing.inherited,
+          .origin = listing.origin,
+          .published = listing.published,
+          .withdrawal_stamp = listing.withdrawal_stamp,
+          .turn = listing.turn,
+          .emptied_at = listing.emptied_at,
+          .edits = listing.edits};
 }
 
 std::vector<StoredListing> StoredRecord::unsettled_listings(storage::DiskStore& store) const {
@@ -137,6 +189,12 @@ bool StoredRecord::has_unused_shared_thumbnail(storage::DiskStore& store) const 
       store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
   return stored && !stored->value.empty() &&
          std::ranges::none_of(listings, [&](const StoredListing& any) { return shows_shared_thumbnail(store, any); });
+}
+
+std::optional<Rank> rank_of_removal(storage::DiskStore& store, ImageId id, layout::Tag publisher) {
+  const std::optional<storage::StoredValue> stored = store.get(id.key, layout::tombstone_name(id, publisher));
+  const std::optional<wire::Statement> statement = stored ? parse_statement(stored->value) : std::nullopt;
+  return statement ? std::optional(rank_of(*statement, stored->version)) : std::nullopt;
 }
 
 bool is_still_live(storage::DiskStore& store, ImageId id, const StoredListing& listing) {

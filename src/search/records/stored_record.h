@@ -16,6 +16,14 @@ struct StoredListing {
   layout::Slot slot;
   // While it is live, its own. Otherwise that of the tombstone or fence that ended it.
   dht::Version version{};
+  // Its own, or that of the highest tombstone that covers it. The fence has none.
+  Rank rank;
+  // The signed listing, or the tombstone that ended it, as it may be stored at `version`. Empty if the fence did.
+  std::string statement;
+  // That tombstone covers all of the publisher's names.
+  bool ended_with_all = false;
+  // The slot has a tombstone of its own, which `counts_as_replaced`.
+  bool replaced = false;
   bool live = false;
   // A listing that is not live may still have its text on the disk.
   bool has_text = false;
@@ -27,11 +35,16 @@ struct StoredListing {
   std::string replaces;
   // The texts that it only took over from those.
   Label::Texts inherited;
-  Label::Texts never_given;
   // The version at which it was first published, before any amendment.
   dht::Version origin{};
+  // The rest is as in NewListing.
+  Rank published;
+  Stamp withdrawal_stamp = Stamp::none;
   bool unless_removed = false;
+  bool keeps_nothing = false;
+  std::optional<dht::Key> spared_from;
   Turn turn;
+  dht::Version emptied_at = dht::Version::none;
   Edits edits;
 
   void add_to_catalogue(dht::Batch& batch, ImageId id) const;
@@ -61,6 +74,10 @@ struct StoredRecord {
   static StoredRecord read(storage::DiskStore& store, ImageId id);
   bool has_live_listing() const;
   bool is_done(storage::DiskStore& store, const StoredListing& listing) const;
+  // It is the live listing of a replacement whose tombstones may not have been sent.
+  bool owes_tombstones(storage::DiskStore& store, const StoredListing& listing) const;
+  // REQUIRES: it is live.
+  OwnListing as_own(storage::DiskStore& store, const StoredListing& listing) const;
   // Those whose postings or catalogue entry may not reflect them yet.
   std::vector<StoredListing> unsettled_listings(storage::DiskStore& store) const;
   // As its own publish sent it, even if the summary is another's. Nothing unless both are there, and above the fence.
@@ -74,6 +91,9 @@ struct StoredRecord {
   // It is stored, and no listing shows it.
   bool has_unused_shared_thumbnail(storage::DiskStore& store) const;
 };
+
+// Of the tombstone that covers all of the publisher's listings, if there is one.
+std::optional<Rank> rank_of_removal(storage::DiskStore& store, ImageId id, layout::Tag publisher);
 
 // Whether a listing that was read as live has been neither ended nor overwritten since. It never touches the disk.
 bool is_still_live(storage::DiskStore& store, ImageId id, const StoredListing& listing);

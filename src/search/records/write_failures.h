@@ -5,10 +5,14 @@
 
 #include <string_view>
 
-#include "dht/flow/admission.h"
+#include "dht/dht.h"
 #include "search/outcome.h"
 
 namespace mosaic::search {
+
+inline bool is_saved(const dht::WriteResult& result) {
+  return result.status == dht::WriteResult::Status::saved && result.refusals.empty();
+}
 
 inline Failure refusal(const dht::Ticket& ticket) { return {Failure::Kind::busy, std::string(ticket.reason())}; }
 

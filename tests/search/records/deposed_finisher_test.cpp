@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -93,13 +91,13 @@ class DeposedFinisher : public testing::Test {
   std::vector<std::string> sent_to_old_holder;
 };
 
-TEST_F(DeposedFinisher, BeginsNoTombstoneWithoutItsLease) {
+TEST_F(DeposedFinisher, ATombstoneThatItBeginsOnWakingEndsNothing) {
   ASSERT_NO_FATAL_FAILURE(pause_finisher_and_back_out());
   resume_finisher();
   EXPECT_TRUE(is_old_live());
 }
 
-TEST_F(DeposedFinisher, ResendsNoTombstoneWithoutItsLease) {
+TEST_F(DeposedFinisher, ATombstoneThatItResendsOnWakingEndsNothing) {
   ASSERT_NO_FATAL_FAILURE(lose_first_tombstone());
   ASSERT_NO_FATAL_FAILURE(pause_finisher_and_back_out());
   resume_finisher();
@@ -123,8 +121,7 @@ TEST_F(DeposedFinisher, ATombstoneThatTheLineHeldBackEndsNothing) {
     world.fabric().send(address_of(finisher), address_of(old_holder), datagram);
   }
   world.run_for(1s);
-  // An open bug: journal/bugs/late-tombstone-undoes-a-backing-out.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_old_live()), "is_old_live()");
+  EXPECT_TRUE(is_old_live());
 }
 
 }  // namespace

@@ -277,9 +277,8 @@ TEST(TidyingOverALongerPath, OfImagesThatReturnAtOnceRefusesNoPublish) {
 TEST(TidyingBesideALostRange, RefusesOnlyThePublishesThatNeedIt) {
   RecordNetwork network{1, 40};
   const auto catalogue_holders = [&](ImageId id) {
-    dht::Batch entry;
-    layout::add_catalogue_entry(entry, id, layout::Slot::of(network.node(kOurs).publisher().id(), ""), {}, {});
-    return network.holders_of({.key = (*entry.begin()).key});
+    const auto slot = layout::Slot::of(network.node(kOurs).publisher().id(), "");
+    return network.holders_of({.key = layout::catalogue_key(id, slot)});
   };
   const auto are_apart = [](const std::vector<size_t>& some, const std::vector<size_t>& others) {
     return std::ranges::find_first_of(some, others) == some.end();

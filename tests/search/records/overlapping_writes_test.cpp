@@ -41,6 +41,33 @@ class OverlappingWrites : public testing::Test {
   Write replacing(const vision::Features& image, const ListingEdit& edit) {
     return [=, this](size_t peer) { return succeeds(at(peer).replace(image, edit, soon(peer))); };
   }
+  // Its client gives up if an edit of the old listing comes too late to be taken over at the first try. That counts as
+  // success. Every other such replacement is then finished by a holder.
+  Write replacing_once(const vision::Features& image, const ListingEdit& edit) {
+    return [=, this](size_t peer) { return replace_once(peer, image, edit); };
+  }
+  Task<bool> replace_once(size_t peer, vision::Features rescan, ListingEdit edit) {
+    const auto is_awaited = [this, rescanned = id_of(rescan)] { return !has_missed_an_edit(rescanned); };
+    const bool acknowledged = co_await succeeds(at(peer).replace(rescan, edit, {soon(peer), is_awaited}));
+    if (acknowledged || is_awaited()) {
+      co_return acknowledged;
+    }
+    co_await Sleep(world.clock(), ++given_up_ % 2 == 0 ? RecordNetwork::kTidyTime : 0s);
+    co_return true;
+  }
+  bool has_missed_an_edit(ImageId rescanned) {
+    const auto listings_of = [this](ImageId of) { return network.stored_at(network.holders_of(of)[0], of).listings; };
+    const StoredListing old = listings_of(id).at(0);
+    for (const StoredListing& heir : listings_of(rescanned)) {
+      const dht::Batch tombstones = *dht::Batch::parse(heir.replaces);
+      for (const dht::Entry& tombstone : tombstones) {
+        if (tombstone.key == id.key && old.live && old.version > tombstone.version) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
   Write editing(const ListingEdit& edit) {
     return [=, this](size_t peer) { return succeeds(at(peer).amend(id, edit, soon(peer))); };
   }
@@ -114,6 +141,7 @@ class OverlappingWrites : public testing::Test {
 
  private:
   uint32_t images_ = 0;
+  size_t given_up_ = 0;
 };
 
 TEST_F(OverlappingWrites, NoEditUndoesARemoval) {
@@ -149,6 +177,23 @@ TEST_F(OverlappingWrites, AReplacementLosesNoAcknowledgedEdit) {
   });
 }
 
+TEST_F(OverlappingWrites, NoEditOutlivesAnAcknowledgedReplacement) {
+  size_t taken_over = 0;
+  for_every_overlap([&](const Race& race) {
+    const vision::Features rescan = new_image();
+    const Write replace = [&](size_t peer) {
+      return replaces_one(at(peer).replace(rescan, {.name = name, .rights = "new"}, soon(peer)));
+    };
+    const Acknowledged both = race(replace, editing({.name = name, .title = "corrected"}));
+    EXPECT_TRUE(both.first);
+    taken_over += both.second ? 1 : 0;
+    const Label expected{.name = name, .title = both.second ? "corrected" : "old", .rights = "new"};
+    EXPECT_EQ(labels_of({id_of(rescan)}), std::vector{expected});
+    EXPECT_FALSE(network.read(id).live());
+  });
+  EXPECT_GT(taken_over, 0);
+}
+
 TEST_F(OverlappingWrites, TheNextReplacementKeepsAnEditThatOutlivedTheFirst) {
   for (const bool repeats : {true, false}) {
     for (const std::string title : {"corrected", ""}) {
@@ -156,7 +201,7 @@ TEST_F(OverlappingWrites, TheNextReplacementKeepsAnEditThatOutlivedTheFirst) {
       for_every_overlap([&](const Race& race) {
         const vision::Features rescan = new_image();
         const Acknowledged both =
-            race(replacing(rescan, {.name = name, .rights = "new"}), editing({.name = name, .title = title}));
+            race(replacing_once(rescan, {.name = name, .rights = "new"}), editing({.name = name, .title = title}));
         outlived += network.read(id).live() ? 1 : 0;
         const vision::Features last = repeats ? rescan : new_image();
         ASSERT_TRUE(both.first && network.replace(kNear, last, {.name = name}));
@@ -174,7 +219,7 @@ TEST_F(OverlappingWrites, TheNextReplacementKeepsTheNewListingsTextsIfThoseAreAl
     for_every_overlap([&](const Race& race) {
       const vision::Features rescan = new_image();
       const ListingEdit texts{.name = name, .title = "new", .url = "", .rights = ""};
-      ASSERT_TRUE(race(replacing(rescan, sets_them_later ? ListingEdit{.name = name} : texts),
+      ASSERT_TRUE(race(replacing_once(rescan, sets_them_later ? ListingEdit{.name = name} : texts),
                        editing({.name = name, .url = "edited"}))
                       .first);
       outlived += network.read(id).live() ? 1 : 0;
@@ -216,9 +261,9 @@ TEST_F(OverlappingWrites, ARepeatedReplacementTakesOverOnlyWhatWasEdited) {
     ASSERT_TRUE(network.publish(kNear, image, {.name = name, .rights = "", .withdraws_thumbnail = true}));
     ASSERT_TRUE(network.publish(kNear, new_image(), {.name = name, .title = "final", .url = "url", .rights = "CC0"}));
     const vision::Features rescan = new_image();
-    ASSERT_TRUE(
-        race(replacing(rescan, {.name = name, .withdraws_thumbnail = false}), editing({.name = name, .url = "edited"}))
-            .first);
+    ASSERT_TRUE(race(replacing_once(rescan, {.name = name, .withdraws_thumbnail = false}),
+                     editing({.name = name, .url = "edited"}))
+                    .first);
     const bool outlives = network.read(id).live();
     outlived += outlives ? 1 : 0;
     ASSERT_TRUE(network.replace(kNear, rescan, {.name = name}));
@@ -232,8 +277,8 @@ TEST_F(OverlappingWrites, AListingThatOutlivedItsReplacementStaysTheOlderThoughI
   size_t outlived = 0;
   for_every_overlap([&](const Race& race) {
     const vision::Features second = new_image();
-    const Acknowledged both =
-        race(replacing(second, {.name = name, .title = "new", .rights = ""}), editing({.name = name, .url = "edited"}));
+    const Acknowledged both = race(replacing_once(second, {.name = name, .title = "new", .rights = ""}),
+                                   editing({.name = name, .url = "edited"}));
     outlived += network.read(id).live() ? 1 : 0;
     const std::set<ImageId> only{id_of(second)};
     ASSERT_TRUE(both.first && world.run(at(kNear).replace(new_image(), {.name = name}, soon(kNear), only)));
@@ -248,7 +293,7 @@ TEST_F(OverlappingWrites, AListingThatOutlivedItsReplacementStaysTheOlderThoughI
 TEST_F(OverlappingWrites, ARepeatedReplacementKeepsTheEditsOfBothListings) {
   for_every_overlap([&](const Race& race) {
     const vision::Features rescan = new_image();
-    const Acknowledged both = race(replacing(rescan, {.name = name}), editing({.name = name, .title = "new"}));
+    const Acknowledged both = race(replacing_once(rescan, {.name = name}), editing({.name = name, .title = "new"}));
     world.run_for(5s);
     const ImageId old_scan = std::exchange(id, id_of(rescan));
     ASSERT_TRUE(world.run(editing({.name = name, .rights = "new"})(kNear)));
@@ -326,7 +371,7 @@ TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalStandsInForNoReplacement
   });
 }
 
-TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement) {
+TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalUndoesNoAcknowledgedReplacement) {
   size_t undone = 0;
   for_every_overlap([&](const Race& race) {
     const vision::Features rescan = new_image();
@@ -334,9 +379,7 @@ TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedR
         race(replacing(rescan, {.name = name}), replacing(image, {.name = name, .unless_removed = true}));
     undone += acknowledged.first && !network.read(id_of(rescan)).live() ? 1 : 0;
   });
-  if (undone > 0) {
-    GTEST_SKIP() << "open bug: careful-republish-undoes-a-racing-replacement, in " << undone << " overlaps";
-  }
+  EXPECT_EQ(undone, 0);
 }
 
 TEST_F(OverlappingWrites, ARepublishThatMayUndoNoRemovalBacksOutOfAnUnfinishedReplacement) {

@@ -94,9 +94,18 @@ TEST_F(RemovalByName, FindsNothingOnceARemovalByIdThatWasBusyHasBeenRepeated) {
 TEST_F(RemovalByName, ARemovalByIdLeavesSettledCatalogueEntriesAlone) {
   const ImageId id = *network.publish(kOurs, made_up_image(1), {.name = "a"});
   ASSERT_TRUE(network.remove(kOurs, id));
-  EXPECT_EQ(network.read(id, RecordQuery::Extra::ended_slots).ended_slots.size(), 1);
+  const auto version_after_a_repeat = [&] {
+    EXPECT_TRUE(network.remove(kOurs, id));
+    Node& node = network.node(kOurs);
+    const CatalogueQuery query{
+        .publisher = node.publisher().id(), .name = "a", .items = CatalogueQuery::Items::removals};
+    return world.run(node.catalogues().list(query, network.in(10s, kOurs)))->items.at(0).version;
+  };
+  const dht::Version unsettled = version_after_a_repeat();
+  const dht::Version settled = version_after_a_repeat();
+  EXPECT_GT(settled, unsettled);
   world.run_for(RecordNetwork::kTidyTime);
-  EXPECT_TRUE(network.read(id, RecordQuery::Extra::ended_slots).ended_slots.empty());
+  EXPECT_EQ(version_after_a_repeat(), settled);
 }
 
 Task<> keep_publishing(RecordNetwork* network, size_t peer) {

@@ -1,4 +1,5 @@
 // Orders of events that would break a promise about listings and removal, were it not for one rule each.
+#include "search/records/catalogue_entry.h"
 #include "search/records/guard.h"
 #include "search/records/new_record.h"
 #include "search/records/statement.h"
@@ -129,8 +130,10 @@ class RemovalOfALateListing : public RemovalRaces {
 
     // The publish goes on, as it would once the other holders had its listing.
     dht::Batch entry;
-    layout::add_catalogue_entry(entry, id, layout::Slot::of(PublisherKey(RecordNetwork::kOurKey).id(), "late"), version,
-                                layout::encode_label({.name = "late"}));
+    dht::Batch listing;
+    const PublisherKey key(RecordNetwork::kOurKey);
+    add_listing(listing, key, NewRecord::of(image), version, {.label = {.name = "late"}});
+    add_to_catalogue(entry, layout::Slot::of(key.id(), "late"), *listing.begin());
     const dht::WriteResult result =
         world.run(network.node(kOurs).dht().write(entry, {.deadline = network.in(10s, kOurs)}));
     ASSERT_EQ(result.status, dht::WriteResult::Status::saved);
@@ -142,10 +145,9 @@ TEST_F(RemovalOfALateListing, TakesItOutOfTheCatalogue) {
   EXPECT_TRUE(network.list(kOurs).empty());
 }
 
-TEST_F(RemovalOfALateListing, WouldDoSoIfTheFirstHoldersAnswerIsLate) {
+TEST_F(RemovalOfALateListing, DoesSoIfTheFirstHoldersAnswerIsLate) {
   ASSERT_NO_FATAL_FAILURE(race(2s));
-  ASSERT_FALSE(network.list(kOurs).empty()) << "it is fixed, so expect that";
-  GTEST_SKIP() << "open bug: catalogue-lists-a-removed-image";
+  EXPECT_TRUE(network.list(kOurs).empty());
 }
 
 TEST_F(RemovalRaces, ARemovalThatReachedOneHolderLosesToALaterPublish) {

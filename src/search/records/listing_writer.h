@@ -1,0 +1,36 @@
+// One try to save a listing in its record: taking a version, saving the intent, and sending it.
+#pragma once
+
+#include "dht/dht.h"
+#include "search/records/publish_job.h"
+
+namespace mosaic::search {
+
+class ListingWriter {
+ public:
+  enum class Renewal : uint8_t { saved, not_live, failed };
+
+  ListingWriter(Clock& clock, dht::Dht& dht, Names& names, const PublisherKey& key)
+      : clock_(clock), dht_(dht), names_(names), key_(key) {}
+
+  // A version under which the listing may be sent. The job learns of the live listing on the way.
+  Task<Outcome<dht::Version>> announce(PublishJob* job);
+  // Sends the listing and its record, and meets the objections that need no new version.
+  Task<dht::WriteResult> send(PublishJob* job, dht::Version version);
+  // Saves the live listing again, unchanged, so that every tombstone that the image `rival` carries for it is too low
+  // for good. It sends no body, thumbnail or postings, so full stores take it unless its texts are long.
+  Task<Renewal> renew(ImageId id, std::string name, ImageId rival, WriteLimit limit);
+
+ private:
+  // Sets the job's stamp and catalogue entry too.
+  dht::Batch sign(PublishJob& job, dht::Version version) const;
+  // For the listing to carry, in case this peer fails.
+  dht::Batch tombstones_of(const PublishJob& job) const;
+
+  Clock& clock_;
+  dht::Dht& dht_;
+  Names& names_;
+  const PublisherKey& key_;
+};
+
+}  // namespace mosaic::search

@@ -1,0 +1,46 @@
+#include "search/records/own_listing.h"
+
+#include "search/records/statement.h"
+
+namespace mosaic::search {
+
+wire::OwnListing encode_own_listing(const OwnListing& listing) {
+  wire::OwnListing encoded;
+  encoded.set_version(static_cast<uint64_t>(listing.version));
+  *encoded.mutable_rank() = encode_rank(listing.rank);
+  encoded.set_done(listing.done);
+  encoded.set_has_thumbnail(listing.has_thumbnail);
+  encoded.set_replaces(listing.replaces.bytes());
+  encoded.set_inherited(static_cast<uint32_t>(listing.inherited.to_ulong()));
+  encoded.set_origin(static_cast<uint64_t>(listing.origin));
+  if (listing.published != Rank()) {
+    *encoded.mutable_published() = encode_rank(listing.published);
+  }
+  encoded.set_withdrawal_stamp(static_cast<uint64_t>(listing.withdrawal_stamp));
+  encoded.set_claim(static_cast<uint64_t>(listing.turn.claim));
+  encoded.set_left_out(static_cast<uint32_t>(listing.turn.left_out.to_ulong()));
+  encoded.set_brought_thumbnail(listing.turn.brought_thumbnail);
+  encoded.set_brought_detail(listing.turn.brought_detail);
+  encoded.set_emptied_at(static_cast<uint64_t>(listing.emptied_at));
+  *encoded.mutable_edited_at() = encode_edits(listing.edits);
+  return encoded;
+}
+
+OwnListing parse_own_listing(const wire::OwnListing& encoded, Label label) {
+  return {.label = std::move(label),
+          .version = dht::Version{encoded.version()},
+          .rank = parse_rank(encoded.rank()),
+          .done = encoded.done(),
+          .has_thumbnail = encoded.has_thumbnail(),
+          .replaces = dht::Batch::parse(encoded.replaces()).value_or(dht::Batch()),
+          .inherited = encoded.inherited(),
+          .origin = dht::Version{encoded.origin()},
+          .published = parse_rank(encoded.published()),
+          .withdrawal_stamp = Stamp{encoded.withdrawal_stamp()},
+          .turn = {dht::Version{encoded.claim()}, encoded.left_out(), encoded.brought_thumbnail(),
+                   encoded.brought_detail()},
+          .emptied_at = dht::Version{encoded.emptied_at()},
+          .edits = parse_edits(encoded.edited_at())};
+}
+
+}  // namespace mosaic::search

@@ -1,0 +1,167 @@
+#include "search/records/publish_job.h"
+
+#include <fmt/format.h>
+
+namespace mosaic::search {
+
+namespace {
+
+// A first holder may have been replaced without knowing, so only a read proves that a listing is gone.
+Failure just_removed() { return {Failure::Kind::busy, "the listing seems to have just been removed; try again"}; }
+
+bool needs_live_listing(const PublishJob& job) {
+  return job.purpose == PublishJob::Purpose::amend || job.purpose == PublishJob::Purpose::renew;
+}
+
+Label own_label(const PublishJob& job) {
+  return job.legacy.is_replaced(job.record.id, job.stored.version) ? Label() : job.stored.label;
+}
+
+Label::Texts inherited(const PublishJob& job) {
+  if (job.replaced.versions.empty()) {
+    return job.stored.inherited & job.edit.left_out();
+  }
+  return (own_label(job).empty_texts() | (job.legacy.heir_caught_up ? job.stored.inherited : Label::Texts())) &
+         job.edit.left_out();
+}
+
+dht::Version emptied_at(const PublishJob& job) {
+  const bool found_none = !job.only && job.legacy.live.empty() && job.stored.version == dht::Version::none;
+  return found_none ? job.claim : std::max(job.legacy.emptied_at, job.stored.emptied_at);
+}
+
+Edits edits(const PublishJob& job, const Label& now, dht::Version version) {
+  if (job.stored.version == dht::Version::none) {
+    return {};
+  }
+  const Label& before = job.stored.label;
+  Edits edits = job.stored.edits;
+  for (size_t i = 0; i < Label::kTexts.size(); ++i) {
+    if (const auto text = Label::kTexts.at(i); !job.edit.left_out()[i] || now.*text != before.*text) {
+      edits.texts.at(i) = version;
+    }
+  }
+  if (job.edit.withdraws_thumbnail || now.thumbnail_withdrawn != before.thumbnail_withdrawn) {
+    edits.withdrawal = version;
+  }
+  return edits;
+}
+
+}  // namespace
+
+bool PublishJob::can_stand_in() const {
+  return !only && !(edit.unless_removed && (was_listed || stored.version != dht::Version::none));
+}
+
+bool PublishJob::leaves_no_trace_on(const Winner& winner) const {
+  const Label& label = winner.listing.label;
+  Label handed_on = label;
+  handed_on.copy_from(edit.applied_to(label), winner.listing.turn.left_out);
+  // Of the same image, a later publish keeps what it does not bring.
+  const bool adds_to_image =
+      winner.id == record.id &&
+      (brought_detail > winner.listing.turn.brought_detail ||
+       (!record.thumbnail.empty() && !winner.listing.turn.brought_thumbnail && !label.thumbnail_withdrawn));
+  return !adds_to_image && handed_on == label &&
+         edit.withdraws_thumbnail.value_or(label.thumbnail_withdrawn) == label.thumbnail_withdrawn;
+}
+
+Label PublishJob::label() const {
+  Label before = own_label(*this);
+  if (legacy.heir_caught_up) {
+    before.copy_from(*legacy.heir_caught_up, stored.inherited);
+  }
+  before.fill_from(legacy.label);
+  return edit.applied_to(before);
+}
+
+dht::Batch PublishJob::owed_tombstones() const { return stored.done ? dht::Batch() : stored.replaces; }
+
+dht::Batch PublishJob::kept_tombstones() const {
+  return replaced.versions.empty() ? stored.replaces : owed_tombstones();
+}
+
+NewListing PublishJob::listing(dht::Version version) const {
+  const Label now = label();
+  const Edits edited = edits(*this, now, version);
+  const bool is_new = stored.version == dht::Version::none;
+  const bool would_revive = is_new || !(needs_live_listing(*this) || edit.unless_removed);
+  const bool keeps_thumbnail = !now.thumbnail_withdrawn && record.thumbnail.empty() && !stored_thumbnail.bytes.empty();
+  const std::string brought_thumbnail = now.thumbnail_withdrawn ? "" : record.thumbnail;
+  return {.label = now,
+          .thumbnail = keeps_thumbnail ? stored_thumbnail.bytes : brought_thumbnail,
+          .stamp = stamp,
+          .published = would_revive ? std::nullopt : std::optional(stored.published),
+          .withdrawal_stamp = is_new || edited.withdrawal == version ? stamp : stored.withdrawal_stamp,
+          .amends = stored.version,
+          .origin = stored.origin,
+          .keeps_geometry = keeps_geometry,
+          .unless_removed = edit.unless_removed,
+          .unless_removed_after = edit.unless_removed_after,
+          .frees_shared_thumbnail = stored_thumbnail.frees_shared,
+          .inherited = inherited(*this),
+          .turn = turn,
+          .emptied_at = emptied_at(*this),
+          .edits = edited,
+          .ranges_tried = ranges_tried,
+          .known_to_be_ended = !ended_by.empty(),
+          .keeps_nothing = !is_new && would_revive && !keeps_thumbnail && now == edit.applied_to({}),
+          .spared_from = spared_from,
+          .leaves_thumbnail = purpose == Purpose::renew && !stored_thumbnail.is_shared};
+}
+
+std::optional<Failure> PublishJob::meet(Objection objection) {
+  switch (objection.kind) {
+    case Objection::Kind::below_fence:
+    case Objection::Kind::geometry_overtaken:
+    case Objection::Kind::sealed:
+    // Later writes have outdated the tombstone that it sent along.
+    case Objection::Kind::edited_since:
+    case Objection::Kind::unread:
+    case Objection::Kind::stamp_too_low:
+      return std::nullopt;
+    case Objection::Kind::removed:
+      return just_removed();
+    case Objection::Kind::listing_differs:
+      stored = std::move(objection.listing);
+      stored_thumbnail = std::move(objection.thumbnail);
+      if (needs_live_listing(*this) && stored.version == dht::Version::none) {
+        return just_removed();
+      }
+      return std::nullopt;
+    case Objection::Kind::filing_stays:
+      record.filing = std::move(objection.filing);
+      return std::nullopt;
+    case Objection::Kind::geometry_stays:
+      if (objection.geometry.summary.descriptor_count != record.body.codes.size() ||
+          objection.geometry.summary.keypoint_count != objection.geometry.keypoints.size()) {
+        break;
+      }
+      keeps_geometry = true;
+      record.summary = objection.geometry.summary;
+      record.body.keypoints = std::move(objection.geometry.keypoints);
+      record.body.insets = std::move(objection.geometry.insets);
+      return std::nullopt;
+    case Objection::Kind::in_debt:
+    case Objection::Kind::in_lasting_debt:
+      return Failure{Failure::Kind::busy,
+                     "the network has yet to finish earlier publishes; try again later, and if that keeps failing, "
+                     "see whether peers are down or their disks are full"};
+    case Objection::Kind::key_taken:
+      return bad_request(
+          "by a rare chance, another image's id begins with the same 16 digits, and the index cannot hold both; "
+          "publish a slightly different copy, such as one that was saved again or has one descriptor fewer");
+    case Objection::Kind::key_not_free_yet:
+      return Failure{Failure::Kind::busy, "a removed image with a similar id has yet to be cleaned up; try again"};
+    case Objection::Kind::too_many_listings:
+      return Failure{Failure::Kind::too_large,
+                     fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",
+                                 kMaxListingBytesPerImage)};
+    case Objection::Kind::bad_signature:
+    case Objection::Kind::ended:
+      break;
+  }
+  return Failure{Failure::Kind::forbidden, "the record's holder refused the listing; do all peers run one version?"};
+}
+
+}  // namespace mosaic::search

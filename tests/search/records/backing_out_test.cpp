@@ -1,0 +1,73 @@
+// A replacement fails, and its user removes the new image. If the old one is listed then, it stays.
+#include "search/records/names.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+
+class BackingOut : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network.publish(0, old, {.name = "a", .title = "kept"}));
+    world.run_for(RecordNetwork::kTidyTime);
+    world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
+      return simulated::Link{.delay = from == far ? 300ms : 1ms};
+    });
+    replacing.spawn([](Task<Outcome<Published>> write, std::optional<bool>* result) -> Task<> {
+      *result = static_cast<bool>(co_await write);
+    }(network.node(kOurs).publisher().replace(rescan, {.name = "a"}, network.in(10s, kOurs)), &acknowledged));
+    ASSERT_TRUE(world.run_until([&] { return stored(rescan).has_live_listing(); }));
+    late_tombstones = *dht::Batch::parse(stored(rescan).listings.at(0).replaces);
+  }
+
+  StoredRecord stored(const vision::Features& image) {
+    return network.stored_at(network.holders_of(id_of(image))[0], id_of(image));
+  }
+
+  void expect_the_old_image_to_stay_whole() {
+    world.run(save_tombstones(&network.node(0).dht(), late_tombstones, {.deadline = network.in(10s, 0)}));
+    world.run_for(RecordNetwork::kTidyTime);
+    const Record record = network.read(id_of(old), RecordQuery::Extra::thumbnail);
+    ASSERT_TRUE(record.live());
+    EXPECT_EQ(record.listings[0].label.title, "kept");
+    EXPECT_EQ(record.thumbnail, old.thumbnail);
+    EXPECT_EQ(network.fewest_copies(record.id), 4);
+    ASSERT_EQ(network.list(0).size(), 1);
+    EXPECT_EQ(network.list(0)[0].id, record.id);
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const vision::Features old = with_keypoints(made_up_image(1));
+  const vision::Features rescan = made_up_image(2);
+  dht::Batch late_tombstones;
+  std::optional<bool> acknowledged;
+  TaskScope replacing;
+};
+
+TEST_F(BackingOut, ByIdKeepsTheOldImage) {
+  replacing.cancel_all();
+  ASSERT_TRUE(network.remove(0, id_of(rescan)));
+  EXPECT_TRUE(stored(old).unsettled_listings(network.node(network.holders_of(id_of(old))[0]).store()).empty());
+  expect_the_old_image_to_stay_whole();
+}
+
+TEST_F(BackingOut, ByIdAndNameKeepsItOpenToTheNextReplacement) {
+  replacing.cancel_all();
+  ASSERT_TRUE(network.remove(0, id_of(rescan), "a"));
+  expect_the_old_image_to_stay_whole();
+  EXPECT_EQ(network.replace(0, rescan, {.name = "a"})->label.title, "kept");
+  EXPECT_FALSE(network.read(id_of(old)).live());
+}
+
+TEST_F(BackingOut, FailsAReplacementThatIsStillUnderWay) {
+  ASSERT_TRUE(network.remove(0, id_of(rescan)));
+  ASSERT_TRUE(world.run_until([&] { return acknowledged.has_value(); }));
+  EXPECT_FALSE(*acknowledged);
+  expect_the_old_image_to_stay_whole();
+}
+
+}  // namespace
+}  // namespace mosaic::search
