@@ -4,6 +4,8 @@ import http.client
 import os
 import signal
 import time
+from hashlib import blake2b
+from unittest.mock import ANY
 
 import pytest
 
@@ -62,12 +64,18 @@ def test_a_publisher_learns_what_it_has_listed_and_removed(api, descriptors):
 
     image_id = api.publish(descriptors, "name=a&title=t&thumbnail=false")
     texts = {"name": "a", "title": "t", "url": "", "rights": ""}
-    listing = texts | {"has_thumbnail": False, "thumbnail_withdrawn": True, "done": True}
+    listing = texts | {"has_thumbnail": False, "thumbnail_withdrawn": True, "done": True, "version": ANY}
     nothing_removed = {"id": image_id, "other_listings": 0, "removed": False, "any_name_removed": False}
-    assert mine() == nothing_removed | {"listings": [listing]}
+    assert mine() == nothing_removed | {"listings": [listing], "ended": []}
 
     api.call("DELETE", "/v1/listings", "name=a")
-    assert mine("name=a") == nothing_removed | {"listings": [], "any_name_removed": True, "name_removed": True}
+    ended = [{"name_tag": blake2b(b"a", digest_size=16).hexdigest()[:16], "version": ANY, "replaced": False}]
+    assert mine("name=a") == nothing_removed | {
+        "listings": [],
+        "ended": ended,
+        "any_name_removed": True,
+        "name_removed": True,
+    }
     assert not mine("name=b")["name_removed"]
     publish_unless_removed("a", 404)
     publish_unless_removed("b", 200)
@@ -77,6 +85,36 @@ def test_a_publisher_learns_what_it_has_listed_and_removed(api, descriptors):
     publish_unless_removed("c", 404)
     api.publish(descriptors, "name=c")
     publish_unless_removed("c", 200)
+
+
+def test_a_write_can_be_held_to_the_version_that_was_read(api, descriptors):
+    def mine():
+        return api.call("GET", "/v1/images/{id}/mine", image_id=image_id)
+
+    def remove(query, status=200):
+        return api.call("DELETE", "/v1/images/{id}", query, image_id=image_id, status=status)
+
+    def publish_unless_removed_after(version, status):
+        query = f"name=moved&unless_removed_after={version}"
+        api.call("POST", "/v1/images", query, descriptors.tobytes(), "application/x-descriptors", status=status)
+
+    image_id = api.publish(descriptors, "name=moved")
+    [first] = mine()["listings"]
+    api.publish(descriptors, "name=moved&title=edited")
+    remove(f"name=moved&version={first['version']}", 404)
+    remove(f"version={first['version']}", 400)
+    remove("name=moved&version=1", 400)
+    [edited] = mine()["listings"]
+    assert [remove(f"name=moved&version={edited['version']}")["removed"] for _ in range(2)] == [1, 0]
+
+    [ended] = mine()["ended"]
+    assert ended["replaced"]
+    publish_unless_removed_after("1", 400)
+    publish_unless_removed_after(ended["version"], 200)
+    assert remove("name=moved")["removed"] == 1
+    publish_unless_removed_after(ended["version"], 404)
+    remove("")
+    publish_unless_removed_after(mine()["removed_version"], 200)
 
 
 def test_a_replacement_can_name_the_images_that_it_ends(api, descriptors):

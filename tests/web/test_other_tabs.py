@@ -59,7 +59,7 @@ def test_a_text_that_was_not_saved_comes_back_when_asked_for(page, network, pair
     assert saved_titles(network, pair[0]) == ["Typed with care"]
 
 
-@pytest.mark.parametrize("title", ["Corrected", "", None])
+@pytest.mark.parametrize("title", ["Corrected", "", "Old", None])
 @pytest.mark.parametrize("was_listed", [False, True])
 def test_a_retry_undoes_no_change(page, network, tmp_path, was_listed, title):
     path = paint(tmp_path / f"retried-{was_listed}-{title}.jpg", village(101))

@@ -54,7 +54,8 @@ constexpr std::array kRoutes = {
     Route{.method = "POST",
           .path = "/v1/images",
           .handler = publish_image,
-          .parameters = "name title url rights thumbnail replace replaces unless_removed page deadline_ms",
+          .parameters =
+              "name title url rights thumbnail replace replaces unless_removed unless_removed_after page deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true,
           .body = Body::image},
@@ -68,7 +69,7 @@ constexpr std::array kRoutes = {
     Route{.method = "DELETE",
           .path = "/v1/images/{id}",
           .handler = remove_image,
-          .parameters = "name deadline_ms",
+          .parameters = "name version deadline_ms",
           .time_limit = kWriteTime,
           .needs_token = true},
     Route{

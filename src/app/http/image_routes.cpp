@@ -96,6 +96,10 @@ std::optional<search::PublisherId> read_publisher(Parameters& parameters, std::s
   return parameters.parsed(name, "a publisher's 64 hexadecimal digits", search::from_hex<search::PublisherId>);
 }
 
+std::optional<search::Rank> read_version(Parameters& parameters, std::string_view name) {
+  return parameters.parsed(name, "a version that GET /v1/images/ID/mine gave", search::Rank::parse);
+}
+
 search::ListingEdit read_edit(Parameters& parameters) {
   return {.name = parameters.text("name").value_or(""),
           .title = parameters.text("title"),
@@ -130,7 +134,8 @@ Json with_paging(Json answer, const vision::Paging& paging) {
 
 Reply publish_image(Call call) {
   search::ListingEdit edit = read_edit(call.parameters);
-  edit.unless_removed = call.parameters.flag("unless_removed");
+  edit.unless_removed_after = read_version(call.parameters, "unless_removed_after");
+  edit.unless_removed = call.parameters.flag("unless_removed") || edit.unless_removed_after;
   auto only = call.parameters.parsed(
       "replaces", fmt::format("1 to {} images' ids, separated by commas", search::kTombstonesAtOnce), parse_ids);
   const bool replace = call.parameters.flag("replace") || only;
@@ -249,12 +254,23 @@ Reply get_own_listings(Call call) {
     object["has_thumbnail"] = listing.has_thumbnail;
     object["thumbnail_withdrawn"] = listing.label.thumbnail_withdrawn;
     object["done"] = listing.done;
+    object["version"] = listing.rank.text();
+  }
+  Json ended = Json::array();
+  for (const search::OwnEnding& ending : own.ended) {
+    ended.push_back({{"name_tag", search::to_hex(bytes_of(ending.name))},
+                     {"version", ending.rank.text()},
+                     {"replaced", ending.replaced}});
   }
   Json answer = {{"id", call.id.text()},
                  {"listings", std::move(listings)},
                  {"other_listings", record->listings.size() - own.listings.size()},
+                 {"ended", std::move(ended)},
                  {"removed", own.removed},
                  {"any_name_removed", own.any_name_removed}};
+  if (own.removed_at) {
+    answer["removed_version"] = own.removed_at->text();
+  }
   if (name) {
     answer["name_removed"] = own.name_removed;
   }
@@ -284,8 +300,19 @@ Reply audit_image(Call call) {
 }
 
 Reply remove_image(Call call) {
-  co_return respond(
-      co_await call.site.node.publisher().remove(call.id, call.parameters.text("name"), call.write_limit()));
+  const std::optional<std::string> name = call.parameters.text("name");
+  const std::optional<search::Rank> version = read_version(call.parameters, "version");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  search::Publisher& publisher = call.site.node.publisher();
+  if (!version) {
+    co_return respond(co_await publisher.remove(call.id, name, call.write_limit()));
+  }
+  if (!name) {
+    co_return bad_request("a version belongs to one listing; give its name too");
+  }
+  co_return respond(co_await publisher.supersede(call.id, *name, *version, call.write_limit()));
 }
 
 Reply list_listings(Call call) {
