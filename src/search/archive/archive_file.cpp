@@ -62,6 +62,15 @@ std::string ArchiveWriter::add(const CopiedItem& item) {
 
 std::string ArchiveWriter::end() const { return encode_frame(FrameKind::end, bytes_of(items_)); }
 
+std::string archive_of(std::span<const CopiedItem> items) {
+  ArchiveWriter writer;
+  std::string bytes = ArchiveWriter::begin();
+  for (const CopiedItem& item : items) {
+    bytes += writer.add(item);
+  }
+  return bytes + writer.end();
+}
+
 ArchiveReader::ArchiveReader(std::string_view bytes) : bytes_(bytes), offset_(bytes.size()) {
   const std::string beginning = ArchiveWriter::begin();
   if (bytes.starts_with(beginning)) {
@@ -99,6 +108,14 @@ std::optional<CopiedItem> ArchiveReader::next() {
     note(Flaw::cut_off, offset_);
   }
   return std::nullopt;
+}
+
+std::vector<CopiedItem> ArchiveReader::rest() {
+  std::vector<CopiedItem> items;
+  while (std::optional<CopiedItem> item = next()) {
+    items.push_back(std::move(*item));
+  }
+  return items;
 }
 
 void ArchiveReader::note(Flaw flaw, size_t offset) {

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "search/records/absorb_item.h"
 
@@ -21,6 +23,8 @@ class ArchiveWriter {
  private:
   uint64_t items_ = 0;
 };
+
+std::string archive_of(std::span<const CopiedItem> items);
 
 // Borrows the file's bytes.
 class ArchiveReader {
@@ -40,6 +44,7 @@ class ArchiveReader {
 
   // The next item that is whole. It skips what is damaged. Nothing after the last.
   std::optional<CopiedItem> next();
+  std::vector<CopiedItem> rest();
   // The first so far. Only after the last item does `none` mean that the file is complete.
   Flaw flaw() const { return flaw_; }
   // The rest of a sentence that begins with the file's name.

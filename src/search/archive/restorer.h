@@ -3,6 +3,7 @@
 
 #include "search/notes/notes.h"
 #include "search/records/absorb.h"
+#include "search/records/record_reader.h"
 
 namespace mosaic::search {
 
@@ -13,6 +14,9 @@ class Restorer {
   // Takes any item that was exported. It costs about as much as a publish, and waits at the same door. After `busy` any
   // part may take effect, and a repeat is safe. Any other failure is for good.
   Task<Outcome<Absorbed>> absorb(CopiedItem item, Time deadline);
+  // The same, and then publishes anew those of the item's listings that are this key's and have been removed. Those
+  // that were replaced stay so. The pointers must outlive the task.
+  Task<Outcome<Absorbed>> bring_back(CopiedItem item, const PublisherKey* key, RecordReader* reader, WriteLimit limit);
 
  private:
   dht::Dht& dht_;

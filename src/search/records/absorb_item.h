@@ -16,18 +16,21 @@ struct CopiedItem {
   dht::Batch entries;
 };
 
-// What became of the listings, removals and notes in some items. The network had the rest, or something later.
+// What became of the listings and removals in some items. The network had the rest, or something later.
 struct Absorbed {
   size_t taken = 0;
   // Neither they nor the network's own have a stamp, and they come from different pasts. The network's stay.
   size_t undecided = 0;
   // Listings that a publish could not have added either: another image has the same key.
   size_t refused = 0;
+  // Removed listings that were signed anew.
+  size_t brought_back = 0;
 
   Absorbed& operator+=(const Absorbed& other) {
     taken += other.taken;
     undecided += other.undecided;
     refused += other.refused;
+    brought_back += other.brought_back;
     return *this;
   }
 };

@@ -105,7 +105,8 @@ Merged merge(const LooseStatements& kept, const LooseStatements& offered) {
     const auto wide = merged.statements.find(wide_name_of(name));
     const auto order =
         wide == merged.statements.end() ? std::partial_ordering::greater : compare_fates(statement, wide->second);
-    if (order >= 0) {
+    // If both come with the offer, its network has already let the listing stand.
+    if (order >= 0 || (order == kInDoubt && !kept.contains(name) && !kept.contains(wide->first))) {
       merged.statements.emplace(name, std::move(statement));
     } else if (order == kInDoubt) {
       merged.undecided += statement.is_listing() && (offered.contains(name) || offered.contains(wide->first)) ? 1 : 0;

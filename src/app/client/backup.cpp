@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <mutex>
+#include <system_error>
+
+#include "app/base64.h"
+#include "app/client/backup_commands.h"
+#include "app/client/backup_sources.h"
+#include "app/client/output.h"
+#include "app/client/side_by_side.h"
+#include "runtime/real/folders.h"
+#include "search/archive/archive_file.h"
+#include "search/archive/backup_reader.h"
+
+namespace mosaic::app::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A private file beside the one that it is to become. It is deleted unless it gets that far.
+class Draft {
+ public:
+  explicit Draft(fs::path file) : file_(std::move(file)), name_(file_.string() + ".unfinished-XXXXXX") {
+    const int descriptor = mkstemp(name_.data());
+    stream_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "w"));
+    require(stream_ != nullptr);
+  }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() { unlink(name_.c_str()); }
+
+  void append(std::string_view bytes) {
+    require(std::fwrite(bytes.data(), 1, bytes.size(), stream_.get()) == bytes.size());
+  }
+
+  void finish() {
+    require(std::fflush(stream_.get()) == 0 && fsync(fileno(stream_.get())) == 0 &&
+            std::rename(name_.c_str(), file_.c_str()) == 0);
+    real::sync_folder(file_.parent_path());
+  }
+
+ private:
+  void require(bool has_worked) const {
+    if (!has_worked) {
+      throw std::system_error(errno, std::generic_category(), "cannot write " + file_.string());
+    }
+  }
+
+  fs::path file_;
+  std::string name_;
+  std::unique_ptr<FILE, int (*)(FILE*)> stream_{nullptr, std::fclose};
+};
+
+struct Tally {
+  size_t listings = 0;
+  // Live or not.
+  size_t slots = 0;
+  size_t notes = 0;
+
+  void add(const search::CopiedItem& item) {
+    namespace layout = search::layout;
+    for (const dht::Entry& entry : item.entries) {
+      const bool has_slot = layout::parse_name(entry).value_or(layout::ParsedName()).name.has_value();
+      listings += entry.name.starts_with(layout::kThumbnailKind) ? 1 : 0;
+      slots += entry.name.starts_with(layout::kListingKind) && has_slot ? 1 : 0;
+      notes += entry.name.starts_with(layout::kNoteKind) ? 1 : 0;
+    }
+  }
+};
+
+std::vector<search::CopiedItem> items_of(const Json& page) {
+  const std::string bytes = from_base64(page.at("archive").get_ref<const std::string&>()).value_or("");
+  search::ArchiveReader reader(bytes);
+  std::vector<search::CopiedItem> items = reader.rest();
+  if (reader.flaw() != search::ArchiveReader::Flaw::none) {
+    throw CommandError("no_answer", "a page that the peer sent " + reader.describe_flaw());
+  }
+  return items;
+}
+
+}  // namespace
+
+void back_up(const PeerOptions& peer, const BackupOptions& options) {
+  const fs::path file = fs::weakly_canonical(fs::absolute(options.file));
+  if (fs::exists(file) && !is_backup_file(file)) {
+    throw std::runtime_error(fmt::format("{} exists and is no backup; choose another name", options.file.string()));
+  }
+  Draft draft(file);
+  search::ArchiveWriter writer;
+  draft.append(search::ArchiveWriter::begin());
+  Tally tally;
+  std::mutex mutex;
+  try {
+    side_by_side(search::BackupQuery::kParts, [&](size_t part, const std::atomic<bool>& stop) {
+      PeerClient client(peer);
+      std::string after;
+      do {
+        const std::vector<Parameter> query{{"part", std::to_string(part)}, {"after", after}, {"mine", options.mine}};
+        const Json page = client.call({.target = with_parameters("/v1/backup", query)}, "archive");
+        after = page.at("next");
+        const std::vector<search::CopiedItem> items = items_of(page);
+        const std::lock_guard lock(mutex);
+        for (const search::CopiedItem& item : items) {
+          draft.append(writer.add(item));
+          tally.add(item);
+        }
+      } while (!after.empty() && !stop);
+    });
+  } catch (const CommandError& error) {
+    throw CommandError(error.code, fmt::format("no backup was written: {}", error.what()));
+  }
+  draft.append(writer.end());
+  draft.finish();
+  const size_t removals = tally.slots - tally.listings;
+  const uintmax_t bytes = fs::file_size(file);
+  print_answer(peer, {{"listings", tally.listings}, {"removals", removals}, {"notes", tally.notes}, {"bytes", bytes}},
+               fmt::format("Backed up {}, {} and {}, in {:.1f} MB.\n", counted(tally.listings, "listing"),
+                           counted(removals, "removal"), counted(tally.notes, "note"), bytes / 1e6));
+}
+
+}  // namespace mosaic::app::client

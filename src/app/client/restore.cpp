@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "app/client/backup_commands.h"
+#include "app/client/backup_sources.h"
+#include "app/client/output.h"
+#include "app/client/progress.h"
+#include "app/client/side_by_side.h"
+#include "search/archive/archive_file.h"
+
+namespace mosaic::app::client {
+namespace {
+
+class Restore {
+ public:
+  Restore(const PeerOptions& peer, const RestoreOptions& options) : peer_(peer), options_(options) {}
+
+  void send_all(const std::filesystem::path& path) {
+    const std::unique_ptr<BackupSource> source = BackupSource::open(path);
+    const std::string name = as_utf8(path.string());
+    PeerClient::Progress progress = SteadyClock::now();
+    std::mutex mutex;
+    const auto take_item = [&] {
+      const std::lock_guard lock(mutex);
+      show_progress(fmt::format("{}: {:.0f}%", printable(name), 100 * source->progress()));
+      return source->next();
+    };
+    side_by_side(options_.jobs, [&](size_t /*index*/, const std::atomic<bool>& stop) {
+      PeerClient client(peer_, &progress);
+      for (std::optional<search::CopiedItem> item; !stop && (item = take_item());) {
+        const search::Absorbed absorbed = send(client, *item);
+        progress = SteadyClock::now();
+        const std::lock_guard lock(mutex);
+        total_ += absorbed;
+      }
+    });
+    show_progress("");
+    if (const std::optional<std::string> flaw = source->flaw()) {
+      problems_.push_back(fmt::format("{} {}. Only what is whole was restored", name, *flaw));
+    }
+  }
+
+  bool report() {
+    if (total_.refused > 0) {
+      problems_.push_back(fmt::format("{} could not be restored, since another image's id has the same first 16 digits",
+                                      counted(total_.refused, "listing")));
+    }
+    std::string text = fmt::format("Restored. The network lacked {} of the listings and removals.\n", total_.taken);
+    if (options_.bring_back) {
+      text += fmt::format("Brought back {}.\n", counted(total_.brought_back, "removed listing"));
+    }
+    if (total_.undecided > 0) {
+      text += fmt::format(
+          "In {} the network differs, and an older Mosaic stored both sides without a time. The network's side "
+          "stays.\n",
+          counted(total_.undecided, "case"));
+    }
+    print_answer(peer_,
+                 {{"restored", total_.taken},
+                  {"brought_back", total_.brought_back},
+                  {"undecided", total_.undecided},
+                  {"problems", problems_}},
+                 text);
+    for (const std::string& problem : problems_) {
+      fmt::print(stderr, "mosaic: {}\n", printable(problem));
+    }
+    return problems_.empty();
+  }
+
+ private:
+  search::Absorbed send(PeerClient& client, const search::CopiedItem& item) const {
+    const Json answer = client.save({.method = "POST",
+                                     .target = with_parameters("/v1/restore", {{"bring_back", options_.bring_back}}),
+                                     .content_type = "application/octet-stream",
+                                     .body = search::archive_of({&item, 1})});
+    return {answer.at("taken"), answer.at("undecided"), answer.at("refused"), answer.at("brought_back")};
+  }
+
+  const PeerOptions& peer_;
+  const RestoreOptions& options_;
+  search::Absorbed total_;
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+bool restore_backups(const PeerOptions& peer, const RestoreOptions& options) {
+  // A mistyped path should stop it now, and not after hours.
+  for (const std::filesystem::path& path : options.paths) {
+    BackupSource::open(path);
+  }
+  Restore restore(peer, options);
+  for (const std::filesystem::path& path : options.paths) {
+    restore.send_all(path);
+  }
+  return restore.report();
+}
+
+}  // namespace mosaic::app::client

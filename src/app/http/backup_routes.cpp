@@ -1,0 +1,67 @@
+#include "app/base64.h"
+#include "app/http/json.h"
+#include "app/http/routes.h"
+#include "search/archive/archive_file.h"
+
+namespace mosaic::app {
+
+namespace {
+
+constexpr size_t kItemsAtOnce = 16;
+
+}  // namespace
+
+Reply read_backup(Call call) {
+  search::Node& node = call.site.node;
+  const std::optional<uint64_t> part = call.parameters.integer("part", 0, search::BackupQuery::kParts - 1);
+  const bool mine = call.parameters.flag("mine");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  if (!part) {
+    co_return bad_request("give a part; a backup is all pages of the parts from 0 to 15");
+  }
+  const search::BackupQuery query{.part = *part,
+                                  .after = call.parameters.text("after").value_or(""),
+                                  .publisher = mine ? std::optional(node.publisher().id()) : std::nullopt};
+  const Outcome<search::BackupPage> page = co_await node.backups().read(query, call.deadline());
+  if (!page) {
+    co_return page.failure();
+  }
+  co_return json_response({{"archive", to_base64(search::archive_of(page->items))}, {"next", page->next}});
+}
+
+Reply restore_items(Call call) {
+  const bool brings_back = call.parameters.flag("bring_back");
+  if (call.parameters.failure()) {
+    co_return *call.parameters.failure();
+  }
+  search::ArchiveReader reader(call.body);
+  std::vector<search::CopiedItem> items = reader.rest();
+  if (reader.flaw() != search::ArchiveReader::Flaw::none) {
+    co_return bad_request("the body " + reader.describe_flaw());
+  }
+  search::Restorer& restorer = call.site.node.restorer();
+  const search::PublisherKey key(call.site.options.publisher_seed);
+  const search::WriteLimit limit = call.write_limit();
+  search::Absorbed total;
+  while (!items.empty()) {
+    std::vector<Task<Outcome<search::Absorbed>>> tasks;
+    for (; !items.empty() && tasks.size() < kItemsAtOnce; items.pop_back()) {
+      tasks.push_back(brings_back ? restorer.bring_back(std::move(items.back()), &key, &call.site.node.records(), limit)
+                                  : restorer.absorb(std::move(items.back()), limit.deadline));
+    }
+    for (const Outcome<search::Absorbed>& absorbed : co_await when_all(call.site.runtime.clock, std::move(tasks))) {
+      if (!absorbed) {
+        co_return absorbed.failure();
+      }
+      total += *absorbed;
+    }
+  }
+  co_return saved_response({{"taken", total.taken},
+                            {"undecided", total.undecided},
+                            {"refused", total.refused},
+                            {"brought_back", total.brought_back}});
+}
+
+}  // namespace mosaic::app

@@ -1,0 +1,233 @@
+#include "dht/directory/directory.h"
+#include "tests/search/archive/backed_up_network.h"
+
+namespace mosaic::search {
+namespace {
+
+using Texts = BackedUpNetwork::Texts;
+constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr size_t kTheirs = RecordNetwork::kTheirs;
+
+class IntoANewNetwork : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OnlyMine, IntoANewNetwork, testing::Bool());
+
+TEST_P(IntoANewNetwork, ComeTextsThumbnailsWithdrawalsRemovalsAndNotes) {
+  BackedUpNetwork old;
+  old.add(1, {.name = "a", .title = "first"});
+  old.edit(1, {.name = "a", .title = "edited"});
+  old.add(2, {.name = "b"});
+  old.edit(2, {.name = "b", .withdraws_thumbnail = true});
+  old.add(3, {.name = "c"});
+  old.end(3);
+  old.add(4, {.name = "d"});
+  old.end(4, "d");
+  ASSERT_TRUE(old.publish(kTheirs, picture(1), {.name = "theirs"}));
+  const Note note{"kind", "key", "value"};
+  ASSERT_FALSE(old.world.run(old.node(kOurs).notes().put({note}, old.soon())));
+  old.world.run_for(RecordNetwork::kTidyTime);
+  const Backup backup =
+      old.try_to_back_up(GetParam() ? std::optional(old.node(kOurs).publisher().id()) : std::nullopt).value();
+
+  BackedUpNetwork fresh(2);
+  fresh.restore(backup);
+  EXPECT_EQ(fresh.texts(1), GetParam() ? Texts{"a=edited"} : Texts({"a=edited", "theirs="}));
+  EXPECT_EQ(fresh.catalogue(), Texts({"a=edited", "b="}));
+  EXPECT_EQ(fresh.thumbnail(1), "thumbnail");
+  EXPECT_TRUE(fresh.finds(1) && fresh.finds(2));
+  EXPECT_EQ(fresh.fewest_copies(id_of(picture(1))), 4);
+  EXPECT_TRUE(fresh.counts_as_removed("c") && fresh.counts_as_removed("d"));
+  EXPECT_EQ(fresh.world.run(fresh.node(kOurs).notes().find("kind", "key", fresh.soon()))->notes, std::vector{note});
+  EXPECT_EQ(fresh.restore(backup).taken, 0);
+
+  fresh.add(2, {.name = "b"});
+  EXPECT_EQ(fresh.thumbnail(2), "");
+  EXPECT_FALSE(fresh.publish(kOurs, picture(3), {.name = "c", .unless_removed = true}));
+  EXPECT_FALSE(fresh.publish(kOurs, picture(4), {.name = "d", .unless_removed = true}));
+  EXPECT_EQ(fresh.world.run(fresh.node(kOurs).publisher().remove_named("a", fresh.soon()))->removed, 1);
+}
+
+TEST(Restore, ReplaysNoReplacement) {
+  BackedUpNetwork old;
+  for (const char* title : {"1", "2", "3", "4", "5", "6"}) {
+    old.add(1, {.name = "a", .title = title});
+  }
+  ASSERT_TRUE(old.replace(kOurs, picture(2), {.name = "a"}));
+  old.add(1, {.name = "a", .title = "again"});
+  Backup backup = old.back_up();
+  for (const uint64_t seed : {2, 3}) {
+    BackedUpNetwork fresh(seed);
+    fresh.restore(backup);
+    fresh.world.run_for(RecordNetwork::kTidyTime);
+    EXPECT_EQ(fresh.catalogue(), Texts({"a=again", "a=6"}));
+    EXPECT_TRUE(fresh.finds(1) && fresh.finds(2));
+    std::ranges::reverse(backup);
+  }
+}
+
+TEST(Restore, UndoesNoLaterWriteWhateverTheCalendarSaid) {
+  BackedUpNetwork network;
+  for (uint32_t number = 1; number <= 6; ++number) {
+    network.add(number, {.name = std::to_string(number), .withdraws_thumbnail = number == 6});
+  }
+  network.end(5);
+  const Backup backup = network.back_up();
+  network.world.host(kOurs).clock().set_calendar_error(-24h);
+  network.edit(1, {.name = "1", .title = "later", .withdraws_thumbnail = true});
+  network.end(2);
+  network.end(3, "3");
+  ASSERT_TRUE(network.replace(kOurs, picture(7), {.name = "4", .title = "rescan"}));
+  network.add(5, {.name = "5"});
+  network.end(6, "6");
+  network.add(6, {.name = "6"});
+  network.world.run_for(RecordNetwork::kTidyTime);
+
+  EXPECT_EQ(network.restore(backup).taken, 0);
+  EXPECT_EQ(network.catalogue(), Texts({"1=later", "4=rescan", "5=", "6="}));
+  EXPECT_EQ(network.thumbnail(1), "");
+  EXPECT_EQ(network.thumbnail(6), "thumbnail");
+}
+
+TEST(Restore, BringsBackOnlyOwnListingsThatWereRemoved) {
+  BackedUpNetwork network;
+  for (uint32_t number = 1; number <= 4; ++number) {
+    network.add(number, {.name = std::to_string(number), .title = "old"});
+  }
+  ASSERT_TRUE(network.publish(kTheirs, picture(5)));
+  const Backup backup = network.back_up();
+  network.end(1);
+  network.end(2, "2");
+  network.edit(3, {.name = "3", .title = "later"});
+  ASSERT_TRUE(network.replace(kOurs, picture(6), {.name = "4", .title = "rescan"}));
+  ASSERT_TRUE(network.remove(kTheirs, id_of(picture(5))));
+  network.world.run_for(RecordNetwork::kTidyTime);
+
+  const PublisherKey key(RecordNetwork::kOurKey);
+  Node& node = network.node(kOurs);
+  size_t brought_back = 0;
+  for (const CopiedItem& item : backup) {
+    brought_back +=
+        network.world.run(node.restorer().bring_back(item, &key, &node.records(), network.soon()))->brought_back;
+  }
+  EXPECT_EQ(brought_back, 2);
+  EXPECT_EQ(network.catalogue(), Texts({"1=old", "2=old", "3=later", "4=rescan"}));
+  EXPECT_TRUE(network.finds(1) && network.finds(2) && !network.finds(4) && !network.finds(5));
+  EXPECT_EQ(network.thumbnail(1), "thumbnail");
+  network.end(1);
+  EXPECT_FALSE(network.finds(1));
+}
+
+TEST(Restore, CarriesARecordThatIsLargerThanAMessage) {
+  BackedUpNetwork old;
+  vision::Features image = with_keypoints(made_up_image(1, vision::kMaxDescriptors));
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    image.thumbnail.assign(vision::kMaxThumbnailBytes, letter);
+    ASSERT_TRUE(old.publish(kOurs, image, {.name = {letter}, .title = std::string(kMaxTitleBytes, letter)}));
+  }
+  BackedUpNetwork fresh(2);
+  EXPECT_EQ(fresh.restore(old.back_up()).refused, 0);
+  EXPECT_EQ(fresh.catalogue(), old.catalogue());
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    const Outcome<std::string> thumbnail =
+        fresh.world.run(fresh.node(kOurs).thumbnail(id_of(image), std::nullopt, std::string{letter}, fresh.soon()));
+    EXPECT_TRUE(thumbnail && *thumbnail == std::string(vision::kMaxThumbnailBytes, letter)) << letter;
+  }
+}
+
+TEST(Restore, RefusesAListingThatWasChanged) {
+  BackedUpNetwork network;
+  network.add(1, {.name = "a", .title = "genuine"});
+  BackedUpNetwork fresh(2);
+  for (const CopiedItem& item : network.back_up()) {
+    std::string bytes = item.entries.bytes();
+    bytes.at(bytes.find("genuine")) = 'G';
+    const Outcome<Absorbed> absorbed =
+        fresh.world.run(fresh.node(kOurs).restorer().absorb({0, *dht::Batch::parse(bytes)}, fresh.soon()));
+    EXPECT_TRUE(!absorbed && absorbed.failure().kind == Failure::Kind::bad_request);
+  }
+  EXPECT_EQ(fresh.images_stored(), 0);
+}
+
+// The holders of an image's record die. Its catalogue entry and the postings outlive them.
+class LostRecord : public testing::Test {
+ protected:
+  LostRecord() {
+    const auto holders = [&](dht::Key key) {
+      const std::vector<size_t> peers = network.holders_of({key});
+      return std::set(peers.begin(), peers.end());
+    };
+    while (holders(id_of(picture(number)).key) == holders(index::kFirstWord)) {
+      ++number;
+    }
+    const ImageId id = id_of(picture(number));
+    doomed = holders(id.key);
+    while (holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), name))) == doomed) {
+      name += "a";
+    }
+    network.add(number, {.name = name, .title = "old"});
+    backup = network.back_up();
+  }
+
+  void kill_holders() {
+    network.world.run_for(RecordNetwork::kTidyTime);
+    for (const size_t holder : doomed) {
+      network.crash(holder);
+    }
+    network.world.run_for(15s);
+  }
+
+  void lose_and_restore() {
+    kill_holders();
+    size_t survivor = 0;
+    while (doomed.contains(survivor)) {
+      ++survivor;
+    }
+    ASSERT_FALSE(network.world.run(network.node(survivor).dht().force_recovery()).failure);
+    network.world.run_for(2min);
+    ASSERT_EQ(network.texts(number), Texts());
+    network.restore(backup);
+  }
+
+  // Large enough for the recovery to leave its lineage, and so its clients, alone.
+  BackedUpNetwork network{1, 17};
+  uint32_t number = 1;
+  std::string name = "a";
+  std::set<size_t> doomed;
+  Backup backup;
+};
+
+TEST_F(LostRecord, MakesABackupFail) {
+  kill_holders();
+  EXPECT_FALSE(network.try_to_back_up());
+  EXPECT_FALSE(network.try_to_back_up(network.node(kOurs).publisher().id()));
+}
+
+TEST_F(LostRecord, IsRestored) {
+  lose_and_restore();
+  EXPECT_EQ(network.texts(number), Texts{name + "=old"});
+  EXPECT_EQ(network.thumbnail(number), "thumbnail");
+  EXPECT_TRUE(network.finds(number));
+}
+
+TEST_F(LostRecord, StaysRemovedIfTheCatalogueKnowsOfARemovalById) {
+  network.end(number);
+  lose_and_restore();
+  EXPECT_EQ(network.texts(number), Texts());
+  EXPECT_EQ(network.catalogue(), Texts());
+}
+
+TEST_F(LostRecord, StaysRemovedIfTheCatalogueKnowsOfARemovalByName) {
+  network.end(number, name);
+  lose_and_restore();
+  EXPECT_EQ(network.texts(number), Texts());
+  EXPECT_EQ(network.catalogue(), Texts());
+}
+
+TEST_F(LostRecord, KeepsTheEditAndTheWithdrawalThatTheCatalogueKnows) {
+  network.edit(number, {.name = name, .title = "later", .withdraws_thumbnail = true});
+  lose_and_restore();
+  EXPECT_EQ(network.texts(number), Texts{name + "=later"});
+  EXPECT_EQ(network.thumbnail(number), "");
+}
+
+}  // namespace
+}  // namespace mosaic::search

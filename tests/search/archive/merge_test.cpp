@@ -1,0 +1,170 @@
+#include "tests/search/archive/backed_up_network.h"
+
+namespace mosaic::search {
+namespace {
+
+using Texts = BackedUpNetwork::Texts;
+constexpr size_t kOurs = RecordNetwork::kOurs;
+
+// Two networks that both began with image 1 under the name "a".
+class Forks : public testing::Test {
+ protected:
+  Forks() {
+    one.add(1, {.name = "a", .title = "old"});
+    other.restore(one.back_up());
+  }
+
+  // Its next write is later than all so far, on either side.
+  BackedUpNetwork& then(BackedUpNetwork& side) {
+    side.world.run_for(std::max(one.world.now(), other.world.now()) - side.world.now() + 5s);
+    return side;
+  }
+
+  void expect_after_merging(const Texts& texts, const std::string& thumbnail) {
+    const Backup of_one = one.back_up();
+    one.restore(other.back_up());
+    other.restore(of_one);
+    for (BackedUpNetwork* side : {&one, &other}) {
+      EXPECT_EQ(side->texts(1), texts);
+      EXPECT_EQ(side->catalogue(), texts);
+      EXPECT_EQ(side->thumbnail(1), thumbnail);
+      EXPECT_EQ(side->finds(1), !texts.empty());
+      EXPECT_EQ(side->postings_stored() > 0, !texts.empty());
+    }
+  }
+
+  BackedUpNetwork one{1};
+  BackedUpNetwork other{2};
+};
+
+TEST_F(Forks, TheLaterEditStands) {
+  for (const char* title : {"1", "2", "3"}) {
+    then(one).edit(1, {.name = "a", .title = title});
+  }
+  then(other).edit(1, {.name = "a", .title = "last"});
+  expect_after_merging({"a=last"}, "thumbnail");
+}
+
+TEST_F(Forks, AnEditUndoesNoRemovalById) {
+  then(one).end(1);
+  then(other).edit(1, {.name = "a", .title = "edited"});
+  expect_after_merging({}, "");
+}
+
+TEST_F(Forks, ACarefulPublishUndoesNoRemovalByName) {
+  then(one).end(1, "a");
+  then(other).add(1, {.name = "a", .title = "old", .unless_removed = true});
+  expect_after_merging({}, "");
+}
+
+TEST_F(Forks, APlainPublishUndoesAnEarlierRemoval) {
+  then(one).end(1);
+  then(other).add(1, {.name = "a", .title = "again"});
+  expect_after_merging({"a=again"}, "thumbnail");
+}
+
+TEST_F(Forks, ARemovalByIdEndsTheEarlierListingsAndSparesTheLater) {
+  then(other).add(1, {.name = "earlier"});
+  then(one).end(1);
+  then(other).add(1, {.name = "later"});
+  then(other).edit(1, {.name = "earlier", .title = "edited"});
+  expect_after_merging({"later="}, "thumbnail");
+}
+
+TEST_F(Forks, AnEditUndoesNoWithdrawal) {
+  then(one).edit(1, {.name = "a", .withdraws_thumbnail = true});
+  then(other).edit(1, {.name = "a", .title = "edited"});
+  expect_after_merging({"a=edited"}, "");
+  then(other).add(1, {.name = "a"});
+  expect_after_merging({"a=edited"}, "");
+  then(one).add(1, {.name = "a", .withdraws_thumbnail = false});
+  expect_after_merging({"a=edited"}, "thumbnail");
+}
+
+TEST_F(Forks, ARepeatedPublishUndoesNoWithdrawal) {
+  then(one).edit(1, {.name = "a", .withdraws_thumbnail = true});
+  then(other).add(1, {.name = "a", .title = "old"});
+  expect_after_merging({"a=old"}, "");
+}
+
+TEST_F(Forks, AnEditReachesAListingThatWasRemovedAndPublishedAgain) {
+  then(one).end(1);
+  then(one).add(1, {.name = "a", .title = "again"});
+  then(other).edit(1, {.name = "a", .title = "edited", .withdraws_thumbnail = true});
+  expect_after_merging({"a=edited"}, "");
+}
+
+// Whenever the edit comes, the removal must end its listing, and must spare the other.
+TEST_F(Forks, AnEditDuringAMergeUndoesNoRemoval) {
+  for (uint32_t number = 2; number < 60; ++number) {
+    then(other).add(number, {.name = "earlier"});
+    then(one).end(number);
+    then(other).add(number, {.name = "later"});
+    const ImageId id = id_of(picture(number));
+    const Backup backup = one.back_up();
+    const auto item =
+        std::ranges::find(backup, id.key, [](const CopiedItem& any) { return (*any.entries.begin()).key; });
+    TaskScope editing;
+    editing.spawn([](BackedUpNetwork* side, ImageId id, Duration wait) -> Task<> {
+      co_await Sleep(side->world.host(kOurs).clock(), wait);
+      co_await side->node(kOurs).publisher().amend(id, {.name = "earlier", .title = "edited"}, side->soon());
+    }(&other, id, number * 1ms));
+    other.world.run_for(30ms);
+    other.restore({*item});
+    other.world.run_for(2s);
+    EXPECT_EQ(other.texts(number), Texts{"later="}) << number;
+  }
+}
+
+// As a release without stamps stored them.
+class Unstamped : public testing::Test {
+ protected:
+  CopiedItem listing(uint32_t lineage, uint64_t version) const {
+    CopiedItem item{.lineage = lineage};
+    record.add_to(item.entries, dht::Version{version});
+    add_listing(item.entries, key, record, dht::Version{version},
+                {.label = {.name = "a", .title = std::to_string(version)}});
+    return item;
+  }
+  CopiedItem removal(uint32_t lineage, uint64_t version, const std::optional<std::string>& name) const {
+    CopiedItem item{.lineage = lineage};
+    add_tombstone(item.entries, key, record.id, dht::Version{version}, name, Stamp::none);
+    return item;
+  }
+
+  const PublisherKey key{RecordNetwork::kOurKey};
+  const NewRecord record = NewRecord::of(picture(1));
+  const std::array<std::optional<std::string>, 2> both_removals{"a", std::nullopt};
+};
+
+TEST_F(Unstamped, StatementsOfOnePastAreOrderedByVersion) {
+  for (const std::optional<std::string>& name : both_removals) {
+    BackedUpNetwork network;
+    EXPECT_EQ(network.restore({listing(7, 90), removal(7, 92, name), listing(7, 88)}).undecided, 0);
+    EXPECT_EQ(network.texts(1), Texts());
+    EXPECT_EQ(network.restore({listing(7, 100), removal(7, 96, name), listing(7, 98)}).undecided, 0);
+    EXPECT_EQ(network.texts(1), Texts{"a=100"});
+  }
+}
+
+TEST_F(Unstamped, AListingOfAnotherPastUndoesNoRemoval) {
+  for (const std::optional<std::string>& name : both_removals) {
+    BackedUpNetwork network;
+    EXPECT_EQ(network.restore({removal(7, 92, name), listing(8, 100)}).undecided, 1);
+    EXPECT_EQ(network.texts(1), Texts());
+  }
+}
+
+TEST_F(Unstamped, ARemovalOfAnotherPastEndsNoListing) {
+  for (const std::optional<std::string>& name : both_removals) {
+    BackedUpNetwork network;
+    EXPECT_EQ(network.restore({listing(7, 92), removal(8, 100, name)}).undecided, 1);
+    EXPECT_EQ(network.texts(1), Texts{"a=92"});
+    BackedUpNetwork fresh(2);
+    fresh.restore(network.back_up());
+    EXPECT_EQ(fresh.texts(1), Texts{"a=92"});
+  }
+}
+
+}  // namespace
+}  // namespace mosaic::search
