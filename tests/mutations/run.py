@@ -19,7 +19,15 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SCRATCH = ROOT / "build-mutations"
-TEST_PROGRAMS = ["scenario_tests", "dht_tests", "search_tests", "index_tests", "storage_tests", "app_tests"]
+TEST_PROGRAMS = [
+    "scenario_tests",
+    "dht_tests",
+    "search_tests",
+    "index_tests",
+    "storage_tests",
+    "app_tests",
+    "transport_tests",
+]
 SECONDS_FOR_TEST = 300
 TIMED_OUT = " (timed out)"
 
