@@ -43,7 +43,7 @@ def test_an_abandoned_title_is_never_sent(page, network, pair, dismisses):
     page.until_it_says(f"Saved {pair[0]}.")
     saved = listing_of(network, pair[0])
     assert (saved["title"], saved["rights"]) == ("Newer", "CC0")
-    assert "Newer" in page.one("#listings").text
+    assert "Newer" in page.one("#listings").text and "had changed meanwhile" in page.one("#mine-status").text
     assert page.browser.switch_to.active_element.get_attribute("aria-label") == f"Edit {pair[0]}"
 
 

@@ -10,7 +10,8 @@ const form = byId("edit-form");
 
 export const closeEditor = () => dialog.close();
 
-// `save(fields, onSaved)` throws if they may not be saved. `draft` has the fields of such a save that the user wants back.
+// `save` is given the `fields` to send, all the `texts` on the screen, and `onSaved`. It throws if they may not be saved.
+// `draft` has the fields of such a save that the user wants back.
 export function openEditor(heading, listed, save, draft = {}) {
   form.reset();
   byId("edit-name").replaceChildren(foreignText(heading));
@@ -36,7 +37,7 @@ export function openEditor(heading, listed, save, draft = {}) {
       else if (isOnScreen()) dialog.close();
     };
     say("", "Saving…");
-    await save(fields, onSaved).catch((error) => say("error", describeError(error)));
+    await save({ fields, texts, onSaved }).catch((error) => say("error", describeError(error)));
   };
   form.onsubmit = submit;
   dialog.showModal();

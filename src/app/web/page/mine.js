@@ -151,7 +151,7 @@ async function remove(own) {
   }
 }
 
-async function save(own, fields, onSaved) {
+async function save(own, { fields, texts, onSaved }) {
   say(notice("", "Saving ", foreignText(nameOf(own)), "…"));
   try {
     const answer = await inTurn(() => write("PATCH", pathOf(own), { query: { name: own.name, ...fields } }));
@@ -160,7 +160,9 @@ async function save(own, fields, onSaved) {
     onSaved();
     replace(own, changed);
     if (document.activeElement === document.body) changed.card?.querySelector("button").focus({ preventScroll: true });
-    say(notice("", "Saved ", foreignText(nameOf(own)), "."));
+    const wasStale = FIELDS.some((field) => changed[field].replace(/[\r\n]/g, "") !== texts[field]);
+    const caution = wasStale && " A text that you left as it was had changed meanwhile. The list shows it.";
+    say(notice(caution ? "warning" : "", "Saved ", foreignText(nameOf(own)), ".", caution));
   } catch (error) {
     const tookEffect = (listed) => listed && Object.keys(fields).every((field) => listed[field] === fields[field]);
     const editAgain = () => edit(collection.find((each) => keyOf(each) === keyOf(own)) ?? own, fields);
@@ -169,7 +171,7 @@ async function save(own, fields, onSaved) {
   }
 }
 
-const edit = (own, draft) => openEditor(nameOf(own), own, (fields, onSaved) => save(own, fields, onSaved), draft);
+const edit = (own, draft) => openEditor(nameOf(own), own, (change) => save(own, change), draft);
 
 function ownCard(own) {
   const action = (label, act) => {
