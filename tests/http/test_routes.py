@@ -3,6 +3,7 @@
 import io
 import re
 import subprocess
+from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
@@ -182,6 +183,15 @@ def test_the_operators_routes(api, openapi):
     assert api.call("POST", "/v1/recover") == {"ranges": []}
     for line in api.call("GET", "/metrics").decode().splitlines():
         assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{\w+="[^"]+"(,\w+="[^"]+")*\})? [\d.e+-]+', line)
+
+
+def test_each_page_of_a_backup_can_be_restored(api, descriptors):
+    api.publish(descriptors)
+    for part in range(16):
+        archive = b64decode(api.call("GET", "/v1/backup", f"part={part}")["archive"])
+        assert api.call("POST", "/v1/restore", "", archive)["refused"] == 0
+    api.call("GET", "/v1/backup", status=400)
+    api.call("POST", "/v1/restore", "", archive[:-1], status=400)
 
 
 def test_each_route_takes_exactly_the_documented_parameters(api, openapi):

@@ -19,7 +19,7 @@ constexpr Duration kReadTime = 5s;
 constexpr Duration kWriteTime = search::Publisher::kTimeLimit;
 constexpr Duration kOperationTime = 10min;
 
-enum class Body : uint8_t { none, image, notes, vocabulary };
+enum class Body : uint8_t { none, archive, image, notes, vocabulary };
 
 struct Route {
   std::string_view method;
@@ -125,6 +125,20 @@ constexpr std::array kRoutes = {
           .handler = list_words,
           .parameters = "limit deadline_ms",
           .most_at_once = 32},
+    Route{.method = "GET",
+          .path = "/v1/backup",
+          .handler = read_backup,
+          .parameters = "part after mine deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true,
+          .most_at_once = 32},
+    Route{.method = "POST",
+          .path = "/v1/restore",
+          .handler = restore_items,
+          .parameters = "bring_back deadline_ms",
+          .time_limit = kWriteTime,
+          .needs_token = true,
+          .body = Body::archive},
     Route{.method = "GET", .path = "/v1/vocabulary", .handler = export_words, .parameters = ""},
     Route{.method = "POST",
           .path = "/v1/vocabulary",
@@ -225,6 +239,8 @@ Outcome<BodyLimit> Api::screen(const HttpRequest& request) {
       return ImageReader::limit_for(request.content_type);
     case Body::notes:
       return BodyLimit{kMaxNotesBytes, "; send fewer notes at once"};
+    case Body::archive:
+      return BodyLimit{size_t{1} << 20, " for an archive; `mosaic restore` sends a larger one in pieces"};
     case Body::vocabulary:
       return BodyLimit{kMaxVocabularyBytes, " for a vocabulary"};
     case Body::none:
