@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "app/client/backup_commands.h"
 #include "app/client/image_commands.h"
 #include "app/client/network_commands.h"
 #include "app/client/output.h"
@@ -17,6 +18,8 @@ struct Arguments {
   SearchOptions search;
   RemoveOptions remove;
   WordsOptions words;
+  BackupOptions backup;
+  RestoreOptions restore;
   std::filesystem::path id_or_path;
   std::filesystem::path thumbnail_file;
   std::string name;
@@ -112,6 +115,20 @@ class Commands {
     list.add_option("--publisher", arguments.publisher, "Another publisher's, by its 64 hexadecimal digits");
   }
 
+  void add_backups() {
+    CLI::App& backup = add("backup", "Save all that is published to a file, while the network runs",
+                           [](const Arguments& given) { back_up(given.peer, given.backup); });
+    backup.add_option("FILE", arguments_->backup.file, "It is replaced only by a complete backup")->required();
+    backup.add_flag("--mine", arguments_->backup.mine, "Only your own listings, removals and notes");
+
+    RestoreOptions& options = arguments_->restore;
+    CLI::App& restore = add("restore", "Put back what the network lacks of a backup; later changes stay",
+                            [](const Arguments& given) { exit_unless(restore_backups(given.peer, given.restore)); });
+    restore.add_option("FILE", options.paths, "A backup, or a copy of a peer's data folder")->required();
+    restore.add_flag("--bring-back", options.bring_back, "Also undo your own removals since the backup");
+    add_jobs(restore, options.jobs);
+  }
+
   void add_network_commands() {
     add("status", "Show the network's health and a peer's figures; exits with 2 if degraded, 3 if unavailable",
         [](const Arguments& given) { show_status(given.peer, given.with_ranges); })
@@ -183,6 +200,7 @@ void add_client_commands(CLI::App& program) {
   commands.add_search();
   commands.add_remove();
   commands.add_image_queries();
+  commands.add_backups();
   commands.add_network_commands();
 }
 
