@@ -37,6 +37,19 @@ A restore saves again a note that equals the stored one. The first holder may be
 A restore takes any publisher's notes, at a peer that cannot decrypt them. Unsigned, one edited archive could overwrite another publisher's notes, with a stamp that nothing passes.
 Signature and key cost 96 of the 146 bytes that sealing adds.
 
+## Cost
+
+One run, over HTTP from one Python client, with 8 peers on 3 cores of a busy machine, on loopback:
+
+| | time |
+| --- | --- |
+| saving two notes, the median of 51 | 3.3 ms |
+| saving 50,000, a thousand at a time, of 64 or 1,408 bytes | 7.7 s; 8.2 s |
+| reading the 50,000 short ones | 0.4 s, in 15 pages |
+| reading the 50,000 long ones | 5.6 s, in 510 pages |
+
+Once a shard has over 128 KiB of one kind, each page is one holder's answer. So all looks of a large collection take one round trip after another.
+
 ## What remains
 
 - A deleted note keeps 144 bytes for good, as a listing's tombstone does.
