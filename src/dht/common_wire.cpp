@@ -19,6 +19,7 @@ wire::Peer to_wire(const PeerInfo& peer) {
   out.set_machine(peer.machine);
   out.set_region(peer.region);
   out.set_is_established(peer.is_established);
+  out.set_is_part_time(peer.is_part_time);
   return out;
 }
 
@@ -32,7 +33,8 @@ PeerInfo from_wire(const wire::Peer& peer) {
           Address::unpack(peer.address()),
           peer.machine(),
           peer.region(),
-          peer.is_established()};
+          peer.is_established(),
+          peer.is_part_time()};
 }
 
 }  // namespace mosaic::dht

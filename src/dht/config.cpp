@@ -214,8 +214,11 @@ wire::Config to_wire(const Config& config) {
   out.set_unanimous(config.unanimous);
   out.set_split_in(config.split_in);
   out.set_halves_take_turns(config.halves_take_turns);
-  out.set_needs_two_machines(config.needs_two_machines);
+  for (const PeerId peer : config.steady_peers) {
+    out.add_steady_peers(static_cast<uint64_t>(peer));
+  }
   out.set_rebuild(config.rebuild);
+  out.set_planned_at(config.planned_at);
   return out;
 }
 
@@ -227,8 +230,8 @@ Config from_wire(const wire::Config& config) {
              .unanimous = config.unanimous(),
              .split_in = config.split_in(),
              .halves_take_turns = config.halves_take_turns(),
-             .needs_two_machines = config.needs_two_machines(),
-             .rebuild = config.rebuild()};
+             .rebuild = config.rebuild(),
+             .planned_at = config.planned_at()};
   for (const wire::Member& member : config.members()) {
     out.members.push_back({from_wire(member.peer()), static_cast<Role>(member.role()), member.admitted(),
                            member.votes(), member.retiring(), member.suspended(), member.suspensions()});
@@ -238,6 +241,9 @@ Config from_wire(const wire::Config& config) {
     for (const wire::Peer& peer : set.peers()) {
       added.push_back(from_wire(peer));
     }
+  }
+  for (const uint64_t peer : config.steady_peers()) {
+    out.steady_peers.push_back(PeerId{peer});
   }
   return out;
 }

@@ -78,10 +78,13 @@ struct Config {
   Epoch split_in = 0;
   // In that epoch the upper half's serving holders are the lower half's, with the first moved to the end.
   bool halves_take_turns = false;
-  // The network has had three machines that stay up, so no write is saved on one alone, whoever seems to be gone.
-  bool needs_two_machines = false;
+  // One peer for each machine that stays up, from the epoch whose members were on the most such machines. Empty while
+  // those are fewer than three. A peer stays here though it is gone, since it may only be cut off.
+  std::vector<PeerId> steady_peers;
   // Drawn by the range's last forced recovery, or zero. Copies of different rebuilds may have forked.
   uint64_t rebuild = 0;
+  // By the NetworkClock, when its members were last chosen. It tells a returning holder the age of its copy.
+  int64_t planned_at = 0;
 
   // The member that is this very run.
   std::optional<size_t> place_of(Incarnation incarnation) const;
@@ -100,6 +103,8 @@ struct Config {
   const Member* first_holder() const;
   // Whether its first holder may acknowledge writes.
   bool takes_writes() const;
+  // The range's floor: no write is saved on one machine alone, whoever seems to be gone.
+  bool needs_two_machines() const { return !steady_peers.empty(); }
   // Whether the member is a holder, and too few others serve.
   bool cannot_spare(const Member& member) const;
   // Whether recovery may need the peer's disk.

@@ -5,6 +5,7 @@
 #include "dht/config.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
+#include "dht/network_clock.h"
 
 namespace mosaic::dht {
 
@@ -28,6 +29,7 @@ struct Context {
   Time started_at = now();
   // Until then, a sample has shown that most peers answer this one.
   Time reaches_most_until{};
+  NetworkClock network_clock{runtime.clock, store};
 
   // A store that has failed lately is given no ranges, and gives up those whose writes it refused.
   bool store_is_failing() const {
@@ -40,20 +42,24 @@ struct Context {
     had_teams = directory.peer_count() >= kLeastPeersForTeams * (had_teams ? 2 : 3) / 3;
     return had_teams;
   }
-  // Whether the range has the holders that a write needs. While three machines are up, they must be on two.
+  // Also without a floor, while three machines of any kind are up.
+  bool needs_two_machines(const Config& config) const {
+    return config.needs_two_machines() || directory.peers().machine_count() >= kMachinesToSpareOne;
+  }
+  // Whether the range has the holders that a write needs.
   bool can_save_writes(const Config& config) const {
     const auto holds_elsewhere = [&](const Member& member) {
       return member.holds() && member.peer.machine != config.members.front().peer.machine;
     };
-    return config.takes_writes() && (directory.peers().machine_count() < kMachinesToSpareOne ||
-                                     std::ranges::any_of(config.members, holds_elsewhere));
+    return config.takes_writes() &&
+           (!needs_two_machines(config) || std::ranges::any_of(config.members, holds_elsewhere));
   }
   // Whether the member is still filling, and the range would save no write without it for want of a second machine.
   bool fills_as_last_elsewhere(const Config& config, const Member& member) const {
     const auto holds_elsewhere = [&](const Member& other) {
       return other.holds() && other.peer != member.peer && other.peer.machine != config.members.front().peer.machine;
     };
-    return member.role == Role::filling && directory.peers().machine_count() >= kMachinesToSpareOne &&
+    return member.role == Role::filling && needs_two_machines(config) &&
            member.peer.machine != config.members.front().peer.machine &&
            std::ranges::none_of(config.members, holds_elsewhere);
   }
@@ -85,6 +91,7 @@ inline constexpr Method kResign{16, Priority::control};
 inline constexpr Method kReach{17, Priority::control};
 inline constexpr Method kMuster{18, Priority::control};
 inline constexpr Method kHubWrite{19, Priority::write};
+inline constexpr Method kMakeup{29, Priority::background};
 
 }  // namespace method
 

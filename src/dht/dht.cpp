@@ -10,6 +10,7 @@
 #include "dht/placement/founding.h"
 #include "dht/placement/leaving.h"
 #include "dht/placement/leftovers.h"
+#include "dht/placement/makeup_finder.h"
 #include "dht/placement/self_check.h"
 #include "dht/reads/reads.h"
 #include "dht/replication/filler.h"
@@ -40,14 +41,6 @@ struct Identity {
   std::string new_at;
 };
 
-bool is_of_three(const Config& config, const PeerTable& peers) {
-  const size_t staying_voters = std::ranges::count_if(config.members, [&](const Member& member) {
-    const PeerRow* row = peers.find(member.peer.id);
-    return member.votes && (row == nullptr || !row->condition.leaving);
-  });
-  return staying_voters <= kMinCopies && !config.unanimous;
-}
-
 PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Options& options) {
   const std::string address = rpc.self().address.text();
   if (!store.notes().contains(kIdNote)) {
@@ -65,7 +58,8 @@ PeerInfo identify(Runtime& runtime, transport::Rpc& rpc, Store& store, const Opt
           rpc.self().address,
           static_cast<uint32_t>(hash64(options.machine)),
           static_cast<uint32_t>(hash64(options.region)),
-          identity.is_established()};
+          identity.is_established(),
+          options.is_part_time()};
 }
 
 std::string role_name(const Member& member) {
@@ -106,6 +100,7 @@ struct Dht::Parts {
         acceptor(context, replicas),
         surveyor(context, replicas, leases, lateness),
         self_check(context, replicas, leases, lateness, surveyor),
+        makeup_finder(context, replicas),
         roll_call(context, replicas),
         recovery(context, replicas, surveyor),
         leftovers(context, replicas),
@@ -174,10 +169,12 @@ struct Dht::Parts {
     // Peers that start together should not beat together.
     co_await Sleep(context.clock(), context.runtime.random.jitter(kHeartbeatInterval) / 2);
     while (true) {
+      context.self.is_part_time = options.is_part_time();
       replicas.tick();
       loads.tick();
       lateness.tick();
       self_check.tick();
+      makeup_finder.tick();
       recovery.tick();
       leftovers.tick();
       leases.beat();
@@ -246,6 +243,7 @@ struct Dht::Parts {
   Acceptor acceptor;
   Surveyor surveyor;
   SelfCheck self_check;
+  MakeupFinder makeup_finder;
   RollCall roll_call;
   ForcedRecovery recovery;
   Leftovers leftovers;
@@ -337,6 +335,7 @@ Status Dht::status() const {
                 .stalled = parts_->self_check.is_stalled(),
                 .awaited = parts_->self_check.awaited(),
                 .behind_broken_paths = parts_->self_check.behind_broken_paths()};
+  status.makeup = parts_->makeup_finder.makeup();
   bool caught_up = true;
   const size_t possible_holders = std::min(kHolders, parts_->directory.peer_count());
   for (const auto& [first, replica] : parts_->replicas.all()) {
@@ -352,9 +351,6 @@ Status Dht::status() const {
         replica.leads() && config.voter_count() > kMinCopies && parts_->reconfigurer.has_silent_voter(replica);
     status.repairs_in_progress += short_of_copies || short_of_voters || !replica.place() || replica.damaged() ? 1 : 0;
     parts_->add_troubles(status.troubles, replica);
-    if (!replica.outdated()) {
-      status.is_of_three = status.is_of_three.value_or(true) && is_of_three(config, parts_->directory.peers());
-    }
     std::vector<PeerInfo> suspended;
     for (const Member& member : config.members | std::views::filter(&Member::suspended)) {
       suspended.push_back(member.peer);

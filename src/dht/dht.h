@@ -9,6 +9,7 @@
 
 #include "dht/entry.h"
 #include "dht/flow/admission.h"
+#include "dht/makeup.h"
 #include "dht/peer_info.h"
 #include "dht/store.h"
 #include "runtime/runtime.h"
@@ -30,6 +31,10 @@ struct Options {
   size_t founding_peers = 0;
   // A client reads and writes, but never holds or votes.
   bool client_only = false;
+  // Whether this peer's machine is often asleep or off, and so sets no floor. It is asked every second.
+  std::function<bool()> is_part_time = [] { return false; };
+  // Lifts the floor of the ranges in which this run has a seat. See Config::needs_two_machines.
+  bool allow_one_machine = false;
   // This peer's fair share of the load, relative to an ordinary peer's.
   double capacity = 1;
   // Whether ranges move from busy peers to idle ones, and hot ranges gain holders.
@@ -170,9 +175,8 @@ struct Status {
   std::vector<PeerInfo> behind_broken_paths;
   // At most one of each kind for a peer.
   std::vector<Trouble> troubles;
-  // Whether the network is one of three peers, as opposed to a larger one that misses some. The votes of this peer's
-  // ranges tell, so nothing if it has a part in none.
-  std::optional<bool> is_of_three;
+  // Nothing if this peer has a part in no range, and has had no need or no luck in asking.
+  std::optional<Makeup> makeup;
 };
 
 class Dht {

@@ -24,6 +24,8 @@ struct PeerInfo {
   // Its folder is not new at this address, so it cannot be the member that was there before, on a wiped disk. Only a
   // peer's own word tells this. The directory does not.
   bool is_established = false;
+  // Its machine is often asleep or off. This too is only in its own word.
+  bool is_part_time = false;
 
   transport::Contact contact() const { return {address, incarnation}; }
   bool operator==(const PeerInfo& other) const {

@@ -80,7 +80,7 @@ void ValueTable::drop(dht::Range range) {
     has_any = true;
     assign(position, {});
   });
-  // A pruning drops thousands of words, and each would cost a file and a row of the manifest.
+  // A drop costs a file and a row of the manifest.
   if (!has_any) {
     return;
   }

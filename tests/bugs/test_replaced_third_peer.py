@@ -2,7 +2,7 @@
 
 import pytest
 
-from .marks import open_bug, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import found, join, settle
 from .timing import until
 
@@ -22,7 +22,6 @@ def test_three_peers_are_healthy_once_a_dead_one_is_replaced(site, address):
 
 
 @takes_minutes(2)
-@open_bug("three-stay-degraded", sometimes=True)
 def test_so_is_a_client_that_saw_the_death(site):
     peers = site.found(3)
     client = site.client(peers[0])

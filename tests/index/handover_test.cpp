@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -350,7 +349,9 @@ bool keeps_postings_after_absence(uint64_t seed, bool splits_meanwhile) {
   network.cut_power(kLone + 1);
   network.settle();
   if (splits_meanwhile) {
-    network.begin_proposal(0, {plan_by(Rule::split, kFirstWord, random)});
+    IndexPeer& proposer = network.peer(0);
+    const std::vector<Plan> split{plan_by(Rule::split, kFirstWord, random)};
+    EXPECT_FALSE(network.world.run(proposer.index.propose(split, proposer.runtime.clock.now() + 60s)));
   }
   network.settle();
   network.start(kLone);
@@ -359,14 +360,11 @@ bool keeps_postings_after_absence(uint64_t seed, bool splits_meanwhile) {
   return !network.world.run_until(lacks_some, 60s);
 }
 
-// An open bug: journal/bugs/old-lone-copy-is-erased-before-its-fill.md.
-TEST(Handover, TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatSplitInItsAbsence) {
+TEST(Handover, TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatWouldSplitInItsAbsence) {
   EXPECT_TRUE(keeps_postings_after_absence(1, false));
-  bool stays = true;
-  for (uint64_t seed = 1; seed <= 10 && stays; ++seed) {
-    stays = keeps_postings_after_absence(seed, true);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_TRUE(keeps_postings_after_absence(seed, true)) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
 }
 
 TEST(Audit, CountsWhatHoldersReallyStore) {

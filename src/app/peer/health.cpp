@@ -122,7 +122,7 @@ std::optional<std::string> HealthWatch::why_not_ready(const dht::Status& status)
 
 Health HealthWatch::assess() {
   const dht::Status status = node_.dht().status();
-  counter_.set_of_three(status.is_of_three);
+  counter_.set_makeup(status.makeup);
   return judge(status, counter_.count_now(silent_peers(status)));
 }
 
@@ -185,6 +185,8 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
   if (stalled.empty() && status.stalled) {
     stalled.push_back(node_.dht().self());
   }
+  const bool is_down_to_one_machine =
+      status.makeup && status.makeup->lacks_second_machine && node_.dht().directory().peers().machine_count() == 1;
   if (count.broken_ranges > 0) {
     health.add(State::unavailable, fmt::format("{} fewer than {} live copies, so publishes fail, and searches may too. "
                                                "Bring the missing peers back, or check the connection to them.",
@@ -192,6 +194,12 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
   } else if (count.full_ranges > 0) {
     health.add(State::unavailable, fmt::format("{} fewer than {} holders with room, so publishes fail. Make room.",
                                                ranges_have(count.full_ranges, count), dht::kMinCopies));
+  } else if (is_down_to_one_machine) {
+    health.add(
+        State::unavailable,
+        "Only one machine is left of a network that has had three, so publishes and removals fail. Bring another "
+        "back, check the connection to it, or add one. To go on with all copies on this machine, restart its "
+        "peers one by one with --allow-one-machine until this message goes.");
   } else if (!stalled.empty() && count.confined_ranges > 0) {
     health.add(State::unavailable, "Some ranges cannot get a copy on a second machine, so publishes fail.");
   } else if (!stalled.empty()) {
@@ -201,13 +209,13 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
                     "check the connection to them.",
                     the_peers(stalled, "reaches", "reach")));
   }
-  if (count.confined_ranges > 0) {
+  if (count.confined_ranges > 0 && !is_down_to_one_machine) {
     health.add(State::degraded,
                fmt::format("{} all live copies on one machine. Keep it running while the network copies them to "
                            "another. If this lasts, make room on the others, or check the connection to them.",
                            ranges_have(count.confined_ranges, count)));
   }
-  name_peers(health, count.broken_ranges > 0 || !stalled.empty());
+  name_peers(health, count.broken_ranges > 0 || (!stalled.empty() && !is_down_to_one_machine));
   if (const std::vector<dht::PeerInfo> unreached = by_address(status.behind_broken_paths); !unreached.empty()) {
     health.add(State::degraded, fmt::format("{} answering others, but not this peer. Check the connection to {}.",
                                             the_peers(unreached, "is", "are"), it_or_them(unreached)));
@@ -271,7 +279,7 @@ Task<> HealthWatch::keep_watching() {
       continue;
     }
     const dht::Status status = node_.dht().status();
-    counter_.set_of_three(status.is_of_three);
+    counter_.set_makeup(status.makeup);
     Health health = judge(status, counter_.look(silent_peers(status)));
     const Time now = runtime_.clock.now();
     if (logged && health.state == logged->state &&

@@ -8,18 +8,22 @@
 #include "app/peer/commands.h"
 #include "app/peer/peer.h"
 #include "app/peer/secret_files.h"
+#include "runtime/real/machine_sleep.h"
 
 namespace mosaic::app {
 
 namespace {
 
 constexpr uint64_t kLeastDisk = uint64_t{1} << 20;
+// A server that was suspended once, long ago, stays under this. A laptop passes it in one night.
+constexpr double kPartTimeSleep = 0.01;
 
 // As in packaging/mosaic.service.
 constexpr int kHasLeftExitCode = 3;
 constexpr int kRunsElsewhereExitCode = 4;
 // Each of these is a decision about one start, so no file may repeat it.
-constexpr std::array kCommandLineOnly{"config", "help", "new-publisher", "rejoin", "reset-options"};
+constexpr std::array kCommandLineOnly{"allow-one-machine", "config", "help",
+                                      "new-publisher",     "rejoin", "reset-options"};
 
 bool is_among(std::string_view name, const auto& names) { return std::ranges::count(names, name) > 0; }
 
@@ -112,8 +116,14 @@ void add_place_options(CLI::App& command, PeerSettings& settings) {
       ->envname("MOSAIC_INVITE");
   command
       .add_option("--machine", settings.node.dht.machine,
-                  "Peers with one label fail together (default: a hash of the machine's id)")
+                  "Peers with one label fail together (default: one for each running kernel)")
       ->type_name("NAME");
+  settings.node.dht.is_part_time = [] { return real::share_of_time_asleep() > kPartTimeSleep; };
+  command.add_flag_function(
+      "--part-time", [&settings](int64_t count) { settings.node.dht.is_part_time = [count] { return count > 0; }; },
+      "This machine is often off, so writes must not wait for it (default: if it sleeps)");
+  command.add_flag("--allow-one-machine", settings.node.dht.allow_one_machine,
+                   "For this run, let the network save writes on one machine though it has had three");
   command.add_option("--region", settings.node.dht.region, "Peers with one label are near each other")
       ->type_name("NAME");
   command

@@ -297,6 +297,7 @@ Task<> Leases::exchange(Message message) {
   heartbeat.set_round_trip(std::max(neighbour.round_trip, 0us) / 1us);
   *heartbeat.mutable_strikes() = lateness_.own_strikes();
   *heartbeat.mutable_load() = loads_.own();
+  heartbeat.set_network_clock(context_.network_clock.seconds());
 
   const std::optional<transport::Reply> reply =
       co_await lateness_.timed_call(to, method::kHeartbeat, heartbeat.SerializeAsString());
@@ -311,6 +312,7 @@ Task<> Leases::exchange(Message message) {
   replier.unanswered_since.reset();
   replier.awaited_until = {};
   hear({to.address, reply->from}, answered.strikes(), answered.load());
+  context_.network_clock.hear(answered.network_clock());
   replicas_.adopt(answered.newer());
   for (int i = 0; i < heartbeat.claims_size(); ++i) {
     Replica* replica = replicas_.at(from_wire(heartbeat.claims(i).range()), heartbeat.claims(i).epoch());
@@ -342,6 +344,7 @@ void Leases::hear(transport::Contact from, const wire::Strikes& strikes, const w
 wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbeat& heartbeat) {
   const Time now = context_.now();
   hear(from, heartbeat.strikes(), heartbeat.load());
+  context_.network_clock.hear(heartbeat.network_clock());
   Neighbour& caller = neighbours_[from.incarnation];
   // A holder that can send but not receive stalls writes like a dead one, so it must count as silent.
   caller.heard = heartbeat.deaf() ? caller.heard : now;
@@ -376,6 +379,7 @@ wire::HeartbeatReply Leases::answer(transport::Contact from, const wire::Heartbe
   reply.set_stamp(now.time_since_epoch().count());
   *reply.mutable_strikes() = lateness_.own_strikes();
   *reply.mutable_load() = loads_.own();
+  reply.set_network_clock(context_.network_clock.seconds());
   return reply;
 }
 

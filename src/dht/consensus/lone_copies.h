@@ -10,14 +10,9 @@ namespace mosaic::dht {
 // Whether this peer stores some of the range, while the last holders that had all of it share another machine.
 bool has_lone_copy(const Context& context, const Config& config);
 
-// Whether that copy must stay. A network of two machines cannot spare one anyway, and there the copy may be what keeps
+// Whether that copy must stay. However old, it is then filled on top: while one machine is alone under a floor, nothing
+// is removed and no word splits. A smaller network cannot spare a machine anyway, and there the copy may be what keeps
 // this peer too full to be made a holder again.
 bool must_keep_lone_copy(const Context& context, const Config& config);
-
-// Whether a new holder's stale copy must stay, because it is such a copy and no fill could replace it now.
-bool must_keep_stale_copy(const Context& context, const Config& config);
-
-// Whether a serving holder is there to prune a stale copy by, or one can come about without that copy.
-bool can_prune(const Context& context, const Config& config);
 
 }  // namespace mosaic::dht

@@ -2,15 +2,14 @@
 
 #include <utility>
 
-#include "dht/entry_hash.h"
 #include "dht/store.h"
 
 namespace mosaic::dht {
 namespace {
 
 constexpr Duration kCopyDatingInterval = kDeletionsKeptFor / 4;
-// About 40 MB. A pruning that has outlasted so many writes starts over.
-constexpr size_t kMaxArrivals = size_t{1} << 20;
+// The margin is for what the network's clock loses at restarts of all peers.
+constexpr Duration kStaleAfter = kDeletionsKeptFor * 5 / 6;
 
 bool keeps_holding(const wire::Successors& value, Incarnation holder) {
   return std::ranges::all_of(value.configs(), [&](const wire::Config& successor) {
@@ -50,11 +49,10 @@ Replica::Replica(Config config, Incarnation self, Time now, std::optional<Replic
     whole_through_ = earlier->whole_through();
     predates_run_ = earlier->predates_run_;
     is_leftover_ = earlier->is_leftover_;
-    has_abandoned_pruning_ = earlier->has_abandoned_pruning_ && !earlier->is_whole();
     recent_ = std::move(earlier->recent_);
   }
   if (earlier && earlier->holds() && holds() && earlier->me()->admitted == me()->admitted) {
-    holding_ = std::move(earlier->holding_);
+    holding_ = earlier->holding_;
   } else if (holds()) {
     is_newly_admitted_ = true;
     recent_.start_at(me()->admitted);
@@ -180,26 +178,6 @@ void Replica::note_batch(Epoch epoch, const Batch& batch, Time now) {
     return member.suspended || (member.role == Role::filling && member.suspensions > 0);
   });
   recent_.add(epoch, now, batch, awaits_holder ? RecentWrites::kMostBytes : RecentWrites::kUsualBytes);
-  if (is_pruning() && !damaged()) {
-    for (const Entry& entry : batch) {
-      holding_.arrivals->insert(hash_of(entry));
-    }
-    if (arrivals().size() > kMaxArrivals) {
-      ask_for_refill();
-    }
-  }
-}
-
-void Replica::begin_pruning() {
-  note_deletion();
-  is_leftover_ = false;
-  holding_.arrivals.emplace();
-}
-
-void Replica::abandon_pruning() {
-  has_abandoned_pruning_ = true;
-  // It may have acknowledged writes, so only a new admission can erase the copy.
-  ask_for_refill();
 }
 
 void Replica::note_damage() {
@@ -213,12 +191,11 @@ void Replica::note_deletion() {
   recent_.forget_before(Time::max());
 }
 
-bool Replica::is_stale(std::chrono::sys_seconds calendar) const {
-  return noted_.copy_current_at() != 0 &&
-         calendar.time_since_epoch() - (noted_.copy_current_at() * 1s) >= kDeletionsKeptFor;
+bool Replica::is_stale(int64_t network_seconds) const {
+  return noted_.copy_current_at() != 0 && (network_seconds - noted_.copy_current_at()) * 1s >= kStaleAfter;
 }
 
-bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
+bool Replica::tick(Time now, int64_t network_seconds) {
   if (!holds() || now >= holding_.lease_until) {
     return false;
   }
@@ -226,11 +203,11 @@ bool Replica::tick(Time now, std::chrono::sys_seconds calendar) {
     recent_.forget_before(now - RecentWrites::kKeptFor);
   }
   // A fill that never ends brings an old copy no nearer to the present.
-  const std::chrono::seconds age = calendar.time_since_epoch() - (noted_.copy_current_at() * 1s);
-  if (noted_.copy_current_at() != 0 && (!is_whole() || abs(age) < kCopyDatingInterval)) {
+  const Duration age = (network_seconds - noted_.copy_current_at()) * 1s;
+  if (noted_.copy_current_at() != 0 && (!is_whole() || age < kCopyDatingInterval)) {
     return false;
   }
-  noted_.set_copy_current_at(calendar.time_since_epoch().count());
+  noted_.set_copy_current_at(network_seconds);
   return true;
 }
 

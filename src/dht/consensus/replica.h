@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <unordered_set>
 #include <vector>
 
 #include "dht/config.h"
@@ -129,25 +128,13 @@ class Replica {
   // The range has no more use for the copy, but a forced recovery may. Until it is deleted, nothing is filled into it.
   bool is_leftover() const { return is_leftover_; }
   void set_leftover(bool is_leftover) { is_leftover_ = is_leftover; }
-  // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten.
-  bool is_stale(std::chrono::sys_seconds calendar) const;
-  // Admitted with a stale copy that had to stay. Nothing is filled into it during this admission.
-  bool keeps_stale_copy() const { return holding_.keeps_stale_copy; }
-  void keep_stale_copy() { holding_.keeps_stale_copy = true; }
-  // Admitted with a stale copy that stays until its fill has erased what a serving holder lacks.
-  bool is_pruning() const { return holding_.arrivals.has_value(); }
-  void begin_pruning();
-  void end_pruning() { holding_.arrivals.reset(); }
-  // For want of room. It asks for a new admission, and this copy is not pruned again.
-  void abandon_pruning();
-  bool has_abandoned_pruning() const { return has_abandoned_pruning_; }
-  // The hashes of the entries that it has been sent in this admission. It may have acknowledged one that another holder
-  // has yet to get. REQUIRES: `is_pruning`.
-  const std::unordered_set<uint64_t>& arrivals() const { return *holding_.arrivals; }
-  // Has the range admit this holder anew, as after damage, though the copy has lost nothing.
-  void ask_for_refill() { holding_.damaged |= holds(); }
+  // Whether the copy, if there is one, may keep what the other holders have deleted and forgotten by this reading of
+  // the NetworkClock.
+  bool is_stale(int64_t network_seconds) const;
+  // The latest such reading that it shows.
+  int64_t latest_date() const { return std::max(config_.planned_at, noted_.copy_current_at()); }
   // Call it about once a second. Returns whether to save the note.
-  bool tick(Time now, std::chrono::sys_seconds calendar);
+  bool tick(Time now, int64_t network_seconds);
 
   // When to compare the whole copy with the other holders' next.
   void plan_comparison(Time when) { holding_.compare_at = when; }
@@ -179,8 +166,6 @@ class Replica {
     bool filled = false;
     bool damaged = false;
     bool unfit = false;
-    bool keeps_stale_copy = false;
-    std::optional<std::unordered_set<uint64_t>> arrivals;
     std::optional<Time> compare_at;
     uint64_t reads_since_tick = 0;
     // Of all the serving holders together.
@@ -211,7 +196,6 @@ class Replica {
   bool intact_ = true;
   bool predates_run_ = false;
   bool is_leftover_ = false;
-  bool has_abandoned_pruning_ = false;
 };
 
 }  // namespace mosaic::dht

@@ -139,16 +139,8 @@ void Replicas::adopt_if_newer(const Config& config) {
   const bool has_handed_over = context_.leaving || (earlier && earlier->resigned());
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
   // A plain fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
-  if (replica.is_newly_admitted() && replica.is_stale(context_.clock().calendar_time())) {
-    if (!config.lists(context_.self) && must_keep_stale_copy(context_, config)) {
-      replica.keep_stale_copy();
-      replica.set_leftover(false);
-    } else if (must_keep_lone_copy(context_, config) && can_prune(context_, config) &&
-               !replica.has_abandoned_pruning()) {
-      replica.begin_pruning();
-    } else {
-      give_up_copy(replica);
-    }
+  if (replica.is_newly_admitted() && replica.is_stale(context_.network_clock.seconds())) {
+    give_up_copy(replica);
   }
   // Writes may come at once.
   if (replica.holds() && config.first_holder() != nullptr) {
@@ -187,6 +179,7 @@ std::optional<Replica> Replicas::carve(Range range) {
 }
 
 Replica& Replicas::install(Replica replica) {
+  context_.network_clock.hear(replica.latest_date());
   const Key first = replica.config().range.first;
   return replicas_.emplace(first, std::move(replica)).first->second;
 }
@@ -209,19 +202,17 @@ bool Replicas::store(Replica& replica, const Batch& entries) {
 }
 
 void Replicas::tick() {
-  const std::chrono::sys_seconds calendar = context_.clock().calendar_time();
+  if (!replicas_.empty()) {
+    context_.network_clock.save_if_due();
+  }
   for (auto& [first, replica] : replicas_) {
-    if (replica.tick(context_.now(), calendar)) {
+    if (replica.tick(context_.now(), context_.network_clock.seconds())) {
       save(replica);
     }
     // Such a fill never ends. A write would show that too, but first holders send few to a full peer.
     const bool fills_in_vain =
         replica.holds() && replica.me()->role == Role::filling && context_.unsynced_for() >= kFillsWithoutSyncFor;
-    replica.set_unfit(fills_in_vain || replica.keeps_stale_copy() || (replica.unfit() && context_.store_is_failing()));
-    // It may have acknowledged writes since, so only a new admission can erase the copy.
-    if (replica.keeps_stale_copy() && !must_keep_stale_copy(context_, replica.config())) {
-      replica.ask_for_refill();
-    }
+    replica.set_unfit(fills_in_vain || (replica.unfit() && context_.store_is_failing()));
     if (!replica.holds() && !replica.outdated() && (replica.place() || has_lone_copy(context_, replica.config()))) {
       drop_unneeded_data(replica);
     }
@@ -267,7 +258,7 @@ void Replicas::drop_unneeded_data(Replica& replica) {
 }
 
 void Replicas::give_up_copy(Replica& replica) {
-  if (replica.config().lists(context_.self) || (!replica.holds() && must_keep_lone_copy(context_, replica.config()))) {
+  if (replica.config().lists(context_.self) || must_keep_lone_copy(context_, replica.config())) {
     replica.set_leftover(false);
     return;
   }

@@ -13,8 +13,8 @@ constexpr size_t kRoutesForEachLook = 4096;
 
 }  // namespace
 
-void CopyCounter::set_of_three(std::optional<bool> is_of_three) {
-  if (std::exchange(is_of_three_, is_of_three) != is_of_three) {
+void CopyCounter::set_makeup(std::optional<Makeup> makeup) {
+  if (std::exchange(makeup_, makeup) != makeup) {
     changes_.reset();
   }
 }
@@ -123,7 +123,8 @@ void CopyCounter::count_peers() {
   find_successors();
   const bool any_gone =
       std::ranges::any_of(count_.lost, [this](const Lost& lost) { return lost.row.gone() && !has_successor(lost); });
-  count_.wanted_copies = peers_.count() < kHolders && is_of_three_.value_or(!any_gone) ? kMinCopies : kHolders;
+  count_.wanted_copies =
+      peers_.count() < kHolders && (makeup_ ? makeup_->is_of_three : !any_gone) ? kMinCopies : kHolders;
 }
 
 void CopyCounter::count(const RouteRow& route) {
@@ -176,7 +177,7 @@ bool CopyCounter::is_confined(const RouteRow& route) const {
       only = known->second;
     }
   }
-  return only && peers_.machine_count() >= kMachinesToSpareOne;
+  return only && (peers_.machine_count() >= kMachinesToSpareOne || (makeup_ && makeup_->needs_two_machines));
 }
 
 }  // namespace mosaic::dht

@@ -7,6 +7,7 @@
 
 #include "dht/directory/peer_table.h"
 #include "dht/directory/route_table.h"
+#include "dht/makeup.h"
 
 namespace mosaic::dht {
 
@@ -46,8 +47,8 @@ class CopyCounter {
 
   CopyCounter(const PeerTable& peers, const RouteTable& routes) : peers_(peers), routes_(routes) {}
 
-  // See Status::is_of_three. Without it, any lost peer that has no successor at its address is taken for a fourth.
-  void set_of_three(std::optional<bool> is_of_three);
+  // See Status::makeup. Without it, any lost peer that has no successor at its address is taken for a fourth.
+  void set_makeup(std::optional<Makeup> makeup);
   // For a watcher that looks once a second. While all is well only news of trouble begins a new count, and a large
   // directory is counted at most once in many looks. `silent` peers count as lost.
   const Count& look(std::vector<PeerInfo> silent);
@@ -72,7 +73,7 @@ class CopyCounter {
   const RouteTable& routes_;
   Count count_;
   size_t looks_to_skip_ = 0;
-  std::optional<bool> is_of_three_;
+  std::optional<Makeup> makeup_;
   // What the latest count began with.
   std::optional<uint64_t> changes_;
   uint64_t alarms_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <tuple>
 
 namespace mosaic::dht {
@@ -206,7 +207,7 @@ std::vector<PeerInfo> ConfigDraft::staying(const Slot* besides) const {
 }
 
 bool ConfigDraft::are_confined(const std::vector<PeerInfo>& holders) const {
-  return network_.machines >= kMachinesToSpareOne && Spread(holders).machines == 1;
+  return (current_.needs_two_machines() || network_.machines >= kMachinesToSpareOne) && Spread(holders).machines == 1;
 }
 
 bool ConfigDraft::is_last_elsewhere(size_t member) const {
@@ -415,6 +416,23 @@ bool ConfigDraft::must_be_unanimous(const std::vector<bool>& votes) const {
   return misses_a_peer && !is_of_three() && std::cmp_equal(std::ranges::count(votes, true), kMinCopies);
 }
 
+// Only those count that answer together, because a machine may come back from a reboot under another label. And only a
+// peer's own word takes it off the list, because silence may be a partition.
+std::vector<PeerId> ConfigDraft::steady_peers() const {
+  std::vector<PeerId> known = current_.steady_peers;
+  std::vector<PeerId> present;
+  std::set<uint32_t> machines;
+  for (const PeerInfo& peer : peers_if(&Slot::answers)) {
+    if (peer.is_part_time) {
+      std::erase(known, peer.id);
+    } else if (machines.size() < kVoters && machines.insert(peer.machine).second) {
+      present.push_back(peer.id);
+    }
+  }
+  const std::vector<PeerId>& most = present.size() > known.size() ? present : known;
+  return most.size() < kMachinesToSpareOne || allows_one_machine_ ? std::vector<PeerId>() : most;
+}
+
 void ConfigDraft::put_successors_first(std::vector<Member>& members) const {
   const auto serving = std::span(members).first(std::ranges::count(members, Role::serving, &Member::role));
   const auto retiring = static_cast<size_t>(std::ranges::count_if(serving, &Member::retiring));
@@ -433,6 +451,7 @@ std::optional<Config> ConfigDraft::finish() const {
   Config next = current_;
   next.members.clear();
   next.extra_holders = extra_holders_;
+  next.steady_peers = steady_peers();
   const std::vector<bool> votes = choose_voters();
   next.unanimous = must_be_unanimous(votes);
   const auto serves_on = [](const Slot& slot) { return slot.role == Role::serving && !slot.retiring; };

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "dht/common_wire.h"
 #include "dht/gather.h"
+#include "dht/placement/shape.h"
 
 namespace mosaic::dht {
 namespace {
@@ -71,22 +73,49 @@ Task<std::set<Range>> confirm_all(Context& context, Replicas& replicas, std::set
   co_return unconfirmed;
 }
 
-// Whether too few peers would stay. Of members that are leaving together, those with the highest ids stay.
-bool must_stay(const Context& context, const Replicas& replicas) {
-  std::set<PeerId> staying_first;
+// Of members that are leaving together, those with the highest ids stay if some must.
+std::vector<PeerInfo> leavers_that_stay_first(const Context& context, const Replicas& replicas) {
+  std::vector<PeerInfo> found;
   for (const auto& [first, replica] : replicas.all()) {
     for (const Member& member : replica.config().members) {
       const PeerRow* row = context.directory.peers().find(member.peer.id);
-      if (row != nullptr && row->condition.leaving && member.peer.id > context.self.id && replica.binds(context.self)) {
-        staying_first.insert(member.peer.id);
+      if (row != nullptr && row->condition.leaving && member.peer.id > context.self.id && replica.binds(context.self) &&
+          std::ranges::count(found, row->info) == 0) {
+        found.push_back(row->info);
       }
     }
   }
-  return context.directory.peer_count() + staying_first.size() < kMinCopies;
+  return found;
 }
 
-std::string too_few_peers() {
-  return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
+bool would_leave_one_machine(const Context& context, std::vector<PeerInfo> staying) {
+  const PeerTable& peers = context.directory.peers();
+  if (peers.machine_count() > (context.leaving ? 1 : 2)) {
+    return false;
+  }
+  std::ranges::copy(peers.near(Key{}, peers.count()), std::back_inserter(staying));
+  std::erase(staying, context.self);
+  return distinct(staying, &PeerInfo::machine) < 2;
+}
+
+// A peer that is leaving is no longer counted in its own directory.
+std::optional<std::string> reason_to_stay(const Context& context, const Replicas& replicas) {
+  if (ranges_needing(context.self, replicas).empty()) {
+    return std::nullopt;
+  }
+  const std::vector<PeerInfo> leavers =
+      context.leaving ? leavers_that_stay_first(context, replicas) : std::vector<PeerInfo>();
+  if (context.directory.peer_count() + leavers.size() < kMinCopies + (context.leaving ? 0 : 1)) {
+    return fmt::format("a network needs at least {} peers; add one before this peer leaves", kMinCopies);
+  }
+  const bool has_floor = std::ranges::any_of(replicas.all() | std::views::values, [&](const Replica& replica) {
+    return replica.binds(context.self) && replica.config().needs_two_machines();
+  });
+  if (has_floor && would_leave_one_machine(context, leavers)) {
+    return "the other peers are all on one machine, which would save no write. Add a peer on another machine before "
+           "this one leaves. To go on with one machine, restart this peer with --allow-one-machine first";
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -96,16 +125,16 @@ Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, Rol
   if (context.leaving) {
     co_return "this peer is already leaving";
   }
-  if (!ranges_needing(context.self, replicas).empty() && context.directory.peer_count() <= kMinCopies) {
-    co_return too_few_peers();
+  std::optional<std::string> refusal = reason_to_stay(context, replicas);
+  if (refusal) {
+    co_return refusal;
   }
   context.leaving = true;
   context.directory.report_gone(context.self);
   reconfigurer.review_soon();
   std::set<Range> handed_over;
   std::set<Range> unconfirmed;
-  bool is_needed = false;
-  while (context.now() < deadline && !is_needed) {
+  while (context.now() < deadline && !refusal) {
     const std::vector<Range> needed = ranges_needing(context.self, replicas);
     unconfirmed.insert(needed.begin(), needed.end());
     handed_over.insert(needed.begin(), needed.end());
@@ -116,12 +145,12 @@ Task<std::optional<std::string>> leave(Context& context, Replicas& replicas, Rol
       }
     }
     co_await Sleep(context.clock(), kPollInterval);
-    is_needed = !ranges_needing(context.self, replicas).empty() && must_stay(context, replicas);
+    refusal = reason_to_stay(context, replicas);
   }
   context.leaving = false;
   context.directory.report_staying();
-  if (is_needed) {
-    co_return too_few_peers();
+  if (refusal) {
+    co_return refusal;
   }
   if (!context.directory.covers_ring()) {
     co_return "this peer has not heard from a founded network, so it cannot tell what it must hand over";

@@ -124,7 +124,9 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   if (question.invitation() != 0) {
     replicas_.lineage().accept_invitation(question.invitation());
   }
+  context_.network_clock.hear(question.network_clock());
   wire::MusterReply reply;
+  reply.set_network_clock(context_.network_clock.seconds());
   reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
   if (!question.ranges().empty() && question.from() == 0) {
@@ -145,7 +147,7 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
     if (is_asked && context_.store.bytes_in(config.range) > 0) {
       wire::MusterReply::Copy& copy = *reply.add_copies();
       *copy.mutable_range() = to_wire(config.range);
-      copy.set_stale(replica.is_stale(context_.clock().calendar_time()));
+      copy.set_stale(replica.is_stale(reply.network_clock()));
     }
     // A lease proves a majority, which is no quorum where all must agree.
     if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first) && !config.unanimous) {
@@ -183,10 +185,12 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
 
 Task<> Muster::ask(transport::Contact contact, Round* round) {
   wire::Muster question = round->question;
+  question.set_network_clock(context_.network_clock.seconds());
   const Duration timeout = round->timeout;
   while (const auto reply = co_await context_.rpc.ask<wire::MusterReply>(contact, method::kMuster, question, timeout)) {
     const PeerInfo peer = from_wire(reply->peer());
     round->present[peer.id] = peer;
+    context_.network_clock.hear(reply->network_clock());
     round->highest_root = std::max(round->highest_root, reply->highest_root());
     for (const wire::Range& range : reply->served()) {
       round->served.insert(from_wire(range));

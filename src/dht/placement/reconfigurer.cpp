@@ -170,7 +170,7 @@ std::optional<Time> Reconfigurer::due(const Replica& replica, Efforts& efforts) 
 
 std::optional<Time> Reconfigurer::due_as_first_holder(const Replica& replica, const Efforts& efforts) const {
   const ConfigDraft draft = attendance_.draft_of(replica);
-  if (draft.is_confined()) {
+  if (draft.is_confined() && context_.directory.peers().machine_count() > 1) {
     return Time::min();
   }
   for (size_t member = 0; member < replica.config().members.size(); ++member) {
@@ -326,6 +326,7 @@ Task<std::optional<wire::Successors>> Reconfigurer::plan(Config config, Wish wis
   wire::Successors value;
   *value.add_configs() = to_wire(next.value_or(config));
   value.mutable_configs(0)->set_epoch(config.epoch + 1);
+  value.mutable_configs(0)->set_planned_at(context_.network_clock.seconds());
   co_return value;
 }
 

@@ -58,6 +58,8 @@ wire::SurveyReply Surveyor::answer(const Config& config) {
   *reply.mutable_peer() = to_wire(context_.self);
   reply.set_unsynced_seconds(context_.unsynced_for() / 1s);
   reply.set_leaving(context_.leaving || context_.options.client_only);
+  reply.set_allows_one_machine(context_.options.allow_one_machine);
+  reply.set_network_clock(context_.network_clock.seconds());
   replicas_.adopt(config);
   const Replica* replica = replicas_.at(config);
   if (replica == nullptr) {
@@ -161,6 +163,7 @@ Task<Survey> Surveyor::survey(Config config, std::optional<Duration> grace) {
       context_, replicas_.contacts(config), method::kSurvey, to_wire(config).SerializeAsString(),
       lateness_.stretch(kSurveyTimeout), is_enough, grace);
   for (const wire::SurveyReply& reply : replies) {
+    context_.network_clock.hear(reply.network_clock());
     replicas_.adopt(reply.newer());
   }
   if (replicas_.at(config) != nullptr) {

@@ -1,10 +1,9 @@
 #include "dht/replication/difference.h"
 
 #include <algorithm>
-#include <map>
 
 #include "dht/common_wire.h"
-#include "dht/entry_hash.h"
+#include "runtime/hash.h"
 
 namespace mosaic::dht {
 namespace {
@@ -21,6 +20,11 @@ constexpr size_t kBytesBetweenSyncs = size_t{4} << 20;
 constexpr size_t kCostOfMoving = 4;
 constexpr Duration kQueueWorthSparing = 100us;
 constexpr Duration kPageTimeout = 4s;
+
+// Stands for the entry where copies are compared. The value follows from the rest.
+uint64_t hash_of(const Entry& entry) {
+  return hash64(entry.name, hash64(bytes_of(entry.version), static_cast<uint64_t>(entry.key)));
+}
 
 // Visits the entries between `from` and the request's end, for at most that many stretches, and until `visit` returns
 // false. Returns where it stopped, if that was before the end.
@@ -62,25 +66,6 @@ void find_missing(Store& store, const wire::DifferenceRequest& request, wire::Di
     *reply.mutable_resume() = *next;
   }
   reply.set_entries(missing.bytes());
-}
-
-// REQUIRES: the page has all of a holder's entries in the request's span, and has been stored.
-void find_surplus(Store& store, const wire::DifferenceRequest& request, const Batch& page, Surplus& surplus) {
-  std::map<std::pair<Key, std::string_view>, Entry> theirs;
-  for (const Entry& entry : page) {
-    theirs.emplace(std::pair(entry.key, entry.name), entry);
-  }
-  for (std::optional<wire::Position> next = request.from(); next;) {
-    next = walk(store, request, *next, 1, [&](const Entry& entry) {
-      const auto found = theirs.find({entry.key, entry.name});
-      if (found == theirs.end()) {
-        surplus.add(entry, std::nullopt);
-      } else if (found->second.version < entry.version) {
-        surplus.add(entry, found->second);
-      }
-      return true;
-    });
-  }
 }
 
 // A range that keeps all its copies is only being moved for balance, and searches should not notice that. A peer that
@@ -259,64 +244,6 @@ Task<std::optional<DiskRead>> Difference::pull(Config config, std::vector<transp
       co_await context_.store.sync();
     }
   }
-}
-
-Task<bool> Difference::prune(Config config, transport::Contact from, Pruning& pruning) {
-  pruning.at.set_key(std::max(pruning.at.key(), static_cast<uint64_t>(config.range.first)));
-  wire::DifferenceRequest request;
-  *request.mutable_at() = range_epoch(config);
-  request.set_hashes("");
-  size_t unsynced_bytes = 0;
-  while (true) {
-    *request.mutable_from() = pruning.at;
-    request.clear_until();
-    if (const Span held = co_await read(request); held.next) {
-      *request.mutable_until() = *held.next;
-    }
-    const auto reply =
-        co_await context_.rpc.ask<wire::DifferenceReply>(from, method::kDifference, request, kPageTimeout);
-    // It stops well before its pages make the peer full, which would then keep all its stale copies unserved.
-    const bool has_room = context_.store.room_bytes() > 0;
-    Replica* replica = reply ? take(config, from, reply->verdict(), has_room ? reply->entries() : "") : nullptr;
-    if (replica == nullptr || replica->damaged()) {
-      co_return false;
-    }
-    if (!has_room) {
-      // A store that has failed or stalled has no room for now, and refuses even an empty batch.
-      if (context_.store.apply({})) {
-        replica->abandon_pruning();
-      }
-      co_return false;
-    }
-    if (reply->has_resume()) {
-      *request.mutable_until() = reply->resume();
-    }
-    find_surplus(context_.store, request, *Batch::parse(reply->entries()), pruning.surplus);
-    const std::optional<Key> unfinished =
-        request.has_until() ? std::optional(Key{request.until().key()}) : std::nullopt;
-    if (!erase(*replica, pruning.surplus, unfinished)) {
-      co_return false;
-    }
-    if (!unfinished) {
-      co_return true;
-    }
-    pruning.at = request.until();
-    unsynced_bytes += reply->entries().size() + pruning.surplus.take_bytes_rewritten();
-    if (unsynced_bytes >= kBytesBetweenSyncs) {
-      unsynced_bytes = 0;
-      co_await context_.store.sync();
-    }
-  }
-}
-
-bool Difference::erase(Replica& replica, Surplus& surplus, std::optional<Key> unfinished) {
-  const Surplus::Outcome outcome = surplus.erase(context_.store, replica.arrivals(), unfinished);
-  if (outcome == Surplus::Outcome::lost) {
-    replica.note_damage();
-  } else if (outcome == Surplus::Outcome::no_room) {
-    replica.abandon_pruning();
-  }
-  return outcome == Surplus::Outcome::erased;
 }
 
 wire::Verdict Difference::may_supply(const wire::DifferenceRequest& request) const {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "dht/consensus/replicas.h"
-#include "dht/replication/surplus.h"
 
 namespace mosaic::dht {
 
@@ -14,12 +13,6 @@ namespace mosaic::dht {
 // little, in few round trips.
 class Difference {
  public:
-  // How far a pruning has come.
-  struct Pruning {
-    wire::Position at;
-    Surplus surplus;
-  };
-
   Difference(Context& context, Replicas& replicas);
 
   // Pulls the range, for as long as this peer's admission as a holder lasts. The sources are serving holders, or if
@@ -28,10 +21,6 @@ class Difference {
   // has been compared. Returns the disk that was read if it reached the end. What it stores is not synced.
   Task<std::optional<DiskRead>> pull(Config config, std::vector<transport::Contact> from,
                                      wire::Position* cursor = nullptr);
-  // Takes all of a serving holder's entries, page by page, and erases here those that it lacks, unless they have
-  // arrived in this admission. So the copy never lacks an acknowledged entry that it had. Returns whether it reached
-  // the end. Without room it abandons the pruning. What it changes is not synced. REQUIRES: the replica `is_pruning`.
-  Task<bool> prune(Config config, transport::Contact from, Pruning& pruning);
   // Takes the holder's recent batches of epoch `since` and later that this peer lacks, and returns the last reply. What
   // it stores is not synced.
   Task<std::optional<wire::RecentReply>> pull_recent(Config config, transport::Contact from, Epoch since);
@@ -55,8 +44,6 @@ class Difference {
   // Stores what a source has granted, and returns the replica, unless this peer's admission in `config` has ended.
   // Teaches a source that is behind.
   Replica* take(const Config& config, transport::Contact from, wire::Verdict verdict, std::string entries);
-  // Whether the surplus before `unfinished` is gone.
-  bool erase(Replica& replica, Surplus& surplus, std::optional<Key> unfinished);
   Task<wire::DifferenceReply> answer(wire::DifferenceRequest request);
   wire::RecentReply answer(const wire::RecentRequest& request) const;
   wire::Verdict may_supply(const wire::DifferenceRequest& request) const;

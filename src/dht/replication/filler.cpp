@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "dht/consensus/lone_copies.h"
-
 namespace mosaic::dht {
 namespace {
 
@@ -23,7 +21,7 @@ Filler::Filler(Context& context, Replicas& replicas, std::function<void()> on_fi
 
 void Filler::epoch_changed(Replica& replica, const std::optional<Config>& earlier) {
   const Range range = replica.config().range;
-  if (replica.is_newly_admitted() && !replica.keeps_stale_copy()) {
+  if (replica.is_newly_admitted()) {
     tasks_.spawn(fill(range, replica.me()->admitted));
   }
   if (!replica.is_whole()) {
@@ -98,31 +96,6 @@ Replica* Filler::filling(Range range, Epoch admitted) {
   return goes_on ? replica : nullptr;
 }
 
-Task<> Filler::prune(Range range, Epoch admitted) {
-  Difference::Pruning pruning;
-  Duration pause = kFirstRetryPause;
-  while (Replica* replica = filling(range, admitted)) {
-    if (!replica->is_pruning()) {
-      break;
-    }
-    const Config config = replica->config();
-    if (!can_prune(context_, config)) {
-      // Only a new admission can erase the copy, or leave it to be read as a listed disk.
-      replica->ask_for_refill();
-      break;
-    }
-    const std::vector<PeerInfo> sources = sources_of(config);
-    if (!sources.empty() && co_await difference_.prune(config, sources.front().contact(), pruning)) {
-      if (Replica* pruned = filling(range, admitted)) {
-        pruned->end_pruning();
-      }
-      break;
-    }
-    co_await Sleep(context_.clock(), context_.runtime.random.jitter(pause));
-    pause = std::min(pause * 3 / 2, kLongestRetryPause);
-  }
-}
-
 std::vector<PeerInfo> Filler::sources_of(const Config& config) {
   std::vector<PeerInfo> sources = config.peers(Role::serving);
   std::ranges::shuffle(sources, context_.runtime.random);
@@ -133,7 +106,6 @@ std::vector<PeerInfo> Filler::sources_of(const Config& config) {
 Task<> Filler::fill(Range range, Epoch admitted) {
   // The caller is in the middle of adopting the epoch.
   co_await Sleep(context_.clock(), 0s);
-  co_await prune(range, admitted);
   bool may_catch_up = true;
   Duration pause = kFirstRetryPause;
   wire::Position cursor;

@@ -24,8 +24,6 @@ class Filler {
   // The replica, while this peer is still filling it for that admission.
   Replica* filling(Range range, Epoch admitted);
   Task<> fill(Range range, Epoch admitted);
-  // Ends once a stale copy has nothing that the serving holders lack, or the fill is over.
-  Task<> prune(Range range, Epoch admitted);
   // The serving holders in random order, with the silent ones last.
   std::vector<PeerInfo> sources_of(const Config& config);
   // With no holder serving, this merges the disks that the history lists. `read` carries over between tries.

@@ -10,20 +10,19 @@ constexpr Key kRemoved{0x1234'5678'9abc'def1};
 // forgotten that, as they may if the absentee's copy is stale.
 class DroppedHolder : public ::testing::TestWithParam<size_t> {
  protected:
-  DroppedHolder() {
+  explicit DroppedHolder(Duration absence = kDeletionsKeptFor) {
     network.put_many(100);
     EXPECT_TRUE(network.put(away, kKey, "kept"));
     EXPECT_TRUE(network.put(away, kRemoved, "removed"));
     network.world.run_for(2s);
     away.kill();
-    network.world.run_for(200s);
+    network.world.run_for(absence);
     network.settle();
     holders = network.holders(kKey);
     network.saved.erase(kRemoved);
     for (TestPeer* peer : network.live()) {
       peer->disk.entries.erase({kRemoved, "v"});
     }
-    away.host.clock().set_calendar_error(2 * kDeletionsKeptFor);
   }
 
   void recover_at(TestPeer& peer) {
@@ -60,6 +59,7 @@ TEST_P(DroppedHolder, KeepsItsCopyForARecoveryIfTheNewerOnesAreGone) {
 }
 
 TEST_P(DroppedHolder, BringsBackNothingWhereANewerCopySurvives) {
+  away.host.clock().set_calendar_error(-kDeletionsKeptFor);
   std::ranges::for_each(network.live(), &TestPeer::kill);
   holders.front()->start();
   away.start();
@@ -79,8 +79,14 @@ TEST_P(DroppedHolder, BringsBackNothingIfTheNewerCopiesReturn) {
   EXPECT_FALSE(is_on_a_live_disk(kRemoved));
 }
 
-TEST_P(DroppedHolder, MakesUpForAnOldDiskIfItsCopyIsNotStale) {
-  away.host.clock().set_calendar_error(0s);
+class LatelyDroppedHolder : public DroppedHolder {
+ protected:
+  LatelyDroppedHolder() : DroppedHolder(200s) {}
+};
+INSTANTIATE_TEST_SUITE_P(Peers, LatelyDroppedHolder, ::testing::Values(7, 9, 30));
+
+TEST_P(LatelyDroppedHolder, MakesUpForAnOldDiskThoughItsCalendarIsAhead) {
+  away.host.clock().set_calendar_error(2 * kDeletionsKeptFor);
   std::ranges::for_each(network.live(), &TestPeer::kill);
   holders.front()->disk.entries.clear();
   holders.front()->start();

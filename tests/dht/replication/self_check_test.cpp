@@ -22,7 +22,7 @@ void expect_no_alarm_for(TestNetwork& network, Duration time) {
 size_t copies_wanted_at(const TestPeer& peer) {
   const Directory& directory = peer.dht().directory();
   CopyCounter counter(directory.peers(), directory.routes());
-  counter.set_of_three(peer.dht().status().is_of_three);
+  counter.set_makeup(peer.dht().status().makeup);
   return counter.count_now({}).wanted_copies;
 }
 
@@ -33,6 +33,31 @@ TEST(WantedCopies, AreThreeOnceOneOfThreePeersIsReplacedElsewhere) {
   network.world.run_for(90s);
   for (const TestPeer* peer : network.live()) {
     EXPECT_EQ(copies_wanted_at(*peer), 3);
+  }
+}
+
+TEST(WantedCopies, AClientKnowsThemAsTheHoldersDo) {
+  for (const size_t size : {3, 4}) {
+    TestNetwork network(size);
+    // A client would let nobody in.
+    const auto add_through_founder = [&](TestPeer& peer) -> TestPeer& {
+      peer.kill();
+      peer.options.contacts = {network.peers[0].host.address()};
+      peer.start();
+      return peer;
+    };
+    const TestPeer& early = network.add_client();
+    network.settle();
+    network.peers[1].kill();
+    network.world.run_for(60s);
+    if (size == 3) {
+      add_through_founder(network.add());
+    }
+    network.world.run_for(60s);
+    const TestPeer& late = add_through_founder(network.add_client());
+    network.world.run_for(5s);
+    EXPECT_EQ(copies_wanted_at(early), size);
+    EXPECT_EQ(copies_wanted_at(late), size);
   }
 }
 

@@ -1,22 +1,12 @@
 // Copies on uneven and distant machines, and in regions.
 
-#include <gtest/gtest-spi.h>
-
-#include "dht/directory/copy_counter.h"
 #include "dht/placement/config_draft.h"
-#include "tests/dht/replication/test_network.h"
+#include "tests/dht/replication/machines.h"
 
 namespace mosaic::dht::testing {
 namespace {
 
 constexpr Key kKey{0x1234'5678'9abc'def0};
-
-// A peer on the machine of each letter.
-std::vector<std::string> machines(std::string_view letters) {
-  std::vector<std::string> labels;
-  std::ranges::transform(letters, std::back_inserter(labels), [](char letter) { return std::string(1, letter); });
-  return labels;
-}
 
 // Of the range that has the fewest.
 size_t fewest(TestNetwork& network, uint32_t PeerInfo::* label) {
@@ -27,22 +17,6 @@ size_t fewest(TestNetwork& network, uint32_t PeerInfo::* label) {
     }
   }
   return least;
-}
-
-size_t confined_ranges(const TestPeer& peer) {
-  const Directory& directory = peer.dht().directory();
-  return CopyCounter(directory.peers(), directory.routes()).count_now({}).confined_ranges;
-}
-
-bool is_stored_outside(TestNetwork& network, Key key, std::string_view machine) {
-  return std::ranges::any_of(
-      network.live(), [&](const TestPeer* peer) { return peer->options.machine != machine && peer->stores(key); });
-}
-
-void expect_all_stored_outside(TestNetwork& network, std::string_view machine) {
-  for (const auto& [key, value] : network.saved) {
-    ASSERT_TRUE(is_stored_outside(network, key, machine));
-  }
 }
 
 // The peers that join from now on are so far from all others, each way.
@@ -168,8 +142,10 @@ TEST(Spread, APeerLeavesThoughTheSecondMachineCannotFinishItsCopy) {
   network.expect_nothing_lost();
 }
 
-TEST(Spread, OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn) {
+TEST(Spread, OneMachineThatMayGoOnAloneSharesItsWritesOnceTheOthersReturn) {
   TestNetwork network(machines("AAAAABC"));
+  allow_one_machine_at(network.peers[1]);
+  network.settle();
   network.peers[5].kill();
   network.peers[6].kill();
   network.put_many(20);
@@ -200,12 +176,10 @@ bool spreads_writes_despite(simulated::Link bad_link) {
   return true;
 }
 
-// An open bug: journal/bugs/cut-off-machine-saves-writes-alone.md.
 TEST(Spread, ALargeMachineThatIsCutOffSavesNoWriteAlone) {
   EXPECT_TRUE(spreads_writes_despite({}));
   for (const simulated::Link bad_link : {simulated::Link{.loss = 1}, simulated::Link{.delay = 5s}}) {
-    const bool spreads = spreads_writes_despite(bad_link);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spreads), "spreads");
+    EXPECT_TRUE(spreads_writes_despite(bad_link));
   }
 }
 
@@ -283,21 +257,16 @@ TEST(Spread, TheOnlyOldCopyOutsideOneMachineStaysDuringItsFill) {
   EXPECT_TRUE(keeps_copies_after_an_hour_away([](TestPeer&, TestPeer& c) { c.kill(); }));
 }
 
-TEST(Spread, OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing) {
+TEST(Spread, OldCopiesOnFullDisksStayUntilEitherHasRoom) {
   for (const bool fails_syncs : {false, true}) {
     for (const size_t freed : {4, 5}) {
       SCOPED_TRACE(::testing::Message() << "peer " << freed << (fails_syncs ? ", failing syncs" : ""));
       TestNetwork network(machines("AAAABC"));
       network.put_many(50, 2000);
-      ASSERT_TRUE(network.put(network.peers[0], kKey, "removed and forgotten"));
-      network.saved.erase(kKey);
       network.world.run_for(5s);
       network.peers[4].kill();
       network.peers[5].kill();
       network.world.run_for(kDeletionsKeptFor + 10min);
-      for (TestPeer* peer : network.live()) {
-        peer->running->store.drop(Range::around(kKey, 63));
-      }
       for (const size_t lone : {4, 5}) {
         network.peers[lone].start();
         network.peers[lone].running->store.full = true;
@@ -323,7 +292,6 @@ TEST(Spread, OldCopiesOnFullDisksStayUntilEitherHasRoomAndSpreadNothing) {
       roomy.running->store.full = roomy.running->store.fails_syncs = false;
       network.world.run_for(120s);
       EXPECT_EQ(confined_ranges(network.peers[0]), 0);
-      EXPECT_FALSE(roomy.stores(kKey) || network.peers[0].stores(kKey));
       for (const auto& [key, value] : network.saved) {
         ASSERT_TRUE(roomy.stores(key));
       }
@@ -369,6 +337,10 @@ TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {
   constexpr Duration kLongestProbation = 100s;
   for (const Duration length : {8s, 40s}) {
     TestNetwork network(machines("AAAAAAAABCD"));
+    for (TestPeer& peer : network.peers) {
+      allow_one_machine_at(peer);
+    }
+    network.settle();
     for (int relapse = 0; relapse < 2; ++relapse) {
       for (size_t small = 8; small < 11; ++small) {
         network.world.fabric().isolate(network.peers[small].host.address());

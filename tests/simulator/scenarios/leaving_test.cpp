@@ -84,6 +84,7 @@ TEST_F(Consent, ToAnAbandonedProposalIsSettledByAnEpochThatChangesNothing) {
   let_puppets_vote();
   ASSERT_TRUE(leaves());
   ++current.epoch;
+  current.planned_at = decided.value().planned_at;
   EXPECT_EQ(decided, current);
 }
 

@@ -102,6 +102,21 @@ TEST_F(Leftovers, NoneComeBackWithABackupThatIsOlderThanTombstonesLast) {
   expect_none_after_restoring();
 }
 
+// No sweep follows in so large a network.
+class LeftoversAmongSixPeers : public Leftovers {
+ protected:
+  LeftoversAmongSixPeers() : Leftovers(6) {}
+};
+
+TEST_F(LeftoversAmongSixPeers, NoneComeBackWithAnOldBackupWhoseCalendarHasStoodStill) {
+  back_up_and_remove_all();
+  simulation.run_for(dht::kDeletionsKeptFor + 10min);
+  restored.host.clock().set_calendar_error(-(dht::kDeletionsKeptFor + 10min));
+  restore();
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+}
+
 class LeftoversAmongThreePeers : public Leftovers {
  protected:
   LeftoversAmongThreePeers() : Leftovers(3) {}

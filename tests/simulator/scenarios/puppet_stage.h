@@ -57,6 +57,7 @@ class PuppetStage : public ::testing::Test {
       made.members.push_back({.peer = i == place ? node->dht().self() : puppets[i < place ? i : i - 1].info,
                               .role = role,
                               .admitted = role == Role::witness ? 0 : Epoch{1}});
+      made.steady_peers.push_back(made.members.back().peer.id);
     }
     made.record_holders();
     return made;

@@ -1,0 +1,79 @@
+// A copy's age is told by the network's clock, whatever calendars say.
+#include "tests/dht/replication/test_network.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr Key kRemoved{0x1234'5678'9abc'def1};
+
+// The others delete an entry that a backup of one holder has.
+class CopyAge : public ::testing::Test {
+ protected:
+  void back_up_and_remove() {
+    network.put_many(50, 1000);
+    ASSERT_TRUE(network.put(holder, kRemoved, "removed"));
+    network.world.run_for(2s);
+    backup = holder.disk;
+    network.saved.erase(kRemoved);
+    for (TestPeer* peer : network.live()) {
+      peer->disk.entries.erase({kRemoved, "v"});
+    }
+  }
+
+  // Only a copy that passes for young keeps the entry.
+  bool is_kept_after_restoring(Duration calendar_error) {
+    holder.kill();
+    holder.disk = backup;
+    holder.host.clock().set_calendar_error(calendar_error);
+    holder.start();
+    network.world.run_for(10s);
+    network.settle();
+    network.expect_nothing_lost();
+    return holder.stores(kRemoved);
+  }
+
+  void cut_all_power_for(Duration time) {
+    std::ranges::for_each(network.peers, &TestPeer::kill);
+    network.world.run_for(time);
+    std::ranges::for_each(network.peers, &TestPeer::start);
+    network.settle();
+  }
+
+  TestNetwork network{4};
+  TestPeer& holder = network.peers[3];
+  MemoryStore::Contents backup;
+};
+
+TEST_F(CopyAge, IsNotShortenedByACalendarThatIsBehind) {
+  back_up_and_remove();
+  network.world.run_for(kDeletionsKeptFor);
+  EXPECT_FALSE(is_kept_after_restoring(-24h));
+}
+
+TEST_F(CopyAge, IsNotLengthenedByACalendarThatIsAheadOrWhileAllAreOff) {
+  back_up_and_remove();
+  cut_all_power_for(24h);
+  EXPECT_TRUE(is_kept_after_restoring(24h));
+}
+
+TEST_F(CopyAge, AddsUpOverRestartsOfAll) {
+  back_up_and_remove();
+  for (int run = 0; run < 6; ++run) {
+    network.world.run_for(kDeletionsKeptFor / 6);
+    cut_all_power_for(1s);
+  }
+  EXPECT_FALSE(is_kept_after_restoring(-24h));
+}
+
+TEST_F(CopyAge, IsNotShortenedByAClockThatHasLongRunFast) {
+  for (TestPeer& peer : network.peers) {
+    peer.host.clock().set_drift(&peer == &holder ? 0.02 : -0.02);
+  }
+  network.world.run_for(12h);
+  back_up_and_remove();
+  network.world.run_for(kDeletionsKeptFor);
+  EXPECT_FALSE(is_kept_after_restoring(0s));
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing

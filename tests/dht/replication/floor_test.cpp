@@ -1,0 +1,200 @@
+// The floor of two machines: what sets it, what it refuses, and what lifts it.
+#include "tests/dht/replication/machines.h"
+
+namespace mosaic::dht::testing {
+namespace {
+
+constexpr size_t kRanges = 16;
+
+// Of one to each range.
+size_t writes_saved(TestNetwork& network) {
+  size_t saved = 0;
+  for (uint64_t range = 0; range < kRanges; ++range) {
+    const Key key{(range << 60) + network.world.random().below(1U << 30)};
+    saved += network.put(*network.live().front(), key, "value", 5s) ? 1 : 0;
+  }
+  return saved;
+}
+
+// Returns once the others have stopped waiting for them.
+void switch_off(TestNetwork& network, std::string_view letters) {
+  for (TestPeer* peer : network.live()) {
+    if (std::ranges::count(machines(letters), peer->options.machine) > 0) {
+      peer->kill();
+    }
+  }
+  network.world.run_for(90s);
+}
+
+void restart(TestPeer& peer) {
+  peer.kill();
+  peer.start();
+}
+
+Task<std::optional<std::string>> leave(TestPeer& peer) { return peer.dht().leave(peer.host.clock().now() + 60s); }
+
+class Floor : public ::testing::Test {
+ protected:
+  TestNetwork network{machines("AAAAABC")};
+  TestPeer& b = network.peers[5];
+  TestPeer& c = network.peers[6];
+};
+
+TEST_F(Floor, OneMachineAnswersReadsAndSavesNoWriteUntilAnotherIsBack) {
+  network.put_many(50);
+  const TestPeer& client = network.add_client();
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), 0);
+  network.expect_nothing_lost();
+  EXPECT_TRUE(client.dht().status().makeup.value().lacks_second_machine);
+
+  network.world.run_for(10min);
+  c.start();
+  EXPECT_EQ(writes_saved(network), kRanges);
+  network.world.run_for(5s);
+  expect_all_stored_outside(network, "A");
+  EXPECT_FALSE(client.dht().status().makeup.value().lacks_second_machine);
+}
+
+TEST_F(Floor, AnOldCopyIsErasedBeforeItsFillOnceAnotherMachineServes) {
+  constexpr Key kRemoved{7};
+  ASSERT_TRUE(network.put(b, kRemoved, "removed and forgotten"));
+  network.world.run_for(2s);
+  switch_off(network, "B");
+  for (TestPeer* peer : network.live()) {
+    peer->disk.entries.clear();
+  }
+  switch_off(network, "C");
+  network.world.run_for(kDeletionsKeptFor);
+  for (TestPeer* peer : {&c, &b}) {
+    peer->start();
+    network.world.run_for(30s);
+  }
+  EXPECT_EQ(std::ranges::count(network.holders(kRemoved), &b), 1);
+  EXPECT_FALSE(b.stores(kRemoved));
+}
+
+TEST_F(Floor, OutlastsARestartOfAllThatAreLeft) {
+  switch_off(network, "BC");
+  std::ranges::for_each(network.live(), [](TestPeer* peer) { restart(*peer); });
+  network.settle();
+  EXPECT_EQ(writes_saved(network), 0);
+  network.add_on("D");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+TEST_F(Floor, HoldsWhileMachinesGoOneByOne) {
+  switch_off(network, "B");
+  EXPECT_EQ(writes_saved(network), kRanges);
+  expect_all_stored_outside(network, "A");
+  switch_off(network, "C");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, ARangeCountsAsConfinedUntilTheSecondOfTwoMachinesServesIt) {
+  network.put_many(200);
+  switch_off(network, "BC");
+  TestPeer& newcomer = network.add_on("D");
+  newcomer.running->store.full = true;
+  network.world.run_for(30s);
+  EXPECT_EQ(confined_ranges(network.peers[0]), kRanges);
+  newcomer.running->store.full = false;
+  network.world.run_for(30s);
+  EXPECT_EQ(confined_ranges(network.peers[0]), 0);
+}
+
+TEST_F(Floor, OneRunThatAllowsOneMachineLiftsItUntilThreeAreBack) {
+  switch_off(network, "BC");
+  allow_one_machine_at(network.peers[1]);
+  network.settle();
+  EXPECT_EQ(writes_saved(network), kRanges);
+  restart(network.peers[1]);
+  network.settle();
+  EXPECT_EQ(writes_saved(network), kRanges);
+
+  b.start();
+  c.start();
+  network.world.run_for(30s);
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, AMachineThatTurnsOutToBePartTimeTakesBackWhatItSet) {
+  bool has_slept = false;
+  b.options.is_part_time = [&] { return has_slept; };
+  restart(b);
+  network.settle();
+  b.host.clock().pause();
+  network.world.run_for(10min);
+  has_slept = true;
+  b.host.clock().resume();
+  network.world.run_for(60s);
+  switch_off(network, "BC");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+TEST_F(Floor, PartTimeMachinesDoNotLiftWhatOthersSet) {
+  switch_off(network, "BC");
+  for (const std::string& machine : machines("LM")) {
+    TestPeer& laptop = network.add_on(machine);
+    laptop.options.is_part_time = [] { return true; };
+    restart(laptop);
+  }
+  network.world.run_for(30s);
+  EXPECT_EQ(writes_saved(network), kRanges);
+  switch_off(network, "LM");
+  EXPECT_EQ(writes_saved(network), 0);
+}
+
+TEST_F(Floor, TheLastPeerOutsideOneMachineLeavesOnlyIfThatIsAllowed) {
+  ASSERT_EQ(network.world.run(leave(b)), std::nullopt);
+  b.kill();
+  const Time asked = network.world.now();
+  EXPECT_NE(network.world.run(leave(c)).value_or("").find("--allow-one-machine"), std::string::npos);
+  EXPECT_EQ(network.world.now(), asked);
+  ASSERT_EQ(network.world.run(leave(network.peers[4])), std::nullopt);
+  network.peers[4].kill();
+
+  allow_one_machine_at(c);
+  network.settle();
+  ASSERT_EQ(network.world.run(leave(c)), std::nullopt);
+  c.kill();
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+TEST_F(Floor, OneOfTheLastTwoStaysIfTheyLeaveTogether) {
+  network.put_many(50);
+  Task<std::optional<std::string>> first = leave(b);
+  const bool c_stays = network.world.run(leave(c)).has_value();
+  const bool b_stays = network.world.run(std::move(first)).has_value();
+  ASSERT_NE(b_stays, c_stays);
+  (b_stays ? c : b).kill();
+  EXPECT_EQ(writes_saved(network), kRanges);
+  expect_all_stored_outside(network, "A");
+}
+
+TEST(SettingTheFloor, AThirdMachineThatJoinsDoesSoUnlessItIsPartTime) {
+  for (const bool is_part_time : {false, true}) {
+    TestNetwork network(machines("AAAAAAAAB"));
+    TestPeer& third = network.add_on("C");
+    third.options.is_part_time = [is_part_time] { return is_part_time; };
+    restart(third);
+    network.world.run_for(10s);
+    switch_off(network, "BC");
+    EXPECT_EQ(writes_saved(network), is_part_time ? kRanges : 0);
+  }
+}
+
+TEST(SettingTheFloor, AMachineThatRebootsUnderAnotherLabelIsNoThird) {
+  TestNetwork network(machines("AAAAABB"));
+  network.peers[5].kill();
+  network.peers[6].kill();
+  network.peers[5].options.machine = "b";
+  network.peers[5].start();
+  network.world.run_for(60s);
+  switch_off(network, "b");
+  EXPECT_EQ(writes_saved(network), kRanges);
+}
+
+}  // namespace
+}  // namespace mosaic::dht::testing
