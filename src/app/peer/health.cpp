@@ -134,6 +134,12 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
     health.add(State::unavailable, std::move(*refusal));
     return health;
   }
+  const std::optional<std::string> mismatch = node_.rpc().version_mismatch();
+  if (const auto cause = mismatch ? mismatch : reach_advice_;
+      cause && (is_cut_off || !node_.dht().directory().covers_ring())) {
+    health.add(State::unavailable, *cause);
+    return health;
+  }
   if (!node_.dht().directory().covers_ring()) {
     health.add(State::unavailable, fmt::format("This peer is {}.", why_not_ready(status).value_or("starting")));
     return health;
@@ -145,6 +151,21 @@ Health HealthWatch::judge(const dht::Status& status, const dht::CopyCounter::Cou
     return health;
   }
   judge_copies(health, count, status);
+  if (mismatch && health.state != State::healthy) {
+    // Advice for lost peers would mislead, since these run.
+    if (health.state == State::unavailable && health.full.empty()) {
+      health.reasons.clear();
+    }
+    health.reasons.insert(health.reasons.begin(), *mismatch);
+  }
+  if (reach_advice_) {
+    health.add(State::degraded, *reach_advice_);
+  }
+  if (!count.mending.empty()) {
+    health.add(State::degraded,
+               "Ranges that a recovery rebuilt are being refilled from the images' records. Searches that need them "
+               "are partial until that ends.");
+  }
   if (health.state != State::unavailable) {
     judge_answers(health);
   }
@@ -215,7 +236,13 @@ void HealthWatch::judge_copies(Health& health, const dht::CopyCounter::Count& co
                            "another. If this lasts, make room on the others, or check the connection to them.",
                            ranges_have(count.confined_ranges, count)));
   }
-  name_peers(health, count.broken_ranges > 0 || (!stalled.empty() && !is_down_to_one_machine));
+  const bool is_stuck = count.broken_ranges > 0 || (!stalled.empty() && !is_down_to_one_machine);
+  name_peers(health, is_stuck && !node_.rpc().version_mismatch());
+  if (const std::vector<dht::PeerInfo> hidden = by_address(count.unreachable); !hidden.empty()) {
+    health.add(State::degraded, fmt::format("{} out of strangers' reach, so newcomers cannot use the copies there. "
+                                            "`mosaic status` there says what to do.",
+                                            the_peers(hidden, "is", "are")));
+  }
   if (const std::vector<dht::PeerInfo> unreached = by_address(status.behind_broken_paths); !unreached.empty()) {
     health.add(State::degraded, fmt::format("{} answering others, but not this peer. Check the connection to {}.",
                                             the_peers(unreached, "is", "are"), it_or_them(unreached)));

@@ -42,6 +42,8 @@ class HealthWatch {
   // Nothing once the peer is ready. Until then, what it is doing.
   std::optional<std::string> why_not_ready(const dht::Status& status) const;
   void note_answer(Request request, bool was_busy);
+  // What the operator must do before strangers can reach this peer, or nothing if they can.
+  void set_reach_advice(std::optional<std::string> advice) { reach_advice_ = std::move(advice); }
   Health assess();
   const dht::CopyCounter& copy_counter() const { return counter_; }
 
@@ -62,6 +64,7 @@ class HealthWatch {
   search::Node& node_;
   dht::Options options_;
   dht::CopyCounter counter_;
+  std::optional<std::string> reach_advice_;
   // When no range was last seen to lack a copy.
   Time whole_at_;
   // Since each recent look, oldest first, and by Request.

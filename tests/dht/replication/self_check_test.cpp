@@ -47,7 +47,7 @@ TEST(WantedCopies, AClientKnowsThemAsTheHoldersDo) {
       return peer;
     };
     const TestPeer& early = network.add_client();
-    network.settle();
+    network.world.run_for(5s);
     network.peers[1].kill();
     network.world.run_for(60s);
     if (size == 3) {

@@ -337,15 +337,11 @@ TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {
   constexpr Duration kLongestProbation = 100s;
   for (const Duration length : {8s, 40s}) {
     TestNetwork network(machines("AAAAAAAABCD"));
-    for (TestPeer& peer : network.peers) {
-      allow_one_machine_at(peer);
-    }
-    network.settle();
     for (int relapse = 0; relapse < 2; ++relapse) {
       for (size_t small = 8; small < 11; ++small) {
         network.world.fabric().isolate(network.peers[small].host.address());
       }
-      network.put_many(10);
+      EXPECT_FALSE(network.put(network.peers[0], kKey, "on one machine", 5s));
       network.world.run_for(length);
       network.world.fabric().heal();
       network.world.run_for(kLongestProbation);
