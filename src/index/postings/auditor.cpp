@@ -182,42 +182,57 @@ Task<std::optional<Audit>> Auditor::audit(dht::Key image, std::vector<vision::Co
 
 Task<std::optional<std::vector<WantedPosting>>> Auditor::find_lacking(std::vector<WantedPosting> wanted,
                                                                       dht::WriteOptions options) {
-  // One question covers an image's postings in one word.
-  const auto subject = [](const WantedPosting& one) { return std::tuple(one.word, one.posting.id.image, one.since); };
-  std::ranges::sort(wanted, {}, subject);
-  std::map<uint64_t, std::span<const WantedPosting>> unanswered;
-  for (auto first = wanted.begin(); first != wanted.end();) {
-    const auto end = std::ranges::upper_bound(wanted, subject(*first), {}, subject);
-    unanswered.emplace(unanswered.size(), std::span(std::exchange(first, end), end));
-  }
   std::vector<WantedPosting> lacking;
-  const auto take_answer = [&](uint64_t tag, std::optional<std::string_view> bytes) {
-    if (wire::AuditAnswer answer; bytes && answer.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
-      std::ranges::copy_if(unanswered.extract(tag).mapped(), std::back_inserter(lacking), [&](const auto& one) {
-        return !answer.ending().empty() || std::ranges::count(answer.stored_ordinals(), one.posting.id.ordinal) == 0;
-      });
-    }
-  };
-  while (!unanswered.empty()) {
+  while (!wanted.empty()) {
     if (clock_.now() >= options.deadline || (options.is_wanted && !options.is_wanted())) {
       co_return std::nullopt;
     }
-    dht::ReadSession session(dht_.reads(), std::min(options.deadline, clock_.now() + kPatience), take_answer);
-    for (const auto& [tag, postings] : unanswered) {
-      wire::AuditQuestion question;
-      question.set_image(static_cast<uint64_t>(postings.front().posting.id.image));
-      question.set_since(static_cast<uint64_t>(postings.front().since));
-      for (const WantedPosting& one : postings) {
-        question.add_ordinals(one.posting.id.ordinal);
-      }
-      session.add(kAuditService, postings.front().word, question.SerializeAsString(), tag);
-    }
-    co_await session.finish();
-    if (!unanswered.empty()) {
-      co_await Sleep(clock_, kPatience);
-    }
+    wanted = co_await ask_once(std::move(wanted), &lacking, std::min(options.deadline, clock_.now() + kPatience));
+    co_await Sleep(clock_, wanted.empty() ? 0s : kPause);
   }
   co_return lacking;
+}
+
+Task<std::vector<WantedPosting>> Auditor::ask_once(std::vector<WantedPosting> wanted,
+                                                   std::vector<WantedPosting>* lacking, Time deadline) {
+  std::vector<std::span<WantedPosting>> asked;
+  std::vector<WantedPosting> open;
+  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t tag, std::optional<std::string_view> bytes) {
+    wire::AuditAnswer answer;
+    const bool is_answered = bytes && answer.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+    const std::optional<Ending> ending = Ending::parse(answer.ending());
+    for (WantedPosting& one : asked[tag]) {
+      if (!is_answered) {
+        open.push_back(one);
+      } else if (ending && ending->phase != Phase::proposed) {
+        const vision::Code& code = one.posting.value.value().code;
+        const dht::Key image = one.posting.id.image;
+        one.word = vocabulary_.word_for(code, image, ending->plan.successor_for(code, image));
+        open.push_back(one);
+      } else if (std::ranges::count(answer.stored_ordinals(), one.posting.id.ordinal) == 0) {
+        lacking->push_back(one);
+      } else if (ending) {
+        // It may be frozen already. At its old version a posting takes no room where it is stored.
+        one.posting.version = one.since;
+        lacking->push_back(one);
+      }
+    }
+  });
+  // One question covers an image's postings in one word.
+  const auto subject = [](const WantedPosting& one) { return std::tuple(one.word, one.posting.id.image, one.since); };
+  std::ranges::sort(wanted, {}, subject);
+  for (auto first = wanted.begin(); first != wanted.end(); first += std::ssize(asked.back())) {
+    wire::AuditQuestion question;
+    question.set_image(static_cast<uint64_t>(first->posting.id.image));
+    question.set_since(static_cast<uint64_t>(first->since));
+    for (const WantedPosting& one :
+         asked.emplace_back(first, std::ranges::upper_bound(wanted, subject(*first), {}, subject))) {
+      question.add_ordinals(one.posting.id.ordinal);
+    }
+    session.add(kAuditService, first->word, question.SerializeAsString(), asked.size() - 1);
+  }
+  co_await session.finish();
+  co_return open;
 }
 
 void Auditor::answer(Word word, std::string_view question, std::string& out) {

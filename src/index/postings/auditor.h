@@ -21,12 +21,15 @@ class Auditor {
   // Yields to searches as a publish does. Nothing under overload, if silent or filling holders leave a count too low,
   // or if the deadline comes while a holder may yet answer.
   Task<std::optional<Audit>> audit(dht::Key image, std::vector<vision::Code> codes, Filing filing, Time deadline);
-  // Asks one holder of each word, until all have answered or a write with these options would be given up. A word that
-  // is ending lacks them all, since its successors may.
+  // Asks one holder of each word, until all have answered or a write with these options would be given up. For a
+  // word that is frozen or retired, its successors count.
   Task<std::optional<std::vector<WantedPosting>>> find_lacking(std::vector<WantedPosting> wanted,
                                                                dht::WriteOptions options);
 
  private:
+  // Adds to `lacking`, and returns the postings about which it must ask again.
+  Task<std::vector<WantedPosting>> ask_once(std::vector<WantedPosting> wanted, std::vector<WantedPosting>* lacking,
+                                            Time deadline);
   void answer(Word word, std::string_view question, std::string& out);
 
   Clock& clock_;

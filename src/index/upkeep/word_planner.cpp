@@ -147,6 +147,11 @@ Task<> WordPlanner::divide_long_words() {
     // The DHT's mean may be a minute old, which in a young network would split words that need not split.
     polled_mean_postings_ = co_await tools_.census.mean_postings();
     polled_at_ = runtime_.clock.now();
+    // The empty peers that join a lone survivor are about to hold as much as it does.
+    const auto is_short = [](const dht::RangeStatus& range) { return range.serving.size() < dht::kMinCopies; };
+    if (std::ranges::any_of(tools_.dht.status().ranges, is_short)) {
+      polled_mean_postings_ = std::max(polled_mean_postings_, static_cast<double>(tools_.store.totals().postings));
+    }
   }
   for (const storage::ListSummary list : long_lists()) {
     if (tools_.handovers.running() < kMaxHandoversBegun && is_live(list.word)) {

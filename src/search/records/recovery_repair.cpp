@@ -85,7 +85,7 @@ RecoveryRepair::RecoveryRepair(Runtime& runtime, dht::Dht& dht, storage::DiskSto
       steps_(runtime.clock, dht, store, index, catalogues, absorber, marks),
       jobs_(runtime.clock, dht, store, index, steps_) {
   index.set_mending([&marks](index::Word word) { return marks.lacks(RepairStep::postings, word); });
-  dht.reads().withhold(kRecordService, [this](dht::Key key) { return may_show_removed_listing(key); });
+  dht.reads().withhold(kRecordService, [this](dht::Key key) { return must_withhold_records(key); });
   dht.directory().on_later_era([this] { start(); });
   if (dht.directory().routes().knows_later_era()) {
     start();
@@ -113,11 +113,16 @@ Task<bool> RecoveryRepair::finish_again(dht::Key image) {
   co_return true;
 }
 
-// Too few survivors could never save a removal, and must still be able to read what they have.
-bool RecoveryRepair::may_show_removed_listing(dht::Key key) {
+bool RecoveryRepair::must_withhold_records(dht::Key key) {
   const std::optional<Rebuild> rebuild = marks_.rebuild_at(key);
-  return rebuild && !marks_.has_taken(RepairStep::removals, *rebuild) && dht_.holder_count(key) >= dht::kMinCopies &&
-         !images_under(store_, key).empty();
+  if (!rebuild || marks_.has_taken(RepairStep::removals, *rebuild)) {
+    return false;
+  }
+  // Too few survivors can save no removal. They must still be able to read what they have, also while others fill.
+  if (dht_.is_current(key) && dht_.holder_count(key) < dht::kMinCopies) {
+    shown_unrepaired_.insert(rebuild->id);
+  }
+  return !shown_unrepaired_.contains(rebuild->id) && !images_under(store_, key).empty();
 }
 
 void RecoveryRepair::start() {

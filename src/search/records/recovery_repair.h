@@ -31,7 +31,8 @@ class RecoveryRepair {
   using CourseId = std::tuple<dht::Key, dht::Era, uint64_t, RepairStep>;
   using OnReply = std::function<void(const wire::RepairReply&)>;
 
-  bool may_show_removed_listing(dht::Key key);
+  // They may have listings whose removals were lost.
+  bool must_withhold_records(dht::Key key);
   void start();
   Task<> watch_ranges();
   bool leads(const Rebuild& rebuild) const;
@@ -52,6 +53,8 @@ class RecoveryRepair {
   RepairJobs jobs_;
   // Those that are being followed, or whose marks this run has saved.
   std::set<CourseId> begun_;
+  // The ids of rebuilds.
+  std::set<uint64_t> shown_unrepaired_;
   TaskScope tasks_;
 };
 

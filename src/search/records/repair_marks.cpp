@@ -27,7 +27,7 @@ std::optional<Rebuild> RepairMarks::rebuild_at(dht::Key key) const {
 
 bool RepairMarks::lacks(RepairStep step, dht::Key key) {
   const std::optional<Rebuild> rebuild = rebuild_at(key);
-  return (rebuild && !has_taken(step, *rebuild)) || (is_awaited_ && is_awaited_(key));
+  return (rebuild && !has_taken(step, *rebuild)) || awaits_hand_in(key);
 }
 
 bool RepairMarks::has_taken(RepairStep step, const Rebuild& rebuild) {

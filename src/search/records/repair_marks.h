@@ -52,6 +52,7 @@ class RepairMarks {
   bool lacks(RepairStep step, dht::Key key);
   // Such keys lack everything, since an overruled copy is being handed in. It is asked at every lookup.
   void also_mend_while(std::function<bool(dht::Key)> is_awaited) { is_awaited_ = std::move(is_awaited); }
+  bool awaits_hand_in(dht::Key key) const { return is_awaited_ && is_awaited_(key); }
 
   // Whether this store has the mark of the range, or of one around it.
   bool has_taken(RepairStep step, const Rebuild& rebuild);

@@ -33,6 +33,18 @@ struct OldListings {
   std::vector<dht::Version> versions;
 };
 
+dht::Batch entries_that_decide(storage::DiskStore& store, ImageId id, layout::Slot slot) {
+  dht::Batch entries;
+  for (const std::string& name :
+       {layout::slot_name(layout::kListingKind, id, slot), layout::tombstone_name(id, slot.publisher),
+        layout::part_name(layout::kFenceKind, id)}) {
+    if (const std::optional<storage::StoredValue> stored = store.get(id.key, name)) {
+      entries.add({id.key, name, stored->version, stored->value});
+    }
+  }
+  return entries;
+}
+
 }  // namespace
 
 RepairSteps::RepairSteps(Clock& clock, dht::Dht& dht, storage::DiskStore& store, index::Index& index,
@@ -110,31 +122,29 @@ Task<bool> RepairSteps::announce_names(dht::Key led, std::vector<ImageId> images
 
 // A later entry stays. It is the last copy of what the publisher gave, since the record has lost that.
 Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images) {
-  // A listing that is not done may be at this holder alone, and yet its entry may have gone to the lost holders.
-  std::vector<std::pair<ImageId, StoredListing>> awaited;
-  for (const ImageId id : images) {
-    for (StoredListing& listing : StoredRecord::read(store_, id).unsettled_listings(store_)) {
-      awaited.emplace_back(id, std::move(listing));
-    }
-  }
-  while (!awaited.empty() && leads_all(images)) {
-    co_await Sleep(clock_, kPause);
-    std::erase_if(awaited, [this](const auto& one) {
-      const StoredRecord record = StoredRecord::read(store_, one.first);
-      const bool is_torn = one.second.live && !record.read_body(store_);
-      return record.is_done(store_, one.second) || is_torn || is_settled(store_, one.first);
-    });
-  }
+  // One that is not done may be at this holder alone, and yet its entry may have gone to the lost holders. Finishing
+  // it could take for ever on a full disk, which removals could then not empty for want of a whole catalogue.
+  dht::WriteOptions as_stored = while_leading(led);
+  as_stored.past_guards = true;
+  std::vector<Task<bool>> unfinished;
   dht::Batch entries;
   for (const ImageId id : images) {
     const StoredRecord record = StoredRecord::read(store_, id);
     for (const StoredListing& listing : record.listings) {
-      if (record.is_done(store_, listing)) {
-        listing.add_to_catalogue(entries, id);
+      const bool is_done = record.is_done(store_, listing);
+      if (!is_done && listing.live && !record.read_body(store_)) {
+        continue;
+      }
+      listing.add_to_catalogue(entries, id);
+      if (!is_done) {
+        unfinished.push_back(save(entries_that_decide(store_, id, listing.slot), as_stored));
       }
     }
   }
-  co_return leads_all(images) && co_await save(std::move(entries), while_leading(led));
+  if (!leads_all(images) || !std::ranges::all_of(co_await when_all(clock_, std::move(unfinished)), std::identity())) {
+    co_return false;
+  }
+  co_return co_await save(std::move(entries), while_leading(led));
 }
 
 // Readers wait for this, so it only stores the very entry that the record has lost. That needs no room, and no other

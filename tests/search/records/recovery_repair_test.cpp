@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dht/directory/directory.h"
+#include "index/postings/ending.h"
 #include "tests/search/records/record_network.h"
 
 namespace mosaic::search {
@@ -18,11 +19,16 @@ std::string name_of(uint32_t number) { return "n" + std::to_string(number); }
 // Three of seven peers survive, and none of them was a holder of the `doomed` range at the end.
 class AfterRecovery : public testing::TestWithParam<uint64_t> {
  protected:
+  // A handover's second chunk follows the first after nearly a minute.
+  explicit AfterRecovery(size_t more = 0)
+      : more_holders(more), network(GetParam(), more, {.handover_postings_per_second = 20}) {}
+
   dht::Range range_of(dht::Key key) { return network.node(kOurs).dht().directory().route(key).value().range; }
 
   std::vector<size_t> strangers_to(dht::Key key) {
-    std::vector<size_t> peers(RecordNetwork::kHolders);
+    std::vector<size_t> peers(RecordNetwork::kHolders + more_holders);
     std::iota(peers.begin(), peers.end(), 0);
+    std::iota(peers.begin() + RecordNetwork::kHolders, peers.end(), RecordNetwork::kTheirs + 1);
     for (const size_t holder : network.holders_of({key})) {
       std::erase(peers, holder);
     }
@@ -71,7 +77,7 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
 
   void lose_doomed_range(std::optional<size_t> returning = std::nullopt) {
     survivors = strangers_to(doomed.first);
-    ASSERT_EQ(survivors.size(), 3);
+    ASSERT_EQ(survivors.size(), 3 + more_holders);
     for (const size_t holder : network.holders_of({doomed.first})) {
       network.crash(holder);
     }
@@ -140,19 +146,15 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
     return partial;
   }
 
-  void propose(const index::Plan& plan) {
-    EXPECT_TRUE(world.run(network.node(kOurs).index().propose({plan}, network.in(10s, kOurs))));
-  }
-
   index::Plan spread_postings() {
     const index::Plan stripes = index::Plan::stripe(index::kFirstWord, 64, index::Cause::imported, 0);
-    propose(stripes);
+    EXPECT_TRUE(world.run(network.node(kOurs).index().propose({stripes}, network.in(10s, kOurs))));
     return stripes;
   }
 
-  // For as long as `is_doomed_range_shut`, and these peers run.
+  // For as long as `is_doomed_range_shut`, and the peers do not restart.
   void refuse_postings_in_doomed_range() {
-    for (const size_t peer : strangers_to(doomed.first)) {
+    for (size_t peer = 0; peer < RecordNetwork::kHolders; ++peer) {
       network.node(peer).dht().add_write_guard([this](const dht::Entry& entry) {
         const bool is_refused = is_doomed_range_shut && doomed.contains(entry.key) && storage::Posting::parse(entry);
         return is_refused ? std::optional<std::string>("") : std::nullopt;
@@ -207,22 +209,29 @@ class AfterRecovery : public testing::TestWithParam<uint64_t> {
   }
 
   void expect_all_postings(const std::vector<uint32_t>& numbers) {
+    const size_t copies = std::min<size_t>(survivors.size(), 4);
     for (const uint32_t number : numbers) {
       const Outcome<index::Audit> audit = world.run(node().audit(id_of(made_up_image(number)), soon()));
       ASSERT_TRUE(audit) << audit.failure().message;
-      EXPECT_EQ(audit->min_copies, 3);
+      EXPECT_EQ(audit->min_copies, copies);
     }
-    EXPECT_EQ(network.postings_stored(), 3 * kPostingsPerImage * numbers.size());
+    EXPECT_EQ(network.postings_stored(), copies * kPostingsPerImage * numbers.size());
   }
 
-  // A handover's second chunk follows the first after nearly a minute.
-  RecordNetwork network{GetParam(), 0, {.handover_postings_per_second = 20}};
+  size_t more_holders;
+  RecordNetwork network;
   simulated::World& world = network.world;
   dht::Range doomed;
   bool is_doomed_range_shut = true;
   std::vector<size_t> survivors;
   size_t asked = 0;
   uint32_t next_number = 0;
+};
+
+// Here most ranges keep their quorum, and are not rebuilt.
+class AfterSmallRecovery : public AfterRecovery {
+ protected:
+  AfterSmallRecovery() : AfterRecovery(17) {}
 };
 
 TEST_P(AfterRecovery, AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept) {
@@ -290,7 +299,7 @@ TEST_P(AfterRecovery, NoCompletePageOfACatalogueLacksASurvivingListing) {
   EXPECT_EQ(page.items.size(), numbers.size());
 }
 
-TEST_P(AfterRecovery, OnlyTheLostPostingsAreSentAgain) {
+TEST_P(AfterSmallRecovery, OnlyTheLostPostingsAreSentAgain) {
   doomed = range_apart_from_postings();
   const index::Plan stripes = spread_postings();
   const std::vector<uint32_t> numbers = publish(false, false, 96);
@@ -301,19 +310,26 @@ TEST_P(AfterRecovery, OnlyTheLostPostingsAreSentAgain) {
   lose_doomed_range();
   world.run_for(kRepairTime);
   expect_all_postings(numbers);
+  EXPECT_LT(repair_counters().postings_checked, numbers.size() * kPostingsPerImage / 2);
   // A rebuilt range also checks its own records' postings, so two steps may find the same one lacking.
   EXPECT_GE(repair_counters().postings_resent, lost * kPostingsPerImage);
   EXPECT_LE(repair_counters().postings_resent, 2 * lost * kPostingsPerImage);
 }
 
-TEST_P(AfterRecovery, WhatAHandoverHadCopiedIntoALostRangeIsSentAgain) {
+TEST_P(AfterSmallRecovery, WhatAHandoverHadCopiedIntoALostRangeIsSentAgain) {
   doomed = range_apart_from_postings();
   const std::vector<uint32_t> numbers = publish(false, false, 96);
-  propose(index::Plan::merge(index::kFirstWord, doomed.last(), index::Cause::imported));
-  world.run_for(2s);
+  // It has got a quarter of the way.
+  const index::Ending ending{index::Plan::merge(index::kFirstWord, doomed.last(), index::Cause::imported),
+                             index::Phase::frozen, dht::Key{uint64_t{1} << 62}};
+  dht::Dht& first_holder = network.node(network.holders_of({index::kFirstWord}).front()).dht();
+  ASSERT_EQ(
+      world
+          .run(first_holder.write(ending.as_entry(first_holder.next_version(index::kFirstWord)), {.past_guards = true}))
+          .status,
+      dht::WriteResult::Status::saved);
   lose_doomed_range();
-  ASSERT_TRUE(world.run_until(
-      [&] { return node().dht().is_current(doomed.last()) && !lacks(RepairStep::postings, doomed.last()); }));
+  world.run_for(10s);
   ASSERT_EQ(node().index().status().merges, 0);
   world.run_for(kRepairTime);
   ASSERT_EQ(node().index().status().merges, 1);
@@ -336,6 +352,19 @@ TEST_P(AfterRecovery, ARangeThatTakesNoPostingsHoldsUpNeitherAnotherNorItsCatalo
   is_doomed_range_shut = false;
   world.run_for(kRepairTime);
   expect_all_postings(numbers);
+}
+
+TEST_P(AfterRecovery, APublishThatCannotBeFinishedHoldsUpNoCatalogue) {
+  doomed = range_of(index::kFirstWord);
+  while (!doomed.contains(shard_of(next_number)) || !survives(id_of(made_up_image(next_number)).key)) {
+    ++next_number;
+  }
+  refuse_postings_in_doomed_range();
+  ASSERT_FALSE(network.publish(kOurs, made_up_image(next_number), {.name = name_of(next_number)}));
+  lose_doomed_range();
+  world.run_for(kRepairTime);
+  EXPECT_FALSE(whole_catalogue().partial);
+  EXPECT_EQ(listed(), names_of({next_number}));
 }
 
 TEST_P(AfterRecovery, ARangeGoesOnMendingThroughRestarts) {
@@ -365,9 +394,9 @@ TEST_P(AfterRecovery, ARecordGetsBackTheTextsThatTheCatalogueKept) {
   });
   world.run_for(kRepairTime);
   EXPECT_EQ(listed(&Label::title), std::set<std::string>{"new"});
+  EXPECT_TRUE(listed_as_lost().empty());
   for (const uint32_t number : numbers) {
-    EXPECT_EQ(world.run(node().get(id_of(made_up_image(number)), {}, soon()))->listings.at(0).label.title,
-              listed_as_lost().contains(name_of(number)) ? "old" : "new");
+    EXPECT_EQ(world.run(node().get(id_of(made_up_image(number)), {}, soon()))->listings.at(0).label.title, "new");
   }
 }
 
@@ -426,6 +455,7 @@ TEST_P(AfterRecovery, NoLiveImageLosesAPostingMeanwhile) {
                                     [&](size_t peer) { return network.node(peer).store().totals().postings; });
   ASSERT_TRUE(world.run_until([&] { return postings() == kPostingsPerImage * numbers.size(); }));
   EXPECT_FALSE(world.run_until([&] { return postings() < kPostingsPerImage * numbers.size(); }, kRepairTime));
+  EXPECT_EQ(repair_counters().postings_resent, 0);
 }
 
 TEST_P(AfterRecovery, TheRepairIsNotRepeatedAfterARestart) {
@@ -473,6 +503,7 @@ TEST_P(AfterRecovery, TheCatalogueIsNotRepairedAgainAfterARestart) {
   EXPECT_LT(item->version, later);
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, AfterSmallRecovery, testing::Values(1, 2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, AfterRecovery, testing::Values(1, 2, 3));
 
 }  // namespace
