@@ -25,7 +25,7 @@ namespace {
 constexpr std::string_view kIdNote = "peer-id";
 // By then the seats of whoever had the address before have been taken over or given away.
 constexpr Duration kNewFor = 10min;
-constexpr Duration kInvitationPoll = 100ms;
+constexpr Duration kPoll = 100ms;
 
 // One note holds both, or damage could leave a new folder its id and make it look established.
 struct Identity {
@@ -197,7 +197,7 @@ struct Dht::Parts {
       if (context.now() >= how.deadline) {
         co_return WriteResult{};
       }
-      co_await Sleep(context.clock(), std::min<Duration>(kInvitationPoll, how.deadline - context.now()));
+      co_await Sleep(context.clock(), std::min<Duration>(kPoll, how.deadline - context.now()));
     }
     co_return co_await write(std::move(batch), std::move(how));
   }
@@ -255,6 +255,7 @@ struct Dht::Parts {
   Writer writer;
   Hubs hubs;
   bool was_ready = false;
+  std::function<bool()> owes_data = [] { return false; };
   TaskScope tasks;
 };
 
@@ -368,9 +369,21 @@ Status Dht::status() const {
 const HubCounters& Dht::hub_counters() const { return parts_->hubs.counters(); }
 
 Task<std::optional<std::string>> Dht::leave(Time deadline) {
-  return dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
+  while (parts_->owes_data()) {
+    if (parts_->context.now() >= deadline) {
+      co_return "this peer has set records aside that the network has yet to take; it stays until they are handed in";
+    }
+    co_await Sleep(parts_->context.clock(), kPoll);
+  }
+  co_return co_await dht::leave(parts_->context, parts_->replicas, parts_->roll_call, parts_->reconfigurer, deadline);
 }
 
+void Dht::stay_while(std::function<bool()> owes) { parts_->owes_data = std::move(owes); }
+
 Task<Recovery> Dht::force_recovery() { return parts_->recovery.run(); }
+
+OverruledCopies& Dht::overruled_copies() { return parts_->replicas.overruled(); }
+
+Task<bool> Dht::drop_overruled(Range range) { return parts_->replicas.drop_overruled(range); }
 
 }  // namespace mosaic::dht

@@ -20,6 +20,7 @@ namespace mosaic::dht {
 class Directory;
 class Gossip;
 class Lineage;
+class OverruledCopies;
 class Reads;
 
 struct Options {
@@ -229,10 +230,16 @@ class Dht {
 
   // Hands over every range and seat. Returns the reason if it cannot, and then the peer carries on.
   Task<std::optional<std::string>> leave(Time deadline);
+  // While `owes` is true, the peer has data that the network has yet to take, and `leave` waits.
+  void stay_while(std::function<bool()> owes);
   // The operator's override: rebuilds every range that has lost its quorum or its data, from the disks that still
   // answer. If that is half of the ring or more, the peers that answer go on as a lineage of their own. It fails
   // at a client.
   Task<Recovery> force_recovery();
+  OverruledCopies& overruled_copies();
+  // Deletes an overruled copy, or a part of one, so that this peer may hold the range again. False if the disk failed.
+  // REQUIRES: no other call is under way.
+  Task<bool> drop_overruled(Range range);
 
  private:
   struct Parts;

@@ -1,7 +1,6 @@
 #include "search/node.h"
 
-#include "dht/config.h"
-#include "dht/directory/directory.h"
+#include "search/forks/hand_in.h"
 #include "search/records/finisher.h"
 #include "search/records/leftover_sweep.h"
 #include "search/records/recovery_repair.h"
@@ -23,10 +22,14 @@ struct Node::Parts {
         restorer(dht, absorber, notes),
         backups(dht, store),
         recovery_repair(runtime, dht, store, index, catalogues, absorber, repair_marks),
+        traces(runtime, rpc, dht, store, recovery_repair, repair_marks),
+        notices(runtime.clock, rpc, dht),
+        hand_in(runtime, dht, store, restorer, traces, notices),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {
     rpc.limit_upload(options.upload_bytes_per_second);
     dht.admission().limit_upload(options.upload_bytes_per_second);
+    repair_marks.also_mend_while([this](dht::Key key) { return notices.is_awaited(key); });
     sweeping.spawn(sweep_leftovers(&runtime.clock, &dht, &store, &index));
   }
 
@@ -43,6 +46,9 @@ struct Node::Parts {
   Restorer restorer;
   BackupReader backups;
   RecoveryRepair recovery_repair;
+  Traces traces;
+  HandInNotices notices;
+  HandIn hand_in;
   Publisher publisher;
   Searcher searcher;
   TaskScope sweeping;
@@ -112,19 +118,15 @@ Task<Outcome<index::Audit>> Node::audit(ImageId id, Time deadline) {
   co_return *audit;
 }
 
-bool Node::may_have_lost_postings() const {
-  const dht::Directory& directory = parts_->dht.directory();
-  const auto is_alive = [&](dht::PeerId holder) {
-    const dht::PeerRow* row = directory.peers().find(holder);
-    return row != nullptr && row->alive();
-  };
-  // The route of a range that has just been rebuilt may still be the one to its dead holders.
-  return !directory.covers_ring() || !directory.routes().rows().ascend({}, [&](const dht::RouteRow& route) {
-    return route.epoch < dht::kEpochLeap && std::ranges::any_of(directory.routes().holders(route), is_alive);
+uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout::kSummaryKind); }
+
+bool Node::has_copies_to_hand_in() const { return parts_->hand_in.is_pending(); }
+
+bool Node::is_mending() const {
+  return std::ranges::any_of(parts_->dht.status().ranges, [this](const dht::RangeStatus& held) {
+    return held.answers_reads && parts_->repair_marks.lacks(RepairStep::leftovers, held.range.first);
   });
 }
-
-uint64_t Node::images_stored() const { return parts_->store.count_of_kind(layout::kSummaryKind); }
 
 size_t Node::records_to_tidy() const { return parts_->finisher.backlog(); }
 

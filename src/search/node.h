@@ -55,8 +55,6 @@ class Node {
                                        std::optional<std::string> name, Time deadline);
   // Asks each holder of each of the image's postings what it really stores.
   Task<Outcome<index::Audit>> audit(ImageId id, Time deadline);
-  // False only if no range seems to have been lost, or ever rebuilt by force. Then every saved posting is still there.
-  bool may_have_lost_postings() const;
 
   transport::Rpc& rpc();
   storage::DiskStore& store();
@@ -67,6 +65,10 @@ class Node {
   uint64_t images_stored() const;
   // Records that this peer has yet to check for an unfinished publish or for clean-up.
   size_t records_to_tidy() const;
+  // Copies that a recovery has overruled, or that were set aside to rejoin.
+  bool has_copies_to_hand_in() const;
+  // Whether a range that it serves has yet to end its repair, or awaits a hand-in.
+  bool is_mending() const;
   const RepairCounters& repair_counters() const;
 
  private:

@@ -273,7 +273,7 @@ class WideFaults(Faults):
         stranger.start(self._network.invite)
         self._observer.expect(
             f"{stranger.name}, of another past, is told why it cannot join, and exits",
-            lambda: stranger.exit_code() and b"empty folder" in stranger.log.read_bytes()[logged:],
+            lambda: stranger.exit_code() and b"--rejoin" in stranger.log.read_bytes()[logged:],
         )
         stranger.signal(signal.SIGKILL)
         stranger.reap()

@@ -28,6 +28,13 @@ std::vector<bool> postings_in(storage::DiskStore& store, const Picture& picture)
   return found;
 }
 
+void add_words_under(index::Word word, const index::Vocabulary& vocabulary, std::set<index::Word>& words) {
+  const index::Plan* plan = words.insert(word).second ? vocabulary.retirement_of(word) : nullptr;
+  for (size_t i = 0; plan != nullptr && i < plan->fanout(); ++i) {
+    add_words_under(plan->successor(i), vocabulary, words);
+  }
+}
+
 std::string text_of(dht::Key key) { return fmt::format("{:016x}", static_cast<uint64_t>(key)); }
 
 bool is_part_of_image(std::string_view name) {
@@ -67,7 +74,7 @@ void Checker::report(std::string_view rule, const Image& image, Span read, std::
 
 void Checker::acknowledged_postings_have_three_copies(const Image& image, Span publish, Time began) {
   const Span now{.began = publish.ended + 1, .ended = publish.ended + 1};
-  if (image.history.of_image(now) != Expected::present) {
+  if (is_forked_ || image.history.of_image(now) != Expected::present) {
     return;
   }
   std::vector<size_t> copies(image.picture.codes.size());
@@ -198,18 +205,25 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
       filings[id.key] = stored_filing(cluster_.holders_of(id.key), id);
     }
   }
+  // The handovers of an overruled side leave lists under other words, which only take room.
+  std::set<index::Word> words;
+  add_words_under(index::kFirstWord, cluster_.running().front()->node->index().vocabulary(), words);
   for (Peer* peer : cluster_.running()) {
     for (const dht::RangeStatus& status : peer->node->dht().status().ranges) {
       if (status.role != "serving") {
         continue;
       }
       peer->node->store().scan(status.range.first, {}, status.range.last(), [&](const dht::Entry& entry) {
-        if (const auto posting = storage::Posting::parse(entry);
-            posting && posting->value && removed.contains(posting->id.image)) {
+        const auto posting = storage::Posting::parse(entry);
+        if (!posting || !posting->value || (has_forked_ && !words.contains(entry.key)) ||
+            may_be_of_an_overruled_record(*peer, *posting)) {
+          return true;
+        }
+        if (removed.contains(posting->id.image)) {
           report("clean-up", *removed[posting->id.image], read,
                  fmt::format("holder {} of word {} keeps posting {}", peer->name(), text_of(entry.key),
                              posting->id.ordinal));
-        } else if (posting && posting->value && filings.contains(posting->id.image)) {
+        } else if (filings.contains(posting->id.image)) {
           posting_lies_as_filed(*peer, entry.key, *posting, filings[posting->id.image]);
         }
         return true;
@@ -225,6 +239,11 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
       });
     }
   }
+}
+
+bool Checker::may_be_of_an_overruled_record(Peer& holder, const storage::Posting& posting) const {
+  const dht::RouteRow* route = has_forked_ ? holder.node->dht().directory().routes().find(posting.id.image) : nullptr;
+  return route != nullptr && posting.version < dht::dawn_of(dht::era_of(route->epoch));
 }
 
 void Checker::posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,
@@ -354,7 +373,13 @@ void Checker::failure_is_busy(const search::Failure& failure) {
 }
 
 void Checker::words_add_up(const search::SearchAnswer& answer, size_t descriptors) {
-  if (answer.words.total() != descriptors || answer.words.answered == 0) {
+  // A rebuilt range that is mending does reply, but its words count as failed.
+  const bool may_be_mending =
+      answer.words.failed > 0 && std::ranges::any_of(cluster_.running(), [](Peer* peer) {
+        return std::ranges::any_of(peer->node->dht().status().ranges,
+                                   [](const dht::RangeStatus& range) { return range.epoch >= dht::kEpochLeap; });
+      });
+  if (answer.words.total() != descriptors || (answer.words.answered == 0 && !may_be_mending)) {
     report("promise 4", fmt::format("{} answered, {} pruned and {} failed words for {} descriptors",
                                     answer.words.answered, answer.words.pruned, answer.words.failed, descriptors));
   }

@@ -43,6 +43,12 @@ class Checker {
   // Whether no fault is in force, and every peer knows that enough machines are up to lose one.
   bool must_outlive_a_machine() const;
   void set_calm(bool calm) { is_calm_ = calm; }
+  // Meanwhile two sides of a recovery may both be working, and copies are overruled. See Fork.
+  void set_forked(bool forked) {
+    is_forked_ = forked;
+    has_forked_ |= forked;
+  }
+  bool is_forked() const { return is_forked_; }
   // For an image's first publish, if that was so when it began and is so now.
   void acknowledged_postings_are_on_two_machines(const Image& image, Span publish);
   // Promise 1 in a settled network: a record's holders agree on its filing, each holder of a posting's word stores it,
@@ -89,6 +95,8 @@ class Checker {
   void posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,
                              const index::Filing& filing);
   void holders_store(const Image& image, const index::Filing& filing, Span now, Inspection& inspection);
+  // Its record may have been overruled after its range's leftovers were swept. Such a posting only takes room.
+  bool may_be_of_an_overruled_record(Peer& holder, const storage::Posting& posting) const;
   bool excuses_loss(Peer& holder, index::Word word, uint64_t damage_found_before);
 
   simulated::World& world_;
@@ -99,6 +107,8 @@ class Checker {
   std::set<Copy> excused_;
   uint64_t removed_postings_checked_ = 0;
   bool is_calm_ = false;
+  bool is_forked_ = false;
+  bool has_forked_ = false;
   std::optional<std::string> violation_;
 };
 

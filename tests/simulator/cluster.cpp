@@ -6,6 +6,7 @@
 #include <map>
 
 #include "dht/directory/directory.h"
+#include "search/forks/rejoin.h"
 
 namespace mosaic::simulator {
 namespace {
@@ -105,7 +106,38 @@ void Cluster::start_outsider(Peer& peer) {
   peer.gone = true;
 }
 
+bool Cluster::rejoin(Peer& peer, const std::vector<Address>& invite) {
+  Runtime& runtime = peer.host.runtime();
+  crash(peer);
+  if (!search::lineage_being_left(runtime.disk)) {
+    start(peer, 0, invite);
+    if (!world_.run(search::begin_rejoining_if_refused(&runtime, &peer.node->rpc(), &peer.node->dht(), invite))) {
+      return false;
+    }
+    crash(peer);
+  }
+  std::optional<storage::DiskStore> store(std::in_place, runtime, options_.store);
+  const bool has_finished =
+      world_.run(search::finish_rejoining(&runtime, &*store, search::lineage_being_left(runtime.disk).value()));
+  peer.host.crash([&store] { store.reset(); });
+  if (has_finished) {
+    start(peer, 0, invite);
+  }
+  return has_finished;
+}
+
 void Cluster::start(Peer& peer, size_t founding_peers) {
+  // As from a fresh invite. A small network gets every address, since any few may be about to go.
+  std::vector<Address> invite;
+  for (const Peer* other : members()) {
+    if (other != &peer && invite.size() < kContacts) {
+      invite.push_back(other->host.address());
+    }
+  }
+  start(peer, founding_peers, std::move(invite));
+}
+
+void Cluster::start(Peer& peer, size_t founding_peers, std::vector<Address> invite) {
   check(!peer.up() && !peer.gone, "only a member that is down starts");
   peer.host.spare_cores().set_habits(options_.spare_cores);
   search::NodeOptions options{.secret = kSecret,
@@ -117,12 +149,7 @@ void Cluster::start(Peer& peer, size_t founding_peers) {
                                       .hubs_from_peers = options_.hubs_from_peers},
                               .store = options_.store,
                               .index = options_.index};
-  // As from a fresh invite. A small network gets every address, since any few may be about to go.
-  for (const Peer* other : members()) {
-    if (other != &peer && options.dht.contacts.size() < kContacts) {
-      options.dht.contacts.push_back(other->host.address());
-    }
-  }
+  options.dht.contacts = std::move(invite);
   note(fmt::format("{} starts", peer.name()));
   peer.host.clock().set_cost_of_reading(1us);
   peer.node.emplace(peer.host.runtime(), options);
@@ -248,6 +275,12 @@ std::optional<std::string> Cluster::why_peer_unsettled(Peer& peer) {
   }
   if (peer.node->records_to_tidy() > 0) {
     return "has records to tidy";
+  }
+  if (peer.node->is_mending()) {
+    return "has a range that is mending";
+  }
+  if (peer.node->has_copies_to_hand_in()) {
+    return "has copies to hand in";
   }
   return std::nullopt;
 }

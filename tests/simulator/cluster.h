@@ -74,6 +74,8 @@ class Cluster {
 
   Peer& join();
   void start(Peer& peer) { start(peer, 0); }
+  // Starts it again as `--rejoin` does, with an invite that names these. False unless it has given up its past.
+  bool rejoin(Peer& peer, const std::vector<Address>& invite);
   // A peer that is down and no member, so that no check counts or asks it.
   Peer& add_outsider();
   // It is given the members' addresses, and stays an outsider. REQUIRES: it is gone.
@@ -100,6 +102,7 @@ class Cluster {
  private:
   Peer& add_peer();
   void start(Peer& peer, size_t founding_peers);
+  void start(Peer& peer, size_t founding_peers, std::vector<Address> invite);
   void stop(Peer& peer, bool power_lost);
   Task<> leave(Peer* peer);
   std::optional<std::string> why_peer_unsettled(Peer& peer);

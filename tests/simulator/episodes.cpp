@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "dht/consensus/lineage.h"
+#include "tests/simulator/backup_episode.h"
+#include "tests/simulator/fork.h"
 #include "tests/simulator/stories.h"
 #include "tests/simulator/workload.h"
 
@@ -12,6 +14,8 @@ namespace mosaic::simulator {
 namespace {
 
 constexpr size_t kSmallestNetwork = 3;
+// Among fewer, the holders of one range have a part in half of the ring, and a recovery shuts them out.
+constexpr size_t kPeersForASmallRecovery = 18;
 constexpr size_t kMostCrashes = 3;
 constexpr size_t kImagesOfAnotherPast = 12;
 // By then the health says `unavailable`, which is what an operator goes by.
@@ -70,6 +74,8 @@ void Episodes::play_one() {
                              {Widening::recover, Fault::recover, &Episodes::recover_beside_deaths},
                              {Widening::foreign_folder, Fault::foreign_folder, &Episodes::foreign_folder},
                              {Widening::lone_recover, Fault::lone_recover, &Episodes::lone_recover},
+                             {Widening::fork, Fault::fork, &Episodes::recover_beside_live_holders},
+                             {Widening::backup, Fault::backup, &Episodes::backup},
                              {Widening::restore, Fault::restore, &Episodes::restore}};
   std::erase_if(kinds, [this](const Kind& kind) { return !wide_.contains(kind.widening); });
   if (kinds.empty()) {
@@ -222,6 +228,30 @@ void Episodes::lone_recover() {
   simulation_.world.fabric().heal();
   require_turning_away(absent);
 }
+
+void Episodes::recover_beside_live_holders() {
+  const size_t least_peers = random_.chance(0.6) ? kPeersForASmallRecovery : dht::kHolders + kSmallestNetwork;
+  join(least_peers - std::min(least_peers, cluster_.members().size()));
+  // Ranges move to the newcomers meanwhile.
+  simulation_.run_for(1min);
+  simulation_.require_settling();
+  std::vector<Peer*> cut_off = partners();
+  cut_off.resize(dht::kHolders);
+  Fork fork(simulation_, cut_off);
+  fork.keep_writing();
+  simulation_.run_for(kTimeToSeeStuckRanges);
+  fork.recover();
+  simulation_.run_for(random_.between({}, 30s));
+  fork.heal();
+  for (size_t left = random_.below(kMostCrashes); left > 0; --left) {
+    fork.interrupt_a_hand_in();
+  }
+  simulation_.run_for(random_.between({}, 10s));
+  fork.meet();
+  backups_.clear();
+}
+
+void Episodes::backup() { back_up_and_restore(simulation_, wide_); }
 
 // A peer joins between a backup and its restore, and returns afterwards with the past that was given up.
 void Episodes::restore() {

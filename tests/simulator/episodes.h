@@ -7,8 +7,8 @@
 
 namespace mosaic::simulator {
 
-// What operators do between storms: `leave` and `recover` beside deaths, and starts on folders with another past. None
-// may lose an acknowledged write, since no more disks are lost than the guarantees allow.
+// What operators do between storms: `leave` and `recover` beside deaths or a partition, and starts on folders with
+// another past. None may lose an acknowledged write, since no more disks are lost than the guarantees allow.
 class Episodes {
  public:
   Episodes(Simulation& simulation, const std::set<Widening>& wide, Storm::Backups& backups);
@@ -23,6 +23,8 @@ class Episodes {
   void recover_beside_deaths();
   void foreign_folder();
   void lone_recover();
+  void recover_beside_live_holders();
+  void backup();
   void restore();
 
   // These three return how many peers have died.

@@ -44,6 +44,10 @@ enum class Fault : uint8_t {
   recover,
   foreign_folder,
   lone_recover,
+  fork,
+  rejoin,
+  interrupted_hand_in,
+  backup,
   restore,
 };
 
@@ -83,6 +87,10 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>({"lost datag
                                                                      "recoveries",
                                                                      "foreign folders",
                                                                      "lone recoveries",
+                                                                     "recoveries beside live holders",
+                                                                     "rejoins",
+                                                                     "interrupted hand-ins",
+                                                                     "backups",
                                                                      "restores"});
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::restore) + 1);
 

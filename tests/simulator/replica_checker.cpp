@@ -22,6 +22,9 @@ bool show_one_decision(const dht::RangeStatus& one, const dht::RangeStatus& othe
 }  // namespace
 
 void ReplicaChecker::check_ranges(Moment now) {
+  if (checker_.is_forked()) {
+    return;
+  }
   std::vector<std::pair<Peer*, dht::RangeStatus>> leased;
   for (Peer* peer : cluster_.running()) {
     for (dht::RangeStatus& status : peer->node->dht().status().ranges) {
@@ -45,6 +48,9 @@ void ReplicaChecker::check_ranges(Moment now) {
 }
 
 void ReplicaChecker::check_image(const Image& image, Moment now) {
+  if (checker_.is_forked()) {
+    return;
+  }
   for (Peer* peer : cluster_.running()) {
     check_record(*peer, image, now);
   }

@@ -7,7 +7,18 @@
 
 namespace mosaic::simulator {
 
-enum class Widening : uint8_t { edits, abandoning, twins, leave, recover, foreign_folder, lone_recover, restore };
+enum class Widening : uint8_t {
+  edits,
+  abandoning,
+  twins,
+  leave,
+  recover,
+  foreign_folder,
+  lone_recover,
+  fork,
+  backup,
+  restore
+};
 
 inline constexpr auto kWidenings = std::to_array<std::pair<const char*, Widening>>({
     {"edits", Widening::edits},
@@ -17,6 +28,8 @@ inline constexpr auto kWidenings = std::to_array<std::pair<const char*, Widening
     {"recover", Widening::recover},
     {"foreign_folder", Widening::foreign_folder},
     {"lone_recover", Widening::lone_recover},
+    {"fork", Widening::fork},
+    {"backup", Widening::backup},
     {"restore", Widening::restore},
 });
 

@@ -319,6 +319,7 @@ void Lineage::note_stranger(const Heard& heard, const wire::Lineage& other) {
   if (heard.was_asked) {
     last_refusal_ = {
         .at = now, .by = heard.from, .cause = other.root() == own_.root() ? Refusal::other_mark : Refusal::other_root};
+    is_refused_by_a_contact_ |= std::ranges::count(context_.options.contacts, heard.from) > 0;
     if (heard.is_confirmed && refused_by_.size() < kMinCopies) {
       refused_by_.insert(heard.from);
     }
@@ -343,13 +344,15 @@ std::optional<std::string> Lineage::why_refused() const {
   if (last_refusal_->cause == Refusal::not_upheld) {
     return fmt::format(
         "The peer at {} has a later past than this one, which the network may have given up. Nothing was changed on "
-        "either side. After a restore, stop every peer that was not restored, and put its backup back or empty its "
-        "folder. Otherwise start the missing peers, or run `mosaic recover` at that peer.",
+        "either side. After a restore, stop every peer that was not restored, and put its backup back, or start it "
+        "with --rejoin "
+        "once the others work. Otherwise start the missing peers, or run `mosaic recover` at that peer.",
         last_refusal_->by.text());
   }
   return fmt::format(
       "The peer at {} turns this one away, since their data has different pasts: {}. Nothing was changed on either "
-      "side. To join that network, start on an empty folder with --join.",
+      "side. To join that network and bring this folder's records along, start with --rejoin and --join with an invite "
+      "from that peer.",
       last_refusal_->by.text(),
       last_refusal_->cause == Refusal::other_mark
           ? "one side was restored from a backup without the other"

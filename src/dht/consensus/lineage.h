@@ -84,6 +84,8 @@ class Lineage final : public transport::LineageCheck {
   std::optional<std::string> why_refused() const;
   // A working network has done so, and this run has never met a peer of its own lineage.
   bool is_outcast() const;
+  // One of the invite's peers has done so in this run.
+  bool is_refused_by_a_contact() const { return is_refused_by_a_contact_; }
 
   uint32_t digest() const override { return digest_; }
   std::string statement() const override;
@@ -135,6 +137,7 @@ class Lineage final : public transport::LineageCheck {
   Time started_;
   Time recovery_awaited_until_;
   bool has_met_kin_ = false;
+  bool is_refused_by_a_contact_ = false;
   std::optional<Refusal> last_refusal_;
   // Only a few, and only confirmed ones.
   std::set<Address> refused_by_;

@@ -7,6 +7,7 @@
 #include "dht/common_wire.h"
 #include "dht/consensus/lone_copies.h"
 #include "dht/directory/peer_table.h"
+#include "dht/era.h"
 
 namespace mosaic::dht {
 namespace {
@@ -59,6 +60,7 @@ void Replicas::load_notes() {
     save(install(Replica(note, context_.self.incarnation, context_.now())));
   }
   for (auto& [first, replica] : replicas_) {
+    set_leftover(replica, false);
     if (!replica.outdated()) {
       publish_route(replica);
       drop_unneeded_data(replica);
@@ -134,10 +136,14 @@ void Replicas::adopt_if_newer(const Config& config) {
                           [&](const Replica* replica) { return replica->config().epoch >= config.epoch; })) {
     return;
   }
+  note_copies_overruled_by(config);
   std::optional<Replica> earlier = carve(config.range);
   const std::optional<Config> before = earlier ? std::optional(earlier->config()) : std::nullopt;
   const bool has_handed_over = context_.leaving || (earlier && earlier->resigned());
   Replica& replica = install(Replica(config, context_.self.incarnation, context_.now(), std::move(earlier)));
+  if (overruled_.overlap(config.range)) {
+    make_leftover(replica);
+  }
   // A plain fill only adds, so it would leave in an old copy whatever the other holders have deleted and forgotten.
   if (replica.is_newly_admitted() && replica.is_stale(context_.network_clock.seconds())) {
     give_up_copy(replica);
@@ -146,7 +152,7 @@ void Replicas::adopt_if_newer(const Config& config) {
   if (replica.holds() && config.first_holder() != nullptr) {
     drop_leftover(replica);
   } else if (config.lists(context_.self)) {
-    replica.set_leftover(false);
+    set_leftover(replica, false);
   }
   // It names this run, so it was decided after the last restart of all.
   if (config.range.contains(Lineage::kAnchor) && replica.place() && !config.is_rebuilt()) {
@@ -160,6 +166,35 @@ void Replicas::adopt_if_newer(const Config& config) {
   }
   confirmer_.epoch_changed(config.range);
   on_change_(replica, before);
+}
+
+void Replicas::note_copies_overruled_by(const Config& config) {
+  for (const Replica* replica : overlapping(config.range)) {
+    if (const Config& own = replica->config(); own.rebuild != config.rebuild && !config.lists(context_.self)) {
+      overruled_.add(own.range.depth > config.range.depth ? own.range : config.range);
+    }
+  }
+}
+
+void Replicas::ask_if_rebuilt(const Replica& replica) {
+  const Config& config = replica.config();
+  const RouteRow* row = context_.directory.routes().find(config.range.first);
+  if (row == nullptr || row->epoch <= std::max(config.epoch, kEpochLeap) || replica.outdated() ||
+      (!replica.holds() && context_.store.bytes_in(config.range) == 0)) {
+    return;
+  }
+  if (const std::vector<PeerInfo> holders = context_.directory.route(config.range.first).value_or(Route{}).holders;
+      !holders.empty()) {
+    tasks_.spawn(learn_from(holders[context_.runtime.random.below(holders.size())].contact(), config));
+  }
+}
+
+Task<> Replicas::learn_from(transport::Contact contact, Config known) {
+  const wire::Config question = to_wire(known);
+  if (const auto reply =
+          co_await context_.rpc.ask<wire::SurveyReply>(contact, method::kSurvey, question, kLearnTimeout)) {
+    adopt(reply->newer());
+  }
 }
 
 std::optional<Replica> Replicas::carve(Range range) {
@@ -189,6 +224,9 @@ void Replicas::save(const Replica& replica) {
 }
 
 bool Replicas::store(Replica& replica, const Batch& entries) {
+  if (overruled_.overlap(replica.config().range)) {
+    return false;
+  }
   // The reserve is for keeping up with what others have stored, and not for new writes.
   const bool is_needed = replica.holds() && !replica.leads() && replica.config().cannot_spare(*replica.me());
   const bool is_stored =
@@ -211,11 +249,13 @@ void Replicas::tick() {
     }
     // Such a fill never ends. A write would show that too, but first holders send few to a full peer.
     const bool fills_in_vain =
-        replica.holds() && replica.me()->role == Role::filling && context_.unsynced_for() >= kFillsWithoutSyncFor;
+        replica.holds() && replica.me()->role == Role::filling &&
+        (context_.unsynced_for() >= kFillsWithoutSyncFor || overruled_.overlap(replica.config().range));
     replica.set_unfit(fills_in_vain || (replica.unfit() && context_.store_is_failing()));
     if (!replica.holds() && !replica.outdated() && (replica.place() || has_lone_copy(context_, replica.config()))) {
       drop_unneeded_data(replica);
     }
+    ask_if_rebuilt(replica);
     // Gossip may since have brought the route of an epoch in between, which would outrank the one published before it.
     if (replica.leads()) {
       publish_route(replica);
@@ -227,7 +267,7 @@ void Replicas::publish_route(const Replica& replica) {
   const Route route = replica.config().route();
   // Epochs that change only fillers or witnesses are no news to readers, and gossip reaches every peer.
   const std::optional<Route> known = context_.directory.route(route.range.first);
-  const bool is_news = !known || known->range != route.range ||
+  const bool is_news = !known || known->range != route.range || era_of(known->epoch) < era_of(route.epoch) ||
                        !std::ranges::equal(known->holders, route.holders, {}, &PeerInfo::id, &PeerInfo::id);
   if (is_news && !route.holders.empty()) {
     context_.directory.learn(route);
@@ -259,16 +299,39 @@ void Replicas::drop_unneeded_data(Replica& replica) {
 
 void Replicas::give_up_copy(Replica& replica) {
   if (replica.config().lists(context_.self) || must_keep_lone_copy(context_, replica.config())) {
-    replica.set_leftover(false);
+    set_leftover(replica, false);
     return;
   }
+  make_leftover(replica);
+}
+
+void Replicas::make_leftover(Replica& replica) {
   replica.note_deletion();
-  replica.set_leftover(context_.store.bytes_in(replica.config().range) > 0);
+  set_leftover(replica, context_.store.bytes_in(replica.config().range) > 0);
+}
+
+void Replicas::set_leftover(Replica& replica, bool is_leftover) const {
+  replica.set_leftover(is_leftover || overruled_.overlap(replica.config().range));
+}
+
+Task<bool> Replicas::drop_overruled(Range range) {
+  context_.store.drop(range);
+  // Entries that a power cut brought back must not pass for the range's own.
+  if (!co_await context_.store.sync()) {
+    co_return false;
+  }
+  overruled_.erase(range);
+  for (auto& [first, replica] : replicas_) {
+    if (replica.config().range.overlaps(range)) {
+      set_leftover(replica, false);
+    }
+  }
+  co_return true;
 }
 
 void Replicas::drop_leftover(Replica& replica) {
-  if (replica.is_leftover()) {
-    replica.set_leftover(false);
+  if (replica.is_leftover() && !overruled_.overlap(replica.config().range)) {
+    set_leftover(replica, false);
     context_.store.drop(replica.config().range);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "dht/consensus/confirmer.h"
 #include "dht/consensus/lineage.h"
+#include "dht/consensus/overruled_copies.h"
 #include "dht/consensus/replica.h"
 #include "dht/context.h"
 #include "dht/replica_view.h"
@@ -25,6 +26,7 @@ class Replicas : public ReplicaView {
   std::map<Key, Replica>& all() { return replicas_; }
   const std::map<Key, Replica>& all() const { return replicas_; }
   Lineage& lineage() { return lineage_; }
+  OverruledCopies& overruled() { return overruled_; }
   Replica* containing(Key key);
   const Replica* containing(Key key) const;
   // Null unless exactly this range and epoch is the newest known.
@@ -45,8 +47,10 @@ class Replicas : public ReplicaView {
   void save(const Replica& replica);
   // False if the store refuses the entries, which makes a holder unfit.
   bool store(Replica& replica, const Batch& entries);
-  // Deletes the copy, if it is a leftover.
+  // Deletes the copy, if it is a leftover. An overruled one is a leftover too, but stays.
   void drop_leftover(Replica& replica);
+  // See Dht::drop_overruled.
+  Task<bool> drop_overruled(Range range);
 
   // Call it about once a second.
   void tick();
@@ -62,6 +66,11 @@ class Replicas : public ReplicaView {
  private:
   std::vector<const Replica*> overlapping(Range range) const;
   void adopt_if_newer(const Config& config);
+  // Call it before adopting the configuration.
+  void note_copies_overruled_by(const Config& config);
+  // Holders that have kept a quorum among themselves hear of a forced recovery only from the routes.
+  void ask_if_rebuilt(const Replica& replica);
+  Task<> learn_from(transport::Contact contact, Config known);
   // Makes room for `range`, leaving the rest of a wider replica behind as outdated parts.
   std::optional<Replica> carve(Range range);
   Replica& install(Replica replica);
@@ -72,6 +81,9 @@ class Replicas : public ReplicaView {
   void drop_unneeded_data(Replica& replica);
   // Makes it a leftover, unless the range's history lists it.
   void give_up_copy(Replica& replica);
+  void make_leftover(Replica& replica);
+  // An overruled copy stays one.
+  void set_leftover(Replica& replica, bool is_leftover) const;
   // Replies only if the configurations are on disk.
   Task<> learn(transport::Request request);
   Task<> tell(transport::Contact contact, std::string configs);
@@ -79,6 +91,7 @@ class Replicas : public ReplicaView {
   Context& context_;
   std::function<void(Replica&, const std::optional<Config>&)> on_change_;
   std::map<Key, Replica> replicas_;
+  OverruledCopies overruled_{context_.store};
   Lineage lineage_{context_, replicas_};
   Confirmer confirmer_{context_, *this};
   TaskScope tasks_;

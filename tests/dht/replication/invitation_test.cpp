@@ -273,42 +273,6 @@ TEST(Invitations, LastAnewWhenTheyAreRepeated) {
   }
 }
 
-TEST(Invitations, WouldKeepASmallRecoveryThatFailedFromTakingEffectLater) {
-  constexpr Key kKey{0x1234'5678'9abc'def0};
-  TestNetwork network(60);
-  const auto epoch_at = [](const TestPeer* peer) {
-    const std::vector<RangeStatus> ranges = peer->dht().status().ranges;
-    const auto range = std::ranges::find_if(ranges, [&](const RangeStatus& one) { return one.range.contains(kKey); });
-    return range == ranges.end() ? 0 : range->epoch;
-  };
-  ASSERT_TRUE(network.put(network.peers[0], kKey, "before"));
-  TestPeer* const recoverer = network.holders(kKey).front();
-  Peers missing = network.live();
-  std::erase_if(missing, [&](const TestPeer* peer) { return peer == recoverer || epoch_at(peer) == 0; });
-  std::ranges::for_each(missing, &TestPeer::kill);
-  network.world.run_for(15s);
-  std::optional<Recovery> outcome;
-  TaskScope tasks;
-  tasks.spawn([](Dht* dht, std::optional<Recovery>* result) -> Task<> { *result = co_await dht->force_recovery(); }(
-                                                                &recoverer->dht(), &outcome));
-  ASSERT_TRUE(network.world.run_until([&] { return epoch_at(recoverer) >= kEpochLeap; }, 20s));
-  network.world.fabric().isolate(recoverer->host.address());
-  network.world.run_for(20s);
-  ASSERT_TRUE(outcome && outcome->failure);
-  ASSERT_EQ(root_of(recoverer), root_of(network.live().back()));
-  recoverer->kill();
-  network.world.fabric().heal();
-
-  std::ranges::for_each(missing, &TestPeer::start);
-  ASSERT_TRUE(network.put(*missing.front(), kKey, "after", 60s));
-  recoverer->start();
-  network.world.run_for(60s);
-  const std::optional<std::string> value = network.get(*missing.front(), kKey);
-  EXPECT_TRUE(value == "before" || value == "after");
-  // An expected failure: see journal/bugs/restart-revives-an-unfinished-recover.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "after"), "after");
-}
-
 TEST(Invitations, AreNotNeededOnceARecoveryHasSucceeded) {
   Stage stage(7, 1);
   ASSERT_EQ(stage.network.world.run(stage.recoverer->dht().force_recovery()).failure, std::nullopt);

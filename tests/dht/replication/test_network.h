@@ -8,6 +8,7 @@
 #include <memory>
 #include <set>
 
+#include "dht/consensus/overruled_copies.h"
 #include "dht/dht.h"
 #include "dht/directory/directory.h"
 #include "dht/placement/deal.h"
@@ -39,11 +40,22 @@ struct RunningPeer {
                           return true;
                         });
                       }});
+    tasks.spawn(drop_overruled_copies(&host.clock()));
+  }
+
+  // Bare values are no records, so there is nothing to set aside.
+  Task<> drop_overruled_copies(Clock* clock) {
+    for (const std::set<Range>& copies = dht.overruled_copies().all();;) {
+      co_await Sleep(*clock, 1s, kSlackOfChores);
+      while (!copies.empty() && co_await dht.drop_overruled(*copies.begin())) {
+      }
+    }
   }
 
   transport::Rpc rpc;
   MemoryStore store;
   Dht dht;
+  TaskScope tasks;
 };
 
 struct TestPeer {

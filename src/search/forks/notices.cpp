@@ -1,0 +1,100 @@
+#include "search/forks/notices.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "dht/common_wire.h"
+#include "dht/directory/directory.h"
+#include "search/forks/forks.pb.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr transport::Method kNotice{60, transport::Priority::control};
+// A holder that is new or has restarted knows no notice for this long.
+constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kTimeout = 2s;
+// Enough for the sender to restart.
+constexpr Duration kLapsesAfter = 30s;
+
+void add_holders(const dht::RouteTable& routes, dht::Range range, std::set<dht::PeerId>& holders) {
+  const auto add = [&](const dht::RouteRow& row) {
+    const bool overlaps = row.range().overlaps(range);
+    if (overlaps) {
+      std::ranges::copy(routes.holders(row), std::inserter(holders, holders.end()));
+    }
+    return overlaps;
+  };
+  if (const dht::RouteRow* around = routes.find(range.first)) {
+    add(*around);
+  }
+  routes.rows().ascend({static_cast<uint64_t>(range.first), range.depth}, add);
+}
+
+}  // namespace
+
+HandInNotices::HandInNotices(Clock& clock, transport::Rpc& rpc, dht::Dht& dht) : clock_(clock), rpc_(rpc), dht_(dht) {
+  rpc.serve(kNotice, [this](const transport::Request& request) { take(request); });
+}
+
+bool HandInNotices::is_awaited(dht::Key key) const {
+  return std::ranges::any_of(taken_ | std::views::values, [&](const Notice& notice) {
+    return std::ranges::any_of(notice.ranges, [key](dht::Range range) { return range.contains(key); }) &&
+           clock_.now() < notice.lapses_at;
+  });
+}
+
+void HandInNotices::take(const transport::Request& request) {
+  wire::HandInNotice told;
+  if (!told.ParseFromString(request.body)) {
+    return;
+  }
+  std::erase_if(taken_, [this](const auto& entry) { return clock_.now() >= entry.second.lapses_at; });
+  const dht::Incarnation run = request.from.incarnation;
+  if (Notice& notice = taken_[request.from.address]; notice.run != run || told.number() > notice.number) {
+    notice = {.run = run, .number = told.number(), .lapses_at = clock_.now() + kLapsesAfter};
+    for (const dht::wire::Range& range : told.ranges()) {
+      notice.ranges.push_back(dht::from_wire(range));
+    }
+  }
+  request.reply({});
+}
+
+void HandInNotices::announce(std::set<dht::Range> owed) {
+  if (owed == owed_) {
+    return;
+  }
+  owed_ = std::move(owed);
+  send();
+  if (renewing_.size() == 0) {
+    renewing_.spawn(renew_while_owing());
+  }
+}
+
+Task<> HandInNotices::renew_while_owing() {
+  while (!owed_.empty()) {
+    co_await Sleep(clock_, kRenewalInterval);
+    send();
+  }
+  told_.clear();
+}
+
+void HandInNotices::send() {
+  wire::HandInNotice notice;
+  notice.set_number(++sent_);
+  for (const dht::Range range : owed_) {
+    *notice.add_ranges() = dht::to_wire(range);
+    add_holders(dht_.directory().routes(), range, told_);
+  }
+  for (const dht::PeerId id : told_) {
+    if (const std::optional<dht::PeerInfo> holder = dht_.directory().peer(id)) {
+      sending_.spawn(send_to(holder->contact(), notice.SerializeAsString()));
+    }
+  }
+}
+
+Task<> HandInNotices::send_to(transport::Contact holder, std::string notice) {
+  co_await rpc_.call(holder, kNotice, std::move(notice), {.timeout = kTimeout});
+}
+
+}  // namespace mosaic::search

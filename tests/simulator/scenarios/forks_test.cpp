@@ -1,0 +1,311 @@
+// What peers have acknowledged stands, though a recovery did without them.
+#include <gtest/gtest.h>
+
+#include "dht/consensus/lineage.h"
+#include "dht/consensus/overruled_copies.h"
+#include "dht/routing_methods.h"
+#include "search/forks/rejoin.h"
+#include "search/forks/traces.h"
+#include "tests/simulator/fork.h"
+
+namespace mosaic::simulator {
+namespace {
+
+using Peers = std::vector<Peer*>;
+
+ClusterOptions with_one_word(size_t peers) { return {.peers = peers, .index = {.frozen = true}}; }
+
+void insist(Simulation& simulation, const std::function<Future<Answer>()>& write) {
+  const Time limit = simulation.world.now() + 2min;
+  while (simulation.world.run(write()) != Answer::complete) {
+    ASSERT_LT(simulation.world.now(), limit);
+    simulation.world.run_for(500ms);
+  }
+}
+
+void publish_some(Simulation& simulation, Peer& peer, size_t count) {
+  for (; count > 0; --count) {
+    Image& image = simulation.users.new_image();
+    insist(simulation, [&] { return simulation.users.publish(peer, image); });
+  }
+}
+
+void expect_every_write_to_stand(Simulation& simulation) {
+  simulation.require_full_recovery();
+  EXPECT_EQ(simulation.checker.violation(), std::nullopt);
+  for (Peer* peer : simulation.cluster.running()) {
+    for (const std::string& name : peer->host.disk().list()) {
+      EXPECT_FALSE(name.starts_with("set-aside")) << name;
+    }
+  }
+}
+
+// All but one member of the only word's range are down, and that one rebuilds it, and is cut off before anybody hears.
+// The others return and work on, until it comes back too.
+class LateRecovery : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    simulation.require_settling();
+    publish_some(simulation, cluster.peer(0), 60);
+    holders = cluster.holders_of(index::kFirstWord);
+    recoverer = holders.back();
+    const auto epoch_at = [](Peer* peer) {
+      return peer->node->dht().holding(index::kFirstWord).value_or(dht::Holding{}).epoch;
+    };
+    Peers missing = cluster.members();
+    std::erase_if(missing, [&](Peer* peer) { return peer == recoverer || epoch_at(peer) == 0; });
+    simulation.checker.set_forked(true);
+    std::ranges::for_each(missing, [this](Peer* peer) { cluster.crash(*peer); });
+    simulation.run_for(15s);
+    recoverer->requests.spawn([](dht::Dht* dht) -> Task<> { co_await dht->force_recovery(); }(&recoverer->node->dht()));
+    ASSERT_TRUE(simulation.run_until([&] { return epoch_at(recoverer) >= dht::kEpochLeap; }, 30s));
+    simulation.world.fabric().isolate(recoverer->host.address());
+    simulation.run_for(20s);
+    cluster.crash(*recoverer);
+    simulation.world.fabric().heal();
+
+    std::ranges::for_each(missing, [this](Peer* peer) { cluster.start(*peer); });
+    publish_some(simulation, *missing.front(), 60);
+    for (size_t old = 0; old < 30; ++old) {
+      insist(simulation, [&] { return simulation.users.remove(publisher_of_old_images(), simulation.images[old]); });
+    }
+    simulation.run_for(40s);
+    holders = cluster.holders_of(index::kFirstWord);
+    ASSERT_LT(epoch_at(holders.front()), dht::kEpochLeap);
+  }
+
+  Peer& publisher_of_old_images() { return cluster.peer(recoverer->number == 0 ? 2 : 0); }
+  static bool is_overruled(Peer* peer) { return peer->node->dht().overruled_copies().overlap(word_range()); }
+  static dht::Range word_range() { return dht::Range::around(index::kFirstWord, dht::Range::kMaxDepth); }
+
+  void TearDown() override {
+    simulation.run_for(10s);
+    simulation.require_settling();
+    simulation.checker.set_forked(false);
+    expect_every_write_to_stand(simulation);
+    EXPECT_GE(cluster.holders_of(index::kFirstWord).front()->node->dht().leads(index::kFirstWord), dht::kEpochLeap);
+  }
+
+  Simulation simulation{1, with_one_word(30)};
+  Cluster& cluster = simulation.cluster;
+  Peers holders;
+  Peer* recoverer = nullptr;
+};
+
+TEST_F(LateRecovery, UndoesNoWrite) { cluster.start(*recoverer); }
+
+TEST_F(LateRecovery, LeavesACopyInPlaceUntilThereIsRoomToSetItAside) {
+  cluster.start(*recoverer);
+  for (Peer* holder : holders) {
+    holder->host.disk().set_capacity(0);
+  }
+  simulation.run_for(1min);
+  for (Peer* holder : holders) {
+    EXPECT_TRUE(is_overruled(holder));
+    EXPECT_GT(holder->node->store().list_length(index::kFirstWord), 0);
+    EXPECT_FALSE(holder->answers_for(index::kFirstWord));
+    holder->host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+  }
+}
+
+class InterruptedHandIn : public LateRecovery, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Microseconds, InterruptedHandIn, ::testing::Values(0, 1000, 2500, 4000, 8000, 500'000));
+
+// Every holder is hit at the same step, so that none can make up for another.
+TEST_P(InterruptedHandIn, LosesNothingToAPowerCut) {
+  cluster.start(*recoverer);
+  std::map<size_t, Time> due;
+  const auto is_due = [&](Peer* holder) {
+    if (is_overruled(holder)) {
+      due.try_emplace(holder->number, simulation.world.now() + (GetParam() * 1us));
+    }
+    return due.contains(holder->number) && simulation.world.now() >= due[holder->number];
+  };
+  while (!holders.empty()) {
+    ASSERT_TRUE(simulation.run_until([&] { return std::ranges::count_if(holders, is_due) > 0; }, 2min));
+    Peer* victim = *std::ranges::find_if(holders, is_due);
+    std::erase(holders, victim);
+    cluster.cut_power(*victim);
+    cluster.start(*victim);
+  }
+}
+
+// The holders drop their witnesses, and so no member of their range is left to tell them.
+TEST(Forks, HoldersThatWorkOnByThemselvesHearOfTheRecovery) {
+  Simulation simulation(1, with_one_word(24));
+  simulation.require_settling();
+  const Peers holders = simulation.cluster.holders_of(index::kFirstWord);
+  Fork fork(simulation, holders);
+  simulation.run_for(3min);
+  ASSERT_EQ(fork.recover().failure, std::nullopt);
+  simulation.run_for(3min);
+  fork.keep_writing();
+  fork.heal();
+  EXPECT_EQ(simulation.faults.by_kind.at(static_cast<size_t>(Fault::rejoin)), 0);
+  simulation.run_for(10s);
+  fork.meet();
+  expect_every_write_to_stand(simulation);
+}
+
+// A coordinator reaches both sides, and hears no news. Its records go to the one, and its postings to the other.
+class CrossingWrites : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    simulation.require_settling();
+    publish_some(simulation, cluster.peer(0), 30);
+    holders = cluster.holders_of(index::kFirstWord);
+    Peers strangers = cluster.members();
+    std::erase_if(strangers, [](Peer* peer) {
+      return peer->node->dht().holding(index::kFirstWord) || peer->number % Cluster::kPublishers != 0;
+    });
+    Peer& coordinator = *strangers.front();
+    asked = strangers.back();
+    Peers cut_off = holders;
+    cut_off.push_back(&coordinator);
+    fork.emplace(simulation, cut_off);
+    simulation.run_for(15s);
+    ASSERT_EQ(fork->recover().failure, std::nullopt);
+    simulation.run_for(2min);
+
+    simulation.world.fabric().heal();
+    for (Peer* holder : holders) {
+      for (Peer* other : cluster.members()) {
+        if (std::ranges::count(cut_off, other) == 0) {
+          simulation.world.fabric().partition({holder->host.address()}, {other->host.address()});
+        }
+      }
+    }
+    for (const transport::Method news : {dht::kNewsMethod, dht::kFetchMethod, dht::kFindRouteMethod}) {
+      simulation.censor.forbid({.method = news});
+    }
+    const uint64_t acknowledged = simulation.users.writes().complete;
+    for (size_t old = 0; old < 20; ++old) {
+      (void)simulation.users.publish(coordinator, simulation.users.new_image(), "");
+      (void)simulation.users.remove(coordinator, simulation.images[old]);
+    }
+    simulation.run_for(1min);
+    ASSERT_GT(simulation.users.writes().complete, acknowledged + 20);
+    simulation.censor.allow_all();
+  }
+
+  void TearDown() override {
+    simulation.run_for(10s);
+    fork->meet();
+    expect_every_write_to_stand(simulation);
+  }
+
+  Simulation simulation{1, with_one_word(30)};
+  Cluster& cluster = simulation.cluster;
+  Peers holders;
+  Peer* asked = nullptr;
+  std::optional<Fork> fork;
+};
+
+TEST_F(CrossingWrites, AreFinishedAgain) { fork->heal(); }
+
+TEST_F(CrossingWrites, KeepSearchesPartialAndLeaversWaitingUntilThen) {
+  simulation.censor.forbid({.method = search::Traces::kFinishAgain});
+  fork->heal();
+  simulation.run_for(2min);
+  EXPECT_EQ(simulation.world.run(simulation.users.search_for_copy(*asked, simulation.images.back())), Answer::partial);
+  Peer& leaver = *holders.front();
+  EXPECT_NE(simulation.world.run(leaver.node->dht().leave(leaver.host.clock().now() + 30s)), std::nullopt);
+  simulation.censor.allow_all();
+}
+
+// An old disk has never heard of the only other survivor, and recovers alone.
+class ShutOutSurvivor : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    simulation.require_settling();
+    publish_some(simulation, cluster.peer(0), 30);
+    cluster.crash(cluster.peer(0));
+    const simulated::MemoryDisk::Snapshot old_disk = cluster.peer(0).host.disk().snapshot();
+    cluster.start(cluster.peer(0));
+    cluster.kill_for_good(cluster.peer(3));
+    latecomer = &cluster.join();
+    simulation.require_settling();
+    publish_some(simulation, *latecomer, 30);
+    for (size_t old = 0; old < 10; ++old) {
+      insist(simulation, [&] { return simulation.users.remove(cluster.peer(0), simulation.images[old]); });
+    }
+    simulation.checker.set_forked(true);
+    std::ranges::for_each(cluster.members(), [this](Peer* peer) { cluster.kill_for_good(*peer); });
+
+    Peer& moved = cluster.add_outsider();
+    moved.host.disk().restore(old_disk);
+    moved.gone = false;
+    cluster.start(moved);
+    simulation.run_for(12s);
+    ASSERT_EQ(simulation.world.run(moved.node->dht().force_recovery()).failure, std::nullopt);
+    invite = {moved.host.address()};
+    cluster.join();
+    latecomer->gone = false;
+    simulation.replicas.forget_decisions();
+  }
+
+  void TearDown() override {
+    ASSERT_TRUE(cluster.rejoin(*latecomer, invite));
+    simulation.require_settling();
+    simulation.checker.set_forked(false);
+    expect_every_write_to_stand(simulation);
+  }
+
+  Simulation simulation{1, {.peers = 4}};
+  Cluster& cluster = simulation.cluster;
+  Peer* latecomer = nullptr;
+  std::vector<Address> invite;
+};
+
+TEST_F(ShutOutSurvivor, BringsItsPublishesAndRemovalsAlongWhenItRejoins) {}
+
+TEST_F(ShutOutSurvivor, RejoinsThroughAFullDiskAndPowerCuts) {
+  simulated::Host& host = latecomer->host;
+  cluster.start(*latecomer);
+  ASSERT_TRUE(simulation.world.run(
+      search::begin_rejoining_if_refused(&host.runtime(), &latecomer->node->rpc(), &latecomer->node->dht(), invite)));
+  cluster.cut_power(*latecomer);
+  host.disk().set_capacity(host.disk().used_bytes() + 1000);
+  EXPECT_FALSE(cluster.rejoin(*latecomer, invite));
+  host.disk().set_capacity(simulated::MemoryDisk::kDefaultCapacity);
+
+  // Each try gets further, until the store has been emptied.
+  for (Duration lasts{};; lasts += 300us) {
+    std::optional<storage::DiskStore> store(std::in_place, host.runtime(), ClusterOptions().store);
+    const bool is_empty = store->notes().empty();
+    TaskScope scope;
+    scope.spawn([](Task<bool> rejoining) -> Task<> {
+      co_await rejoining;
+    }(search::finish_rejoining(&host.runtime(), &*store, search::lineage_being_left(host.disk()).value())));
+    simulation.world.run_for(is_empty ? 0s : lasts);
+    host.power_cut([&] {
+      scope.cancel_all();
+      store.reset();
+    });
+    ASSERT_TRUE(search::lineage_being_left(host.disk()));
+    if (is_empty) {
+      break;
+    }
+  }
+}
+
+TEST(Rejoin, ChangesNothingWhileAPeerOfTheInviteAcceptsTheFolder) {
+  Simulation simulation(1, {.peers = 6});
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  Peer& loner = cluster.peer(5);
+  simulation.world.fabric().isolate(loner.host.address());
+  loner.gone = true;
+  simulation.run_for(15s);
+  ASSERT_EQ(simulation.world.run(loner.node->dht().force_recovery()).failure, std::nullopt);
+  simulation.world.fabric().heal();
+
+  Peer& peer = cluster.peer(0);
+  const dht::PeerId id = peer.node->dht().self().id;
+  EXPECT_FALSE(cluster.rejoin(peer, {loner.host.address(), cluster.peer(1).host.address()}));
+  EXPECT_TRUE(peer.node->dht().lineage().is_refused_by_a_contact());
+  EXPECT_EQ(peer.node->dht().self().id, id);
+}
+
+}  // namespace
+}  // namespace mosaic::simulator
