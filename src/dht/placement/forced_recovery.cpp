@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 
 #include "dht/common_wire.h"
@@ -41,7 +40,7 @@ bool has_lost_nothing_old(const Config& config, const std::vector<PeerInfo>& pre
 
 // A stale copy can bring back what was removed since, so it is read only if no newer one stands in for it.
 std::vector<PeerInfo> survivors_of(const Config& config, const Muster::Findings& findings) {
-  const Muster::Copies copies = findings.copies_of(config.range);
+  const Muster::Copies copies = findings.copies_of(config);
   const bool needs_stale_copies = !has_lost_nothing_old(config, findings.present);
   std::vector<PeerInfo> survivors;
   std::ranges::copy_if(findings.present, std::back_inserter(survivors), [&](const PeerInfo& peer) {
@@ -60,6 +59,23 @@ std::vector<PeerInfo> neighbours_of(Range range, std::vector<PeerInfo> peers) {
   return varied(peers, kVoters);
 }
 
+std::vector<PeerInfo> heirs_of(const Config& config, const Muster::Findings& findings) {
+  const std::vector<PeerInfo> survivors = survivors_of(config, findings);
+  return survivors.empty() ? neighbours_of(config.range, findings.present) : survivors;
+}
+
+// Those without whose answers the recovery fails, as the runs that they are now.
+std::vector<PeerInfo> needed_for(const std::vector<Config>& stuck, const Muster::Findings& findings) {
+  std::set<PeerId> ids;
+  std::ranges::transform(findings.concerned, std::inserter(ids, ids.end()), &PeerInfo::id);
+  for (const Config& config : stuck) {
+    std::ranges::transform(heirs_of(config, findings), std::inserter(ids, ids.end()), &PeerInfo::id);
+  }
+  std::vector<PeerInfo> needed = findings.present;
+  std::erase_if(needed, [&](const PeerInfo& peer) { return !ids.contains(peer.id); });
+  return needed;
+}
+
 Recovery given_up_for(Address silent) {
   return {.failure = fmt::format("nothing was rebuilt, since the peer at {} answered at first, and then fell silent or "
                                  "could not write to its disk. Run this again once it is back, or stopped for good",
@@ -70,6 +86,14 @@ Recovery overtaken() {
   return {.failure =
               "nothing was rebuilt, since another recovery came first or the missing peers returned. Run this "
               "again if the network stays unavailable"};
+}
+
+// Such peers seem gone, and a recovery would shut them out.
+std::optional<Recovery> check_for_other_versions(const transport::Rpc& rpc) {
+  const std::optional<std::string> mismatch = rpc.version_mismatch();
+  return mismatch ? std::optional(
+                        Recovery{.failure = "nothing was rebuilt, since the missing peers are running. " + *mismatch})
+                  : std::nullopt;
 }
 
 // A refusal, if a running peer has been left out only because it is some marks ahead or behind.
@@ -95,7 +119,7 @@ std::optional<Recovery> check_for_unread_disk(const Lineage& lineage, const std:
   return Recovery{.failure = fmt::format(
                       "nothing was rebuilt, since the peer at {} is running, but had not caught up with a restart of "
                       "the network, and its disk could not be read. Run this again. If that fails too, stop that peer "
-                      "first, which gives up what only it holds",
+                      "first, and start it afterwards with --rejoin",
                       latest->address.text())};
 }
 
@@ -167,12 +191,9 @@ Task<bool> ForcedRecovery::is_stuck(Muster::Known range, const std::vector<PeerI
 }
 
 void ForcedRecovery::rebuild(const Config& config, const Muster::Findings& findings) {
-  std::vector<PeerInfo> survivors = survivors_of(config, findings);
+  const std::vector<PeerInfo> survivors = heirs_of(config, findings);
   context_.runtime.log.warn(fmt::format("range {}: rebuilt by the operator from the disks of {} peers",
-                                        config.range.text(), survivors.size()));
-  if (survivors.empty()) {
-    survivors = neighbours_of(config.range, findings.present);
-  }
+                                        config.range.text(), survivors_of(config, findings).size()));
   const Era next_era = std::min<int>(era_of(config.epoch + kEpochLeap) + 1, kLastEraOfRecoveries);
   const Epoch least = std::max(config.epoch + kEpochLeap, first_epoch_of(next_era));
   // Random, so that two operators do not give one epoch two meanings.
@@ -187,9 +208,15 @@ Task<Recovery> ForcedRecovery::run() {
   if (!lineage.has_joined()) {
     co_return Recovery{.failure = "nothing was rebuilt, since this peer has not joined. Run this at one that has"};
   }
+  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
+    co_return *refusal;
+  }
   const Time began = context_.now();
   const uint64_t former_root = lineage.root();
   const Muster::Findings findings = co_await muster_.call();
+  if (std::optional<Recovery> refusal = check_for_other_versions(context_.rpc)) {
+    co_return *refusal;
+  }
   if (findings.silent) {
     co_return given_up_for(*findings.silent);
   }
@@ -209,7 +236,7 @@ Task<Recovery> ForcedRecovery::run() {
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (are_stuck[i]) {
       stuck.push_back(ranges[i].config);
-      stuck_share += std::exp2(-ranges[i].config.range.depth);
+      stuck_share += share_of_ring(ranges[i].config.range);
     }
   }
   if (stuck.empty()) {
@@ -221,13 +248,13 @@ Task<Recovery> ForcedRecovery::run() {
   if (std::optional<Recovery> refusal = check_for_unread_disk(lineage, findings.present, began)) {
     co_return *refusal;
   }
-  // The network may then be living on out of reach, and the new epochs must never outrank its own.
-  const uint64_t new_root = stuck_share >= 0.5 ? findings.root : 0;
+  const uint64_t new_root = stuck_share >= kShareForANewRoot ? findings.root : 0;
   if (std::optional<Recovery> refusal = check_for_broken_path(findings, stuck, new_root != 0)) {
     co_return *refusal;
   }
+  const std::vector<PeerInfo> needed = needed_for(stuck, findings);
   // Also without a new root: to a peer that has lost its line meanwhile, every range has seemed stuck.
-  if (const std::optional<Address> silent = co_await muster_.invite(findings.present, new_root)) {
+  if (const std::optional<Address> silent = co_await muster_.invite(needed, new_root)) {
     co_return given_up_for(*silent);
   }
   // Inviting may have taken long.
@@ -239,7 +266,7 @@ Task<Recovery> ForcedRecovery::run() {
       co_return overtaken();
     }
     context_.runtime.log.warn(fmt::format(
-        "the network goes on with the {} peers that answered. Any other peer or client needs an empty folder to join",
+        "the network goes on with the {} peers that answered. Any other peer or client needs `mosaic peer --rejoin`",
         findings.present.size()));
   }
   Recovery recovery;
@@ -247,10 +274,11 @@ Task<Recovery> ForcedRecovery::run() {
     rebuild(config, findings);
     recovery.rebuilt.push_back(config.range);
   }
-  if (const std::optional<Address> silent = co_await muster_.recall(findings.present, new_root)) {
+  if (const std::optional<Address> silent = co_await muster_.recall(needed, new_root)) {
     recovery.failure = fmt::format(
         "the recovery is unfinished: the peer at {} fell silent or could not write to its disk while the ranges were "
-        "being rebuilt. Bring that peer back. Running this again without it gives up what only it holds",
+        "being rebuilt. Bring that peer back. If you run this again without it, what only it holds is missing until it "
+        "returns",
         silent->text());
   }
   co_return recovery;

@@ -55,6 +55,30 @@ void keep_newest(const wire::Configs& configs, bool outdated, std::map<Range, Mu
   }
 }
 
+uint64_t rebuild_of(Range range, const wire::MusterReply& reply) {
+  for (const wire::Configs* configs : {&reply.decided(), &reply.outdated()}) {
+    for (const wire::Config& config : configs->configs()) {
+      if (from_wire(config.range()) == range) {
+        return config.rebuild();
+      }
+    }
+  }
+  return 0;
+}
+
+// REQUIRES: the parts are disjoint, and in order.
+bool overlaps_any(Range range, const std::vector<Range>& parts) {
+  const auto part = std::ranges::lower_bound(parts, range.first, {}, &Range::last);
+  return part != parts.end() && part->overlaps(range);
+}
+
+template <typename Messages, typename Value>
+void add_from_wire(const Messages& messages, std::vector<Value>& values) {
+  for (const auto& message : messages) {
+    values.push_back(from_wire(message));
+  }
+}
+
 template <typename Peers>
 std::vector<transport::Contact> contacts_of(const Peers& peers) {
   std::vector<transport::Contact> contacts;
@@ -78,26 +102,39 @@ std::map<PeerId, PeerInfo> promising_voters(const Replicas& replicas, Time now) 
 }  // namespace
 
 struct Muster::Round {
+  // What one peer has last said of itself.
+  struct Report {
+    std::vector<Range> served;
+    std::vector<Range> known;
+    std::vector<PeerInfo> heard;
+  };
+
+  bool hears_an_absent_peer(PeerId peer) {
+    return std::ranges::any_of(reports[peer].heard, [this](const PeerInfo& one) { return !present.contains(one.id); });
+  }
+
   wire::Muster question;
   Duration timeout = kTimeout;
   std::set<Address> asked;
   std::map<PeerId, PeerInfo> present;
   std::set<PeerId> finished;
   uint64_t highest_root = 0;
-  std::set<Range> served;
+  std::map<PeerId, Report> reports;
   std::map<Range, Known> known;
-  std::map<Range, Copies> copies;
-  std::map<PeerId, Unreached> heard;
+  std::map<Range, std::map<uint64_t, Copies>> copies;
 };
 
-Muster::Copies Muster::Findings::copies_of(Range range) const {
-  Copies found;
-  for (uint8_t depth = 0; depth <= range.depth; ++depth) {
-    if (const auto around = copies.find(Range::around(range.first, depth)); around != copies.end()) {
-      found.insert(around->second.begin(), around->second.end());
+Muster::Copies Muster::Findings::copies_of(const Config& config) const {
+  Copies own;
+  Copies others;
+  for (uint8_t depth = 0; depth <= config.range.depth; ++depth) {
+    if (const auto around = copies.find(Range::around(config.range.first, depth)); around != copies.end()) {
+      for (const auto& [rebuild, found] : around->second) {
+        (rebuild == config.rebuild ? own : others).insert(found.begin(), found.end());
+      }
     }
   }
-  return found;
+  return own.empty() ? others : own;
 }
 
 Muster::Muster(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {
@@ -129,7 +166,7 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
   reply.set_network_clock(context_.network_clock.seconds());
   reply.set_highest_root(replicas_.lineage().highest_recovery_root());
   *reply.mutable_peer() = to_wire(context_.self);
-  if (!question.ranges().empty() && question.from() == 0) {
+  if (question.from() == 0) {
     for (const auto& [id, voter] : promising_voters(replicas_, context_.now())) {
       *reply.add_heard() = to_wire(voter);
     }
@@ -140,14 +177,17 @@ wire::MusterReply Muster::answer(const wire::Muster& question) {
     const bool is_asked = std::ranges::any_of(
         question.ranges(), [&](const wire::Range& asked) { return from_wire(asked).overlaps(config.range); });
     wire::Configs& page = replica.outdated() ? *reply.mutable_outdated() : *reply.mutable_decided();
-    if (reply.served_size() == kMaxRangesInMessage || (is_asked && !add_to_page(config, page))) {
+    if (reply.known_size() == kMaxRangesInMessage || (is_asked && !add_to_page(config, page))) {
       reply.set_resume(static_cast<uint64_t>(first));
       break;
     }
-    if (is_asked && context_.store.bytes_in(config.range) > 0) {
+    if (is_asked && context_.store.bytes_in(config.range) > 0 && !replicas_.overruled().overlap(config.range)) {
       wire::MusterReply::Copy& copy = *reply.add_copies();
       *copy.mutable_range() = to_wire(config.range);
       copy.set_stale(replica.is_stale(reply.network_clock()));
+    }
+    if (question.ranges().empty()) {
+      *reply.add_known() = to_wire(config.range);
     }
     // A lease proves a majority, which is no quorum where all must agree.
     if (question.ranges().empty() && replica.leads() && replicas_.can_answer(first) && !config.unanimous) {
@@ -177,7 +217,9 @@ std::vector<transport::Contact> Muster::not_yet_asked(const Round& round) const 
   });
   std::ranges::for_each(replicas_.all() | std::views::values, add_named, &Replica::config);
   std::ranges::for_each(round.known | std::views::values, add_named, &Known::config);
-  std::ranges::for_each(round.heard | std::views::values, add, &Unreached::peer);
+  for (const Round::Report& report : round.reports | std::views::values) {
+    std::ranges::for_each(report.heard, add);
+  }
   std::vector<transport::Contact> found;
   std::ranges::copy(contacts | std::views::values, std::back_inserter(found));
   return found;
@@ -192,17 +234,18 @@ Task<> Muster::ask(transport::Contact contact, Round* round) {
     round->present[peer.id] = peer;
     context_.network_clock.hear(reply->network_clock());
     round->highest_root = std::max(round->highest_root, reply->highest_root());
-    for (const wire::Range& range : reply->served()) {
-      round->served.insert(from_wire(range));
+    Round::Report& report = round->reports[peer.id];
+    if (question.from() == 0) {
+      report.heard.clear();
     }
+    add_from_wire(reply->served(), report.served);
+    add_from_wire(reply->known(), report.known);
+    add_from_wire(reply->heard(), report.heard);
     keep_newest(reply->decided(), false, round->known);
     keep_newest(reply->outdated(), true, round->known);
     for (const wire::MusterReply::Copy& copy : reply->copies()) {
-      round->copies[from_wire(copy.range())][peer.id] = copy.stale();
-    }
-    for (const wire::Peer& heard : reply->heard()) {
-      const PeerInfo voter = from_wire(heard);
-      round->heard[voter.id] = {.peer = voter, .heard_by = peer.address};
+      const Range range = from_wire(copy.range());
+      round->copies[range][rebuild_of(range, *reply)][peer.id] = copy.stale();
     }
     if (reply->resume() == 0) {
       round->finished.insert(peer.id);
@@ -243,28 +286,41 @@ Task<std::optional<Address>> Muster::invite(std::vector<PeerInfo> peers, uint64_
 
 Task<Muster::Findings> Muster::ask_for_unserved(Round* round) {
   Findings findings;
-  add_unserved(Range{}, round->served, findings.unserved);
+  std::set<Range> served;
+  for (const Round::Report& report : round->reports | std::views::values) {
+    served.insert(report.served.begin(), report.served.end());
+  }
+  add_unserved(Range{}, served, findings.unserved);
   if (findings.unserved.empty()) {
     co_return findings;
   }
+  double share = 0;
   for (const Range part : findings.unserved) {
+    share += share_of_ring(part);
     add_routes(context_.directory, part, findings.routes);
   }
   for (const Range range : findings.unserved.size() <= kMaxRangesInMessage ? findings.unserved : std::vector{Range{}}) {
     *round->question.add_ranges() = to_wire(range);
   }
-  std::ranges::copy(round->present | std::views::values, std::back_inserter(findings.present));
-  round->heard.clear();
-  findings.silent = co_await ask_again(findings.present, round);
-  // As the runs that they are now.
-  for (PeerInfo& peer : findings.present) {
-    peer = round->present.at(peer.id);
+  const auto is_unserved = [&](Range range) { return overlaps_any(range, findings.unserved); };
+  for (const auto& [id, peer] : round->present) {
+    if (share >= kShareForANewRoot || std::ranges::any_of(round->reports[id].known, is_unserved) ||
+        round->hears_an_absent_peer(id)) {
+      findings.concerned.push_back(peer);
+    }
+  }
+  findings.silent = co_await ask_again(findings.concerned, round);
+  for (const auto& [id, peer] : round->present) {
+    findings.present.push_back(peer);
+    for (const PeerInfo& heard : round->reports[id].heard) {
+      if (!round->present.contains(heard.id)) {
+        findings.unreached.push_back({.peer = heard, .heard_by = peer.address});
+      }
+    }
   }
   findings.root = round->highest_root + 1 + context_.runtime.random.below(kRootsToDrawFrom);
   findings.known = round->known;
   findings.copies = round->copies;
-  std::ranges::copy_if(round->heard | std::views::values, std::back_inserter(findings.unreached),
-                       [&](const Unreached& one) { return !round->present.contains(one.peer.id); });
   co_return findings;
 }
 
@@ -283,10 +339,14 @@ Task<Muster::Findings> Muster::call() {
     const Time began = context_.now();
     co_await ask_all(std::move(contacts), &round);
     // The first answers may have rested on promises of the peers that have kept it waiting.
-    if (context_.now() - began >= kTrustedLease && !round.served.empty()) {
-      round.served.clear();
-      co_await ask_all(contacts_of(round.present | std::views::values), &round);
+    std::vector<transport::Contact> in_doubt;
+    for (const auto& [id, peer] : round.present) {
+      if (context_.now() - began >= kTrustedLease && round.hears_an_absent_peer(id)) {
+        round.reports[id].served.clear();
+        in_doubt.push_back(peer.contact());
+      }
     }
+    co_await ask_all(std::move(in_doubt), &round);
     findings = co_await ask_for_unserved(&round);
   }
   co_return findings;

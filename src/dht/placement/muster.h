@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 #include <set>
@@ -9,7 +10,13 @@
 
 namespace mosaic::dht {
 
-// Asks every peer that can be reached what it serves and knows, as a forced recovery must. Also answers such questions.
+// With so much of the ring stuck, the network may be living on out of reach. New epochs must never outrank its own.
+inline constexpr double kShareForANewRoot = 0.5;
+inline double share_of_ring(Range range) { return std::exp2(-range.depth); }
+
+// Asks every peer that can be reached what it serves, since only that shows which ranges are stuck. All further
+// questions of a forced recovery go to those ranges' peers alone: of thousands, one is always falling silent.
+// Also answers such questions.
 class Muster {
  public:
   struct Known {
@@ -26,9 +33,11 @@ class Muster {
   struct Findings {
     // In ring order.
     std::vector<PeerInfo> present;
+    // Those of them that know any of `unserved` or hear a peer that is absent, or all if a new root may be needed.
+    std::vector<PeerInfo> concerned;
     // They did not answer, though a peer that did has heard from them since.
     std::vector<Unreached> unreached;
-    // One of them that answered only at first. Nothing else is then complete.
+    // One of `concerned` that answered only at first. Nothing else is then complete.
     std::optional<Address> silent;
     // Higher than any that a recovery has given or offered to them.
     uint64_t root = 0;
@@ -38,11 +47,12 @@ class Muster {
     std::map<Key, Route> routes;
     // The newest that any of them knows of each range that overlaps those parts.
     std::map<Range, Known> known;
-    // Under the ranges that the peers know them as.
-    std::map<Range, Copies> copies;
+    // Under the ranges and rebuilds that the peers know them as.
+    std::map<Range, std::map<uint64_t, Copies>> copies;
 
+    // Those of its rebuild, or if there are none, those of any. The others are overruled, and so handed in.
     // REQUIRES: none of `known` is narrower.
-    Copies copies_of(Range range) const;
+    Copies copies_of(const Config& config) const;
   };
 
   Muster(Context& context, Replicas& replicas);

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "dht/common_wire.h"
 #include "dht/consensus/lineage.h"
 #include "dht/context.h"
 #include "tests/dht/replication/test_network.h"
@@ -43,6 +44,32 @@ TEST_P(LostRange, IsRebuiltWithAllOtherStuckOnesAtAnyPeer) {
   EXPECT_TRUE(network.put(*network.live().front(), kKey, "again"));
   network.put_many(100);
   EXPECT_TRUE(network.world.run(network.live().front()->dht().force_recovery()).rebuilt.empty());
+}
+
+TEST(ForcedRecovery, NeedsOnlyOneAnswerFromPeersWithoutAPartInTheStuckRanges) {
+  TestNetwork network(120);
+  network.put_many(200);
+  kill_members_of(network, kKey);
+  network.world.run_for(15s);
+  const std::vector<TestPeer*> live = network.live();
+  TestPeer& bystander = network.add();
+  size_t calls = 0;
+  bystander.running->rpc.serve(method::kMuster, [&](const transport::Request& request) {
+    wire::MusterReply reply;
+    *reply.mutable_peer() = to_wire(bystander.dht().self());
+    if (++calls == 1) {
+      request.reply(reply.SerializeAsString());
+    }
+  });
+  network.world.run_for(5s);
+
+  const Recovery recovery = network.world.run(live.back()->dht().force_recovery());
+  EXPECT_EQ(recovery.failure, std::nullopt);
+  EXPECT_EQ(calls, 1);
+  give_up_what_no_live_disk_has(network);
+  network.settle(120s);
+  network.expect_nothing_lost();
+  EXPECT_TRUE(network.put(bystander, kKey, "again"));
 }
 
 TEST(ForcedRecovery, ReadsTheDiskOfAHolderThatWasDismissedAndHasComeBack) {
