@@ -16,6 +16,7 @@
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
 #include "app/peer/secret_files.h"
+#include "app/peer/turned_away.h"
 #include "app/version.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
@@ -54,7 +55,7 @@ Membership find_membership(const PeerSettings& settings) {
   }
   if (membership->invite.secret != invite.secret) {
     throw std::runtime_error(
-        fmt::format("{} holds data of another network than the invite's; use an empty folder", settings.data.string()));
+        fmt::format("{} holds data of another network than the invite's; give another --data", settings.data.string()));
   }
   membership->invite = invite;
   return *membership;
@@ -243,13 +244,6 @@ Task<> watch_joining(Runtime* runtime, search::Node* node, MembershipSaver* save
   runtime->log.info(fmt::format("ready, in a network of {} peers", node->dht().directory().peer_count()));
 }
 
-Task<> stop_once_outcast(real::Process* process, const dht::Lineage* lineage) {
-  while (!lineage->is_outcast()) {
-    co_await Sleep(process->runtime().clock, 1s, kSlackOfChores);
-  }
-  process->stop();
-}
-
 std::string describe(const KeptOptions& options) {
   std::string text;
   for (const auto& [name, option] : options) {
@@ -258,8 +252,12 @@ std::string describe(const KeptOptions& options) {
   return text.empty() ? " none" : text;
 }
 
-// Returns the peer's new place if it stopped because it has one.
-std::optional<Place> run_at_one_place(PeerSettings settings) {
+// A start that follows by itself, because the peer has a new place or is rejoining.
+struct Restart {
+  std::optional<Place> moved_to;
+};
+
+std::optional<Restart> run_at_one_place(PeerSettings settings) {
   Membership membership = find_membership(settings);
   const Address wanted = choose_listen_address(settings, membership);
   // The machine's address has changed since the last run, and the address watch finds the new one. The folder is left
@@ -317,6 +315,9 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   if (settings.rejoin) {
     set_has_left(settings.data, false);
   }
+  if (!finish_rejoining(process, options.store) || must_end) {
+    return std::nullopt;
+  }
 
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
@@ -349,7 +350,7 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   TaskScope tasks;
   tasks.spawn(server.serve(&api));
   tasks.spawn(watch_joining(&runtime, &node, &saver));
-  tasks.spawn(stop_once_outcast(&process, &node.dht().lineage()));
+  RefusalWatch refusal_watch(process, node, options.dht.contacts, settings.rejoin);
   runtime.log.info(fmt::format("peer at {} (UDP), web page at http://{}, token in {}, version {}",
                                options.address.text(), server.address().text(), settings.token_file.string(),
                                exact_version()));
@@ -371,23 +372,30 @@ std::optional<Place> run_at_one_place(PeerSettings settings) {
   if (older_run) {
     throw RunsElsewhere(
         fmt::format("a copy of {} is running at {}, and one folder is one peer. Stop that one first, or start this "
-                    "one on an empty folder with --join",
+                    "one with another --data and --join",
                     settings.data.string(), older_run->text()));
+  }
+  if (!must_end && refusal_watch.has_begun_rejoining()) {
+    return Restart{};
   }
   if (!must_end && node.dht().lineage().is_outcast()) {
     throw std::runtime_error(node.dht().lineage().why_refused().value());
   }
   runtime.log.info("stopping");
-  return must_end ? std::nullopt : moved_to;
+  return must_end || !moved_to ? std::nullopt : std::optional(Restart{moved_to});
 }
 
 }  // namespace
 
 void run_peer(PeerSettings settings) {
-  while (const std::optional<Place> moved_to = run_at_one_place(settings)) {
-    settings.listen = moved_to->listen.text();
-    settings.advertise = moved_to->advertise.text();
-    settings.advertise_is_from_config_file = false;
+  while (const std::optional<Restart> restart = run_at_one_place(settings)) {
+    if (const std::optional<Place>& moved_to = restart->moved_to) {
+      settings.listen = moved_to->listen.text();
+      settings.advertise = moved_to->advertise.text();
+      settings.advertise_is_from_config_file = false;
+    } else {
+      settings.rejoin = false;
+    }
   }
 }
 

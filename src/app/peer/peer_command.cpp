@@ -234,7 +234,8 @@ const CLI::Option* add_options(CLI::App& command, PeerSettings& settings) {
                                   ->check(CLI::ExistingFile.description(""));
   command.add_flag("--reset-options", settings.reset_options,
                    "Forget the options of earlier starts, which otherwise stay");
-  command.add_flag("--rejoin", settings.rejoin, "Start although this peer has left its network");
+  command.add_flag("--rejoin", settings.rejoin,
+                   "Join although this peer has left, or the network turns its folder away; its records come along");
   command.add_flag("--new-publisher", settings.new_publisher, "Give up a lost publisher key, and with it its listings");
   add_place_options(command, settings);
   add_limit_options(command, settings);

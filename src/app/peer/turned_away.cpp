@@ -1,0 +1,53 @@
+#include "app/peer/turned_away.h"
+
+#include "dht/consensus/lineage.h"
+#include "search/forks/rejoin.h"
+
+namespace mosaic::app {
+namespace {
+
+Task<> stop_after(Task<bool> work, real::Process* process, std::optional<bool>* result) {
+  *result = co_await work;
+  process->stop();
+}
+
+}  // namespace
+
+RefusalWatch::RefusalWatch(real::Process& process, search::Node& node, std::vector<Address> contacts, bool may_rejoin)
+    : process_(process), node_(node) {
+  tasks_.spawn(watch(std::move(contacts), may_rejoin));
+}
+
+Task<> RefusalWatch::watch(std::vector<Address> contacts, bool may_rejoin) {
+  Runtime& runtime = process_.runtime();
+  if (may_rejoin) {
+    has_begun_rejoining_ =
+        co_await search::begin_rejoining_if_refused(&runtime, &node_.rpc(), &node_.dht(), std::move(contacts));
+  }
+  while (!has_begun_rejoining_ && !node_.dht().lineage().is_outcast()) {
+    co_await Sleep(runtime.clock, 1s, kSlackOfChores);
+  }
+  process_.stop();
+}
+
+bool finish_rejoining(real::Process& process, const storage::StoreOptions& options) {
+  Runtime& runtime = process.runtime();
+  const std::optional<uint32_t> lineage = search::lineage_being_left(runtime.disk);
+  if (!lineage) {
+    return true;
+  }
+  runtime.log.info("the network has turned this folder away, so its records are set aside, and it joins as a new peer");
+  storage::DiskStore store(runtime, options);
+  std::optional<bool> has_finished;
+  TaskScope scope;
+  scope.spawn(stop_after(search::finish_rejoining(&runtime, &store, *lineage), &process, &has_finished));
+  process.run();
+  if (!has_finished.value_or(true)) {
+    throw std::runtime_error(
+        "cannot set this folder's records aside, since the disk is full or failing. None is lost: free some room, and "
+        "start the peer again");
+  }
+  return has_finished.has_value();
+}
+
+}  // namespace mosaic::app
