@@ -9,7 +9,7 @@ from .timing import each, together
 pytestmark = needs_prompt_cores
 
 
-@open_bug("careful-republish-undoes-a-racing-replacement", sometimes=True)
+@open_bug("few-distant-racers-are-busy", sometimes=True)
 def test_four_with_the_image_that_the_name_has_all_succeed(site):
     peer, *_ = site.found(4)
     far = [site.distant_client(peer, 200) for _ in range(2)]

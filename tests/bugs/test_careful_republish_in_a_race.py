@@ -3,11 +3,10 @@
 import time
 
 from .images import descriptors, id_of
-from .marks import open_bug, require
+from .marks import require
 from .timing import each, together
 
 
-@open_bug("careful-republish-undoes-a-racing-replacement", sometimes=True)
 def test_a_careful_republish_does_not_undo_a_replacement(site):
     peer, *others = site.found(4)
 

@@ -8,7 +8,7 @@ import pytest
 
 from .faults import heal, shell
 from .images import descriptors, id_of
-from .marks import open_bug, takes_minutes
+from .marks import takes_minutes
 from .peers import ranges, settle, sure
 from .timing import each, until
 
@@ -29,7 +29,6 @@ def aim(has_hit, what):
         pytest.skip(f"the faults have missed their moment: {what}")
 
 
-@open_bug("late-tombstone-undoes-a-backing-out", sometimes=True)
 @takes_minutes(1)
 @pytest.mark.parametrize("run", range(2))
 def test_the_old_image_stays_though_the_finisher_was_away(site, run):

@@ -34,15 +34,16 @@ def test_texts_that_were_all_set_on_the_new_listing_survive_the_next_replacement
     far = site.distant_client(peer, 40)
 
     def texts_at_the_end(number):
-        """Nothing unless the edit has outlived the first replacement."""
+        """Nothing unless the edit that overlaps the first replacement is acknowledged."""
         name, (first, second, third) = f"n{number}", (descriptors(3 * number + place, 20) for place in range(3))
         old = peer.save(first, name=name, title="old", url="old", rights="old")
-        together(
+        _, edit = together(
             partial(far.save, second, name=name, replace=True, title="new", url="new", rights="new"),
             partial(peer.edit, old, name=name, url="edited"),
             delays=[0, 0.1 + number * 0.005],
         )
-        if len(peer.catalogue(name=name)) < 2:
+        assert len(peer.catalogue(name=name)) == 1, "the edit has outlived the replacement"
+        if edit.status != 200:
             return None
         peer.save(third, name=name, replace=True)
         (listing,) = peer.catalogue(name=name)

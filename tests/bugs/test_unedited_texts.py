@@ -14,20 +14,21 @@ def test_a_repeated_replacement_takes_over_only_the_text_that_was_edited(site, o
     far = site.distant_client(peer, 40)
 
     def titles(n):
-        """After the replacement and after its repetition. Nothing if the edit did not come as planned."""
+        """After the replacement and after its repetition. Nothing if the edit came too late."""
         name, (draft, final, new) = f"n{n}", (descriptors(3 * n + i)[:20] for i in range(3))
         old = peer.save(draft, name=name, title="draft")
         peer.save(final, name=name, title="final", url="url", rights="rights")
         if not overlaps:
-            peer.edit(old, name=name, url="edited url")
+            edit = peer.edit(old, name=name, url="edited url")
         with ThreadPoolExecutor() as pool:
             replacing = pool.submit(far.save, new, name=name, replace=True)
             if overlaps:
                 time.sleep(0.3 + n * 0.005)
-                peer.edit(old, name=name, url="edited url")
+                edit = peer.edit(old, name=name, url="edited url")
             heir = replacing.result()
         listings = peer.catalogue(name=name)
-        if overlaps and len(listings) < 2:
+        assert len(listings) == 1, "the edit has outlived the replacement"
+        if edit.status != 200:
             return None
         peer.save(new, name=name, replace=True)
         (last,) = peer.catalogue(name=name)

@@ -20,6 +20,9 @@ std::string describe_answer(const Json& answer, std::string_view indent) {
                           result.value("mirrored", false) ? "  [mirrored]" : "");
       lead.assign(lead.size(), ' ');
     }
+    if (result.value("more_listings", false)) {
+      text += fmt::format("{}  and more listings\n", lead);
+    }
   }
   if (answer["results"].empty()) {
     text += fmt::format("{}Nothing found.\n", indent);

@@ -58,7 +58,7 @@ std::optional<Duration> grace_if_untidy(storage::DiskStore& store, ImageId id) {
   if (is_settled(store, id)) {
     return std::nullopt;
   }
-  const StoredRecord record = StoredRecord::read(store, id);
+  const StoredRecord record = StoredRecord::read_unsettled(store, id);
   const std::vector<StoredListing> unsettled = record.unsettled_listings(store);
   if (unsettled.empty() && !needs_deleting(store, record)) {
     return std::nullopt;
@@ -264,7 +264,7 @@ Task<bool> Finisher::tidy(ImageId id) {
   if (is_settled(store_, id)) {
     co_return true;
   }
-  StoredRecord record = StoredRecord::read(store_, id);
+  StoredRecord record = StoredRecord::read_unsettled(store_, id);
   visits_.at(id).finishes_publish = std::ranges::any_of(record.unsettled_listings(store_), &StoredListing::live);
   if (needs_deleting(store_, record) && !co_await delete_image(record)) {
     co_return false;
@@ -277,7 +277,7 @@ Task<bool> Finisher::send_to_first_holder(ImageId id) {
   if (!grace_if_untidy(store_, id)) {
     co_return true;
   }
-  const dht::Version fence = StoredRecord::read(store_, id).fence;
+  const dht::Version fence = StoredRecord::read_for(store_, id, {}).fence;
   dht::Batch batch;
   dht::Batch dead_text;
   if (fence != dht::Version::none) {
@@ -421,7 +421,7 @@ Task<bool> Finisher::save_postings(StoredRecord record, StoredBody stored) {
   const ImageId id = record.id;
   const std::optional<index::Filing> filing = read_filing(store_, id);
   // Another first holder may have cleaned up meanwhile. Damage would have hidden the filing, and ends this peer's lead.
-  if (!filing || StoredRecord::read(store_, id).fence != record.fence || !dht_.leads(id.key)) {
+  if (!filing || StoredRecord::read_for(store_, id, {}).fence != record.fence || !dht_.leads(id.key)) {
     co_return false;
   }
   // A holder that is away may have a rival filing, from a publish that was never acknowledged. A new version outranks

@@ -11,9 +11,6 @@ namespace mosaic::search {
 
 namespace {
 
-// What a listing adds to an answer besides its label.
-constexpr size_t kListingOverheadBytes = sizeof(PublisherId) + 16;
-
 // A listing that asks to be stored, and the record that it would join.
 struct Arrival {
   storage::DiskStore& store;
@@ -145,13 +142,16 @@ std::optional<Objection> object_to_shared_key(const Arrival& arrival) {
 }
 
 std::optional<Objection> object_to_size(const Arrival& arrival) {
-  size_t bytes = arrival.statement.label().size() + kListingOverheadBytes;
+  size_t bytes = room_for(arrival.statement.label());
   for (const StoredListing& other : arrival.record.listings) {
-    if (other.live && other.slot != arrival.slot) {
-      bytes += other.encoded_label.size() + kListingOverheadBytes;
+    if (other.live && other.slot.publisher == arrival.slot.publisher && other.slot != arrival.slot) {
+      bytes += room_for(other.encoded_label);
     }
   }
-  if (bytes > kMaxListingBytesPerImage) {
+  // A merge can leave a publisher with more than its room.
+  const StoredListing* stored = live_listing(arrival.record, arrival.slot);
+  const bool grows = stored == nullptr || stored->encoded_label.size() < arrival.statement.label().size();
+  if (bytes > kMaxListingBytesPerPublisher && grows) {
     return Objection{.kind = Objection::Kind::too_many_listings};
   }
   return std::nullopt;
@@ -172,7 +172,7 @@ std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::E
     return std::nullopt;
   }
   const Arrival arrival{.store = store,
-                        .record = StoredRecord::read(store, name->id),
+                        .record = StoredRecord::read_for(store, name->id, {*name->publisher}),
                         .slot = {*name->publisher, *name->name},
                         .statement = parse_statement(entry.value).value_or(wire::Statement())};
   const StoredListing* stored = live_listing(arrival.record, arrival.slot);
@@ -186,7 +186,7 @@ std::optional<Objection> object_to_probe(storage::DiskStore& store, const dht::E
 // Holders may get writes in any order, so only the first can tell that the seal's writer has missed none.
 std::optional<Objection> object_to_seal(storage::DiskStore& store, const dht::Entry& entry) {
   const auto seal = layout::Seal::parse(entry);
-  const StoredRecord record = StoredRecord::read(store, seal.id);
+  const StoredRecord record = StoredRecord::read_for(store, seal.id, {seal.slot.publisher});
   const StoredListing* stored = live_listing(record, seal.slot);
   const bool missed = stored != nullptr && stored->version != seal.read && stored->version < entry.version;
   return missed ? std::optional(hand_over(store, record, stored)) : std::nullopt;
@@ -217,7 +217,7 @@ std::optional<Objection> object_to_listing(storage::DiskStore& store, const dht:
                                            const wire::Statement& listing, bool is_fresh) {
   const layout::ParsedName name = *layout::parse_name(entry);
   const Arrival arrival{.store = store,
-                        .record = StoredRecord::read(store, name.id),
+                        .record = StoredRecord::read_for(store, name.id, {*name.publisher}),
                         .slot = {*name.publisher, *name.name},
                         .version = entry.version,
                         .statement = listing};

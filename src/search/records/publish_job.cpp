@@ -154,9 +154,10 @@ std::optional<Failure> PublishJob::meet(Objection objection) {
     case Objection::Kind::key_not_free_yet:
       return Failure{Failure::Kind::busy, "a removed image with a similar id has yet to be cleaned up; try again"};
     case Objection::Kind::too_many_listings:
-      return Failure{Failure::Kind::too_large,
-                     fmt::format("this image's listings would pass the limit of {} bytes in all; remove some first",
-                                 kMaxListingBytesPerImage)};
+      return Failure{
+          Failure::Kind::too_large,
+          fmt::format("your listings of this image would pass the limit of {} bytes in all; remove some first",
+                      kMaxListingBytesPerPublisher)};
     case Objection::Kind::bad_signature:
     case Objection::Kind::ended:
       break;

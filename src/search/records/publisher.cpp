@@ -114,8 +114,9 @@ Task<Outcome<Published>> Publisher::amend(ImageId id, ListingEdit edit, WriteLim
   if (!ticket) {
     co_return refusal(ticket);
   }
-  std::optional<Record> record =
-      co_await records_.read(RecordQuery::of(id, RecordQuery::Extra::filed_body), limit.deadline);
+  RecordQuery query = RecordQuery::of_own(id, key_.id(), edit.name);
+  query.extra = RecordQuery::Extra::filed_body;
+  std::optional<Record> record = co_await records_.read(std::move(query), limit.deadline);
   if (!record) {
     co_return unread();
   }

@@ -27,8 +27,10 @@ inline constexpr size_t kMaxListingNameBytes = 1024;
 inline constexpr size_t kMaxTitleBytes = 2048;
 inline constexpr size_t kMaxUrlBytes = 2048;
 inline constexpr size_t kMaxRightsBytes = 1024;
-// Over all the live listings of one image, so that its record always fits one message.
-inline constexpr size_t kMaxListingBytesPerImage = size_t{96} * 1024;
+// Over one publisher's live listings of one image. Keys cost nothing, so anyone could use up a limit that all share.
+inline constexpr size_t kMaxListingBytesPerPublisher = size_t{96} * 1024;
+// So that a record always fits one message. An image whose live listings pass it is crowded.
+inline constexpr size_t kMaxListingBytesPerAnswer = kMaxListingBytesPerPublisher;
 inline constexpr size_t kMaxOwnEndings = 1024;
 
 // What a publisher says about an image. Any part may be empty.
@@ -198,7 +200,11 @@ struct Body {
 // Unless `live`, only `cleaned_at` and `own` mean anything.
 struct Record {
   ImageId id;
+  // Of a crowded image: one of each publisher that fits, beginning with those whose listings have stood longest.
   std::vector<Listing> listings;
+  bool has_more_listings = false;
+  // With that, if a page was asked for: pass it as `after` for the next.
+  std::string next;
   uint32_t descriptor_count = 0;
   // In pixels. Zero if unknown.
   uint32_t width = 0;
@@ -213,6 +219,7 @@ struct Record {
   std::string thumbnail;
   OwnState own;
 
+  size_t fewest_listings() const { return listings.size() + (has_more_listings ? 1 : 0); }
   bool live() const { return !listings.empty(); }
 };
 

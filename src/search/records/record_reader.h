@@ -22,9 +22,11 @@ struct RecordQuery {
   std::optional<uint64_t> tail;
   Extra extra = Extra::none;
   // The thumbnail is that of the oldest listing which has one, among those of this publisher and this name. The
-  // own state is this publisher's.
+  // own state is this publisher's, and its listings come first if the image is crowded.
   std::optional<PublisherId> publisher;
   std::optional<std::string> name;
+  // Asks for a page of all the listings: empty for the first, and then the `next` of the one before.
+  std::optional<std::string> after;
 
   static RecordQuery of(ImageId id, Extra extra = Extra::none) {
     return {.key = id.key, .tail = id.tail, .extra = extra};

@@ -149,7 +149,7 @@ Task<Outcome<Removal>> Remover::remove_from(Target target, WriteLimit limit) {
     co_return Failure{Failure::Kind::not_found, "this listing has been changed since that version; read it again"};
   }
   const size_t removed = target.name ? static_cast<size_t>(named != nullptr) : own.listings.size();
-  const Removal removal{.removed = removed, .other_listings = before->listings.size() - removed};
+  const Removal removal{.removed = removed, .other_listings = before->fewest_listings() - removed};
 
   Reading reading = reading_of(own, target.name);
   const Outcome<dht::Batch> tombstone = co_await save_tombstone(target, own.latest_stamp(), &reading, limit);

@@ -17,7 +17,7 @@ namespace mosaic::search {
 struct Removal {
   // This publisher's listings that were live just before.
   size_t removed = 0;
-  // The image's listings that are left.
+  // The image's listings that are left. A crowded image has more.
   size_t other_listings = 0;
   // False if a removal by name found no listing and no unfinished publish, and so wrote nothing.
   bool wrote = true;

@@ -1,6 +1,9 @@
 #include "search/records/stored_record.h"
 
 #include <algorithm>
+#include <functional>
+#include <limits>
+#include <ranges>
 
 #include "search/records/catalogue_entry.h"
 #include "search/records/records.pb.h"
@@ -9,6 +12,8 @@
 namespace mosaic::search {
 
 namespace {
+
+constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
 
 // The tombstone that covers all of one publisher's listings.
 struct WideTombstone {
@@ -73,6 +78,74 @@ StoredListing judge(const dht::Entry& entry, layout::Slot slot, const WideTombst
   return listing;
 }
 
+StoredRecord read_without_listings(storage::DiskStore& store, ImageId id) {
+  StoredRecord record{.id = id};
+  record.fence = store.version_of(id.key, layout::part_name(layout::kFenceKind, id)).value_or(dht::Version::none);
+  if (const auto summary = store.get(id.key, layout::part_name(layout::kSummaryKind, id))) {
+    record.summary = layout::Summary::parse(summary->value);
+    record.body_version = summary->version;
+  }
+  return record;
+}
+
+// Adds those whose entries' names have the prefix, and come after `prefix` + `after`. It stops once the live ones take
+// more room than `most_bytes`, and returns what they take.
+size_t add_listings(storage::DiskStore& store, StoredRecord& record, const std::string& prefix, std::string_view after,
+                    size_t most_bytes) {
+  const dht::Key key = record.id.key;
+  size_t bytes = 0;
+  WideTombstone tombstone;
+  const auto add = [&](const dht::Entry& entry) {
+    if (!entry.name.starts_with(prefix)) {
+      return false;
+    }
+    const std::optional<layout::ParsedName> name = layout::parse_name(entry);
+    if (name && name->publisher && !name->name) {
+      tombstone = WideTombstone::of(entry, *name->publisher);
+      record.removed_at = std::max(record.removed_at, entry.version);
+    } else if (name && name->name && entry.name.substr(prefix.size()) > after) {
+      if (name->publisher != tombstone.publisher) {
+        tombstone = {};
+      }
+      record.listings.push_back(judge(entry, {*name->publisher, *name->name}, tombstone, record.fence));
+      bytes += record.listings.back().live ? room_for(record.listings.back().encoded_label) : 0;
+    }
+    return bytes <= most_bytes;
+  };
+  if (after.empty()) {
+    store.scan_prefix(key, prefix, add);
+  } else {
+    // A publisher's tombstone comes just before its listings.
+    store.scan(key, std::string(prefix).append(after.substr(0, sizeof(layout::Tag))), key, add);
+  }
+  return bytes;
+}
+
+// It never touches the disk.
+void for_each_slot(storage::DiskStore& store, ImageId id,
+                   const std::function<void(layout::Slot, dht::Version)>& visit) {
+  store.scan_names(layout::kListingKind, id.key, id.key, [&](const dht::Entry& entry) {
+    if (const auto name = layout::parse_name(entry); name && name->id == id && name->name) {
+      visit({*name->publisher, *name->name}, entry.version);
+    }
+    return true;
+  });
+}
+
+// Tags would not do, since a newcomer could try keys until it has the lowest.
+std::vector<layout::Tag> publishers_by_seniority(storage::DiskStore& store, ImageId id) {
+  std::vector<std::pair<dht::Version, layout::Tag>> oldest;
+  for_each_slot(store, id, [&](layout::Slot slot, dht::Version version) {
+    if (oldest.empty() || oldest.back().second != slot.publisher) {
+      oldest.emplace_back(version, slot.publisher);
+    }
+    oldest.back().first = std::min(oldest.back().first, version);
+  });
+  std::ranges::sort(oldest);
+  const auto publishers = oldest | std::views::values;
+  return {publishers.begin(), publishers.end()};
+}
+
 }  // namespace
 
 void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id) const {
@@ -82,27 +155,52 @@ void StoredListing::add_to_catalogue(dht::Batch& batch, ImageId id) const {
 }
 
 StoredRecord StoredRecord::read(storage::DiskStore& store, ImageId id) {
-  StoredRecord record{.id = id};
-  record.fence = store.version_of(id.key, layout::part_name(layout::kFenceKind, id)).value_or(dht::Version::none);
-  if (const auto summary = store.get(id.key, layout::part_name(layout::kSummaryKind, id))) {
-    record.summary = layout::Summary::parse(summary->value);
-    record.body_version = summary->version;
-  }
+  StoredRecord record = read_without_listings(store, id);
+  add_listings(store, record, layout::part_name(layout::kListingKind, id), {}, kUnlimited);
+  return record;
+}
 
-  WideTombstone tombstone;
-  store.scan_prefix(id.key, layout::part_name(layout::kListingKind, id), [&](const dht::Entry& entry) {
-    const std::optional<layout::ParsedName> name = layout::parse_name(entry);
-    if (name && name->name) {
-      if (name->publisher != tombstone.publisher) {
-        tombstone = {};
-      }
-      record.listings.push_back(judge(entry, {*name->publisher, *name->name}, tombstone, record.fence));
-    } else if (name && name->publisher) {
-      tombstone = WideTombstone::of(entry, *name->publisher);
-      record.removed_at = std::max(record.removed_at, entry.version);
+StoredRecord StoredRecord::read_for(storage::DiskStore& store, ImageId id, const std::set<layout::Tag>& publishers) {
+  StoredRecord record = read_page(store, id, {});
+  if (!record.is_sample) {
+    return record;
+  }
+  // Only all of them tell whose that thumbnail is.
+  if (const auto shared = store.get(id.key, layout::part_name(layout::kSharedThumbnailKind, id));
+      shared && !shared->value.empty()) {
+    return read(store, id);
+  }
+  record.listings.clear();
+  for (const layout::Tag publisher : publishers) {
+    add_listings(store, record, layout::tombstone_name(id, publisher), {}, kUnlimited);
+  }
+  size_t bytes = 0;
+  for (const layout::Tag publisher : publishers_by_seniority(store, id)) {
+    if (bytes > kMaxListingBytesPerAnswer) {
+      break;
     }
-    return true;
+    if (!publishers.contains(publisher)) {
+      bytes += add_listings(store, record, layout::tombstone_name(id, publisher), {}, 0);
+    }
+  }
+  return record;
+}
+
+StoredRecord StoredRecord::read_unsettled(storage::DiskStore& store, ImageId id) {
+  std::set<layout::Tag> publishers;
+  for_each_slot(store, id, [&](layout::Slot slot, dht::Version version) {
+    if (store.version_of(id.key, layout::slot_name(layout::kDoneKind, id, slot)) <
+        std::max(std::optional(version), store.version_of(id.key, layout::tombstone_name(id, slot.publisher)))) {
+      publishers.insert(slot.publisher);
+    }
   });
+  return read_for(store, id, publishers);
+}
+
+StoredRecord StoredRecord::read_page(storage::DiskStore& store, ImageId id, std::string_view after) {
+  StoredRecord record = read_without_listings(store, id);
+  const std::string all = layout::part_name(layout::kListingKind, id);
+  record.is_sample = add_listings(store, record, all, after, kMaxListingBytesPerAnswer) > kMaxListingBytesPerAnswer;
   return record;
 }
 

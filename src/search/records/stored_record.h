@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,9 @@ struct StoredListing {
   void add_to_catalogue(dht::Batch& batch, ImageId id) const;
 };
 
+// What a listing takes of its publisher's room, and of an answer's.
+inline size_t room_for(std::string_view encoded_label) { return encoded_label.size() + sizeof(PublisherId) + 16; }
+
 struct StoredBody {
   dht::Version version{};
   Body body;
@@ -71,7 +75,18 @@ struct StoredRecord {
   // Of the newest tombstone that covers all of a publisher's listings.
   dht::Version removed_at = dht::Version::none;
 
+  // Some publishers' listings were not read.
+  bool is_sample = false;
+
+  // Nothing bounds the number of an image's publishers, and so the cost of this.
   static StoredRecord read(storage::DiskStore& store, ImageId id);
+  // The same, unless the image is crowded. It then has all listings of these publishers, and one live listing each of
+  // as many others as an answer holds.
+  static StoredRecord read_for(storage::DiskStore& store, ImageId id, const std::set<layout::Tag>& publishers);
+  // The same, for the publishers that may have unsettled listings.
+  static StoredRecord read_unsettled(storage::DiskStore& store, ImageId id);
+  // Those after the slot with these bytes, up to the first live one that no longer fits an answer.
+  static StoredRecord read_page(storage::DiskStore& store, ImageId id, std::string_view after);
   bool has_live_listing() const;
   bool is_done(storage::DiskStore& store, const StoredListing& listing) const;
   // It is the live listing of a replacement whose tombstones may not have been sent.

@@ -75,7 +75,7 @@ std::optional<Objection> object_to_reading(storage::DiskStore& store, const Stor
 std::optional<Objection> object_to_tombstone(storage::DiskStore& store, const dht::Entry& entry,
                                              const wire::Statement& tombstone) {
   const layout::ParsedName name = *layout::parse_name(entry);
-  StoredRecord covered = StoredRecord::read(store, name.id);
+  StoredRecord covered = StoredRecord::read_for(store, name.id, {*name.publisher});
   std::erase_if(covered.listings, [&](const StoredListing& listing) {
     return listing.slot.publisher != name.publisher || (name.name && listing.slot.name != name.name);
   });

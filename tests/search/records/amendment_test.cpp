@@ -232,11 +232,11 @@ TEST_F(Amendments, ARefusedPublishOfTheLargestImageChangesNothing) {
   }
   const size_t first_holder = network.holders_of(id_of(bare)).front();
   const dht::Version before = network.stored_at(first_holder, id_of(bare)).body_version;
-  EXPECT_EQ(network.publish(kTheirs, with_keypoints(bare), edit).failure().kind, Failure::Kind::too_large);
+  EXPECT_EQ(network.publish(kOurs, with_keypoints(bare), edit).failure().kind, Failure::Kind::too_large);
   world.run_for(1s);
   EXPECT_EQ(network.stored_at(first_holder, id_of(bare)).body_version, before);
   EXPECT_FALSE(network.read(id_of(bare)).has_keypoints);
-  EXPECT_FALSE(world.run(network.node(kTheirs).publisher().remove_named(edit.name, network.in(10s, kTheirs)))->wrote);
+  EXPECT_FALSE(world.run(network.node(kOurs).publisher().remove_named(edit.name, network.in(10s, kOurs)))->wrote);
 }
 
 }  // namespace

@@ -66,7 +66,6 @@ class DeposedFinisher : public testing::Test {
     ASSERT_EQ(network.remove(kOurs, id_of(rescan))->removed, 1);
     ASSERT_TRUE(is_old_live());
     ASSERT_TRUE(network.node(finisher).dht().leads(id_of(rescan).key));
-    ASSERT_FALSE(network.node(finisher).dht().is_current(id_of(rescan).key));
     reaches_old_holder = true;
   }
 

@@ -110,7 +110,7 @@ TEST_F(Listings, TheLargestImageFitsWithTheMostListings) {
       EXPECT_EQ(result.failure().kind, Failure::Kind::too_large);
       break;
     }
-    ASSERT_LE(accepted, kMaxListingBytesPerImage / (kMaxTitleBytes + kMaxUrlBytes));
+    ASSERT_LE(accepted, kMaxListingBytesPerPublisher / (kMaxTitleBytes + kMaxUrlBytes));
   }
   const Record record = network.read(id_of(largest), Extra::body);
   EXPECT_EQ(record.listings.size(), accepted);

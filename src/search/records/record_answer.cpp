@@ -1,0 +1,172 @@
+#include "search/records/record_answer.h"
+
+#include <algorithm>
+#include <set>
+
+#include "search/records/own_listing.h"
+#include "search/records/statement.h"
+#include "search/records/stored_record.h"
+
+namespace mosaic::search {
+
+namespace {
+
+using Shown = std::vector<const StoredListing*>;
+
+bool is_own(const StoredListing& listing, const wire::RecordQuestion& question) {
+  return question.has_publisher() && listing.slot.publisher == layout::Tag{question.publisher()};
+}
+
+bool is_named(const StoredListing& listing, const wire::RecordQuestion& question) {
+  return question.has_name() && listing.slot.name == layout::Tag{question.name()};
+}
+
+Shown as_many_as_fit(Shown listings) {
+  size_t bytes = 0;
+  listings.erase(std::ranges::find_if(listings,
+                                      [&](const StoredListing* listing) {
+                                        bytes += room_for(listing->encoded_label);
+                                        return bytes > kMaxListingBytesPerAnswer;
+                                      }),
+                 listings.end());
+  return listings;
+}
+
+// Of a crowded image it shows the asker's own, and one of each other publisher, so that none can push out an earlier.
+Shown choose_listings(const StoredRecord& record, const wire::RecordQuestion& question) {
+  Shown live;
+  for (const StoredListing& listing : record.listings) {
+    if (listing.live && record.summary) {
+      live.push_back(&listing);
+    }
+  }
+  if (Shown first = as_many_as_fit(live); first.size() == live.size() || question.has_after()) {
+    return first;
+  }
+  std::ranges::sort(live, {}, [&](const StoredListing* listing) {
+    const bool own = is_own(*listing, question);
+    return std::tuple(!own, !(own && is_named(*listing, question)), listing->origin);
+  });
+  std::set<layout::Tag> publishers;
+  std::erase_if(live, [&](const StoredListing* listing) {
+    return !is_own(*listing, question) && !publishers.insert(listing->slot.publisher).second;
+  });
+  return as_many_as_fit(std::move(live));
+}
+
+StoredRecord read_record(storage::DiskStore& store, ImageId id, const wire::RecordQuestion& question) {
+  if (question.has_after()) {
+    return StoredRecord::read_page(store, id, question.after());
+  }
+  std::set<layout::Tag> publishers;
+  if (question.has_publisher()) {
+    publishers.insert(layout::Tag{question.publisher()});
+  }
+  return StoredRecord::read_for(store, id, publishers);
+}
+
+// With every part of all its listings, a publisher's state could outgrow a message.
+OwnListing abridged(OwnListing listing, bool was_asked_for) {
+  if (!was_asked_for) {
+    return {
+        .version = listing.version, .rank = listing.rank, .done = listing.done, .has_thumbnail = listing.has_thumbnail};
+  }
+  for (const dht::Entry& entry : std::exchange(listing.replaces, {})) {
+    listing.replaces.add({entry.key, entry.name, entry.version, {}});
+  }
+  return listing;
+}
+
+void describe_own(storage::DiskStore& store, const StoredRecord& record, const Shown& shown,
+                  const wire::RecordQuestion& question, wire::OwnState& state) {
+  const layout::Tag publisher{question.publisher()};
+  if (const std::optional<Rank> removed_at = rank_of_removal(store, record.id, publisher)) {
+    *state.mutable_removed_at() = encode_rank(*removed_at);
+  }
+  for (uint32_t index = 0; index < shown.size(); ++index) {
+    if (const StoredListing& listing = *shown[index]; is_own(listing, question)) {
+      wire::OwnListing& own = *state.add_listings();
+      own = encode_own_listing(abridged(record.as_own(store, listing), is_named(listing, question)));
+      own.set_index(index);
+    }
+  }
+  for (const StoredListing& listing : record.listings) {
+    if (!listing.live && is_own(listing, question) &&
+        (is_named(listing, question) || std::cmp_less(state.ended_size(), kMaxOwnEndings))) {
+      state.set_any_name_removed(true);
+      state.set_name_removed(state.name_removed() || is_named(listing, question));
+      wire::OwnState::Ending& ending = *state.add_ended();
+      ending.set_name(static_cast<uint64_t>(listing.slot.name));
+      *ending.mutable_rank() = encode_rank(listing.rank);
+      ending.set_replaced(listing.replaced);
+      ending.set_done(record.is_done(store, listing));
+    }
+  }
+}
+
+std::string find_thumbnail(storage::DiskStore& store, const StoredRecord& record,
+                           const wire::RecordQuestion& question) {
+  std::vector<StoredListing> listings = record.listings;
+  std::ranges::sort(listings, {}, &StoredListing::origin);
+  for (const StoredListing& listing : listings) {
+    if (listing.live && (!question.has_publisher() || is_own(listing, question)) &&
+        (!question.has_name() || is_named(listing, question))) {
+      if (std::string thumbnail = record.read_thumbnail(store, listing); !thumbnail.empty()) {
+        return thumbnail;
+      }
+    }
+  }
+  return {};
+}
+
+void describe_live(storage::DiskStore& store, const StoredRecord& record, const Shown& shown,
+                   const wire::RecordQuestion& question, wire::RecordAnswer& answer) {
+  answer.set_key(static_cast<uint64_t>(record.id.key));
+  answer.set_tail(record.id.tail);
+  answer.set_summary(std::string(bytes_of(*record.summary)));
+  for (const StoredListing* listing : shown) {
+    wire::Statement& statement = *answer.add_listings();
+    statement.set_publisher(listing->publisher);
+    statement.set_label(listing->encoded_label);
+  }
+  answer.set_has_more_listings(record.is_sample ||
+                               std::ssize(shown) < std::ranges::count_if(record.listings, &StoredListing::live));
+  if (answer.has_more_listings() && question.has_after()) {
+    answer.set_next(std::string(bytes_of(shown.back()->slot)));
+  }
+  if (question.filing()) {
+    answer.set_filing(read_filing(store, record.id).value_or(index::Filing()).bytes());
+  }
+  if (question.body()) {
+    std::optional<storage::StoredValue> body =
+        store.get(record.id.key, layout::part_name(layout::kBodyKind, record.id));
+    answer.set_body(body ? std::move(body->value) : "");
+  } else if (question.thumbnail()) {
+    answer.set_thumbnail(find_thumbnail(store, record, question));
+  }
+}
+
+}  // namespace
+
+wire::RecordAnswer look_up_record(storage::DiskStore& store, dht::Key key, const wire::RecordQuestion& question) {
+  const std::vector<ImageId> ids =
+      question.has_tail() ? std::vector<ImageId>{{key, question.tail()}} : images_under(store, key);
+  wire::RecordAnswer answer;
+  for (const ImageId id : ids) {
+    const StoredRecord record = read_record(store, id, question);
+    const Shown shown = choose_listings(record, question);
+    if (question.own_state()) {
+      describe_own(store, record, shown, question, *answer.mutable_own());
+    }
+    if (!shown.empty()) {
+      describe_live(store, record, shown, question, answer);
+      return answer;
+    }
+  }
+  if (!question.has_tail()) {
+    answer.set_cleaned_at(static_cast<uint64_t>(cleaned_at(store, key)));
+  }
+  return answer;
+}
+
+}  // namespace mosaic::search

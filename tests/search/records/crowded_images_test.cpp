@@ -1,0 +1,114 @@
+// No publisher can use up another's room, however many keys it has, and answers stay bounded.
+#include "search/records/statement.h"
+#include "tests/search/records/record_network.h"
+
+namespace mosaic::search {
+namespace {
+
+constexpr size_t kOurs = RecordNetwork::kOurs;
+constexpr size_t kKeys = 200;
+constexpr size_t kNamesPerKey = 3;
+
+class CrowdedImages : public testing::Test {
+ protected:
+  // Together they take a dozen answers.
+  void crowd() {
+    NewRecord record = NewRecord::of(image);
+    dht::Dht& dht = network.node(0).dht();
+    for (size_t number = 0; number < kKeys * kNamesPerKey; ++number) {
+      const dht::Version version = *world.run(dht.take_version(id.key, network.in(10s, 0)));
+      dht::Batch batch;
+      record.add_to(batch, version);
+      add_listing(batch, PublisherKey(PublisherSeed{9, static_cast<uint8_t>(number % kKeys)}), record, version,
+                  {.label = {.name = std::to_string(number), .title = advert}});
+      ASSERT_TRUE(world.run(dht.write(batch, {.deadline = network.in(10s, 0)})).refusals.empty()) << number;
+    }
+  }
+
+  Publisher& ours() { return network.node(kOurs).publisher(); }
+  Time soon() { return network.in(10s, kOurs); }
+  size_t ours_among(const Record& record) {
+    return std::ranges::count(record.listings, ours().id(), &Listing::publisher);
+  }
+
+  RecordNetwork network;
+  simulated::World& world = network.world;
+  const vision::Features image = with_keypoints(made_up_image(1));
+  const ImageId id = id_of(image);
+  const std::string advert = std::string(kMaxTitleBytes, 'a');
+};
+
+TEST_F(CrowdedImages, APublisherThatHasFilledItsRoomTakesOneLineOfAnAnswer) {
+  size_t names = 0;
+  for (const std::string& title : {advert, std::string()}) {
+    while (network.publish(RecordNetwork::kTheirs, image, {.name = std::to_string(names), .title = title})) {
+      ASSERT_LT(++names, 200);
+    }
+  }
+  EXPECT_EQ(network.read(id).listings.size(), names);
+  EXPECT_FALSE(network.read(id).has_more_listings);
+
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "mine"}));
+  const Record record = network.read(id);
+  EXPECT_EQ(record.listings.size(), 2);
+  EXPECT_EQ(ours_among(record), 1);
+  EXPECT_TRUE(record.has_more_listings);
+}
+
+TEST_F(CrowdedImages, NoCrowdPushesAnEarlierPublisherOutOfAnswers) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "mine"}));
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  const Record record = network.read(id, RecordQuery::Extra::thumbnail);
+  EXPECT_EQ(ours_among(record), 1);
+  EXPECT_EQ(record.thumbnail, image.thumbnail);
+  EXPECT_TRUE(record.has_more_listings);
+  EXPECT_LE((record.listings.size() - 1) * advert.size(), kMaxListingBytesPerAnswer);
+  EXPECT_EQ(network.search(image), std::vector{id});
+  EXPECT_LT(StoredRecord::read_for(network.node(network.holders_of(id)[0]).store(), id, {}).listings.size(), kKeys / 2);
+}
+
+TEST_F(CrowdedImages, ALaterOnePublishesEditsReplacesAndRemoves) {
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  for (const std::string name : {"a", "b", "c"}) {
+    ASSERT_TRUE(network.publish(kOurs, image, {.name = name}));
+    ASSERT_TRUE(world.run(ours().amend(id, {.name = name, .title = "edited"}, soon())));
+  }
+  EXPECT_EQ(*world.run(network.node(kOurs).thumbnail(id, std::nullopt, "b", soon())), image.thumbnail);
+  EXPECT_EQ(network.replace(kOurs, made_up_image(2), {.name = "a"})->label.title, "edited");
+  const Outcome<Removal> removal = network.remove(kOurs, id);
+  EXPECT_EQ(removal->removed, 2);
+  EXPECT_GT(removal->other_listings, 0);
+  EXPECT_EQ(network.list(kOurs).size(), 1);
+
+  world.run_for(2 * RecordNetwork::kTidyTime);
+  const StoredRecord stored = network.stored_at(network.holders_of(id)[1], id);
+  EXPECT_EQ(std::ranges::count_if(stored.listings, &StoredListing::has_text), kKeys * kNamesPerKey);
+  EXPECT_EQ(network.search(image), std::vector{id});
+}
+
+TEST_F(CrowdedImages, PagesHaveEveryLiveListingOnce) {
+  ASSERT_NO_FATAL_FAILURE(crowd());
+  std::multiset<std::string> names;
+  RecordQuery query = RecordQuery::of(id);
+  query.after = "";
+  do {
+    const Record page = *world.run(network.node(kOurs).records().read(query, soon()));
+    for (const Listing& listing : page.listings) {
+      names.insert(listing.label.name);
+    }
+    query.after = page.next;
+  } while (!query.after->empty());
+  EXPECT_EQ(names.size(), kKeys * kNamesPerKey);
+  EXPECT_EQ(std::ranges::adjacent_find(names), names.end());
+}
+
+TEST_F(CrowdedImages, APageThatBeginsAmongRemovedListingsShowsNone) {
+  ASSERT_TRUE(network.publish(kOurs, image, {.name = "a"}));
+  ASSERT_TRUE(network.remove(kOurs, id));
+  RecordQuery query = RecordQuery::of(id);
+  query.after = bytes_of(layout::Slot{.publisher = layout::tag_of(bytes_of(ours().id()))});
+  EXPECT_FALSE(world.run(network.node(kOurs).records().read(query, soon()))->live());
+}
+
+}  // namespace
+}  // namespace mosaic::search
