@@ -50,6 +50,7 @@ class Node {
   BackupReader& backups();
   // Fails with `not_found` unless the image has a live listing.
   Task<Outcome<Record>> get(ImageId id, RecordQuery::Extra extra, Time deadline);
+  Task<Outcome<Record>> get_live(RecordQuery query, Time deadline);
   // That of a listing of this publisher and this name. Without a publisher, this peer's own goes before any other.
   Task<Outcome<std::string>> thumbnail(ImageId id, std::optional<PublisherId> publisher,
                                        std::optional<std::string> name, Time deadline);
@@ -72,8 +73,6 @@ class Node {
   const RepairCounters& repair_counters() const;
 
  private:
-  Task<Outcome<Record>> get_live(RecordQuery query, Time deadline);
-
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
