@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/sysinfo.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -25,8 +26,15 @@ constexpr std::string_view kSealFileName = "right-to-found";
 std::string seal_of(const std::filesystem::path& file) {
   struct statx facts{};
   return statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &facts) == 0
-             ? fmt::format("{}-{}.{}", facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)
+             ? fmt::format("{}-{}.{}-{}", facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec,
+                           read_trimmed("/proc/sys/kernel/random/boot_id").value_or(""))
              : "";
+}
+
+std::chrono::seconds uptime() {
+  struct sysinfo facts{};
+  sysinfo(&facts);
+  return std::chrono::seconds(facts.uptime);
 }
 
 std::string line_of(const nlohmann::json& saved) {
@@ -46,8 +54,7 @@ Membership from_json(const nlohmann::json& saved) {
                         .founder = saved.at("founder"),
                         .joined = saved.at("joined")};
   if (const auto right = saved.find("right_to_found"); right != saved.end()) {
-    membership.right_to_found = {right->at("peers"),
-                                 std::chrono::sys_seconds(std::chrono::seconds(right->at("granted").get<int64_t>())),
+    membership.right_to_found = {right->at("peers"), std::chrono::seconds(right->at("granted").get<int64_t>()),
                                  right->value("seal", "")};
   }
   const nlohmann::json options = saved.value("options", nlohmann::json::object());
@@ -64,14 +71,13 @@ Membership from_json(const nlohmann::json& saved) {
 
 RightToFound RightToFound::grant(const std::filesystem::path& data, size_t peers) {
   write_secret(data / kSealFileName, "");
-  return {peers, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()),
-          seal_of(data / kSealFileName)};
+  return {peers, uptime(), seal_of(data / kSealFileName)};
 }
 
-bool RightToFound::use(const std::filesystem::path& data, std::chrono::sys_seconds now) const {
+bool RightToFound::use(const std::filesystem::path& data) const {
   const bool is_original = seal == seal_of(data / kSealFileName);
   std::filesystem::remove(data / kSealFileName);
-  return is_original && now >= granted - 1min && now <= granted + kLifetime;
+  return is_original && uptime() <= granted + kLifetime;
 }
 
 std::optional<Membership> Membership::load(const std::filesystem::path& data) {
@@ -105,7 +111,7 @@ void Membership::save(const std::filesystem::path& data) const {
   }
   if (right_to_found) {
     saved["right_to_found"] = {{"peers", right_to_found->peers},
-                               {"granted", right_to_found->granted.time_since_epoch().count()},
+                               {"granted", right_to_found->granted.count()},
                                {"seal", right_to_found->seal}};
   }
   for (const auto& [name, option] : options) {

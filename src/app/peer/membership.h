@@ -20,14 +20,15 @@ struct RightToFound {
   static constexpr std::chrono::minutes kLifetime{10};
 
   size_t peers = 0;
-  std::chrono::sys_seconds granted;
-  // The inode and the time of birth of a file in the folder, which no copy of that file has.
+  // Since the machine's boot. A calendar may go back along with the disk.
+  std::chrono::seconds granted{};
+  // The inode and the time of birth of a file in the folder, which no copy of that file has, and the id of that boot.
   std::string seal;
 
   // Throws std::runtime_error.
   static RightToFound grant(const std::filesystem::path& data, size_t peers);
   // Whether it is valid. It is not afterwards.
-  bool use(const std::filesystem::path& data, std::chrono::sys_seconds now) const;
+  bool use(const std::filesystem::path& data) const;
 };
 
 // An option of `mosaic peer`, as it was last given.

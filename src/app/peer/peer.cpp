@@ -146,7 +146,7 @@ void warn_of_no_right_to_found(Log& log) {
 // The number of peers to found with, or zero. The caller must save the membership before it acts on this.
 size_t use_right_to_found(Membership& membership, const std::filesystem::path& data, Runtime& runtime) {
   const RightToFound right = std::exchange(membership.right_to_found, std::nullopt).value();
-  if (!right.use(data, runtime.clock.calendar_time())) {
+  if (!right.use(data)) {
     warn_of_no_right_to_found(runtime.log);
     return 0;
   }
