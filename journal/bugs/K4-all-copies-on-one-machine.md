@@ -13,7 +13,7 @@ were back, all said `healthy` while ranges were still on the large one alone, an
 - The health is at best `degraded` while any range's serving holders are all on one machine, and says so.
 
 With only one or two machines up, writes are acknowledged as before. Refusing them would stop every network that has lost its other machines. A partition
-looks the same to the side that has the quorum.
+looks the same to the side that has the quorum, which is why a [floor](../floor.md) came later.
 
 **Rejected.** Leaving full machines out of the count. Publishes would go on, and be lost with one machine of three.
 
@@ -21,5 +21,5 @@ looks the same to the side that has the quorum.
 If they die while they hold nothing, writes wait until gossip has found that out, which took 8, 10 and 25 s among 5, 30 and 120 simulated peers.
 Each write costs a pass over its range's members.
 
-**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.OneMachineGoesOnAloneAndSharesItsWritesOnceTheOthersReturn`,
+**Tests.** `Spread.NoWriteIsSavedOnOneMachineOfThreeAndTheCountSaysSo`, `Spread.OneMachineThatMayGoOnAloneSharesItsWritesOnceTheOthersReturn`,
 `Spread.TheLastCopyOutsideOneMachineStaysThoughItsPeerIsFull`, and the simulator's checks of machines. The three tests failed without the rules on writes and resignations, and 8 of the first 20 uneven seeds failed on the earlier code.

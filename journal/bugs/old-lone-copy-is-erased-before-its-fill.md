@@ -1,4 +1,7 @@
-# The only copy outside one machine is erased before its fill, if it is over an hour old (partly fixed)
+# The only copy outside one machine is erased before its fill, if it is over an hour old
+
+**Outcome.** [The floor](../floor.md) ended all of it, and the pruning below is deleted with its tests. Such a copy is now filled on top, and no word splits while one machine is alone.
+`Handover.TheOnlyCopyOutsideOneMachineKeepsThePostingsOfAWordThatWouldSplitInItsAbsence` and `test_old_lone_copies.py` check that. The rest of this page is the way there.
 
 **Found by** a fixer, a model, in the simulator, while it fixed [a wider bug](returning-holders-erase-the-only-copies-elsewhere.md). The tester of the core's fixes, a model, then showed it on real peers.
 
@@ -33,7 +36,7 @@ A pruning receives the whole range, as the fill after erasing did, and rewrites 
 It starts over if a million entries are written to the range meanwhile. If the serving holders fall below three and then all restart before it ends, the range is read from its listed disks, this one included.
 Forgotten postings can then come back, though no search returns their images. None of this was measured.
 
-**Still open.** These cases lose something only if the large machine is lost too before the fill ends.
+**What the pruning left open.** These cases lose something only if the large machine is lost too before the fill ends.
 
 - A crash that tears the log between a drop and the entries that follow it loses those keys from this copy. For a long list a kill is enough, since the log is written out every 256 KiB:
   the tester of the pruning aimed two at that moment, and searches then missed 157 and 137 of 200 images. Closing that needs a log frame that does both, which is a new format.

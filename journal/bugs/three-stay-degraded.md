@@ -1,6 +1,6 @@
 # A network of three stays `degraded` after its dead peer was replaced
 
-**Fixed, except at clients. Found by** the tester of the operator's tools, a model. The last release has it too.
+**Found by** the tester of the operator's tools, a model. The last release has it too.
 
 **How it showed.** One of three peers died, and a new one joined at another address. Everything had three copies again, but the health stayed `degraded` for the 90 s that it was watched, and named the dead peer.
 A replacement at the same address passes. Conversely, of four peers with one dead, a survivor that is restarted says `healthy`.
@@ -10,7 +10,8 @@ A replacement at the same address passes. Conversely, of four peers with one dea
 **Fix.** The votes tell the two apart. In a network of three, a newcomer takes the dead peer's vote, and two of three still decide. Four that miss one keep four voters, or three that must all agree.
 A peer that has a part in some range now wants three copies only if all its ranges are of the first kind. That also lasts through a restart.
 
-**What remains.** A client knows routes but no votes, so it still goes by the gone peers that it remembers. Telling it would change the directory's format.
+**Fix for clients.** A client knows routes but no votes, so it still went by the gone peers that it remembered. It now asks a holder once a second, while under four peers or three machines are up.
+A flag in the directory would have needed no question, but only one bit was left there, and the health needs three facts.
 
 The fix also changed one case, which a later tester, a model, saw once. If a fourth peer dies just after joining, before it has any vote, the other three say `healthy` and never name it.
 They are still a network of three, with every copy and vote that they had. We left that, and the manual says so. It has no test.
@@ -19,4 +20,4 @@ They are still a network of three, with every copy and vote that they had. We le
 
 **Cost.** None in speed, and no format changes.
 
-**Tests.** `tests/bugs/test_replaced_third_peer.py`, the tester's script, which was an expected failure. The two of `WantedCopies` cover both directions.
+**Tests.** `tests/bugs/test_replaced_third_peer.py`, the tester's script, which was an expected failure. `WantedCopies` covers both directions, at holders and at clients.

@@ -8,31 +8,12 @@ import pytest
 
 from local_network import wait_for
 
-from .faults import drop, heal, on_own_disks, shell
+from .clocks import Clocks
+from .faults import drop, heal, on_own_disks
 from .images import descriptors
 from .marks import takes_minutes
 from .peers import found, kill, ranges, settle, start, stop
 from .timing import each, until
-
-# A peer knows of its absence only by the calendar, so the tests need not wait for hours.
-TWO_HOURS_LATER = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <sys/socket.h>
-#include <time.h>
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  static int (*real)(clockid_t, struct timespec*);
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  int result = real(clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += 7200;
-  return result;
-}
-// The kernel's stamps would make every datagram seem two hours old.
-int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
-  int (*real)(int, int, int, const void*, socklen_t) = dlsym(RTLD_NEXT, "setsockopt");
-  return level == SOL_SOCKET && name == SO_TIMESTAMP ? 0 : real(socket, level, name, value, size);
-}
-"""
 
 
 def statuses(peer, ids):
@@ -43,12 +24,10 @@ def statuses(peer, ids):
     return ask()
 
 
-def run_two_hours_later(site, peers):
-    """From their next start on."""
-    (site.folder / "later.c").write_text(TWO_HOURS_LATER)
-    shell(f"gcc -shared -fPIC {site.folder}/later.c -o {site.folder}/later.so")
-    for peer in peers:
-        peer.launcher = ["env", f"LD_PRELOAD={site.folder}/later.so"]
+def with_clocks(site):
+    """The peers of the large machine, on which hours can pass at once."""
+    peers = site.new_peers(["a"] * 4, "--part-time=false")
+    return peers, Clocks(peers)
 
 
 def holders(view):
@@ -119,18 +98,18 @@ def test_losing_one_machine_of_three_loses_nothing_after_the_others_return_full(
 @takes_minutes(2)
 @pytest.mark.parametrize("disks", ["full", "roomy"])
 def test_losing_one_machine_of_three_loses_nothing_after_a_long_absence(site, disks):
-    large, small = site.new_peers(["a"] * 4), on_own_disks(site.new_peers(["b", "c"]))
+    (large, clocks), small = with_clocks(site), on_own_disks(site.new_peers(["b", "c"]))
     peers = found(large + small)
     saved = large[0].save_numbered(range(60))
     settle(peers)
     time.sleep(8)
-    run_two_hours_later(site, small)
     with ExitStack() as stack:
         stop(small)
         for peer in small:
             if disks == "full":
                 stack.enter_context(peer.disk.full())
         time.sleep(15)
+        clocks.sleep(7200)
         start(small)
         # Somebody goes on publishing, so the ranges look for a holder on another machine.
         for first in range(100, 220, 4):
@@ -144,7 +123,7 @@ def test_losing_one_machine_of_three_loses_nothing_after_a_long_absence(site, di
 
 @takes_minutes(2)
 def test_losing_one_machine_of_three_loses_nothing_while_old_copies_are_filled(site):
-    large, small = site.new_peers(["a"] * 4), site.new_peers(["b", "c"])
+    (large, clocks), small = with_clocks(site), site.new_peers(["b", "c"])
     peers = found(large + small)
     saved = large[0].save_numbered(range(60))
     settle(peers)
@@ -152,8 +131,8 @@ def test_losing_one_machine_of_three_loses_nothing_while_old_copies_are_filled(s
     time.sleep(8)
     stop(small)
     lone = small[0]
-    run_two_hours_later(site, [lone])
     wait_for(lambda: all(holders(view) == {peer.address for peer in large} for view in ranges(large)), "new holders")
+    clocks.sleep(7200)
     # Votes pass, and the pages of a fill do not.
     for sender in large:
         drop(sender, lone, "meta length gt 1200")

@@ -1,50 +1,20 @@
 """The only copies outside one machine, which come back after the other holders have forgotten their deletions."""
 
-import struct
+import resource
 import time
+
+import pytest
 
 from local_network import wait_for
 
-from .faults import shell
-from .images import descriptors
+from .clocks import Clocks
+from .images import descriptors, id_of, one_changed
 from .marks import takes_minutes
-from .peers import calm_down, found, is_settled, ranges, settle, start, statuses, stop
-from .timing import each
+from .peers import calm_down, found, is_settled, kill, ranges, settle, start, statuses, stop
+from .timing import each, until
 
-# Time passes for all peers alike, as if their machines had slept. The file holds the seconds.
-CLOCKS = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/socket.h>
-#include <time.h>
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  static int (*real)(clockid_t, struct timespec*);
-  static volatile long* skipped;
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  if (!skipped) skipped = mmap(0, 8, PROT_READ, MAP_SHARED, open(SKIPPED, O_RDONLY), 0);
-  int result = real(clock, time);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += *skipped;
-  return result;
-}
-// The kernel's stamps would make every datagram seem hours old.
-int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
-  int (*real)(int, int, int, const void*, socklen_t) = dlsym(RTLD_NEXT, "setsockopt");
-  return level == SOL_SOCKET && name == SO_TIMESTAMP ? 0 : real(socket, level, name, value, size);
-}
-"""
 POSTINGS_EACH = 300
 KEPT, REMOVED = 200, 100
-
-
-def found_with_clocks(site, peers):
-    (site.folder / "skipped").write_bytes(bytes(8))
-    (site.folder / "clocks.c").write_text(CLOCKS.replace("SKIPPED", f'"{site.folder}/skipped"'))
-    shell(f"gcc -shared -fPIC {site.folder}/clocks.c -o {site.folder}/clocks.so")
-    for peer in peers:
-        peer.launcher = ["env", f"LD_PRELOAD={site.folder}/clocks.so"]
-    found(peers)
 
 
 def are_only_holders(peers):
@@ -56,35 +26,40 @@ def is_ready(peers):
     return all(status.get("ready") for status in statuses(peers))
 
 
-def forget_deletions(site, peers):
+def forget_deletions(clocks, peers):
     # A restart puts the tombstones into segments, as an hour of use would.
     for peer in peers:
         peer.stop()
         peer.start()
         wait_for(lambda: are_only_holders(peers), "the restarted holder")
     calm_down(peers)
-    with (site.folder / "skipped").open("r+b") as file:
-        file.write(struct.pack("q", 7200))
-    # No status shows when the tombstones are gone. One that is left only spares the pruning some work.
+    clocks.sleep(7200)
+    # No status shows when the tombstones are gone.
     time.sleep(10)
     calm_down(peers)
 
 
-def miss_removals(site):
-    """Returns the peers of the large machine, and the two others, which are stopped."""
+def leave_one_machine(site, miss_removals=0):
+    """Returns the peers of the large machine, and the two others, which are stopped, so many before the removals.
+
+    Two hours then pass, but not by the calendars of those two.
+    """
     # All postings stay in one list.
-    options = ("--split-at", "1000000")
+    options = ("--split-at", "1000000", "--part-time=false")
     large, small = site.new_peers(["a"] * 4, *options), site.new_peers(["b", "c"], *options)
-    found_with_clocks(site, large + small)
+    clocks = Clocks(large)
+    found(large + small)
     ids = each(lambda n: large[0].save(descriptors(n, POSTINGS_EACH), name=f"n{n}"), range(KEPT + REMOVED))
     settle(large + small)
     # A holder dates its copy within a second of its first lease, and shows that nowhere.
     time.sleep(8)
-    stop(small)
-    wait_for(lambda: are_only_holders(large), "new holders")
+    stop(small[:miss_removals])
     each(large[0].erase, ids[:REMOVED])
-    wait_for(lambda: all(postings(peer) == KEPT * POSTINGS_EACH for peer in large), "the removals")
-    forget_deletions(site, large)
+    present = large + small[miss_removals:]
+    wait_for(lambda: all(postings(peer) in (0, KEPT * POSTINGS_EACH) for peer in present), "the removals")
+    stop(small[miss_removals:])
+    wait_for(lambda: are_only_holders(large), "new holders")
+    forget_deletions(clocks, large)
     return large, small
 
 
@@ -93,8 +68,8 @@ def postings(peer):
 
 
 @takes_minutes(2)
-def test_a_pruning_erases_forgotten_postings_and_no_others(site):
-    large, small = miss_removals(site)
+def test_old_copies_lose_no_posting_as_they_come_to_serve(site):
+    large, small = leave_one_machine(site)
     counts = []
 
     def is_over():
@@ -103,16 +78,65 @@ def test_a_pruning_erases_forgotten_postings_and_no_others(site):
 
     start(small)
     wait_for(lambda: all(statuses(small)), "the returning peers")
-    wait_for(is_over, "two pruned copies")
+    wait_for(is_over, "two whole copies")
     # Once one of them serves, the other may erase its copy.
     assert min(map(max, counts)) == KEPT * POSTINGS_EACH
 
 
 @takes_minutes(2)
+def test_an_old_copy_brings_back_no_posting_though_its_calendar_is_behind(site):
+    large, (early, late) = leave_one_machine(site, miss_removals=1)
+    settle([*large, late.start()])
+    early.start()
+    wait_for(lambda: all(early.address in view["serving"] for view in ranges([late])), "copies on the third machine")
+    assert postings(early) == KEPT * POSTINGS_EACH
+
+
+@takes_minutes(2)
 def test_old_copies_come_to_serve_without_room_to_rewrite_a_list(site):
-    large, small = miss_removals(site)
+    large, small = leave_one_machine(site, miss_removals=1)
     for peer in small:
         peer.start("--max-disk", 2 * peer.store_bytes())
     addresses = {peer.address for peer in small}
     wait_for(lambda: all(addresses & set(view["serving"]) for view in ranges(large)), "copies on a second machine")
     large[0].save(descriptors(1000, POSTINGS_EACH))
+
+
+def tally(peer, numbers):
+    ids = {n: id_of(descriptors(n, POSTINGS_EACH)) for n in numbers}
+    return peer.sure_tally(ids, lambda n: one_changed(descriptors(n, POSTINGS_EACH), seed=n))
+
+
+@takes_minutes(2)
+def test_a_lone_copy_that_missed_removals_brings_back_no_image(site):
+    large, (early, _) = leave_one_machine(site, miss_removals=1)
+    settle([*large, early.start()])
+    assert tally(early, range(REMOVED)) == {"missing": REMOVED}
+    assert tally(early, range(REMOVED, REMOVED + KEPT)) == {"found": KEPT}
+
+
+@takes_minutes(2)
+def test_a_passing_disk_error_erases_no_lone_copy(site):
+    large, (lone, _) = leave_one_machine(site, miss_removals=1)
+    for peer in large:
+        peer.stop()
+        peer.start("--max-upload", "500KB")
+        wait_for(lambda: are_only_holders(large), "the restarted holder")
+    lone.start(restore_signals=False)
+    if not until(lambda: any(view.get("role") == "filling" for view in lone.status(True).get("ranges", [])), 60, 0.05):
+        pytest.skip("the fault has missed its moment")
+    time.sleep(0.2)
+    resource.prlimit(lone.process.pid, resource.RLIMIT_FSIZE, (1, -1))
+    time.sleep(3)
+    resource.prlimit(lone.process.pid, resource.RLIMIT_FSIZE, (-1, -1))
+
+    def is_erased():
+        stored = lone.status()["stored"]
+        return stored["postings"] < KEPT * POSTINGS_EACH or stored["images"] < KEPT - 10
+
+    # The large machine is lost at the worst moment, if there is one.
+    until(is_erased, 25, 0.05)
+    kill(large)
+    time.sleep(8)
+    wait_for(lambda: lone.run("recover", "--accept-data-loss").returncode == 0, "a recovery")
+    assert tally(lone, range(REMOVED, REMOVED + KEPT)) == {"found": KEPT}

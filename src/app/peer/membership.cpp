@@ -110,9 +110,8 @@ void Membership::save(const std::filesystem::path& data) const {
     saved["advertise_is_from_config_file"] = advertise_is_from_config_file;
   }
   if (right_to_found) {
-    saved["right_to_found"] = {{"peers", right_to_found->peers},
-                               {"granted", right_to_found->granted.count()},
-                               {"seal", right_to_found->seal}};
+    saved["right_to_found"] = {
+        {"peers", right_to_found->peers}, {"granted", right_to_found->granted.count()}, {"seal", right_to_found->seal}};
   }
   for (const auto& [name, option] : options) {
     saved["options"][name] = {{"values", option.values}, {"from_config_file", option.from_config_file}};

@@ -33,6 +33,7 @@ constexpr Duration kOfferTimeout = 2s;
 // An unloaded peer looks healthy, so one that was replaced would soon be given ranges, and be replaced again.
 constexpr Duration kUnreliableAfterSilence = 2min;
 constexpr Duration kUnreliableAfterSlowness = 10min;
+constexpr Duration kSuspendedForSlowness = 10s;
 constexpr Duration kLongestUnreliable = 1h;
 constexpr Duration kSyncCheckInterval = 3s;
 constexpr std::string_view kSyncCheckNote = "sync-check";
@@ -185,6 +186,7 @@ void Loads::measure_own() {
       }
     }
   }
+  unsuspended_at_ = suspended ? unsuspended_at_ : context_.now();
   const bool unreliable = suspended || context_.now() < unreliable_until_;
   own_.mutable_load()->set_unreliable(unreliable);
   own_.set_slow(suspended || (unreliable && was_slow_));
@@ -241,8 +243,9 @@ void Loads::epoch_changed(const Replica& replica, const std::optional<Config>& e
   if (earlier && means_to_hold(*earlier) && !means_to_hold(replica.config()) && now >= unreliable_until_ &&
       !earlier->members[*earlier->place_of(context_.self.incarnation)].retiring && !context_.store_is_failing()) {
     const bool is_relapse = now - unreliable_until_ < kLongestUnreliable;
-    // A silent peer hears nothing of its suspension.
-    was_slow_ = earlier->members[*earlier->place_of(context_.self.incarnation)].suspended;
+    // A silent peer hears nothing of its suspension, or only as it returns and is replaced.
+    was_slow_ = earlier->members[*earlier->place_of(context_.self.incarnation)].suspended &&
+                now - unsuspended_at_ > kSuspendedForSlowness;
     unreliable_for_ = std::clamp(is_relapse ? 2 * unreliable_for_ : 0s,
                                  was_slow_ ? kUnreliableAfterSlowness : kUnreliableAfterSilence, kLongestUnreliable);
     unreliable_until_ = now + unreliable_for_;

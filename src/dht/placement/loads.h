@@ -115,6 +115,8 @@ class Loads {
   Time unreliable_until_{};
   Duration unreliable_for_{};
   bool was_slow_ = false;
+  // When this peer last knew of no range that had suspended it.
+  Time unsuspended_at_{};
   TaskScope tasks_;
 };
 

@@ -333,21 +333,34 @@ TEST(Spread, ASlowPeerIsNotRecruitedAgainForTheSakeOfItsMachine) {
   EXPECT_LE(late, 15);
 }
 
-TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {
+void expect_copies_back_after_cuts(bool may_go_on_alone) {
   constexpr Duration kLongestProbation = 100s;
   for (const Duration length : {8s, 40s}) {
     TestNetwork network(machines("AAAAAAAABCD"));
+    if (may_go_on_alone) {
+      std::ranges::for_each(network.peers, allow_one_machine_at);
+      network.settle();
+    }
     for (int relapse = 0; relapse < 2; ++relapse) {
       for (size_t small = 8; small < 11; ++small) {
         network.world.fabric().isolate(network.peers[small].host.address());
       }
-      EXPECT_FALSE(network.put(network.peers[0], kKey, "on one machine", 5s));
+      if (may_go_on_alone) {
+        network.put_many(10);
+      } else {
+        EXPECT_FALSE(network.put(network.peers[0], kKey, "on one machine", 5s));
+      }
       network.world.run_for(length);
       network.world.fabric().heal();
       network.world.run_for(kLongestProbation);
       EXPECT_EQ(fewest(network, &PeerInfo::machine), 4) << length / 1s << " s, relapse " << relapse;
     }
   }
+}
+
+TEST(Spread, MachinesThatWereCutOffGetTheirCopiesBackAfterTheirTrials) {
+  expect_copies_back_after_cuts(false);
+  expect_copies_back_after_cuts(true);
 }
 
 TEST(Spread, EveryRangeGetsACopyInANewRegion) {
