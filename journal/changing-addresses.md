@@ -36,3 +36,7 @@ test now flushes them. It also showed a limit: a peer that still hears anyone at
 address, and a client's router drops a reply from any but the one it asked. Sending everything from the advertised address
 fails behind a forwarding router, where that is no address of the machine. So the socket remembers for each sender where
 its last packet arrived. A socket on one address skips this.
+
+**Later.** Answering at the advertised address turned out [not to keep out](strangers-must-reach-a-holder.md) every unreachable peer. The
+question of this page became part of the knock that does. A helper now tries the old address and the one that it sees side by side,
+which replaces the last check of the old one, and a peer that still hears somebody moves too.

@@ -79,8 +79,9 @@ def test_a_peer_behind_a_router_holds_copies_only_if_its_port_is_forwarded(inter
     wait_for(lambda: servers[0].ask("audit", *folder.iterdir())["min_copies"] == 4, "a fourth copy")
     expect_found(forwarded, folder)
 
-    wait_for(lambda: "--client-only" in closed.status()["reachability"]["explanation"], "advice")
-    assert not closed.status()["ready"]
+    wait_for(lambda: closed.status().get("client_only"), "the peer to stand by")
+    assert "--client-only" in closed.status()["reachability"]["explanation"]
+    assert closed.status()["stored"]["postings"] == 0
     assert servers[0].status()["peers"] == 4
 
 

@@ -9,18 +9,19 @@
 
 #include "app/http/api.h"
 #include "app/open_files.h"
-#include "app/peer/address_watch.h"
 #include "app/peer/addresses.h"
 #include "app/peer/defaults.h"
 #include "app/peer/double_watch.h"
 #include "app/peer/membership.h"
 #include "app/peer/publisher_key_file.h"
+#include "app/peer/reach_watch.h"
 #include "app/peer/secret_files.h"
 #include "app/peer/turned_away.h"
 #include "app/version.h"
 #include "dht/consensus/lineage.h"
 #include "dht/directory/directory.h"
 #include "runtime/hash.h"
+#include "runtime/real/udp_socket.h"
 #include "transport/versions.h"
 
 namespace mosaic::app {
@@ -115,8 +116,7 @@ std::string this_machine(bool holds_copies) {
   if (struct statfs mount{}; holds_copies && (statfs(kBootId, &mount) != 0 || mount.f_type != PROC_SUPER_MAGIC)) {
     throw std::runtime_error(
         "this container hides which computer it runs on, as LXC and systemd-nspawn do, so all copies of a picture "
-        "could "
-        "end up there. Give every peer on that computer the same --machine NAME");
+        "could end up there. Give every peer on that computer the same --machine NAME");
   }
   return fmt::format("{:016x}", hash64("mosaic machine " + read_trimmed(kBootId).value_or("")));
 }
@@ -252,15 +252,19 @@ std::string describe(const KeptOptions& options) {
   return text.empty() ? " none" : text;
 }
 
-// A start that follows by itself, because the peer has a new place or is rejoining.
-struct Restart {
-  std::optional<Place> moved_to;
-};
+// The others may need its votes or its founding before they can do anything, so it waits for no knock.
+bool is_awaited(search::Node& node, const Membership& membership) {
+  return !node.dht().status().ranges.empty() || (membership.founder && !membership.joined);
+}
 
-std::optional<Restart> run_at_one_place(PeerSettings settings) {
+// A router may change a client's address, so replies go to wherever its requests come from.
+Address address_of_client(Address bound) { return {is_loopback(bound) ? bound.host : kAnyHost, bound.port}; }
+
+// Nothing if the peer is to end.
+std::optional<NextRun> run_once(PeerSettings settings, bool stands_by) {
   Membership membership = find_membership(settings);
   const Address wanted = choose_listen_address(settings, membership);
-  // The machine's address has changed since the last run, and the address watch finds the new one. The folder is left
+  // The machine's address has changed since the last run, and the reach watch finds the new one. The folder is left
   // as it is until then, since the old one may only be late to come up.
   const bool has_moved = settings.listen.empty() && wanted.host != kAnyHost && !is_this_machine(wanted);
   const Address listen = has_moved ? Address{kAnyHost, wanted.port} : wanted;
@@ -273,7 +277,7 @@ std::optional<Restart> run_at_one_place(PeerSettings settings) {
       {.data = settings.data, .listen = listen, .impairment = settings.impairment, .cores = settings.cores});
   Runtime& runtime = process.runtime();
   boost::asio::signal_set signals(process.io(), SIGTERM, SIGINT);
-  std::optional<Place> moved_to;
+  std::optional<NextRun> next_run;
   bool must_end = false;
   const auto end = [&] {
     must_end = true;
@@ -289,11 +293,16 @@ std::optional<Restart> run_at_one_place(PeerSettings settings) {
   options.publisher_seed =
       choose_publisher_key(settings.publisher_key_file, settings.new_publisher, membership, runtime.log);
   options.secret = membership.invite.secret;
-  options.address = options.dht.client_only ? process.address()
-                                            : membership.advertise.value_or(has_moved ? wanted : process.address());
-  if (options.dht.client_only && !is_loopback(options.address)) {
-    // A router may change it, so have replies sent to wherever the requests come from.
-    options.address.host = kAnyHost;
+  const Place place{process.address(), membership.advertise.value_or(has_moved ? wanted : process.address())};
+  const bool must_be_reached =
+      !options.dht.client_only &&
+      !(is_loopback(place.advertise) && std::ranges::all_of(membership.invite.contacts, is_loopback));
+  std::optional<real::UdpSocket> standby_port;
+  if (stands_by) {
+    options.dht.client_only = true;
+    options.address = standby_port.emplace(runtime.clock, process.io(), Address{kAnyHost, 0}).address();
+  } else {
+    options.address = options.dht.client_only ? address_of_client(process.address()) : place.advertise;
   }
   options.dht.contacts = membership.invite.contacts;
   std::erase(options.dht.contacts, options.address);
@@ -322,16 +331,27 @@ std::optional<Restart> run_at_one_place(PeerSettings settings) {
   const bool unlimited = options.dht.client_only || is_local(options.address);
   options.upload_bytes_per_second = settings.max_upload.value_or(unlimited ? 0 : kDefaultPublicUpload);
   transport::Versions versions(runtime, options.secret, {.release = std::string(exact_version())});
-  search::Node node(runtime, options);
+  Door door(runtime.network, options.secret, versions);
+  Knocks knocks(runtime, process.io(), door, options.secret, versions);
+  Runtime node_runtime = on_network(runtime, standby_port ? *standby_port : door.for_node());
+  search::Node node(node_runtime, options);
   node.rpc().check_versions(&versions);
   Probes probes(runtime, node, options.dht);
   HealthWatch health(runtime, node, options.dht);
-  const AddressWatch address_watch(runtime, process.io(), node, options, process.address(), [&](Place found) {
-    runtime.log.warn(fmt::format("the others no longer reach this peer at {}, so it starts again on {}, known as {}",
-                                 options.address.text(), found.listen.text(), found.advertise.text()));
-    moved_to = found;
-    process.stop();
-  });
+  if (!must_be_reached || (!stands_by && is_awaited(node, membership))) {
+    door.open();
+  }
+  std::optional<ReachWatch> reach_watch;
+  if (must_be_reached) {
+    const auto restart = [&](NextRun how) {
+      next_run = how;
+      process.stop();
+    };
+    reach_watch.emplace(ReachWatch::Peer{runtime, node, door, knocks, probes, place, options.dht.contacts, stands_by,
+                                         std::bind_front(&HealthWatch::set_reach_advice, &health), restart});
+  } else {
+    probes.check_by_replies();
+  }
   std::optional<Address> older_run;
   const DoubleWatch double_watch(runtime.clock, node, options.dht.client_only, [&](Address other) {
     older_run = other;
@@ -376,25 +396,26 @@ std::optional<Restart> run_at_one_place(PeerSettings settings) {
                     settings.data.string(), older_run->text()));
   }
   if (!must_end && refusal_watch.has_begun_rejoining()) {
-    return Restart{};
+    return NextRun{.stands_by = stands_by, .is_rejoining = true};
   }
   if (!must_end && node.dht().lineage().is_outcast()) {
     throw std::runtime_error(node.dht().lineage().why_refused().value());
   }
   runtime.log.info("stopping");
-  return must_end || !moved_to ? std::nullopt : std::optional(Restart{moved_to});
+  return must_end ? std::nullopt : next_run;
 }
 
 }  // namespace
 
 void run_peer(PeerSettings settings) {
-  while (const std::optional<Restart> restart = run_at_one_place(settings)) {
-    if (const std::optional<Place>& moved_to = restart->moved_to) {
-      settings.listen = moved_to->listen.text();
-      settings.advertise = moved_to->advertise.text();
+  bool stands_by = false;
+  while (const std::optional<NextRun> next = run_once(settings, stands_by)) {
+    stands_by = next->stands_by;
+    settings.rejoin &= !next->is_rejoining;
+    if (next->moved_to) {
+      settings.listen = next->moved_to->listen.text();
+      settings.advertise = next->moved_to->advertise.text();
       settings.advertise_is_from_config_file = false;
-    } else {
-      settings.rejoin = false;
     }
   }
 }

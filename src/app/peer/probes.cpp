@@ -10,6 +10,7 @@ namespace mosaic::app {
 
 namespace {
 
+constexpr transport::Method kPing{78, transport::Priority::control};
 constexpr transport::Method kReport{79, transport::Priority::write};
 
 constexpr Duration kPingTime = 2s;
@@ -26,7 +27,6 @@ Probes::Probes(Runtime& runtime, search::Node& node, dht::Options options)
   rpc.serve(kPing, [](const transport::Request& request) { request.reply({}); });
   rpc.serve(kReport, [this](const transport::Request& request) { request.reply(own_report().SerializeAsString()); });
   reachability_.explanation = "No other peer has been asked yet.";
-  tasks_.spawn(keep_checking());
 }
 
 wire::PeerReport Probes::own_report() const {
@@ -62,34 +62,46 @@ std::vector<Address> Probes::peers_to_ask() {
   return addresses.empty() ? options_.contacts : addresses;
 }
 
+void Probes::note_silence(const std::vector<Address>& asked) {
+  const std::optional<std::string> refusal = node_.dht().lineage().why_refused();
+  if (const std::optional<std::string> cause = refusal ? refusal : node_.rpc().version_mismatch()) {
+    note({false, *cause});
+    return;
+  }
+  constexpr std::string_view kOpening = "No reply from";
+  if (asked.empty() || reachability_.explanation.starts_with(kOpening)) {
+    return;
+  }
+  std::vector<std::string> names(asked.size());
+  std::ranges::transform(asked, names.begin(), &Address::text);
+  note({false, fmt::format("{} {}. Check that they are running and that the invite is theirs.", kOpening,
+                           fmt::join(names, ", "))});
+  if (!options_.client_only) {
+    reachability_.explanation += fmt::format(
+        " Replies go to {}: behind a router, forward that UDP port and give the public address with --advertise, "
+        "or run with --client-only.",
+        node_.rpc().self().address.text());
+  }
+  runtime_.log.warn(reachability_.explanation);
+}
+
 Task<> Probes::keep_checking() {
   const std::string self = node_.rpc().self().address.text();
   for (;;) {
-    std::string silent;
+    const std::vector<Address> asked = peers_to_ask();
     std::optional<Address> answered;
-    for (const Address peer : peers_to_ask()) {
+    for (const Address peer : asked) {
       if (co_await node_.rpc().call({peer}, kPing, {}, {.timeout = kPingTime})) {
         answered = peer;
         break;
       }
-      silent += (silent.empty() ? "" : ", ") + peer.text();
     }
     if (answered) {
-      reachability_ = {true, options_.client_only
-                                 ? fmt::format("The peer at {} answers this one.", answered->text())
-                                 : fmt::format("The peer at {} reached this one at {}.", answered->text(), self)};
-    } else if (std::optional<std::string> refusal = node_.dht().lineage().why_refused()) {
-      reachability_ = {false, std::move(*refusal)};
-    } else if (!silent.empty() && reachability_.reachable != false) {
-      reachability_ = {
-          false, fmt::format("No reply from {}. Check that they are running and that the invite is theirs.", silent)};
-      if (!options_.client_only) {
-        reachability_.explanation += fmt::format(
-            " Replies go to {}: behind a router, forward that UDP port and give the public address with --advertise, "
-            "or run with --client-only.",
-            self);
-      }
-      runtime_.log.warn(reachability_.explanation);
+      note({true, options_.client_only
+                      ? fmt::format("The peer at {} answers this one.", answered->text())
+                      : fmt::format("The peer at {} reached this one at {}.", answered->text(), self)});
+    } else {
+      note_silence(asked);
     }
     co_await Sleep(runtime_.clock, runtime_.random.jitter(answered ? kReachableInterval : kUnreachableInterval));
   }

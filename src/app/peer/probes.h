@@ -9,21 +9,24 @@
 
 namespace mosaic::app {
 
-inline constexpr transport::Method kPing{78, transport::Priority::control};
-
 struct Reachability {
   // Nothing before the first check has ended, and while no other peer is known.
   std::optional<bool> reachable;
   std::string explanation;
 };
 
-// Answers other peers' probes, and keeps checking this peer's advertised address. Replies go to that address rather
-// than to where a request came from, so any reply proves it.
+// Answers other peers' probes, and keeps what is known of this peer's reachability.
 class Probes {
  public:
   Probes(Runtime& runtime, search::Node& node, dht::Options options);
 
   const Reachability& reachability() const { return reachability_; }
+  void note(Reachability reachability) { reachability_ = std::move(reachability); }
+  // None of these peers has answered.
+  void note_silence(const std::vector<Address>& asked);
+  // For a client or a peer on loopback. No stranger has a router to pass, so any reply will do.
+  void check_by_replies() { tasks_.spawn(keep_checking()); }
+
   wire::PeerReport own_report() const;
   // Nothing if the peer is silent for a second.
   Task<std::optional<wire::PeerReport>> report_of(dht::PeerInfo peer);
