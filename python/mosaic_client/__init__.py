@@ -71,6 +71,8 @@ class Result:
     score: float
     match: Literal["identical", "copy", "similar"]
     listings: list[Listing]
+    more_listings: bool = False
+    """If true, the image has too many listings for one answer, and `Client.get` gives them all."""
 
 
 @dataclass(frozen=True)
@@ -283,13 +285,20 @@ class Client:
         parameters = {"k": k, "min_score": min_score, "deadline_ms": deadline_ms, "exhaustive": exhaustive}
         answer = self._call("POST", "/v1/search", parameters, _bytes_of(image))
         results = [
-            Result(found["id"], found["score"], found["match"], _listings_of(found)) for found in answer["results"]
+            Result(found["id"], found["score"], found["match"], _listings_of(found), "more_listings" in found)
+            for found in answer["results"]
         ]
         return Answer(results, answer["partial"], answer["coverage"])
 
     def get(self, image_id: str) -> list[Listing]:
         """Every publisher's listings of the image. Raises MosaicError with "not_found" if it has none."""
-        return _listings_of(self._call("GET", f"/v1/images/{quote(image_id, safe='')}", {}))
+        listings = []
+        after: str | None = ""
+        while after is not None:
+            page = self._call("GET", f"/v1/images/{quote(image_id, safe='')}", {"after": after})
+            listings += _listings_of(page)
+            after = page.get("next")
+        return listings
 
     def remove(self, image_id: str) -> Removal:
         return _removal(self._call("DELETE", f"/v1/images/{quote(image_id, safe='')}", {}))

@@ -185,6 +185,14 @@ def test_the_operators_routes(api, openapi):
         assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{\w+="[^"]+"(,\w+="[^"]+")*\})? [\d.e+-]+', line)
 
 
+def test_a_page_past_the_last_listing_is_empty_while_the_image_is_published(api, descriptors):
+    image_id, after = api.publish(descriptors), "after=" + "f" * 32
+    assert api.call("GET", "/v1/images/{id}", after, image_id=image_id)["listings"] == []
+    api.call("GET", "/v1/images/{id}", "after=f", image_id=image_id, status=400)
+    api.call("DELETE", "/v1/images/{id}", image_id=image_id)
+    api.call("GET", "/v1/images/{id}", after, image_id=image_id, status=404)
+
+
 def test_each_page_of_a_backup_can_be_restored(api, descriptors):
     api.publish(descriptors)
     for part in range(16):

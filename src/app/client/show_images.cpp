@@ -16,6 +16,17 @@ std::string target_of(const std::filesystem::path& id_or_path) {
   }
 }
 
+Json with_all_listings(PeerClient& client, const std::string& target) {
+  Json image = client.call({.target = target + "?after="}, "listings");
+  while (image.contains("next")) {
+    Json page =
+        client.call({.target = with_parameters(target, {{"after", image["next"].get<std::string>()}})}, "listings");
+    page["listings"].insert(page["listings"].begin(), image["listings"].begin(), image["listings"].end());
+    image = std::move(page);
+  }
+  return image;
+}
+
 // Its last scan is followed by the marker of the end.
 bool is_whole_jpeg(std::string_view file) {
   return file.starts_with("\xFF\xD8") && file.find("\xFF\xD9", file.rfind("\xFF\xDA")) != std::string_view::npos;
@@ -27,7 +38,7 @@ void show_image(const PeerOptions& peer, const std::filesystem::path& id_or_path
                 const std::filesystem::path& thumbnail_file) {
   const std::string target = target_of(id_or_path);
   PeerClient client(peer);
-  const Json image = client.call({.target = target}, "listings");
+  const Json image = with_all_listings(client, target);
   if (!thumbnail_file.empty()) {
     write_file(thumbnail_file, client.download(target + "/thumbnail", "JPEG", is_whole_jpeg));
   }

@@ -59,7 +59,7 @@ constexpr std::array kRoutes = {
           .time_limit = kWriteTime,
           .needs_token = true,
           .body = Body::image},
-    Route{.method = "GET", .path = "/v1/images/{id}", .handler = get_image},
+    Route{.method = "GET", .path = "/v1/images/{id}", .handler = get_image, .parameters = "after deadline_ms"},
     Route{.method = "PATCH",
           .path = "/v1/images/{id}",
           .handler = edit_listing,

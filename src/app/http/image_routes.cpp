@@ -25,14 +25,19 @@ void add_label(Json& object, const search::Label& label) {
   object["rights"] = label.rights;
 }
 
-Json describe(const std::vector<search::Listing>& listings) {
-  Json described = Json::array();
-  for (const search::Listing& listing : listings) {
+void add_listings(Json& image, const search::Record& record) {
+  Json& described = image["listings"] = Json::array();
+  for (const search::Listing& listing : record.listings) {
     Json& object = described.emplace_back();
     add_label(object, listing.label);
     object["publisher"] = search::to_hex(bytes_of(listing.publisher));
   }
-  return described;
+  if (record.has_more_listings) {
+    image["more_listings"] = true;
+  }
+  if (!record.next.empty()) {
+    image["next"] = search::to_hex(record.next);
+  }
 }
 
 Json describe(const search::Region& region) {
@@ -60,7 +65,7 @@ Json describe(const search::SearchResult& result) {
     object["width"] = result.record.width;
     object["height"] = result.record.height;
   }
-  object["listings"] = describe(result.record.listings);
+  add_listings(object, result.record);
   return object;
 }
 
@@ -226,16 +231,36 @@ Reply search_images(Call call) {
 }
 
 Reply get_image(Call call) {
-  const Outcome<search::Record> record = co_await call.site.node.get(call.id, Extra::none, call.deadline());
+  search::RecordQuery query = search::RecordQuery::of(call.id);
+  query.after = call.parameters.text("after");
+  if (!query.after.value_or("").empty()) {
+    const auto slot =
+        call.parameters.parsed("after", "the `next` of an earlier page", search::from_hex<search::layout::Slot>);
+    if (!slot) {
+      co_return *call.parameters.failure();
+    }
+    query.after = bytes_of(*slot);
+  }
+  const Time deadline = call.deadline();
+  Outcome<search::Record> record = co_await call.site.node.get_live(query, deadline);
+  if (!record && record.failure().kind == Failure::Kind::not_found && !query.after.value_or("").empty()) {
+    // Only the listings of this page may have gone.
+    record = co_await call.site.node.get(call.id, Extra::none, deadline);
+    if (record) {
+      record->listings.clear();
+      record->has_more_listings = false;
+    }
+  }
   if (!record) {
     co_return record.failure();
   }
-  co_return json_response({{"id", record->id.text()},
-                           {"listings", describe(record->listings)},
-                           {"descriptors", record->descriptor_count},
-                           {"has_keypoints", record->has_keypoints},
-                           {"width", record->width},
-                           {"height", record->height}});
+  Json answer = {{"id", record->id.text()}};
+  add_listings(answer, *record);
+  answer.update({{"descriptors", record->descriptor_count},
+                 {"has_keypoints", record->has_keypoints},
+                 {"width", record->width},
+                 {"height", record->height}});
+  co_return json_response(answer);
 }
 
 Reply get_own_listings(Call call) {
@@ -264,7 +289,7 @@ Reply get_own_listings(Call call) {
   }
   Json answer = {{"id", call.id.text()},
                  {"listings", std::move(listings)},
-                 {"other_listings", record->listings.size() - own.listings.size()},
+                 {"other_listings", record->fewest_listings() - own.listings.size()},
                  {"ended", std::move(ended)},
                  {"removed", own.removed},
                  {"any_name_removed", own.any_name_removed}};

@@ -35,6 +35,7 @@ function resultCard(result) {
     element("p", {}, element("span", { className: `verdict ${result.match}` }, verdict), " ", meaning),
     element("p", { className: "quiet" }, `Score ${result.score.toFixed(2)}`, result.mirrored && ", mirrored"),
     result.listings.map((each) => listing(each, `Publisher ${each.publisher.slice(0, 12)}`)),
+    result.more_listings && element("p", { className: "quiet" }, "And more listings, which the command ", element("code", {}, `mosaic get ${result.id}`), " shows."),
   );
   return element("li", { className: "card result" }, pair, words);
 }
