@@ -20,7 +20,7 @@ struct Node::Parts {
         finisher(runtime, dht, store, index),
         absorber(runtime, rpc, dht, store, index, finisher),
         restorer(dht, absorber, notes),
-        backups(dht, store),
+        backups(runtime, rpc, dht, store, repair_marks),
         recovery_repair(runtime, dht, store, index, catalogues, absorber, repair_marks),
         traces(runtime, rpc, dht, store, recovery_repair, repair_marks),
         notices(runtime.clock, rpc, dht),

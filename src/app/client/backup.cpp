@@ -20,6 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// With more, pages would share a thin line until none came in time.
+constexpr size_t kPartsAtOnce = 4;
+
 // A private file beside the one that it is to become. It is deleted unless it gets that far.
 class Draft {
  public:
@@ -93,21 +96,21 @@ void back_up(const PeerOptions& peer, const BackupOptions& options) {
   draft.append(search::ArchiveWriter::begin());
   Tally tally;
   std::mutex mutex;
+  const auto add = [&](const search::CopiedItem& item) {
+    const std::lock_guard lock(mutex);
+    draft.append(writer.add(item));
+    tally.add(item);
+  };
   try {
-    side_by_side(search::BackupQuery::kParts, [&](size_t part, const std::atomic<bool>& stop) {
+    side_by_side(kPartsAtOnce, [&](size_t first_part, const std::atomic<bool>& stop) {
       PeerClient client(peer);
       std::string after;
-      do {
+      for (size_t part = first_part; part < search::BackupQuery::kParts && !stop; part += after.empty() ? kPartsAtOnce : 0) {
         const std::vector<Parameter> query{{"part", std::to_string(part)}, {"after", after}, {"mine", options.mine}};
         const Json page = client.call({.target = with_parameters("/v1/backup", query)}, "archive");
+        std::ranges::for_each(items_of(page), add);
         after = page.at("next");
-        const std::vector<search::CopiedItem> items = items_of(page);
-        const std::lock_guard lock(mutex);
-        for (const search::CopiedItem& item : items) {
-          draft.append(writer.add(item));
-          tally.add(item);
-        }
-      } while (!after.empty() && !stop);
+      }
     });
   } catch (const CommandError& error) {
     throw CommandError(error.code, fmt::format("no backup was written: {}", error.what()));

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "app/client/backup_commands.h"
@@ -42,6 +43,9 @@ class Restore {
   }
 
   bool report() {
+    if (malformed_ > 0) {
+      problems_.push_back(fmt::format("the peer refused {} as malformed or wrongly signed", counted(malformed_, "item")));
+    }
     if (total_.refused > 0) {
       problems_.push_back(fmt::format("{} could not be restored, since another image's id has the same first 16 digits",
                                       counted(total_.refused, "listing")));
@@ -56,6 +60,9 @@ class Restore {
           "stays.\n",
           counted(total_.undecided, "case"));
     }
+    if (std::ranges::any_of(options_.paths, [](const auto& path) { return std::filesystem::is_directory(path); })) {
+      text += "A data folder has only its peer's share of a network. Restore those of all peers.\n";
+    }
     print_answer(peer_,
                  {{"restored", total_.taken},
                   {"brought_back", total_.brought_back},
@@ -69,17 +76,26 @@ class Restore {
   }
 
  private:
-  search::Absorbed send(PeerClient& client, const search::CopiedItem& item) const {
-    const Json answer = client.save({.method = "POST",
-                                     .target = with_parameters("/v1/restore", {{"bring_back", options_.bring_back}}),
-                                     .content_type = "application/octet-stream",
-                                     .body = search::archive_of({&item, 1})});
-    return {answer.at("taken"), answer.at("undecided"), answer.at("refused"), answer.at("brought_back")};
+  search::Absorbed send(PeerClient& client, const search::CopiedItem& item) {
+    try {
+      const Json answer = client.save({.method = "POST",
+                                       .target = with_parameters("/v1/restore", {{"bring_back", options_.bring_back}}),
+                                       .content_type = "application/octet-stream",
+                                       .body = search::archive_of({&item, 1})});
+      return {answer.at("taken"), answer.at("undecided"), answer.at("refused"), answer.at("brought_back")};
+    } catch (const Rejected& rejected) {
+      if (rejected.code != "bad_request") {
+        throw;
+      }
+      ++malformed_;
+      return {};
+    }
   }
 
   const PeerOptions& peer_;
   const RestoreOptions& options_;
   search::Absorbed total_;
+  std::atomic<size_t> malformed_ = 0;
   std::vector<std::string> problems_;
 };
 

@@ -6,18 +6,23 @@
 #include <set>
 
 #include "dht/consensus/lineage.h"
-#include "dht/reads/reads.h"
-#include "search/archive/archive.pb.h"
 #include "search/hex.h"
+#include "search/records/holder_call.h"
 
 namespace mosaic::search {
 
 namespace {
 
-constexpr dht::ServiceId kExportService{25};
+constexpr transport::Method kExport{63, transport::Priority::background};
+constexpr Duration kLongestTry = 10s;
+// On a thin line a page waits behind others. Asking again meanwhile would only queue it twice.
+constexpr Duration kTimeInQueue = 2s;
+// A page waits this long at most for congestion to end, so that a backup gets on even under constant load.
+constexpr Duration kLongestYield = 2s;
+constexpr Duration kYieldStep = 100ms;
 constexpr uint8_t kDepthOfAPart = std::countr_zero(BackupQuery::kParts);
 // Each may bring a record.
-constexpr size_t kOwnItemsPerPage = 32;
+constexpr size_t kItemsPerPageOfAShard = 8;
 
 std::string cursor_text(const ExportCursor& cursor) { return to_hex(bytes_of(cursor.key)) + to_hex(cursor.name); }
 
@@ -31,99 +36,58 @@ std::optional<ExportCursor> parse_cursor(std::string_view text) {
   return ExportCursor{ByteReader(bytes).read<dht::Key>(), bytes.substr(sizeof(dht::Key))};
 }
 
-// Only the key's own range is known to be whole here, so the page ends with that.
-ExportPage export_served(dht::Dht& dht, storage::DiskStore& store, dht::Key key, const wire::ExportQuestion& question) {
-  dht::Key served_until = key;
-  for (const dht::RangeStatus& held : dht.status().ranges) {
-    served_until = held.range.contains(key) ? held.range.last() : served_until;
-  }
-  const dht::Key last{question.last_key()};
-  ExportPage page = export_page(store, dht.lineage().digest(), {key, question.name()}, std::min(last, served_until),
-                                question.max_items());
-  if (!page.next && served_until < last) {
-    page.next = {.key = dht::Key{static_cast<uint64_t>(served_until) + 1}};
-  }
-  return page;
-}
-
-wire::ExportAnswer answer(dht::Dht& dht, storage::DiskStore& store, dht::Key key,
-                          const wire::ExportQuestion& question) {
-  wire::ExportAnswer answer;
-  answer.set_lineage(dht.lineage().digest());
-  ExportPage page;
-  if (!question.one_listing()) {
-    page = export_served(dht, store, key, question);
-  } else if (const auto name = layout::parse_name({.key = key, .name = question.name()}); name && name->name) {
-    if (auto item = export_listing(store, answer.lineage(), name->id, {*name->publisher, *name->name})) {
-      page.items.push_back(std::move(*item));
-    }
-  }
-  for (const CopiedItem& item : page.items) {
-    answer.add_items(item.entries.bytes());
-  }
-  answer.set_is_last(!page.next);
-  if (page.next) {
-    answer.set_next_key(static_cast<uint64_t>(page.next->key));
-    answer.set_next_name(page.next->name);
-  }
-  return answer;
-}
-
-std::optional<ExportPage> parse_page(std::optional<std::string_view> bytes) {
-  wire::ExportAnswer answer;
-  if (!bytes || bytes->empty() || !answer.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
-    return std::nullopt;
-  }
-  ExportPage page;
-  for (std::string& item : *answer.mutable_items()) {
-    std::optional<dht::Batch> entries = dht::Batch::parse(std::move(item));
-    if (!entries) {
-      return std::nullopt;
-    }
-    page.items.push_back({answer.lineage(), std::move(*entries)});
-  }
-  if (!answer.is_last()) {
-    page.next = {dht::Key{answer.next_key()}, answer.next_name()};
-  }
-  return page;
-}
-
 }  // namespace
 
-BackupReader::BackupReader(dht::Dht& dht, storage::DiskStore& store) : dht_(dht) {
-  const auto serve = [&dht, &store](dht::Key key, std::string_view bytes, std::string& out) {
-    if (wire::ExportQuestion question; question.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      answer(dht, store, key, question).AppendToString(&out);
-    }
-  };
-  dht.reads().serve(kExportService, {.answer = serve, .must_be_confirmed = true});
+BackupReader::BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks)
+    : runtime_(runtime), rpc_(rpc), dht_(dht), store_(store), marks_(marks) {
+  rpc.answer<Request>(kExport, serving_, [this](transport::Contact, Request request) { return serve(std::move(request)); });
 }
 
 Task<Outcome<BackupPage>> BackupReader::read(BackupQuery query, Time deadline) {
   const dht::Range part{dht::Key{uint64_t{query.part} << (64 - kDepthOfAPart)}, kDepthOfAPart};
-  const std::optional<ExportCursor> from =
-      query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
+  const std::optional<ExportCursor> from = query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
   if (!from || !part.contains(from->key)) {
     co_return bad_request("`after` must be the `next` of an earlier page of the same part");
   }
+  Clock& clock = runtime_.clock;
+  for (const Time end = std::min(clock.now() + kLongestYield, deadline); rpc_.is_congested() && clock.now() < end;) {
+    co_await Sleep(clock, kYieldStep);
+  }
   Task<std::optional<ExportPage>> reading =
       query.publisher ? read_own(layout::tag_of(bytes_of(*query.publisher)), *from, part.last(), deadline)
-                      : read_stretch(*from, part.last(), kMaxExportPageItems, deadline);
+                      : fetch(Request::STRETCH, *from, part.last(), deadline);
   std::optional<ExportPage> page = co_await reading;
   if (!page) {
     co_return Failure{Failure::Kind::busy,
-                      "no holder of some records answered; try again, and if that keeps failing, see `mosaic status`"};
+                      "the holders of some records are silent, or are still being repaired after a recovery; try again, and if that keeps failing, see `mosaic status`"};
   }
   co_return BackupPage{std::move(page->items), page->next ? cursor_text(*page->next) : ""};
 }
 
-Task<std::optional<ExportPage>> BackupReader::read_stretch(ExportCursor from, dht::Key last, size_t max_items,
-                                                           Time deadline) {
-  wire::ExportQuestion question;
-  question.set_name(from.name);
-  question.set_last_key(static_cast<uint64_t>(last));
-  question.set_max_items(max_items);
-  co_return parse_page(co_await dht_.reads().read(kExportService, from.key, question.SerializeAsString(), deadline));
+Task<std::optional<ExportPage>> BackupReader::fetch(Request::Scope scope, ExportCursor from, dht::Key last, Time deadline) {
+  Request request;
+  request.set_scope(scope);
+  request.set_key(static_cast<uint64_t>(from.key));
+  request.set_name(from.name);
+  request.set_last_key(static_cast<uint64_t>(last));
+  const HolderCall call{.key = from.key, .method = kExport, .longest_try = kLongestTry, .expected_hold = kTimeInQueue, .deadline = deadline};
+  const auto question = [&request](Duration /*time_limit*/) -> const Request& { return request; };
+  auto reply = co_await call_holder<wire::ExportReply>(&runtime_, &rpc_, &dht_.directory(), call, question);
+  if (!reply) {
+    co_return std::nullopt;
+  }
+  ExportPage page;
+  for (std::string& item : *reply->mutable_items()) {
+    std::optional<dht::Batch> entries = dht::Batch::parse(std::move(item));
+    if (!entries) {
+      co_return std::nullopt;
+    }
+    page.items.push_back({reply->lineage(), std::move(*entries)});
+  }
+  if (reply->has_next_key()) {
+    page.next = {dht::Key{reply->next_key()}, reply->next_name()};
+  }
+  co_return page;
 }
 
 // The catalogue leads to every listing that was ever acknowledged, live or ended, and the notes lie beside it.
@@ -139,33 +103,76 @@ Task<std::optional<ExportPage>> BackupReader::read_own(layout::Tag publisher, Ex
     co_return ExportPage();
   }
   from.key = shards.extract(shards.begin()).value();
-  std::optional<ExportPage> page = co_await read_stretch(from, from.key, kOwnItemsPerPage, deadline);
+  std::optional<ExportPage> page = co_await fetch(Request::SHARD, from, from.key, deadline);
   if (!page) {
     co_return std::nullopt;
   }
   if (!page->next && !shards.empty()) {
     page->next = {.key = *shards.begin()};
   }
-  bool has_failed = false;
-  dht::ReadSession session(dht_.reads(), deadline, [&](uint64_t /*tag*/, std::optional<std::string_view> bytes) {
-    std::optional<ExportPage> record = parse_page(bytes);
-    has_failed |= !record;
-    if (record) {
-      std::ranges::move(record->items, std::back_inserter(page->items));
-    }
-  });
+  std::vector<Task<std::optional<ExportPage>>> fetches;
   for (const CopiedItem& item : page->items) {
     const std::string_view name = (*item.entries.begin()).name;
     if (const auto id = name.starts_with(layout::kCatalogueKind) ? layout::catalogue_image(name) : std::nullopt) {
       const layout::Slot slot{publisher, ByteReader(name.substr(1)).read<layout::Tag>()};
-      wire::ExportQuestion question;
-      question.set_name(layout::slot_name(layout::kListingKind, *id, slot));
-      question.set_one_listing(true);
-      session.add(kExportService, id->key, question.SerializeAsString(), 0);
+      fetches.push_back(fetch(Request::LISTING, {id->key, layout::slot_name(layout::kListingKind, *id, slot)}, id->key, deadline));
     }
   }
-  co_await session.finish();
-  co_return has_failed ? std::nullopt : std::move(page);
+  for (std::optional<ExportPage>& listing : co_await when_all(runtime_.clock, std::move(fetches))) {
+    if (!listing) {
+      co_return std::nullopt;
+    }
+    std::ranges::move(listing->items, std::back_inserter(page->items));
+  }
+  co_return page;
+}
+
+Task<wire::ExportReply> BackupReader::serve(Request request) {
+  const dht::Key key{request.key()};
+  const auto is_whole = [&] {
+    return dht_.is_current(key) && !marks_.awaits_hand_in(key) &&
+           !(request.scope() == Request::SHARD && marks_.lacks(RepairStep::catalogue, key));
+  };
+  wire::ExportReply reply;
+  const std::optional<ExportPage> page = is_whole() ? std::optional(export_asked(request)) : std::nullopt;
+  // Reading may have revealed damage.
+  if (!page || !is_whole()) {
+    reply.set_route(dht_.directory().describe_route(key));
+    co_return reply;
+  }
+  reply.set_done(true);
+  reply.set_lineage(dht_.lineage().digest());
+  for (const CopiedItem& item : page->items) {
+    reply.add_items(item.entries.bytes());
+  }
+  if (page->next) {
+    reply.set_next_key(static_cast<uint64_t>(page->next->key));
+    reply.set_next_name(page->next->name);
+  }
+  co_return reply;
+}
+
+ExportPage BackupReader::export_asked(const Request& request) {
+  const dht::Key key{request.key()};
+  const uint32_t lineage = dht_.lineage().digest();
+  if (request.scope() == Request::LISTING) {
+    const std::optional<layout::ParsedName> name = layout::parse_name({.key = key, .name = request.name()});
+    std::optional<CopiedItem> item =
+        name && name->name ? export_listing(store_, lineage, name->id, {*name->publisher, *name->name}) : std::nullopt;
+    return item ? ExportPage{.items = {std::move(*item)}} : ExportPage();
+  }
+  // Only the key's own range is known to be whole here, so the page ends with that.
+  dht::Key served_until = key;
+  for (const dht::RangeStatus& held : dht_.status().ranges) {
+    served_until = held.range.contains(key) ? held.range.last() : served_until;
+  }
+  const dht::Key last{request.last_key()};
+  ExportPage page = export_page(store_, lineage, {key, request.name()}, std::min(last, served_until),
+                                request.scope() == Request::SHARD ? kItemsPerPageOfAShard : kMaxExportPageItems);
+  if (!page.next && served_until < last) {
+    page.next = {.key = dht::Key{static_cast<uint64_t>(served_until) + 1}};
+  }
+  return page;
 }
 
 }  // namespace mosaic::search

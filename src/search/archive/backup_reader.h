@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "dht/dht.h"
+#include "search/archive/archive.pb.h"
 #include "search/archive/export.h"
 #include "search/outcome.h"
+#include "search/records/repair_marks.h"
 
 namespace mosaic::search {
 
@@ -28,19 +30,29 @@ struct BackupPage {
   std::string next;
 };
 
+// Pages are large, so they travel behind all other traffic, and not as reads.
 class BackupReader {
  public:
-  BackupReader(dht::Dht& dht, storage::DiskStore& store);
+  BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks);
 
-  // Each item has all writes to it that were acknowledged before the call. A range that does not answer makes it
-  // `busy`, and is never skipped. REQUIRES: a part below kParts.
+  // Each item has all writes to it that were acknowledged before the call. A range that does not answer, or knows that
+  // it is not whole, makes it `busy` and is never skipped. REQUIRES: a part below kParts.
   Task<Outcome<BackupPage>> read(BackupQuery query, Time deadline);
 
  private:
-  Task<std::optional<ExportPage>> read_stretch(ExportCursor from, dht::Key last, size_t max_items, Time deadline);
-  Task<std::optional<ExportPage>> read_own(layout::Tag publisher, ExportCursor from, dht::Key last, Time deadline);
+  using Request = wire::ExportRequest;
 
+  Task<std::optional<ExportPage>> fetch(Request::Scope scope, ExportCursor from, dht::Key last, Time deadline);
+  Task<std::optional<ExportPage>> read_own(layout::Tag publisher, ExportCursor from, dht::Key last, Time deadline);
+  Task<wire::ExportReply> serve(Request request);
+  ExportPage export_asked(const Request& request);
+
+  Runtime& runtime_;
+  transport::Rpc& rpc_;
   dht::Dht& dht_;
+  storage::DiskStore& store_;
+  RepairMarks& marks_;
+  TaskScope serving_;
 };
 
 }  // namespace mosaic::search

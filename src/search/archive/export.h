@@ -24,7 +24,8 @@ struct ExportPage {
   std::optional<ExportCursor> next;
 };
 
-inline constexpr size_t kMaxExportPageBytes = kMaxCopiedItemBytes;
+// Unless it has only one item.
+inline constexpr size_t kMaxExportPageBytes = size_t{64} * 1024;
 inline constexpr size_t kMaxExportPageItems = 1024;
 
 // The next items up to the end of key `last`. `lineage` is the digest of the store's. What is damaged is left out, and

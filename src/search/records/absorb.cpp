@@ -2,6 +2,7 @@
 
 #include "dht/directory/directory.h"
 #include "dht/reads/reads.h"
+#include "search/records/holder_call.h"
 #include "search/records/write_failures.h"
 
 namespace mosaic::search {
@@ -15,8 +16,6 @@ constexpr dht::ServiceId kCatalogueEntryService{27};
 constexpr size_t kMaxServed = 256;
 constexpr Duration kLongestTry = 10s;
 constexpr Duration kUsualTry = 1s;
-constexpr Duration kFirstPause = 50ms;
-constexpr Duration kLongestPause = 2s;
 
 }  // namespace
 
@@ -44,27 +43,17 @@ Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline) {
   wire::AbsorbRequest request;
   request.set_lineage(item.lineage);
   request.set_entries(item.entries.bytes());
-  Clock& clock = runtime_.clock;
-  for (Duration pause = kFirstPause; clock.now() < deadline; pause = std::min(2 * pause, kLongestPause)) {
-    const Duration time_limit = std::min(deadline - clock.now(), kLongestTry);
+  const HolderCall call{.key = offer->id.key, .method = kAbsorb, .needs_first_holder = true, .longest_try = kLongestTry,
+                        .expected_hold = kUsualTry, .deadline = deadline};
+  const auto question = [&request](Duration time_limit) -> const wire::AbsorbRequest& {
     request.set_time_limit_ms(static_cast<uint32_t>(time_limit / 1ms));
-    const std::vector<dht::PeerInfo> holders = dht_.directory().route(offer->id.key).value_or(dht::Route{}).holders;
-    std::optional<transport::Reply> replied;
-    if (!holders.empty()) {
-      replied = co_await rpc_.call(holders.front().contact(), kAbsorb, request.SerializeAsString(),
-                                   {.timeout = time_limit, .expected_hold = kUsualTry});
-    }
-    wire::AbsorbReply reply;
-    if (replied && reply.ParseFromString(replied->body) && reply.saved()) {
-      co_return Absorbed{reply.taken(), reply.undecided(), reply.refused()};
-    }
-    dht_.directory().absorb(reply.route());
-    if (!replied) {
-      dht_.directory().refresh_in_background(offer->id.key);
-    }
-    co_await Sleep(clock, std::clamp(deadline - clock.now(), Duration(0), runtime_.random.jitter(pause)));
+    return request;
+  };
+  const auto reply = co_await call_holder<wire::AbsorbReply>(&runtime_, &rpc_, &dht_.directory(), call, question);
+  if (!reply) {
+    co_return not_saved("a copy of a record");
   }
-  co_return not_saved("a copy of a record");
+  co_return Absorbed{reply->taken(), reply->undecided(), reply->refused()};
 }
 
 Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
@@ -90,7 +79,7 @@ Task<wire::AbsorbReply> Absorber::serve(wire::AbsorbRequest request) {
   // Its writes have passed no guard, so only this tells the finisher of them, even of those that failed.
   const bool is_finished = co_await finisher_.finish(id);
   if (absorbed && is_finished) {
-    reply.set_saved(true);
+    reply.set_done(true);
     reply.set_taken(absorbed->taken);
     reply.set_undecided(absorbed->undecided);
     reply.set_refused(absorbed->refused);
