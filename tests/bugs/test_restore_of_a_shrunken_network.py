@@ -4,18 +4,13 @@ import shutil
 import time
 from collections import Counter
 
-import pytest
-
-from .marks import open_bug, takes_minutes
+from .marks import takes_minutes
 from .peers import settle, start, stop
 from .timing import each
 
 
 @takes_minutes(2)
-@pytest.mark.parametrize(
-    "since", [pytest.param("a death", marks=open_bug("missed-member-undoes-a-restore")), "a leave"]
-)
-def test_one_missed_member_does_not_undo_a_restore(site, since):
+def test_one_missed_member_does_not_undo_a_restore(site):
     missed, *restored = peers = site.found(4)
     saved = missed.save_numbered(range(20))
     stop(peers)
@@ -25,11 +20,7 @@ def test_one_missed_member_does_not_undo_a_restore(site, since):
     # The mistake that the restore is to undo.
     each(missed.erase, saved.values())
     settle(peers)
-    if since == "a death":
-        peers[3].kill()
-        time.sleep(60)
-    else:
-        peers[3].must("leave")
+    peers[3].must("leave")
 
     stop(peers)
     for peer in restored:

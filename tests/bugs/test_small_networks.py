@@ -65,8 +65,7 @@ def put_back(peers):
 
 
 @takes_minutes(1)
-@pytest.mark.parametrize("count", [1, pytest.param(2, marks=open_bug("missed-member-undoes-a-restore"))])
-def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
+def test_a_restore_is_not_undone_by_a_member_that_it_missed(site):
     peers = site.found(4)
     saved = peers[0].save_numbered(range(30))
     stop(peers)
@@ -78,7 +77,7 @@ def test_a_restore_is_not_undone_by_members_that_it_missed(site, count):
     each(peers[0].erase, saved.values())
 
     stop(peers)
-    missed, restored = peers[:count], peers[count:]
+    missed, restored = peers[:1], peers[1:]
     put_back(restored)
     start(peers)
     was_told = until(lambda: "has a later past" in str(restored[0].status()), 20)

@@ -23,6 +23,25 @@ class BackedUpNetwork : public RecordNetwork {
     ASSERT_TRUE(remove(kOurs, id_of(picture(number)), std::move(name)));
   }
 
+  std::set<size_t> holders(dht::Key key) {
+    const std::vector<size_t> peers = holders_of({key});
+    return {peers.begin(), peers.end()};
+  }
+  void kill(const std::set<size_t>& peers) {
+    world.run_for(kTidyTime);
+    for (const size_t peer : peers) {
+      crash(peer);
+    }
+    world.run_for(15s);
+  }
+  void recover_without(const std::set<size_t>& dead) {
+    size_t survivor = 0;
+    while (dead.contains(survivor)) {
+      ++survivor;
+    }
+    ASSERT_FALSE(world.run(node(survivor).dht().force_recovery()).failure);
+  }
+
   std::optional<Backup> try_to_back_up(std::optional<PublisherId> publisher = std::nullopt) {
     return read_whole_backup(
         [&](const BackupQuery& query) { return world.run(node(kOurs).backups().read(query, soon())); }, publisher);

@@ -147,41 +147,46 @@ TEST(Restore, RefusesAListingThatWasChanged) {
   EXPECT_EQ(fresh.images_stored(), 0);
 }
 
+TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
+  BackedUpNetwork network(1, 17);
+  const PublisherId publisher = network.node(kOurs).publisher().id();
+  const dht::Key shard = layout::catalogue_key({}, layout::Slot::of(publisher, "a"));
+  const std::set<size_t> doomed = network.holders(shard);
+  uint32_t number = 1;
+  while (network.holders(id_of(picture(number)).key) == doomed) {
+    ++number;
+  }
+  network.add(number, {.name = "a"});
+  network.kill(doomed);
+  network.recover_without(doomed);
+  const BackupQuery query{static_cast<uint64_t>(shard) >> 60, to_hex(bytes_of(shard)), publisher};
+  Outcome<BackupPage> page = Failure();
+  for (int tries = 0; tries < 10 && !page; ++tries) {
+    page = network.world.run(network.node(kOurs).backups().read(query, network.soon()));
+  }
+  ASSERT_TRUE(page);
+  EXPECT_EQ(page->items.size(), 2);
+}
+
 // The holders of an image's record die. Its catalogue entry and the postings outlive them.
 class LostRecord : public testing::Test {
  protected:
   LostRecord() {
-    const auto holders = [&](dht::Key key) {
-      const std::vector<size_t> peers = network.holders_of({key});
-      return std::set(peers.begin(), peers.end());
-    };
-    while (holders(id_of(picture(number)).key) == holders(index::kFirstWord)) {
+    while (network.holders(id_of(picture(number)).key) == network.holders(index::kFirstWord)) {
       ++number;
     }
     const ImageId id = id_of(picture(number));
-    doomed = holders(id.key);
-    while (holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), name))) == doomed) {
+    doomed = network.holders(id.key);
+    while (network.holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), name))) == doomed) {
       name += "a";
     }
     network.add(number, {.name = name, .title = "old"});
     backup = network.back_up();
   }
 
-  void kill_holders() {
-    network.world.run_for(RecordNetwork::kTidyTime);
-    for (const size_t holder : doomed) {
-      network.crash(holder);
-    }
-    network.world.run_for(15s);
-  }
-
   void lose_and_restore() {
-    kill_holders();
-    size_t survivor = 0;
-    while (doomed.contains(survivor)) {
-      ++survivor;
-    }
-    ASSERT_FALSE(network.world.run(network.node(survivor).dht().force_recovery()).failure);
+    network.kill(doomed);
+    network.recover_without(doomed);
     network.world.run_for(2min);
     ASSERT_EQ(network.texts(number), Texts());
     network.restore(backup);
@@ -196,7 +201,7 @@ class LostRecord : public testing::Test {
 };
 
 TEST_F(LostRecord, MakesABackupFail) {
-  kill_holders();
+  network.kill(doomed);
   EXPECT_FALSE(network.try_to_back_up());
   EXPECT_FALSE(network.try_to_back_up(network.node(kOurs).publisher().id()));
 }
