@@ -92,6 +92,17 @@ def test_a_sync_goes_on_in_a_new_network_as_in_the_old(site, which):
     assert new.has(theirs) == (not which)
 
 
+def test_a_copied_folder_is_restored_with_what_it_had_set_aside(site):
+    old, other = site.found(3)[0], site.found(3)[0]
+    saved = old.save_numbered(range(5)) | other.save_numbered(range(5, 10))
+    other.must("backup", "other.backup")
+    kill(site.peers)
+    shutil.copy("other.backup", old.data / f"set-aside-{0:016}-0-{0:016}.records")
+    new, *_ = site.found(3)
+    new.must("restore", old.data)
+    assert new.sure_tally(saved, near_copy) == {"found": 10}
+
+
 def test_a_backup_that_fails_leaves_the_last_one(site):
     first, *others = site.found(3)
     first.save_numbered(range(5))
@@ -128,7 +139,9 @@ def test_flawed_files_are_named_and_their_whole_parts_restored(site):
     assert fails("backup", "missing/file", "No such file") == 0
     assert fails("restore", "empty", "cut off", b"") == 0
     assert 5 < fails("restore", "half", "cut off", whole[:middle]) < 15
-    assert fails("restore", "rotten", "damaged", whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :]) >= 19
+    assert (
+        fails("restore", "rotten", "damaged", whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :]) >= 19
+    )
     assert json.loads(new.run("restore", "rotten", "--json").stdout)["problems"]
     assert new.call("POST", "/v1/restore", whole[:1000]).status == 400
     assert new.call("POST", "/v1/restore", whole[:1000], anonymous=True).status == 401

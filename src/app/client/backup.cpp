@@ -105,7 +105,8 @@ void back_up(const PeerOptions& peer, const BackupOptions& options) {
     side_by_side(kPartsAtOnce, [&](size_t first_part, const std::atomic<bool>& stop) {
       PeerClient client(peer);
       std::string after;
-      for (size_t part = first_part; part < search::BackupQuery::kParts && !stop; part += after.empty() ? kPartsAtOnce : 0) {
+      for (size_t part = first_part; part < search::BackupQuery::kParts && !stop;
+           part += after.empty() ? kPartsAtOnce : 0) {
         const std::vector<Parameter> query{{"part", std::to_string(part)}, {"after", after}, {"mine", options.mine}};
         const Json page = client.call({.target = with_parameters("/v1/backup", query)}, "archive");
         std::ranges::for_each(items_of(page), add);

@@ -139,6 +139,15 @@ std::unique_ptr<BackupSource> BackupSource::open(const fs::path& path) {
   return std::make_unique<BackupFile>(path);
 }
 
+std::vector<fs::path> set_aside_in(const fs::path& path) {
+  std::vector<fs::path> files;
+  if (fs::is_directory(path)) {
+    files.assign(fs::directory_iterator(path), {});
+  }
+  std::erase_if(files, [](const fs::path& file) { return file.extension() != ".records"; });
+  return files;
+}
+
 bool is_backup_file(const fs::path& path) {
   return fs::is_regular_file(path) && search::ArchiveReader(Mapping(path).bytes()).flaw() != Flaw::no_archive;
 }

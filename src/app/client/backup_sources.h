@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "search/records/absorb_item.h"
 
@@ -23,6 +24,9 @@ class BackupSource {
   // Why items are missing, as the rest of a sentence that begins with the path. Ask after the last item.
   virtual std::optional<std::string> flaw() const = 0;
 };
+
+// The archives of a data folder, whose records its peer had yet to hand in. None if it is no folder.
+std::vector<std::filesystem::path> set_aside_in(const std::filesystem::path& path);
 
 // It need not be whole, and may even be empty.
 bool is_backup_file(const std::filesystem::path& path);

@@ -44,7 +44,8 @@ class Restore {
 
   bool report() {
     if (malformed_ > 0) {
-      problems_.push_back(fmt::format("the peer refused {} as malformed or wrongly signed", counted(malformed_, "item")));
+      problems_.push_back(
+          fmt::format("the peer refused {} as malformed or wrongly signed", counted(malformed_, "item")));
     }
     if (total_.refused > 0) {
       problems_.push_back(fmt::format("{} could not be restored, since another image's id has the same first 16 digits",
@@ -109,6 +110,9 @@ bool restore_backups(const PeerOptions& peer, const RestoreOptions& options) {
   Restore restore(peer, options);
   for (const std::filesystem::path& path : options.paths) {
     restore.send_all(path);
+    for (const std::filesystem::path& file : set_aside_in(path)) {
+      restore.send_all(file);
+    }
   }
   return restore.report();
 }

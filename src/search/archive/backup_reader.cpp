@@ -38,14 +38,17 @@ std::optional<ExportCursor> parse_cursor(std::string_view text) {
 
 }  // namespace
 
-BackupReader::BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, RepairMarks& marks)
+BackupReader::BackupReader(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store,
+                           RepairMarks& marks)
     : runtime_(runtime), rpc_(rpc), dht_(dht), store_(store), marks_(marks) {
-  rpc.answer<Request>(kExport, serving_, [this](transport::Contact, Request request) { return serve(std::move(request)); });
+  rpc.answer<Request>(kExport, serving_,
+                      [this](transport::Contact, Request request) { return serve(std::move(request)); });
 }
 
 Task<Outcome<BackupPage>> BackupReader::read(BackupQuery query, Time deadline) {
   const dht::Range part{dht::Key{uint64_t{query.part} << (64 - kDepthOfAPart)}, kDepthOfAPart};
-  const std::optional<ExportCursor> from = query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
+  const std::optional<ExportCursor> from =
+      query.after.empty() ? ExportCursor{.key = part.first} : parse_cursor(query.after);
   if (!from || !part.contains(from->key)) {
     co_return bad_request("`after` must be the `next` of an earlier page of the same part");
   }
@@ -59,18 +62,24 @@ Task<Outcome<BackupPage>> BackupReader::read(BackupQuery query, Time deadline) {
   std::optional<ExportPage> page = co_await reading;
   if (!page) {
     co_return Failure{Failure::Kind::busy,
-                      "the holders of some records are silent, or are still being repaired after a recovery; try again, and if that keeps failing, see `mosaic status`"};
+                      "the holders of some records are silent, or are still being repaired after a recovery; try "
+                      "again, and if that keeps failing, see `mosaic status`"};
   }
   co_return BackupPage{std::move(page->items), page->next ? cursor_text(*page->next) : ""};
 }
 
-Task<std::optional<ExportPage>> BackupReader::fetch(Request::Scope scope, ExportCursor from, dht::Key last, Time deadline) {
+Task<std::optional<ExportPage>> BackupReader::fetch(Request::Scope scope, ExportCursor from, dht::Key last,
+                                                    Time deadline) {
   Request request;
   request.set_scope(scope);
   request.set_key(static_cast<uint64_t>(from.key));
   request.set_name(from.name);
   request.set_last_key(static_cast<uint64_t>(last));
-  const HolderCall call{.key = from.key, .method = kExport, .longest_try = kLongestTry, .expected_hold = kTimeInQueue, .deadline = deadline};
+  const HolderCall call{.key = from.key,
+                        .method = kExport,
+                        .longest_try = kLongestTry,
+                        .expected_hold = kTimeInQueue,
+                        .deadline = deadline};
   const auto question = [&request](Duration /*time_limit*/) -> const Request& { return request; };
   auto reply = co_await call_holder<wire::ExportReply>(&runtime_, &rpc_, &dht_.directory(), call, question);
   if (!reply) {
@@ -115,7 +124,8 @@ Task<std::optional<ExportPage>> BackupReader::read_own(layout::Tag publisher, Ex
     const std::string_view name = (*item.entries.begin()).name;
     if (const auto id = name.starts_with(layout::kCatalogueKind) ? layout::catalogue_image(name) : std::nullopt) {
       const layout::Slot slot{publisher, ByteReader(name.substr(1)).read<layout::Tag>()};
-      fetches.push_back(fetch(Request::LISTING, {id->key, layout::slot_name(layout::kListingKind, *id, slot)}, id->key, deadline));
+      fetches.push_back(
+          fetch(Request::LISTING, {id->key, layout::slot_name(layout::kListingKind, *id, slot)}, id->key, deadline));
     }
   }
   for (std::optional<ExportPage>& listing : co_await when_all(runtime_.clock, std::move(fetches))) {

@@ -22,7 +22,7 @@ constexpr size_t kMaxEntriesScanned = 4096;
 // Collects statements of one record, and adds what the live ones need.
 class RecordItem {
  public:
-  RecordItem(storage::DiskStore& store, ImageId id) : store_(store), record_(StoredRecord::read(store, id)) {}
+  RecordItem(storage::DiskStore& store, StoredRecord record) : store_(store), record_(std::move(record)) {}
 
   // Of a listing that has ended, it keeps only the entry's name.
   void add(dht::Entry entry) {
@@ -106,7 +106,7 @@ Step read_item(storage::DiskStore& store, const ExportCursor& at) {
   };
   const std::optional<layout::ParsedName> name = layout::parse_name({.key = at.key, .name = at.name});
   if (at.name.starts_with(layout::kListingKind) && name) {
-    RecordItem item(store, name->id);
+    RecordItem item(store, StoredRecord::read(store, name->id));
     scan(layout::part_name(layout::kListingKind, name->id), [&](const dht::Entry& entry) {
       item.add(entry);
       return item.bytes();
@@ -145,7 +145,7 @@ ExportPage export_page(storage::DiskStore& store, uint32_t lineage, ExportCursor
 }
 
 std::optional<CopiedItem> export_listing(storage::DiskStore& store, uint32_t lineage, ImageId id, layout::Slot slot) {
-  RecordItem item(store, id);
+  RecordItem item(store, StoredRecord::read_for(store, id, {slot.publisher}));
   for (const std::string& name :
        {layout::tombstone_name(id, slot.publisher), layout::slot_name(layout::kListingKind, id, slot)}) {
     if (const std::optional<storage::StoredValue> stored = store.get(id.key, name)) {

@@ -43,8 +43,12 @@ Task<Outcome<Absorbed>> Absorber::absorb(CopiedItem item, Time deadline) {
   wire::AbsorbRequest request;
   request.set_lineage(item.lineage);
   request.set_entries(item.entries.bytes());
-  const HolderCall call{.key = offer->id.key, .method = kAbsorb, .needs_first_holder = true, .longest_try = kLongestTry,
-                        .expected_hold = kUsualTry, .deadline = deadline};
+  const HolderCall call{.key = offer->id.key,
+                        .method = kAbsorb,
+                        .needs_first_holder = true,
+                        .longest_try = kLongestTry,
+                        .expected_hold = kUsualTry,
+                        .deadline = deadline};
   const auto question = [&request](Duration time_limit) -> const wire::AbsorbRequest& {
     request.set_time_limit_ms(static_cast<uint32_t>(time_limit / 1ms));
     return request;

@@ -34,9 +34,10 @@ std::optional<Offer> parse_record(const dht::Batch& entries, uint32_t lineage) {
     }
     offer.id = name->id;
     values.emplace(entry.name, entry.value);
-    if (!entry.name.starts_with(layout::kListingKind)) {
+    if (!entry.name.starts_with(layout::kListingKind) || !name->publisher) {
       continue;
     }
+    offer.publishers.insert(*name->publisher);
     if (name->name) {
       offer.slots.emplace(entry.name, layout::Slot{*name->publisher, *name->name});
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "search/records/absorb_item.h"
@@ -15,6 +16,7 @@ struct Offer {
   LooseStatements statements;
   // Of all listings that it has heard of, live or ended, by the names of their entries.
   std::map<std::string, layout::Slot> slots;
+  std::set<layout::Tag> publishers;
   // Without a filing.
   std::optional<NewRecord> record;
 

@@ -89,7 +89,7 @@ void AbsorbRun::heed_unsigned_entry(const std::string& name, std::string_view ca
 
 // Their entries may have gone to the holders of another fork. The finisher enters the listings that are not done.
 dht::Batch AbsorbRun::missing_from(const CatalogueEntries& catalogue) const {
-  const StoredRecord record = StoredRecord::read(store_, offer_.id);
+  const StoredRecord record = StoredRecord::read_for(store_, offer_.id, offer_.publishers);
   dht::Batch missing;
   for (const StoredListing& listing : record.listings) {
     const std::string name = layout::slot_name(layout::kListingKind, record.id, listing.slot);
@@ -106,7 +106,7 @@ dht::Batch AbsorbRun::missing_from(const CatalogueEntries& catalogue) const {
 }
 
 AbsorbRun::Plan AbsorbRun::make_plan() const {
-  Plan plan{.record = StoredRecord::read(store_, offer_.id)};
+  Plan plan{.record = StoredRecord::read_for(store_, offer_.id, offer_.publishers)};
   const LooseStatements stored = read_stored(plan.record);
   Merged merged = merge(merge(stored, in_catalogues_).statements, offer_.statements);
   plan.wanted = std::move(merged.statements);
@@ -139,16 +139,9 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
 
 // Those of the offer's publishers, with thumbnails only for its slots.
 LooseStatements AbsorbRun::read_stored(const StoredRecord& record) const {
-  std::set<std::string_view> publishers;
-  for (const std::string& name : offer_.statements | std::views::keys) {
-    publishers.insert(wide_name_of(name));
-  }
-  for (const std::string& name : offer_.slots | std::views::keys) {
-    publishers.insert(wide_name_of(name));
-  }
   LooseStatements stored;
-  for (const std::string_view prefix : publishers) {
-    store_.scan_prefix(record.id.key, prefix, [&](const dht::Entry& entry) {
+  for (const layout::Tag publisher : offer_.publishers) {
+    store_.scan_prefix(record.id.key, layout::tombstone_name(record.id, publisher), [&](const dht::Entry& entry) {
       const std::optional<wire::Statement> statement = parse_statement(entry.value);
       if (statement && (statement->removed() || find_live(record, entry.name) != nullptr)) {
         stored.emplace(entry.name, LooseStatement(*statement, entry.version, dht_.lineage().digest()));

@@ -20,8 +20,8 @@ struct HolderCall {
 // Asks until a reply is `done`. Any other may bring a better `route`. Nothing if the deadline passes.
 // `question` is given the time that the try may take, and returns the message.
 template <typename Reply, typename Question>
-Task<std::optional<Reply>> call_holder(Runtime* runtime, transport::Rpc* rpc, dht::Directory* directory, HolderCall call,
-                                       Question question) {
+Task<std::optional<Reply>> call_holder(Runtime* runtime, transport::Rpc* rpc, dht::Directory* directory,
+                                       HolderCall call, Question question) {
   constexpr Duration kFirstPause = 50ms;
   constexpr Duration kLongestPause = 2s;
   Clock& clock = runtime->clock;

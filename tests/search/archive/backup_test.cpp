@@ -147,6 +147,22 @@ TEST(Restore, RefusesAListingThatWasChanged) {
   EXPECT_EQ(fresh.images_stored(), 0);
 }
 
+TEST(Backup, HasEveryImageOnceThoughNoPeerHoldsAWholePart) {
+  BackedUpNetwork network(1, 33);
+  std::multiset<dht::Key> published;
+  for (uint32_t number = 0; number < 200; ++number) {
+    network.add(number, {});
+    published.insert(id_of(picture(number)).key);
+  }
+  std::multiset<dht::Key> backed_up;
+  for (const CopiedItem& item : network.back_up()) {
+    if (const Offer offer = Offer::parse(item).value(); offer.record) {
+      backed_up.insert(offer.id.key);
+    }
+  }
+  EXPECT_EQ(backed_up, published);
+}
+
 TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   BackedUpNetwork network(1, 17);
   const PublisherId publisher = network.node(kOurs).publisher().id();
@@ -158,11 +174,11 @@ TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   }
   network.add(number, {.name = "a"});
   network.kill(doomed);
-  network.recover_without(doomed);
+  const size_t asked = network.recover_without(doomed);
   const BackupQuery query{static_cast<uint64_t>(shard) >> 60, to_hex(bytes_of(shard)), publisher};
   Outcome<BackupPage> page = Failure();
   for (int tries = 0; tries < 10 && !page; ++tries) {
-    page = network.world.run(network.node(kOurs).backups().read(query, network.soon()));
+    page = network.world.run(network.node(asked).backups().read(query, network.in(10s, asked)));
   }
   ASSERT_TRUE(page);
   EXPECT_EQ(page->items.size(), 2);
@@ -177,7 +193,8 @@ class LostRecord : public testing::Test {
     }
     const ImageId id = id_of(picture(number));
     doomed = network.holders(id.key);
-    while (network.holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), name))) == doomed) {
+    while (network.holders(layout::catalogue_key(id, layout::Slot::of(network.node(kOurs).publisher().id(), name))) ==
+           doomed) {
       name += "a";
     }
     network.add(number, {.name = name, .title = "old"});
