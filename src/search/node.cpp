@@ -22,8 +22,8 @@ struct Node::Parts {
         restorer(dht, absorber, notes),
         backups(runtime, rpc, dht, store, repair_marks),
         recovery_repair(runtime, dht, store, index, catalogues, absorber, repair_marks),
-        traces(runtime, rpc, dht, store, recovery_repair, repair_marks),
-        notices(runtime.clock, rpc, dht),
+        traces(runtime, rpc, dht, store, index, recovery_repair, repair_marks),
+        notices(runtime.clock, runtime.log, rpc, dht),
         hand_in(runtime, dht, store, restorer, traces, notices),
         publisher(runtime, dht, index, records, catalogues, options.publisher_seed),
         searcher(runtime, dht.admission(), dht.directory(), dht.reads(), index, records) {

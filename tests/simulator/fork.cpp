@@ -29,7 +29,7 @@ Fork::Fork(Simulation& simulation, std::vector<Peer*> cut_off)
       cluster_(simulation.cluster),
       random_(simulation.world.random()),
       cut_off_(std::move(cut_off)),
-      others_(cluster_.members()),
+      others_(cluster_.running()),
       next_write_(simulation.world.clock()) {
   for (Peer* peer : others_) {
     peer->host.clock().set_calendar_error({});

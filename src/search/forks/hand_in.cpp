@@ -148,6 +148,10 @@ Task<std::optional<std::string>> HandIn::hand_in_traces(std::string_view file) {
     co_return "is damaged";
   }
   co_await traces_.hand_in(std::move(*traces));
+  // This file is what keeps the range mending.
+  while (next_file(Kind::records)) {
+    co_await Sleep(runtime_.clock, kRetryPause);
+  }
   co_return std::nullopt;
 }
 

@@ -1,5 +1,7 @@
 #include "search/forks/notices.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -33,7 +35,8 @@ void add_holders(const dht::RouteTable& routes, dht::Range range, std::set<dht::
 
 }  // namespace
 
-HandInNotices::HandInNotices(Clock& clock, transport::Rpc& rpc, dht::Dht& dht) : clock_(clock), rpc_(rpc), dht_(dht) {
+HandInNotices::HandInNotices(Clock& clock, Log& log, transport::Rpc& rpc, dht::Dht& dht)
+    : clock_(clock), log_(log), rpc_(rpc), dht_(dht) {
   rpc.serve(kNotice, [this](const transport::Request& request) { take(request); });
 }
 
@@ -52,6 +55,10 @@ void HandInNotices::take(const transport::Request& request) {
   std::erase_if(taken_, [this](const auto& entry) { return clock_.now() >= entry.second.lapses_at; });
   const dht::Incarnation run = request.from.incarnation;
   if (Notice& notice = taken_[request.from.address]; notice.run != run || told.number() > notice.number) {
+    if (notice.ranges.empty() && !told.ranges().empty()) {
+      log_.info(fmt::format("a range mends until the peer at {} has handed in its overruled copy",
+                            request.from.address.text()));
+    }
     notice = {.run = run, .number = told.number(), .lapses_at = clock_.now() + kLapsesAfter};
     for (const dht::wire::Range& range : told.ranges()) {
       notice.ranges.push_back(dht::from_wire(range));

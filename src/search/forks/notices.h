@@ -13,7 +13,7 @@ namespace mosaic::search {
 // ever.
 class HandInNotices {
  public:
-  HandInNotices(Clock& clock, transport::Rpc& rpc, dht::Dht& dht);
+  HandInNotices(Clock& clock, Log& log, transport::Rpc& rpc, dht::Dht& dht);
 
   // Whether some peer has yet to hand in for the key.
   bool is_awaited(dht::Key key) const;
@@ -34,6 +34,7 @@ class HandInNotices {
   Task<> send_to(transport::Contact holder, std::string notice);
 
   Clock& clock_;
+  Log& log_;
   transport::Rpc& rpc_;
   dht::Dht& dht_;
   std::map<Address, Notice> taken_;

@@ -4,25 +4,27 @@
 
 #include "dht/gather.h"
 #include "dht/reads/reads.h"
+#include "index/postings/ending.h"
 #include "search/records/layout.h"
 
 namespace mosaic::search {
 namespace {
 
 constexpr dht::ServiceId kTraceService{26};
+constexpr dht::ServiceId kListService{30};
 
 constexpr size_t kTracesAtOnce = 512;
 constexpr size_t kImagesAtOnce = 16;
 constexpr size_t kMostFinishing = 32;
+// Successors that are words of the network too, as those of a merge can be, go on retiring.
+constexpr size_t kMostWordsFollowed = 1024;
 constexpr Duration kTimeout = 10s;
 constexpr Duration kRetryPause = 1s;
 
 // The value of a trace, unless it is that of a posting's tombstone.
 constexpr std::string_view kWanted = "w";
-// What a holder has in a trace's place.
-constexpr char kAsNew = 'y';
-constexpr char kOlder = 'o';
-constexpr char kNothing = 'n';
+constexpr char kHas = 'y';
+constexpr char kLacks = 'n';
 
 std::optional<dht::Key> image_of(std::string_view name) {
   if (const std::optional<storage::PostingId> posting = storage::PostingName::parse(name)) {
@@ -33,30 +35,45 @@ std::optional<dht::Key> image_of(std::string_view name) {
   return id ? std::optional(id->key) : std::nullopt;
 }
 
+std::string page_of_traces(storage::DiskStore& store, index::Word word, std::string_view from) {
+  dht::Batch page;
+  size_t seen = 0;
+  store.scan(word, from, word, [&](const dht::Entry& entry) {
+    add_trace(entry, page);
+    return ++seen < kTracesAtOnce;
+  });
+  return page.bytes();
+}
+
 }  // namespace
 
 void add_trace(const dht::Entry& entry, dht::Batch& traces) {
   if (image_of(entry.name)) {
     const bool is_tombstone = entry.name.starts_with(storage::kPostingKind) && entry.value.empty();
     traces.add({entry.key, entry.name, entry.version, is_tombstone ? std::string_view() : kWanted});
+  } else if (entry.name == storage::kEndingName) {
+    traces.add(entry);
   }
 }
 
-Traces::Traces(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store, RecoveryRepair& repair,
-               RepairMarks& marks)
-    : runtime_(runtime), rpc_(rpc), dht_(dht), repair_(repair) {
+Traces::Traces(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::DiskStore& store,
+               const index::Index& index, RecoveryRepair& repair, RepairMarks& marks)
+    : runtime_(runtime), rpc_(rpc), dht_(dht), index_(index), repair_(repair) {
   const auto answer = [&store, &marks](dht::Key key, std::string_view question, std::string& out) {
     // Until then the range lacks much that is on its way.
     const std::optional<Rebuild> rebuild = marks.rebuild_at(key);
     const bool is_repaired = !rebuild || marks.has_taken(RepairStep::postings, *rebuild);
     if (const std::optional<dht::Batch> traces = dht::Batch::parse(std::string(question)); traces && is_repaired) {
       for (const dht::Entry& trace : *traces) {
-        const std::optional<dht::Version> stored = store.version_of(key, trace.name);
-        out += stored >= trace.version ? kAsNew : (stored ? kOlder : kNothing);
+        out += store.version_of(key, trace.name) >= trace.version ? kHas : kLacks;
       }
     }
   };
   dht.reads().serve(kTraceService, {.answer = answer});
+  const auto list = [&store](dht::Key key, std::string_view from, std::string& out) {
+    out += page_of_traces(store, key, from);
+  };
+  dht.reads().serve(kListService, {.answer = list});
   rpc.answer<wire::FinishAgain>(
       kFinishAgain, finishing_,
       [this](transport::Contact /*from*/, wire::FinishAgain request) { return finish_here(std::move(request)); });
@@ -64,20 +81,68 @@ Traces::Traces(Runtime& runtime, transport::Rpc& rpc, dht::Dht& dht, storage::Di
 
 Task<> Traces::hand_in(dht::Batch traces) {
   std::set<dht::Key> unfinished;
-  for (auto next = traces.begin(); next != dht::Batch::end();) {
-    std::vector<dht::Entry> page;
-    for (; next != dht::Batch::end() && page.size() < kTracesAtOnce; ++next) {
-      page.push_back(*next);
-    }
-    while (!co_await compare(page, &unfinished)) {
-      co_await Sleep(runtime_.clock, runtime_.random.jitter(kRetryPause));
-    }
+  const std::vector<index::Plan> plans = co_await compare_all(std::move(traces), &unfinished);
+  for (const index::Plan& plan : plans) {
+    co_await compare_successors(plan, &unfinished);
   }
   while (!unfinished.empty()) {
     const std::vector<dht::Key> images(unfinished.begin(), unfinished.end());
     co_await dht::in_turns(runtime_.clock, images.size(), kImagesAtOnce,
                            [&](size_t i) { return ask_first_holder(images[i], &unfinished); });
     co_await Sleep(runtime_.clock, unfinished.empty() ? 0s : runtime_.random.jitter(kRetryPause));
+  }
+}
+
+Task<std::vector<index::Plan>> Traces::compare_all(dht::Batch traces, std::set<dht::Key>* unfinished) {
+  std::vector<index::Plan> plans;
+  for (auto next = traces.begin(); next != dht::Batch::end();) {
+    std::vector<dht::Entry> page;
+    for (; next != dht::Batch::end() && page.size() < kTracesAtOnce; ++next) {
+      if ((*next).name != storage::kEndingName) {
+        page.push_back(*next);
+      } else if (std::optional<index::Ending> ending = index::Ending::parse((*next).value)) {
+        plans.push_back(std::move(ending->plan));
+      }
+    }
+    while (!co_await compare(page, unfinished)) {
+      co_await Sleep(runtime_.clock, runtime_.random.jitter(kRetryPause));
+    }
+  }
+  co_return plans;
+}
+
+// Lookups follow a plan whose handover has ended, on whichever side. The others are given up with the copy.
+Task<> Traces::compare_successors(index::Plan plan, std::set<dht::Key>* unfinished) {
+  std::set<index::Word> followed;
+  for (std::deque<index::Plan> waiting{plan}; !waiting.empty() && followed.size() < kMostWordsFollowed;
+       waiting.pop_front()) {
+    for (size_t i = 0; i < waiting.front().fanout() && !index_.vocabulary().knows(plan); ++i) {
+      if (const index::Word successor = waiting.front().successor(i); followed.insert(successor).second) {
+        dht::Batch traces = co_await fetch_traces(successor, plan.word());
+        const std::vector<index::Plan> further = co_await compare_all(std::move(traces), unfinished);
+        waiting.insert(waiting.end(), further.begin(), further.end());
+      }
+    }
+  }
+}
+
+Task<dht::Batch> Traces::fetch_traces(index::Word successor, index::Word word) {
+  dht::Batch traces;
+  for (std::string from;;) {
+    std::optional<std::string> answer =
+        co_await dht_.reads().read(kListService, successor, from, runtime_.clock.now() + kTimeout);
+    const std::optional<dht::Batch> page = answer ? dht::Batch::parse(std::move(*answer)) : std::nullopt;
+    if (!page) {
+      co_await Sleep(runtime_.clock, runtime_.random.jitter(kRetryPause));
+      continue;
+    }
+    if (page->empty()) {
+      co_return traces;
+    }
+    for (const dht::Entry& trace : *page) {
+      traces.add({word, trace.name, trace.version, trace.value});
+      from = std::string(trace.name) + '\0';
+    }
   }
 }
 
@@ -93,9 +158,9 @@ Task<bool> Traces::compare(std::span<const dht::Entry> page, std::set<dht::Key>*
     for (const dht::Entry& trace : questions.at(dht::Key{key})) {
       const char verdict = verdicts.read<char>();
       answered += verdicts.ok() ? 1 : 0;
-      if (trace.value == kWanted && (verdict == kOlder || verdict == kNothing)) {
+      if (verdict == kLacks && trace.value == kWanted) {
         unfinished->insert(image_of(trace.name).value_or(dht::Key{}));
-      } else if (verdict == kOlder) {
+      } else if (verdict == kLacks) {
         tombstones.add(trace);
       }
     }

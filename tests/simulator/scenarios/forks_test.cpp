@@ -108,6 +108,22 @@ TEST_F(LateRecovery, LeavesACopyInPlaceUntilThereIsRoomToSetItAside) {
   }
 }
 
+// Both recoveries reach the same era, and either may have drawn the higher epoch.
+class TwoRecoveries : public LateRecovery, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Draws, TwoRecoveries, ::testing::Range(0, 4));
+
+TEST_P(TwoRecoveries, UndoNoWrite) {
+  Fork fork(simulation, holders);
+  fork.keep_writing();
+  simulation.run_for(15s + (GetParam() * 1s));
+  ASSERT_EQ(fork.recover().failure, std::nullopt);
+  simulation.run_for(30s);
+  fork.heal();
+  simulation.run_for(30s);
+  cluster.start(*recoverer);
+  simulation.run_for(10s);
+}
+
 class InterruptedHandIn : public LateRecovery, public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Microseconds, InterruptedHandIn, ::testing::Values(0, 1000, 2500, 4000, 8000, 500'000));
 
@@ -158,15 +174,17 @@ class CrossingWrites : public ::testing::Test {
     std::erase_if(strangers, [](Peer* peer) {
       return peer->node->dht().holding(index::kFirstWord) || peer->number % Cluster::kPublishers != 0;
     });
-    Peer& coordinator = *strangers.front();
+    coordinator = strangers.front();
     asked = strangers.back();
-    Peers cut_off = holders;
-    cut_off.push_back(&coordinator);
+    cut_off = holders;
+    cut_off.push_back(coordinator);
     fork.emplace(simulation, cut_off);
     simulation.run_for(15s);
     ASSERT_EQ(fork->recover().failure, std::nullopt);
     simulation.run_for(2min);
+  }
 
+  void write_across(Duration length) {
     simulation.world.fabric().heal();
     for (Peer* holder : holders) {
       for (Peer* other : cluster.members()) {
@@ -180,10 +198,10 @@ class CrossingWrites : public ::testing::Test {
     }
     const uint64_t acknowledged = simulation.users.writes().complete;
     for (size_t old = 0; old < 20; ++old) {
-      (void)simulation.users.publish(coordinator, simulation.users.new_image(), "");
-      (void)simulation.users.remove(coordinator, simulation.images[old]);
+      (void)simulation.users.publish(*coordinator, simulation.users.new_image(), "");
+      (void)simulation.users.remove(*coordinator, simulation.images[old]);
     }
-    simulation.run_for(1min);
+    simulation.run_for(length);
     ASSERT_GT(simulation.users.writes().complete, acknowledged + 20);
     simulation.censor.allow_all();
   }
@@ -197,13 +215,36 @@ class CrossingWrites : public ::testing::Test {
   Simulation simulation{1, with_one_word(30)};
   Cluster& cluster = simulation.cluster;
   Peers holders;
+  Peers cut_off;
+  Peer* coordinator = nullptr;
   Peer* asked = nullptr;
   std::optional<Fork> fork;
 };
 
-TEST_F(CrossingWrites, AreFinishedAgain) { fork->heal(); }
+TEST_F(CrossingWrites, AreFinishedAgain) {
+  write_across(1min);
+  fork->heal();
+}
+
+TEST_F(CrossingWrites, AreFinishedAgainIfAFrozenWordSentThemOn) {
+  const index::Plan plan = index::Plan::stripe(index::kFirstWord, 4, index::Cause::length, 0);
+  ASSERT_TRUE(simulation.world.run(coordinator->node->index().propose({plan}, coordinator->host.clock().now() + 10s)));
+  // The handover never ends, and nobody offers the plan to the rebuilt word.
+  simulation.censor.forbid({.method = dht::method::kBackgroundWrite});
+  write_across(1s);
+  cluster.crash(*coordinator);
+  simulation.censor.forbid({.method = dht::method::kWrite});
+  simulation.censor.forbid({.method = dht::method::kBackgroundWrite});
+  cluster.start(*coordinator);
+  fork->heal();
+  simulation.run_for(30s);
+  simulation.censor.allow_all();
+  simulation.run_for(1min);
+  EXPECT_FALSE(asked->node->index().vocabulary().knows(plan));
+}
 
 TEST_F(CrossingWrites, KeepSearchesPartialAndLeaversWaitingUntilThen) {
+  write_across(1min);
   simulation.censor.forbid({.method = search::Traces::kFinishAgain});
   fork->heal();
   simulation.run_for(2min);
