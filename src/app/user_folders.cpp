@@ -35,4 +35,6 @@ fs::path user_config_folder() { return user_folder("XDG_CONFIG_HOME", ".config")
 
 fs::path user_cache_folder() { return user_folder("XDG_CACHE_HOME", ".cache"); }
 
+fs::path user_state_folder() { return user_folder("XDG_STATE_HOME", ".local/state"); }
+
 }  // namespace mosaic::app

@@ -14,5 +14,7 @@ std::optional<std::string> environment_value(const char* variable);
 std::filesystem::path user_config_folder();
 // $XDG_CACHE_HOME/mosaic or ~/.cache/mosaic.
 std::filesystem::path user_cache_folder();
+// $XDG_STATE_HOME/mosaic or ~/.local/state/mosaic.
+std::filesystem::path user_state_folder();
 
 }  // namespace mosaic::app

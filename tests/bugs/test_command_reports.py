@@ -92,7 +92,8 @@ def test_a_page_that_is_put_back_is_published_or_named_as_skipped(site):
     pages = [picture(number) for number in range(3)]
     for version in (pages, pages[:2], pages):
         album = save("albums/album.tif", *version)
-        sync = peer.must("publish", "albums", "--replace")
+        sync = peer.run("publish", "albums", "--replace")
+        assert sync.returncode == (version != pages)
     assert other.listings_of(album, "--page", 3) or "skipped" in sync.stdout + sync.stderr
 
 

@@ -5,6 +5,7 @@ import random
 from pathlib import Path
 
 import pytest
+from end_to_end.advice import NO, YES, settle
 from PIL import Image, ImageDraw, ImageFont
 
 from mosaic_client import Client, MosaicError
@@ -12,6 +13,12 @@ from mosaic_client import Client, MosaicError
 from .marks import require
 from .peers import finish
 from .pictures import colour, picture, rescan, save
+from .syncs import (
+    cache,  # noqa: F401
+    listed,
+    sync,
+)
+from .test_lookalikes import form_with_three_entries
 
 
 def texts_of(listings):
@@ -150,3 +157,28 @@ def test_namesakes_with_a_rare_ending_do_not_replace_each_other(site):
     peer.must("publish", "box1", "box2", "--name-prefix", "archive/")
     peer.run("publish", "box1", "box2", "--name-prefix", "archive/", "--replace")
     assert all(map(peer.listings_of, files))
+
+
+@pytest.mark.parametrize("answer", [YES, NO])
+@pytest.mark.parametrize("has_small_copy", [True, False], ids=["bug", "control"])
+def test_the_advice_of_a_refusal_spares_the_listing_of_a_file_that_has_not_changed(site, has_small_copy, answer):
+    peer, *_ = site.found(3)
+    save("scans/cover.jpg", picture(1)), save("scans/wave.jpg", picture(1))
+    save("scans/small.jpg", picture(1 if has_small_copy else 3).resize((400, 300)))
+    sync(peer, "scans", "--title", "Wave")
+    sync(peer, "scans/cover.jpg", "--title", "Cover")
+    save("scans/cover.jpg", picture(2))
+    settle(peer, {"scans/cover.jpg": answer}, "scans", "--replace")
+    sync(peer, "scans", "--replace")
+    assert ("wave.jpg", "Wave") in listed(peer)
+
+
+@pytest.mark.parametrize("count", [14, 0], ids=["bug", "control"])
+def test_a_form_may_be_corrected_in_place_beside_others_of_its_series(site, count):
+    peer, *_ = site.found(3)
+    for number in {*range(count), 9}:
+        save(f"scans/{number:02}.png", form_with_three_entries(number))
+    sync(peer, "scans", "--title", "Slip")
+    save("scans/09.png", form_with_three_entries(109))
+    sync(peer, "scans", "--replace")
+    assert [one for one in listed(peer) if one[0] == "09.png"] == [("09.png", "Slip")]

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from .marks import open_bug
 from .pictures import detailed, encoded, rescan, save
 
 UNCROPPED = detailed(1, (800, 600))
@@ -77,7 +76,6 @@ def behind_two_pages():
     return tiff_with("sized", save("two.tif", CROPPED, detailed(2)).read_bytes())
 
 
-@open_bug("tiff-with-an-exif-thumbnail")
 def test_a_picture_whose_thumbnail_was_a_page_can_be_retouched(site):
     peer = site.found(3)[0]
     published_as_two_pages(peer)

@@ -1,5 +1,6 @@
 """Texts, withdrawals and removals follow a picture, wherever its file goes and whatever fails on the way."""
 
+import json
 import os
 import random
 import shutil
@@ -7,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import pytest
+from advice import NO, UNANSWERED, YES, follow, in_doubt, settle
 from proxy import proxying
 from test_syncs import client, has_thumbnail, peer, scan, sync, titles  # noqa: F401
 
@@ -64,6 +66,7 @@ def test_a_picture_that_moves_back_to_a_leftover_name_brings_its_edit(peer, clie
 def test_a_rescan_takes_the_texts_of_an_earlier_scan_that_was_set_aside(peer, scan):
     sync(peer, Path(scan("scans/a.tif", 1)).parent, "--title", "Wave")
     scan("scans/a-old.tif", 1), scan("scans/a.tif", 1.1)
+    settle(peer, {"scans/a.tif": YES}, "scans", "--replace")
     peer.run("publish", "scans", "--replace")
     assert listed(peer) == [("a-old.tif", "Wave"), ("a.tif", "Wave")]
 
@@ -73,7 +76,7 @@ def test_a_sync_does_not_take_the_last_listing_of_a_picture_that_it_skips(peer, 
     *_, last = ids_by_file(peer, "scans").values()
     peer.run("remove", "--name", "2.tif")
     Path("scans/2.tif").rename("scans/3.tif"), scan("scans/1.tif", 4)
-    assert f"keeps {last}" in peer.run("publish", "scans", "--replace").stdout
+    assert [one["id"] for one in in_doubt(peer, "scans", "--replace")["scans/1.tif"]["keeps"]] == [last]
     assert last in titles(peer)
 
 
@@ -93,7 +96,9 @@ def test_the_rescan_of_a_removed_picture_stays_removed_in_a_renumbered_folder(pe
     peer.run("remove", ids_by_file(peer, "scans")["scans/2.tif"])
     for pictures in ([4, 1, 2, 3], [4, 1, 2.1, 3], [4, 1, 3, 5, 2.1]):
         number(scan, *pictures)
-        files = peer.ask("publish", "scans", *options)["files"]
+        done = peer.run("publish", "scans", *options, "--json", check=False)
+        assert done.returncode == (2.1 in pictures)
+        files = json.loads(done.stdout)["files"]
         assert files[[int(picture) for picture in pictures].index(2)]["id"] not in titles(peer)
 
 
@@ -102,17 +107,17 @@ def test_a_removed_page_stays_removed_wherever_the_rescan_has_it(peer, scan, pag
     scan("albums/a.tif", 1, 2, 3)
     peer.run("remove", sync(peer, "albums")["page_ids"][1])
     scan("albums/a.tif", *pages)
-    ids = dict(zip(pages, sync(peer, "albums", "--replace")["page_ids"], strict=True))
-    sync(peer, "albums", "--replace")
+    for _ in range(2):
+        is_clear = len(pages) == 3
+        album = sync(peer, "albums", "--replace") if is_clear else in_doubt(peer, "albums", "--replace")["albums/a.tif"]
+    if 4 in pages:
+        follow(peer, album, NO)
+        sync(peer, "albums", "--replace")
+    ids = dict(zip(pages, album["page_ids"], strict=True))
     assert ids.keys() & {1.1, 3.1} == {page for page, image_id in ids.items() if image_id in titles(peer)}
 
 
-UNKNOWABLE = pytest.mark.xfail(
-    reason="journal/bugs/removed-file-changed-and-moved.md", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("how", ["file", "folder", pytest.param("new file", marks=UNKNOWABLE)])
+@pytest.mark.parametrize("how", ["file", "folder", "new file"])
 def test_a_removed_file_stays_removed_when_it_is_both_changed_and_moved(peer, scan, how):
     scan("scans/1950/a.tif", 1)
     peer.run("remove", sync(peer, "scans")["id"])
@@ -124,6 +129,9 @@ def test_a_removed_file_stays_removed_when_it_is_both_changed_and_moved(peer, sc
     else:
         shutil.rmtree("scans/1950")
         scan("scans/b.tif", 1.1)
+    (failed,) = in_doubt(peer, "scans").values()
+    assert listed(peer) == []
+    follow(peer, failed, NO)
     assert sync(peer, "scans")["status"] == "skipped"
 
 
@@ -133,7 +141,7 @@ def test_a_file_that_is_given_alone_keeps_the_name_that_its_folder_gave_it(peer,
     options = ["--name-prefix", prefix, "--replace"]
     peer.run("publish", "scans", *options)
     scan("scans/box/1.tif", 1, 2)
-    assert "give it alone" in peer.run("publish", "scans", *options).stdout
+    settle(peer, {"scans/box/1.tif": UNANSWERED}, "scans", *options)
     peer.run("publish", "scans/box/1.tif", *options)
     assert [name for name, _ in listed(peer)] == [f"{prefix}1.tif", *[f"{prefix}box/1.tif"] * 2]
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from advice import YES, settle
 from test_moved_pictures import SEEDS, Collection, Work
 from test_syncs import client, has_thumbnail, peer, scan  # noqa: F401
 
@@ -35,7 +36,7 @@ class Muddle:
         self.works = [Document(picture, has_cover=has_covers) for picture in range(1, 5)]
         self.prefix = "x/"
         self.arguments = ["publish", "scans", "--name-prefix", self.prefix]
-        self.story = []
+        self.story, self.lent = [], set()
         self.lay_out()
         self.sync(may_refuse=False)
         for work in self.works:
@@ -114,7 +115,12 @@ class Muddle:
         lent = Path(f"album-{len(self.story)}/lent-{len(self.story)}.tif")
         lent.parent.mkdir()
         make(Path(self.file_of(work)).absolute(), lent)
-        self.peer.run("publish", self.chance.choice([lent, lent.parent]), "--no-thumbnails", "--title", "Lent")
+        arguments = self.chance.choice([lent, lent.parent]), "--no-thumbnails", "--title", "Lent"
+        if arguments[0] != lent and work.ids[-1] in self.lent:
+            settle(self.peer, {str(lent): YES}, *arguments)
+        else:
+            self.peer.run("publish", *arguments)
+        self.lent.add(work.ids[-1])
         self.peer.run("remove", "--name", lent.name)
         assert (self.listings(), has_thumbnail(self.peer, work.ids[-1])) == before, str(self.story)
 

@@ -8,6 +8,7 @@ import zlib
 
 import numpy as np
 import pytest
+from advice import YES, in_doubt, settle
 from proxy import before_first_write, proxying
 from test_picture_files import tiff, tiles
 
@@ -59,13 +60,16 @@ def through(url, peer, *arguments):
     return json.loads(mosaic(*arguments, "--peer", url, "--json", token=peer.token).stdout)["files"][0]
 
 
-def test_replace_after_a_plain_sync_takes_over_the_texts_and_the_withdrawal(peer, scan):
+@pytest.mark.parametrize("picture", [1.1, 2])
+def test_replace_after_a_plain_sync_takes_over_the_texts_and_the_withdrawal(peer, scan, picture):
     scan("scans/a.tif", 1)
     sync(peer, "scans", "--title", "Wave", "--no-thumbnails")
-    scan("scans/a.tif", 2)
+    scan("scans/a.tif", picture)
     new = sync(peer, "scans")["id"]
     assert not has_thumbnail(peer, new)
-    assert sync(peer, "scans", "--replace", "--dry-run")["title"] == "Wave"
+    assert sync(peer, "scans/a.tif" if picture == 2 else "scans", "--replace", "--dry-run")["title"] == "Wave"
+    if picture == 2:
+        settle(peer, {"scans/a.tif": YES}, "scans", "--replace")
     sync(peer, "scans", "--replace")
     assert titles(peer) == {new: "Wave"}
     assert not has_thumbnail(peer, new)
@@ -84,7 +88,7 @@ def test_a_namesake_that_is_published_meanwhile_stays(peer, scan):
 def test_an_edit_during_a_replacement_is_taken_over(peer, client, scan):
     scan("scans/a.tif", 1)
     old = sync(peer, "scans", "--title", "Old")["id"]
-    scan("scans/a.tif", 2)
+    scan("scans/a.tif", 1.1)
     with proxying(before_first_write(peer, lambda: client.edit(old, name="a.tif", title="Edited"))) as url:
         new = through(url, peer, "publish", "scans", "--replace")["id"]
     assert titles(peer) == {new: "Edited"}
@@ -127,6 +131,7 @@ def test_rescanned_pages_keep_their_own_texts(peer, client, scan, synced_first):
     scan("albums/a.tif", 1, 3.1, 2.1, 5)
     if synced_first:
         sync(peer, "albums")
+    settle(peer, {"albums/a.tif": YES}, "albums", "--replace")
     ids = sync(peer, "albums", "--replace")["page_ids"]
     assert titles(peer) == dict(zip(ids, ["Plate 1", "Plate 3", "Plate 2", "Plate 4"], strict=True))
     assert [has_thumbnail(peer, image_id) for image_id in ids] == [True, False, True, True]
@@ -137,7 +142,7 @@ def test_a_page_whose_texts_would_be_lost_is_kept(peer, client, scan):
     second = sync(peer, "albums")["page_ids"][1]
     client.edit(second, name="a.tif", title="Plate 2")
     scan("albums/a.tif", 1, 3, 4)
-    assert [listing["id"] for listing in sync(peer, "albums", "--replace")["keeps"]] == [second]
+    assert [listing["id"] for listing in in_doubt(peer, "albums", "--replace")["albums/a.tif"]["keeps"]] == [second]
     assert titles(peer)[second] == "Plate 2"
 
 
@@ -146,14 +151,14 @@ def test_a_shorter_document_loses_pages_only_if_it_is_given_alone(peer, scan):
     ids = sync(peer, "albums")["page_ids"]
     for pages in ([1], [1, 2]):
         scan("albums/a.tif", *pages)
-        assert "fewer pages" in peer.run("publish", "albums", "--replace").stdout
+        assert "fewer pages" in in_doubt(peer, "albums", "--replace")["albums/a.tif"]["message"]
         assert titles(peer).keys() == set(ids)
     assert sync(peer, "albums/a.tif", "--replace")["replaced"] == 1
 
     scan("albums/a.tif", 1, 2, 3)
-    for status in ("published", "unchanged"):
+    for _ in range(2):
         result = sync(peer, "albums", "--replace")
-        assert (result["status"], result["skipped_page_ids"]) == (status, [ids[2]])
+        assert (result["status"], result["skipped_page_ids"]) == ("unchanged", [ids[2]])
     assert "skipped: " in peer.run("publish", "albums").stdout
 
 
@@ -298,6 +303,8 @@ def test_renumbered_files_are_not_taken_for_removed_ones(peer, client, scan, tmp
     if not at_once:
         peer.run("publish", "scans", "--replace")
     scan("scans/3.tif", 2)
+    if not at_once:
+        settle(peer, {"scans/3.tif": YES}, "scans", "--replace")
     peer.run("publish", "scans", "--replace", "--jobs", 1)
     assert titles(peer).keys() == {first, second}
     assert not has_thumbnail(peer, second)
@@ -313,12 +320,9 @@ def test_a_picture_that_replaces_bare_descriptors_has_a_thumbnail(peer, client, 
     assert has_thumbnail(peer, sync(peer, scan("a.tif", 1), "--name", "work", "--replace")["id"])
 
 
-def test_an_earlier_versions_cache_still_tells_a_rescan_from_a_namesake(peer, scan, tmp_path):
+def test_a_rescan_is_told_from_a_namesake_without_the_cache(peer, scan, tmp_path):
     sync(peer, scan("a.tif", 1))
-    (cache,) = (tmp_path / "cache/mosaic").iterdir()
-    cache.rename(cache.with_name("published-files-2"))
-    assert sync(peer, "a.tif")["status"] == "published"
-    cache.unlink()
+    shutil.rmtree(tmp_path / "cache")
     assert sync(peer, scan("a.tif", 2), "--replace")["replaced"] == 1
 
 

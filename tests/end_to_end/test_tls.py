@@ -35,7 +35,7 @@ def proxy(network, tmp_path):
             self.end_headers()
             self.wfile.write(text)
 
-        do_GET = do_POST = do_DELETE = forward
+        do_GET = do_POST = do_PUT = do_DELETE = forward
 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")

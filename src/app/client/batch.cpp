@@ -1,22 +1,13 @@
 #include "app/client/batch.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
-#include <algorithm>
-#include <atomic>
-#include <mutex>
-#include <numeric>
 #include <set>
-#include <thread>
 
 #include "app/client/output.h"
 
 namespace mosaic::app::client {
 namespace {
-
-// Each takes up to 100 MB.
-constexpr unsigned kMostExtractors = 16;
 
 Json rejection(const InputFile& file, const Rejected& rejected) {
   return {{"file", as_utf8(file.path.string())},
@@ -41,25 +32,24 @@ Json result_of(const Batch::Work& work, BatchWorker& worker, const InputFile& fi
   }
 }
 
-// Rewrites the terminal's last line.
-void show_progress(const std::string& line) {
-  if (isatty(STDERR_FILENO) != 0) {
-    fmt::print(stderr, "\r\033[K{}", line);
-  }
-}
-
 }  // namespace
 
 void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& work) {
-  // One more than the cores, since an extractor also waits for its file.
-  ExtractorPool extractors(std::min(std::thread::hardware_concurrency() + 1, kMostExtractors));
+  Workers workers(options_, jobs);
+  run(files, workers, {{.work = work}});
+}
+
+void Batch::run(std::span<const InputFile> files, Workers& workers, const std::vector<Pass>& passes) {
   std::vector<Json> results(files.size());
-  std::vector<size_t> positions(files.size());
-  std::iota(positions.begin(), positions.end(), 0);
-  while (!positions.empty() && !stopped_by_) {
-    run_pass(positions, jobs, extractors, results,
-             [&](BatchWorker& worker, size_t position) { return result_of(work, worker, files[position], position); });
-    std::erase_if(positions, [&](size_t position) { return !results[position].is_null(); });
+  try {
+    for (const Pass& pass : passes) {
+      if (pass.prepare && !files.empty()) {
+        pass.prepare();
+      }
+      run_pass(files, workers, pass.work, results);
+    }
+  } catch (const std::exception&) {
+    stopped_by_ = std::current_exception();
   }
   for (Json& result : results) {
     if (!result.is_null()) {
@@ -68,50 +58,30 @@ void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& wor
   }
 }
 
-void Batch::run_pass(std::span<const size_t> positions, unsigned jobs, ExtractorPool& extractors,
-                     std::span<Json> results, const Work& work) {
-  const auto began = SteadyClock::now();
-  std::atomic<size_t> next = 0;
-  PeerClient::Progress progress = began;
-  std::mutex mutex;
+void Batch::run_pass(std::span<const InputFile> files, Workers& workers, const Work& work, std::span<Json> results) {
+  std::vector<size_t> positions;
+  for (size_t position = 0; position < files.size(); ++position) {
+    if (results[position].is_null()) {
+      positions.push_back(position);
+    }
+  }
   std::set<size_t> waiting;
   size_t reported = 0;
-
-  const auto report_in_order = [&](size_t turn, Json result) {
-    const std::lock_guard lock(mutex);
-    progress = SteadyClock::now();
-    results[positions[turn]] = std::move(result);
-    waiting.insert(turn);
-    show_progress("");
-    for (; waiting.erase(reported) > 0; ++reported) {
+  const auto take_turn = [&](BatchWorker& worker, size_t turn) {
+    results[positions[turn]] = result_of(work, worker, files[positions[turn]], positions[turn]);
+  };
+  const auto report_in_order = [&](size_t turn) {
+    for (waiting.insert(turn); waiting.erase(reported) > 0; ++reported) {
       report(results[positions[reported]]);
     }
-    const size_t done = reported + waiting.size();
-    const double seconds_each = std::chrono::duration<double>(SteadyClock::now() - began).count() / done;
-    show_progress(fmt::format("{} of {}, about {:.0f} s to go", done, positions.size(),
-                              seconds_each * (positions.size() - done)));
   };
-  const auto take_files = [&] {
-    try {
-      BatchWorker worker{.peer = PeerClient(options_, &progress), .extractors = extractors};
-      for (size_t turn = next++; turn < positions.size(); turn = next++) {
-        report_in_order(turn, work(worker, positions[turn]));
-      }
-    } catch (const std::exception&) {
-      next = positions.size();
-      const std::lock_guard lock(mutex);
-      stopped_by_ = std::current_exception();
+  try {
+    workers.for_each(positions.size(), take_turn, report_in_order);
+  } catch (const std::exception&) {
+    for (const size_t turn : waiting) {
+      report(results[positions[turn]]);
     }
-  };
-
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min<size_t>(jobs, positions.size())) {
-    threads.emplace_back(take_files);
-  }
-  threads.clear();
-  show_progress("");
-  for (const size_t turn : waiting) {
-    report(results[positions[turn]]);
+    throw;
   }
 }
 

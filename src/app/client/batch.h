@@ -8,15 +8,9 @@
 #include <vector>
 
 #include "app/client/input_files.h"
-#include "app/client/peer_client.h"
+#include "app/client/workers.h"
 
 namespace mosaic::app::client {
-
-// What each thread works with.
-struct BatchWorker {
-  PeerClient peer;
-  ExtractorPool& extractors;
-};
 
 inline bool is_ignored(const InputFile& file, const Rejected& rejected) {
   return file.optional && rejected.code == "unsupported_type";
@@ -27,16 +21,22 @@ inline bool is_ignored(const InputFile& file, const Rejected& rejected) {
 // "keeps", and is described like a good one.
 class Batch {
  public:
-  // Returns the file's result, without "file". It runs on any thread. After null, it is called again in the next pass,
-  // which begins when all files have had this one.
+  // Returns the file's result, without "file", or null if that is for a later pass. It runs on any thread.
   using Work = std::function<Json(BatchWorker&, size_t position)>;
   using Describe = std::function<std::string(const Json& result)>;
+
+  struct Pass {
+    // Runs once, before the work.
+    std::function<void()> prepare;
+    Work work;
+  };
 
   // Unless JSON is wanted, prints what `describe` makes of each good result as it comes.
   Batch(const PeerOptions& options, Describe describe) : options_(options), describe_(std::move(describe)) {}
 
   // If `work` throws anything but Rejected, no more files are begun, and `finish` reports it.
   void run(std::span<const InputFile> files, unsigned jobs, const Work& work);
+  void run(std::span<const InputFile> files, Workers& workers, const std::vector<Pass>& passes);
   void add(Json result);
   void add_rejection(const InputFile& file, const Rejected& rejected);
 
@@ -46,8 +46,7 @@ class Batch {
   bool finish() const;
 
  private:
-  void run_pass(std::span<const size_t> positions, unsigned jobs, ExtractorPool& extractors, std::span<Json> results,
-                const Work& work);
+  void run_pass(std::span<const InputFile> files, Workers& workers, const Work& work, std::span<Json> results);
   void report(const Json& result);
 
   const PeerOptions& options_;

@@ -45,6 +45,8 @@ class Commands {
         ->required();
     command.add_option("--name", options.label.name, "For one file (default: its name, or its path below the folder)");
     command.add_option("--name-prefix", options.name_prefix, "Put before every name, as in prints/");
+    command.add_option("--folder", options.folder, "Publish the given files as a sync of this folder would")
+        ->check(CLI::ExistingDirectory);
     // CLI11 would take an empty text for none.
     const auto add_text = [&](const char* name, std::optional<std::string>& text, const char* help) {
       command.add_option_function<std::string>(name, [&text](const std::string& given) { text = given; }, help);
@@ -94,6 +96,8 @@ class Commands {
                             [](const Arguments& given) { exit_unless(remove_images(given.peer, given.remove)); });
     command.add_option("ID_OR_PATH", options.targets, "An id, a file, a folder, or the name of a file that is gone");
     command.add_option("--name", options.names, "A listing's name, as `mosaic list` shows it");
+    command.add_option("--under", options.under, "Take only this name from the images")->type_name("NAME");
+    command.add_flag("--keep-out", options.keep_out, "Succeed even if it is not listed; later syncs skip it");
     add_jobs(command, options.jobs);
   }
 

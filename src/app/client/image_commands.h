@@ -20,6 +20,8 @@ struct PublishOptions {
   // For every file, where the manifest says nothing.
   LabelChange label;
   std::string name_prefix;
+  // The one whose sync the files that are given singly belong to.
+  std::filesystem::path folder;
   std::filesystem::path manifest;
   std::string manifest_encoding = "UTF-8";
   bool is_only_encoding = false;
@@ -48,6 +50,10 @@ struct RemoveOptions {
   // Ids, paths, or the names of files that are gone.
   std::vector<std::filesystem::path> targets;
   std::vector<std::string> names;
+  // The targets lose only their listings of this name.
+  std::optional<std::string> under;
+  // A target that has no listing is no failure.
+  bool keep_out = false;
   unsigned jobs = kWritesAtATime;
 };
 

@@ -1,14 +1,18 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "app/client/image_commands.h"
 #include "app/client/output.h"
-#include "app/client/published_files.h"
+#include "app/client/sync/advice.h"
+#include "app/client/sync/file_reader.h"
+#include "app/client/sync/looks.h"
+#include "app/client/sync/places.h"
+#include "app/client/sync/removal_plan.h"
+#include "app/client/sync/survey.h"
 #include "app/shell_word.h"
 
 namespace mosaic::app::client {
@@ -39,7 +43,7 @@ std::string describe(const Json& result) {
 
 // `listed` is how many listings it is known to be for. A try that was repeated may have removed them uncounted.
 Json remove_at(PeerClient& peer, const std::string& target, size_t listed) {
-  Json result = peer.call({.method = "DELETE", .target = target}, "removed");
+  Json result = peer.save({.method = "DELETE", .target = target});
   if (peer.was_repeated()) {
     result["removed"] = std::max(result.at("removed").get<size_t>(), listed);
     result["at_least"] = true;
@@ -70,142 +74,40 @@ NamesOfImages read_names(PeerClient& peer, const std::set<search::ImageId>& ids)
   return images;
 }
 
-Json remove_all(PeerClient& peer, const NamesOfImages& images) {
+Json remove_all(PeerClient& peer, const NamesOfImages& images, const std::optional<std::string>& under) {
   Json result = nothing_removed();
   for (const auto& [id, names] : images) {
     // It is sent even if nothing is listed, to end any publish that is still under way.
-    add_to(result, remove_at(peer, "/v1/images/" + id.text(), names.size()));
+    add_to(result, remove_at(peer, with_parameters("/v1/images/" + id.text(), {{"name", under}}),
+                             under ? names.count(*under) : names.size()));
   }
   return result;
 }
 
-// An image that has been published from another path since is that file's.
-bool is_earlier_scan(const std::string& id, const InputFile& file, const PublishedFiles& published) {
-  const PublishedFiles::State* here = published.state_with_or_after(file.path, id);
-  if (const PublishedFiles::State* moved = published.last_state_of_moved(file.path);
-      here == nullptr && moved != nullptr && std::ranges::count(moved->ids, id, &search::ImageId::text) > 0) {
-    here = moved;
-  }
-  const PublishedFiles::State* latest = published.latest_state_with(id);
-  return here != nullptr && (latest == nullptr || latest->order <= here->order) &&
-         !published.went_elsewhere_before_upgrade(file.path, id);
-}
-
-// The name under which the file was last published, where an image other than its `own` keeps it. Earlier names do not
-// count, since one path may serve for many works in turn.
-std::set<std::string> last_names_of(PeerClient& peer, const InputFile& file, const std::set<search::ImageId>& own,
-                                    const PublishedFiles& published) {
-  std::set<search::ImageId> ids = published.images_once_at(file.path);
-  if (const PublishedFiles::State* moved = published.last_state_of_moved(file.path)) {
-    ids.insert(moved->ids.begin(), moved->ids.end());
-  }
-  std::erase_if(ids, [&](search::ImageId id) { return own.contains(id); });
-  const PublishedFiles::State* last = published.last_state(file.path);
-  std::set<std::string> last_names;
-  for (const auto& [id, names] : read_names(peer, ids)) {
-    for (const std::string& name : names) {
-      const PublishedFiles::State* named = published.state_named(file.path, name);
-      if ((named != nullptr && last != nullptr && named->order >= last->order) ||
-          published.was_last_named(file.path, name)) {
-        last_names.insert(name);
-      }
-    }
-  }
-  return last_names;
-}
-
-bool has_changed(const InputFile& file, const std::set<search::ImageId>& own, const PublishedFiles& published) {
-  const PublishedFiles::State* last = published.last_state(file.path);
-  last = last != nullptr ? last : published.last_state_of_moved(file.path);
-  return last == nullptr || !std::ranges::all_of(last->ids, [&](search::ImageId id) { return own.contains(id); });
-}
-
-// What those files that have moved held when they were last published.
-std::set<search::ImageId> images_of_renamed(std::span<const InputFile> files, const PublishedFiles& published) {
-  std::set<search::ImageId> images;
-  for (const InputFile& file : files) {
-    if (const PublishedFiles::State* last = published.last_state_of_moved(file.path);
-        last != nullptr && published.has_moved(file.path)) {
-      images.insert(last->ids.begin(), last->ids.end());
-    }
-  }
-  return images;
-}
-
-// A removal by id takes the image's other names, which a twin may have. One by name takes the name's other images.
-std::string advice_to_end_only(PeerClient& peer, const std::string& id, const std::string& name) {
-  if (peer.own_record(id).at("listings").size() <= 1) {
-    return fmt::format("If it should go, run `mosaic remove {}`", id);
-  }
-  const char* others = "It has other names too, which other files may need";
-  if (peer.listings_named_like(name).size() <= 1) {
-    return fmt::format("{}. If this one should go, run `mosaic remove --name={}`", others, shell_word(name));
-  }
-  return fmt::format("{}, and other images have this one. If it should go, remove that listing on the web page",
-                     others);
-}
-
-// A file that has changed cannot be told from another that took the path of a picture which has moved out. Images in
-// `renamed` are for the files that they have gone to.
-void require_nothing_left_by(PeerClient& peer, const InputFile& file, const std::set<std::string>& last_names,
-                             const std::set<search::ImageId>& renamed, const PublishedFiles& published) {
-  for (const std::string& name : last_names) {
-    for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
-      const std::string id = listing["id"];
-      const bool is_for_another =
-          renamed.contains(*search::ImageId::parse(id)) && !published.was_last_named(file.path, name);
-      if (!is_for_another && is_earlier_scan(id, file, published)) {
-        throw Rejected(
-            "bad_request",
-            fmt::format("it has changed since it was published, so {} stays as \"{}\". That may be its earlier scan, "
-                        "or a picture that has moved out. {}",
-                        id, name, advice_to_end_only(peer, id, name)));
-      }
-    }
-  }
-}
-
-// The images that were last published from the file's path are its earlier scans. They go with their folder, from the
-// `names` and from those that the file had before. One file alone may only be a bad scan.
-void remove_earlier_scans(PeerClient& peer, const InputFile& file, const std::set<search::ImageId>& own,
-                          const std::set<std::string>& names, const PublishedFiles* of_folder, Json& result,
-                          const std::function<void(const std::string& id)>& announce) {
-  const auto take = [&](const std::string& id, const std::string& name) {
-    announce(id);
-    add_to(result, remove_at(peer, with_parameters("/v1/images/" + id, {{"name", name}}), 1));
-  };
+size_t count_namesakes(PeerClient& peer, const std::set<std::string>& names, const std::set<search::ImageId>& own) {
+  size_t count = 0;
   for (const std::string& name : names) {
     for (const Json& listing : name.empty() ? Json::array() : peer.listings(name)) {
-      const std::string id = listing["id"];
-      if (std::ranges::count(own, id, &search::ImageId::text) > 0) {
-        continue;
-      }
-      if (of_folder != nullptr && is_earlier_scan(id, file, *of_folder)) {
-        take(id, name);
-      } else {
-        result["others_of_this_name"] = result.value("others_of_this_name", 0) + 1;
-      }
+      count += std::ranges::count(own, listing["id"].get<std::string>(), &search::ImageId::text) == 0 ? 1 : 0;
     }
   }
-  if (of_folder == nullptr) {
-    return;
+  return count;
+}
+
+// The result for a name that only moves and replacements have ended, or null. Scripts tidy such names after a rename.
+Json result_for_old_name(PeerClient& peer, const std::string& name) {
+  sync::Survey survey;
+  survey.read_endings(peer, {.name = name});
+  const std::vector<sync::Entry> ended = survey.named(sync::tag_of(name));
+  if (ended.empty() || std::ranges::count(ended, sync::Ending::replaced, &sync::Entry::ending) < std::ssize(ended)) {
+    return nullptr;
   }
-  std::set<std::string> scans;
-  for (const std::string& name : names) {
-    for (const Json& listing : name.empty() ? Json::array() : peer.removed_listings(name)) {
-      if (const std::string id = listing["id"]; is_earlier_scan(id, file, *of_folder)) {
-        scans.insert(id);
-      }
-    }
+  Json result = nothing_removed();
+  for (const sync::Entry& entry : ended) {
+    const size_t listed = std::ranges::count_if(survey.of(entry.key.image), &sync::Entry::is_live);
+    add_to(result, {{"removed", 0}, {"other_listings", listed}});
   }
-  for (const std::string& id : scans) {
-    const Json record = peer.own_record(id);
-    for (const Json& listing : record.at("listings")) {
-      if (const std::string name = listing["name"]; of_folder->has_left(id, name)) {
-        take(id, name);
-      }
-    }
-  }
+  return result;
 }
 
 Rejected not_listed(const InputFile& file, size_t other_listings) {
@@ -243,7 +145,8 @@ Json remove_named(PeerClient& peer, const std::string& given, const std::string&
       }
     }
   }
-  if (!found) {
+  result = found ? result : result_for_old_name(peer, as_utf8(given));
+  if (result.is_null()) {
     throw Rejected("not_found", "nothing was removed: " + if_none + "; `mosaic list` shows your names");
   }
   return result;
@@ -255,24 +158,32 @@ struct PossibleIds {
   std::optional<Rejected> unread;
 };
 
-// Every id under which the file may be listed. `known` are those of its pages, or none.
-PossibleIds possible_ids(const InputFile& file, const std::vector<search::ImageId>& known, ExtractorPool& extractors) {
+// Every id under which the file may be listed.
+PossibleIds possible_ids(const InputFile& file, sync::FileReader& reader, ExtractorPool& extractors,
+                         sync::Looks& looks) {
   if (const auto given = id_in_place_of(file)) {
     return {.ids = {*given}};
   }
   PossibleIds possible;
-  for (const FormerId& former : former_ids_of(file, extractors)) {
+  sync::FileContents contents = reader.recall(file);
+  for (const FormerId& former : contents.former_ids ? *contents.former_ids : former_ids_of(file, extractors)) {
     possible.ids.insert(former.id);
   }
   try {
-    const std::vector<search::ImageId> ids = known.empty() ? ids_of(read_pages(file, extractors)) : known;
-    possible.ids.insert(ids.begin(), ids.end());
+    if (contents.pages.empty()) {
+      for (const vision::Features& page : reader.read(file, extractors, contents)) {
+        looks.add(search::ImageId::of(page.descriptors), sync::Look::of(page));
+      }
+    }
   } catch (const Rejected& rejected) {
     // A damaged file may have been published before its damage was noticed.
     if (possible.ids.empty() || rejected.code == "busy") {
       throw;
     }
     possible.unread = rejected;
+  }
+  for (const sync::FileContents::Page& page : contents.pages) {
+    possible.ids.insert(page.id);
   }
   return possible;
 }
@@ -293,50 +204,65 @@ void require_no_unread_pages(PeerClient& peer, const PossibleIds& possible) {
   }
 }
 
-// A bin or a snapshot also holds copies of pictures that are published from elsewhere, and files that cannot be read.
-bool is_published_from_system_folder(const InputFile& file, BatchWorker& worker) {
-  try {
-    for (const search::ImageId id : possible_ids(file, {}, worker.extractors).ids) {
-      const Json record = worker.peer.own_record(id.text());
-      for (const Json& listing : record.at("listings")) {
-        if (listing["name"].get<std::string>().find(file.system_folder + '/') != std::string::npos) {
-          return true;
+class Removal {
+ public:
+  Removal(const PeerOptions& peer, const RemoveOptions& options)
+      : options_(options),
+        files_(find_input_files(options.targets, SystemFolders::enter)),
+        first_name_(files_.size()),
+        given_(options.targets.begin(), options.targets.end()),
+        workers_(peer, options.jobs),
+        reader_(files_.size() > 1),
+        of_folders_(files_.size()),
+        results_(files_.size()) {
+    for (InputFile& file : files_) {
+      // What no version can read has not been published.
+      file.optional |= !given_.contains(file.path) && !has_image_ending(file.path);
+    }
+    for (const std::string& name : options.names) {
+      files_.push_back({.path = name});
+    }
+  }
+
+  // The pictures go first, so that a catalogue which cannot be read keeps none of them.
+  void run(Batch& batch) {
+    batch.run(files_, workers_,
+              {{nullptr, [&](BatchWorker& worker, size_t position) { return remove_target(worker, position); }},
+               {[&] { find_remains(); },
+                [&](BatchWorker& worker, size_t position) { return remove_remains(worker.peer, position); }}});
+  }
+
+ private:
+  struct Result {
+    Json counts;
+    // Another target has one of its images.
+    bool is_shared = false;
+    std::optional<Rejected> unread;
+  };
+
+  // A bin or a snapshot also holds copies of pictures that are published from elsewhere, and unreadable files.
+  bool is_published_from_system_folder(const InputFile& file, BatchWorker& worker) {
+    try {
+      for (const auto& [id, names] :
+           read_names(worker.peer, possible_ids(file, reader_, worker.extractors, looks_).ids)) {
+        for (const std::string& name : names) {
+          if (name.find(file.system_folder + '/') != std::string::npos) {
+            return true;
+          }
         }
       }
+    } catch (const Rejected& rejected) {
+      if (rejected.code == "busy") {
+        throw;
+      }
     }
-  } catch (const Rejected& rejected) {
-    if (rejected.code == "busy") {
-      throw;
-    }
-  }
-  return false;
-}
-
-}  // namespace
-
-bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
-  std::vector<InputFile> files = find_input_files(options.targets, SystemFolders::enter);
-  const size_t first_name = files.size();
-  for (const std::string& name : options.names) {
-    files.push_back({.path = name});
-  }
-  if (options.targets.empty() && options.names.empty()) {
-    throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
+    return false;
   }
 
-  // It takes seconds to load once it knows millions.
-  const bool is_one_target = first_name == 0 || (first_name == 1 && files.front().path == options.targets.front());
-  const auto published = !is_one_target ? std::make_optional<PublishedFiles>() : std::nullopt;
-  const auto renamed =
-      published ? images_of_renamed(std::span(files).first(first_name), *published) : std::set<search::ImageId>();
-  // Two files may hold one image. A second removal would find nothing, and seem to fail.
-  std::mutex mutex;
-  NamesOfImages begun;
-  std::set<std::string> taken_as_earlier;
-  Batch batch(peer, describe);
-  batch.run(files, options.jobs, [&](BatchWorker& worker, size_t position) {
-    const InputFile& file = files[position];
-    if (position >= first_name) {
+  // Returns null for a file of a folder, which may leave earlier scans.
+  Json remove_target(BatchWorker& worker, size_t position) {
+    const InputFile& file = files_[position];
+    if (position >= first_name_) {
       return remove_named(worker.peer, file.path, "you have no listing of that name");
     }
     if (!file.system_folder.empty() && !is_published_from_system_folder(file, worker)) {
@@ -345,57 +271,125 @@ bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
     if (std::error_code ignored; !id_in_place_of(file) && !std::filesystem::exists(file.path, ignored)) {
       return remove_named(worker.peer, file.path, "that is no id, no file, and no name of a listing of yours");
     }
-    const auto known =
-        published ? published->find(PublishedFiles::fingerprint(file.path)) : std::vector<search::ImageId>();
-    PossibleIds possible = possible_ids(file, known, worker.extractors);
+    const PossibleIds possible = possible_ids(file, reader_, worker.extractors, looks_);
     if (possible.unread) {
       require_no_unread_pages(worker.peer, possible);
     }
-    const std::set<search::ImageId>& ids = possible.ids;
-    NamesOfImages images = read_names(worker.peer, ids);
-    std::unique_lock lock(mutex);
-    const bool is_shared = std::erase_if(images, [&](const auto& image) { return !begun.insert(image).second; }) > 0;
+    Result& result = results_[position] = {.unread = possible.unread};
+    const std::set<std::string> names = remove_images(worker.peer, possible.ids, result);
+    if (options_.under || id_in_place_of(file)) {
+      return finish(position);
+    }
+    if (!given_.contains(file.path)) {
+      of_folders_[position] = {
+          .name = as_utf8(file.name), .place = sync::place_of(file.path), .listed_as = names, .images = possible.ids};
+      return nullptr;
+    }
+    // One file alone may only be a bad scan, so the others of its name stay.
+    return finish(position, count_namesakes(worker.peer, names, possible.ids));
+  }
+
+  // Returns the names that they had.
+  std::set<std::string> remove_images(PeerClient& peer, const std::set<search::ImageId>& ids, Result& result) {
+    NamesOfImages images = read_names(peer, ids);
     std::set<std::string> names;
-    for (const search::ImageId id : ids) {
-      names.insert(begun[id].begin(), begun[id].end());
+    {
+      const std::lock_guard lock(mutex_);
+      result.is_shared = std::erase_if(images, [&](const auto& image) { return !begun_.insert(image).second; }) > 0;
+      for (const search::ImageId id : ids) {
+        names.insert(begun_[id].begin(), begun_[id].end());
+      }
     }
-    lock.unlock();
-    Json result = remove_all(worker.peer, images);
-    const bool is_in_folder = published && std::ranges::count(options.targets, file.path) == 0;
-    const auto last_names = is_in_folder ? last_names_of(worker.peer, file, ids, *published) : std::set<std::string>();
-    const bool is_in_doubt = !last_names.empty() && has_changed(file, ids, *published);
-    if (!is_in_doubt) {
-      names.insert(last_names.begin(), last_names.end());
+    result.counts = remove_all(peer, images, options_.under);
+    return names;
+  }
+
+  void find_remains() {
+    if (std::ranges::all_of(of_folders_, [](const sync::RemovedFile& file) { return file.images.empty(); })) {
+      return;
     }
-    if (!id_in_place_of(file)) {
-      remove_earlier_scans(worker.peer, file, ids, names, is_in_folder ? &*published : nullptr, result,
-                           [&](const std::string& id) {
-                             const std::lock_guard guard(mutex);
-                             taken_as_earlier.insert(id);
-                           });
+    PeerClient peer(workers_.options());
+    survey_.read_catalogue(peer);
+    workers_.for_each(of_folders_.size(), [&](BatchWorker& worker, size_t position) {
+      for (const search::ImageId image : of_folders_[position].images) {
+        survey_.read_record(worker.peer, image);
+        looks_.fetch(worker.peer, image);
+      }
+    });
+    remains_ = sync::plan_removal(of_folders_, survey_.holdings(), looks_);
+  }
+
+  Json remove_remains(PeerClient& peer, size_t position) {
+    const sync::Remains& remains = remains_[position];
+    for (const sync::Key scan : remains.earlier_scans) {
+      const std::string name = survey_.at(scan).live->name;
+      add_to(results_[position].counts, remove_all(peer, {{scan.image, {name}}}, name));
     }
-    if (is_in_doubt) {
-      require_nothing_left_by(worker.peer, file, last_names, renamed, *published);
+    return remains.doubtful.empty() ? finish(position, remains.namesakes.size()) : failure_for(remains.doubtful);
+  }
+
+  Json failure_for(const std::set<sync::Key>& doubtful) const {
+    std::vector<std::string> sentences;
+    Json advice;
+    for (const sync::Key key : doubtful) {
+      const std::string name = survey_.at(key).live->name;
+      const std::string command = sync::command_to_remove(key.image, name, workers_.options());
+      sentences.push_back(
+          fmt::format("{} stays as \"{}\", and may be its earlier scan or another picture. If it should go, run `{}`",
+                      key.image.text(), name, command));
+      advice.push_back({{"if", key.image.text() + " should go"}, {"run", command}});
     }
-    if (result["removed"] != 0) {
-      return result;
+    return {{"status", "failed"},
+            {"error", "bad_request"},
+            {"message", fmt::format("{}", fmt::join(sentences, ". "))},
+            {"advice", advice}};
+  }
+
+  Json finish(size_t position, size_t namesakes = 0) {
+    Result& result = results_[position];
+    if (namesakes > 0) {
+      result.counts["others_of_this_name"] = namesakes;
     }
-    lock.lock();
-    if (is_shared ||
-        std::ranges::any_of(ids, [&](search::ImageId id) { return taken_as_earlier.contains(id.text()); })) {
+    if (result.counts["removed"] != 0 || (options_.keep_out && !result.unread)) {
+      return result.counts;
+    }
+    if (result.is_shared) {
       return Json{{"status", "duplicate"}};
     }
-    if (possible.unread) {
-      throw Rejected(possible.unread->code,
+    if (result.unread) {
+      throw Rejected(result.unread->code,
                      fmt::format("nothing was removed: {}. Remove it by --name, which takes every image of that name",
-                                 possible.unread->what()));
+                                 result.unread->what()));
     }
-    if (!id_in_place_of(file) &&
-        (published ? published->was_refused(file.path) : PublishedFiles().was_refused(file.path))) {
-      return result;
-    }
-    throw not_listed(file, result["other_listings"]);
-  });
+    throw options_.under ? Rejected("not_found", "nothing was removed: you have no such listing of this image")
+                         : not_listed(files_[position], result.counts["other_listings"]);
+  }
+
+  const RemoveOptions& options_;
+  // The targets' files, and then the names.
+  std::vector<InputFile> files_;
+  const size_t first_name_;
+  const std::set<std::filesystem::path> given_;
+  Workers workers_;
+  sync::FileReader reader_;
+  sync::Survey survey_;
+  sync::Looks looks_{workers_};
+  std::vector<sync::RemovedFile> of_folders_;
+  std::vector<Result> results_;
+  std::vector<sync::Remains> remains_;
+  std::mutex mutex_;
+  // Two files may hold one image. A second removal would find nothing, and seem to fail.
+  NamesOfImages begun_;
+};
+
+}  // namespace
+
+bool remove_images(const PeerOptions& peer, const RemoveOptions& options) {
+  if (options.targets.empty() && options.names.empty()) {
+    throw std::runtime_error("say what to remove: an id, a file, a folder or a --name");
+  }
+  Batch batch(peer, describe);
+  Removal(peer, options).run(batch);
   return batch.finish();
 }
 

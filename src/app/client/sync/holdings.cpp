@@ -1,0 +1,46 @@
+#include "app/client/sync/holdings.h"
+
+namespace mosaic::app::client::sync {
+
+const Entry& Holdings::at(Key key) const {
+  static const Entry kNothing;
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? kNothing : found->second;
+}
+
+Entries Holdings::named(NameTag name) const {
+  Entries found;
+  for (auto entry = entries_.lower_bound({name, {}}); entry != entries_.end() && entry->first.name == name; ++entry) {
+    found.push_back(&entry->second);
+  }
+  return found;
+}
+
+Entries Holdings::of(ImageId image) const {
+  Entries found;
+  for (auto pair = by_image_.lower_bound({image, {}}); pair != by_image_.end() && pair->first == image; ++pair) {
+    found.push_back(&at({pair->second, image}));
+  }
+  return found;
+}
+
+Entry& Holdings::edit(Key key) {
+  by_image_.emplace(key.image, key.name);
+  return entries_.try_emplace(key, Entry{.key = key}).first->second;
+}
+
+void Holdings::put(Key key, Listing listing) {
+  Entry& entry = edit(key);
+  entry.live = std::move(listing);
+  entry.ending = Ending::none;
+}
+
+void Holdings::end(Key key, Ending ending) {
+  Entry& entry = edit(key);
+  entry.live.reset();
+  entry.ending = ending;
+}
+
+void Holdings::note(Key key, const Note& note) { edit(key).note = note; }
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,113 @@
+// What the network holds for one publisher, as a plain value: its listings, their tombstones and the sync's notes.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "search/image_id.h"
+#include "search/records/layout.h"
+
+namespace mosaic::app::client::sync {
+
+using search::ImageId;
+// The network forgets the name of a listing that has ended, and keeps only its tag.
+using NameTag = search::layout::Tag;
+using search::layout::tag_of;
+
+// In the order of kLabelTexts.
+using Texts = std::array<std::string, 3>;
+
+// Stands for a machine, a folder on it, and the way in which its files get their names.
+enum class Collection : uint64_t {};
+// Stands for a machine and a file's path on it.
+enum class Place : uint64_t {};
+
+struct Key {
+  NameTag name{};
+  ImageId image;
+
+  auto operator<=>(const Key&) const = default;
+};
+
+struct Listing {
+  enum class State : uint8_t {
+    saved,
+    // The record has it, but the postings or the catalogue may not.
+    unfinished,
+    // Only the catalogue has it, so no search finds it.
+    lost,
+  };
+
+  std::string name;
+  Texts texts;
+  bool is_withdrawn = false;
+  State state = State::saved;
+
+  bool operator==(const Listing&) const = default;
+};
+
+// What the last sync of a listing knew of its file. It is saved before the listing, and outlasts it.
+struct Note {
+  Collection collection{};
+  Place place{};
+  uint64_t file_bytes = 0;
+  // The number of the run that first noted it.
+  uint64_t since = 0;
+  uint32_t pages = 0;
+  uint32_t features_version = 0;
+  bool is_withdrawn = false;
+  // A sync has begun to list its picture under another name, so this one may end.
+  bool is_moving = false;
+
+  bool operator==(const Note&) const = default;
+};
+
+enum class Ending : uint8_t {
+  none,
+  // By the user.
+  removed,
+  // By a replacement or a move.
+  replaced,
+};
+
+struct Entry {
+  Key key;
+  std::optional<Listing> live;
+  // None while it is live.
+  Ending ending = Ending::none;
+  std::optional<Note> note;
+
+  bool is_live() const { return live.has_value(); }
+  bool is_removed() const { return ending == Ending::removed; }
+  // If not, it has only a note, and the listing never followed.
+  bool was_listed() const { return live || ending != Ending::none; }
+  bool operator==(const Entry&) const = default;
+};
+
+// Pointers stay valid for as long as the holdings do.
+using Entries = std::vector<const Entry*>;
+
+class Holdings {
+ public:
+  const std::map<Key, Entry>& all() const { return entries_; }
+  // Without a listing, an ending or a note if nothing is known.
+  const Entry& at(Key key) const;
+  Entries named(NameTag name) const;
+  Entries of(ImageId image) const;
+
+  void put(Key key, Listing listing);
+  void end(Key key, Ending ending);
+  void note(Key key, const Note& note);
+
+ private:
+  Entry& edit(Key key);
+
+  std::map<Key, Entry> entries_;
+  std::set<std::pair<ImageId, NameTag>> by_image_;
+};
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,329 @@
+#include "app/client/sync/situation.h"
+#include "vision/extraction.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+using Kind = Doubt::Kind;
+
+std::vector<Texts> texts_of(const Entries& entries) {
+  std::set<Texts> texts;
+  for (const Entry* entry : entries) {
+    texts.insert(entry->live->texts);
+  }
+  return {texts.begin(), texts.end()};
+}
+
+// Nothing if they differ, or if there are none.
+std::optional<std::string> shared_text(const Entries& entries, size_t text) {
+  const auto agrees = [&](const Entry& entry) { return entry.live->texts[text] == entries.front()->live->texts[text]; };
+  return !entries.empty() && all(entries, agrees) ? std::optional(entries.front()->live->texts[text]) : std::nullopt;
+}
+
+class FileListing {
+ public:
+  FileListing(Situation& now, const File& file)
+      : now_(now), file_(file), name_(now.name_of(file)), earlier_(now.earlier_images(file)) {
+    for (const Page& page : file.pages) {
+      if (const Entry& entry = now.entry_of(file, page); entry.live) {
+        kept_.push_back(&entry);
+      }
+    }
+  }
+
+  std::vector<Write> plan() {
+    if (now_.run.replace) {
+      require_name_of_one_work();
+      require_sound_file();
+    }
+    std::optional<Doubt> doubt;
+    for (const Page& page : file_.pages) {
+      try {
+        if (now_.file_with({name_, page.id}) == &file_) {
+          list(page);
+        }
+      } catch (const Doubt& of_page) {
+        doubt = doubt.value_or(of_page);
+        if (doubt->kind == of_page.kind) {
+          doubt->pages.push_back(page.id);
+        }
+      }
+    }
+    if (doubt) {
+      throw Doubt(*doubt);
+    }
+    std::ranges::stable_partition(writes_, [](const Write& write) { return write.kind == Write::Kind::note; });
+    return writes_;
+  }
+
+ private:
+  bool is_ours(const Entry& entry) const { return Situation::is_ours(entry, file_); }
+  bool is_held(const Entry& entry) const { return now_.is_held(entry.key.image); }
+
+  void require_name_of_one_work() const {
+    if (file_.naming == Naming::name_column && !earlier_.empty()) {
+      throw Doubt{.kind = Kind::name_column};
+    }
+    const auto is_from_same_file = [&](const Entry& entry) {
+      return entry.note && earlier_.front()->note && entry.note->place == earlier_.front()->note->place;
+    };
+    if (file_.naming == Naming::listing_name_column && earlier_.size() > 1 && !all(earlier_, is_from_same_file)) {
+      throw Doubt{.kind = Kind::name_of_several};
+    }
+  }
+
+  uint64_t first_noted(ImageId image) const {
+    uint64_t first = now_.run.number;
+    for (const Entry* entry : now_.holdings.of(image)) {
+      first = entry->note ? std::min(first, entry->note->since) : first;
+    }
+    return first;
+  }
+
+  // Damage keeps a file's length, and makes no picture that was known before the sound one.
+  void require_sound_file() const {
+    for (const Entry* old : earlier_) {
+      const auto is_damaged = [&](const Page& page) {
+        return first_noted(page.id) > first_noted(old->key.image) &&
+               (file_.is_compressed || now_.likeness.compare(page.id, old->key.image).shares_features);
+      };
+      if (!now_.run.force && old->note && old->note->file_bytes == file_.bytes && !is_held(*old) &&
+          std::ranges::any_of(file_.pages, is_damaged)) {
+        throw Doubt{.kind = Kind::damaged, .other = old->key};
+      }
+    }
+  }
+
+  void list(const Page& page) {
+    const Key key{name_, page.id};
+    const Entry& own = now_.holdings.at(key);
+    const Entries entries = now_.entries_of(page);
+    const Entries sources = those(entries, [&](const Entry& entry) {
+      return &entry != &own && entry.live && (entry.key.name == name_ || (is_ours(entry) && now_.is_loose(entry)));
+    });
+    if (!own.live && !now_.run.is_vouched_for() && stays_out(page, entries, sources)) {
+      note_removal(page, entries);
+      return;
+    }
+    const bool is_settled = own.live && is_ours(own);
+    const Listing listing = listing_for(page, entries, is_settled ? moving(sources) : sources);
+    if (!own.live) {
+      require_same_document(listing, sources);
+    }
+    if (!is_settled) {
+      begin_moves(sources, listing);
+    }
+    note(key, note_for(own, listing.is_withdrawn));
+    if (own.live != listing || file_.must_be_sent) {
+      writes_.push_back({.kind = Write::Kind::put, .file = now_.place_of(file_), .key = key, .listing = listing});
+    }
+  }
+
+  // So that its rescans are known, though it was removed before any sync had noted it.
+  void note_removal(const Page& page, const Entries& entries) {
+    for (const Entry* removed : those(entries, &Entry::is_removed)) {
+      const Key key{name_, removed->key.image};
+      const bool is_noted = any(now_.holdings.of(key.image), [](const Entry& one) { return one.note.has_value(); });
+      if (!removed->note && (removed->key == key || !is_noted)) {
+        Note first = note_for(*removed, false);
+        first.features_version -= key.image == page.id ? 0 : 1;
+        note(key, first);
+      }
+    }
+  }
+
+  static Entries moving(const Entries& sources) {
+    return those(sources, [](const Entry& entry) { return entry.note && entry.note->is_moving; });
+  }
+
+  // `entries` are the page's own, and `sources` the listings that it may have moved from.
+  bool stays_out(const Page& page, const Entries& entries, const Entries& sources) {
+    const Entries removed = those(entries, &Entry::is_removed);
+    const auto has_this_name = [&](const Entry& entry) { return entry.key.name == name_ && entry.was_listed(); };
+    if (!sources.empty()) {
+      const auto has_no_file = [&](const Entry& entry) {
+        return is_ours(entry) && now_.file_with(entry.key) == nullptr;
+      };
+      if (any(removed, has_this_name) || any(removed, has_no_file)) {
+        throw Doubt{.kind = Kind::removed_twin, .other = sources.front()->key};
+      }
+      return false;
+    }
+    if (any(entries, &Entry::is_live)) {
+      if (!removed.empty() && !any(removed, [&](const Entry& one) { return is_ours(one) || has_this_name(one); })) {
+        throw Doubt{.kind = Kind::removed_elsewhere};
+      }
+      return !removed.empty();
+    }
+    const bool is_all_removed =
+        file_.former_id_of_all && kept_.empty() && now_.holdings.at({name_, *file_.former_id_of_all}).is_removed();
+    return !removed.empty() || any(entries, has_this_name) || is_all_removed || is_rescan_of_removed(page);
+  }
+
+  // A rescan has two signs, its name and its look.
+  bool is_rescan_of_removed(const Page& page) {
+    const bool continues = any(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
+    if (continues && file_.pages.size() == 1) {
+      return false;
+    }
+    const Entries named = those(now_.holdings.named(name_), [&](const Entry& entry) {
+      return entry.is_removed() && (is_ours(entry) || !entry.note);
+    });
+    const Entries alike = those(now_.lookalikes(file_, page), &Entry::is_removed);
+    if (!continues && any(named, [&](const Entry& entry) { return std::ranges::count(alike, &entry) > 0; })) {
+      return true;
+    }
+    // One that has no note has no look either, and may be what any page continues.
+    const Entries missing = those(named, [&](const Entry& one) { return !is_held(one) && !(continues && one.note); });
+    if (!alike.empty() || !missing.empty()) {
+      throw Doubt{.kind = Kind::like_removed, .other = (alike.empty() ? missing : alike).front()->key};
+    }
+    return false;
+  }
+
+  // Leaves out pages of other documents, so that a cover sheet follows its own.
+  Entries of_this_document(const Entries& entries) const {
+    const auto is_here = [&](const Entry& entry) {
+      return !entry.live || std::ranges::any_of(file_.pages, [&](const Page& one) { return one.is(entry.key.image); });
+    };
+    return those(entries, [&](const Entry& entry) {
+      return entry.key.name == name_ || (entry.note ? entry.note->pages : file_.pages.size()) == 1 ||
+             all(now_.holdings.named(entry.key.name), is_here);
+    });
+  }
+
+  // The listings whose texts the page has, which must therefore agree.
+  Entries donors_of(const Page& page, const Entries& copies, const Entries& sources) const {
+    const Entry& own = now_.entry_of(file_, page);
+    if (own.live && (is_ours(own) || now_.run.is_vouched_for())) {
+      return {&own};
+    }
+    Entries donors = of_this_document(sources);
+    if (donors.empty() && !sources.empty() && file_.pages.size() > 1) {
+      // Another document has taken this one's name, and with it the listing of the page that they share.
+      donors = those(of_this_document(copies), [&](const Entry& one) { return is_ours(one) && one.note->pages > 1; });
+    }
+    if (donors.empty()) {
+      donors = sources;
+    }
+    if (own.live) {
+      donors.push_back(&own);
+    }
+    return donors;
+  }
+
+  // The listings of a document that has gained this page and lost none.
+  Entries pages_joined_by(const Page& page) const {
+    const auto has_other_heir = [&](const Entry& entry) {
+      return !now_.is_like(file_, page, entry) && now_.has_page_like(file_, entry);
+    };
+    if (file_.pages.size() == 1 || !all(earlier_, has_other_heir)) {
+      return {};
+    }
+    Entries pages = earlier_;
+    std::ranges::copy(kept_, std::back_inserter(pages));
+    return pages;
+  }
+
+  Listing listing_for(const Page& page, const Entries& entries, const Entries& sources) {
+    const Entries copies = those(entries, &Entry::is_live);
+    const Entries donors = donors_of(page, copies, sources);
+    const Entries models = !donors.empty() ? donors : copies.empty() ? pages_joined_by(page) : of_this_document(copies);
+    Listing listing{.name = file_.name};
+    for (size_t text = 0; text < listing.texts.size(); ++text) {
+      const std::optional<std::string> chosen = file_.given[text] ? file_.given[text] : shared_text(models, text);
+      if (!chosen && !donors.empty()) {
+        throw Doubt{.kind = Kind::two_sets_of_texts, .choices = texts_of(donors)};
+      }
+      listing.texts[text] = chosen.value_or("");
+    }
+    const auto inherits_withdrawal = [&] {
+      return copies.empty() ? continues_withdrawn_image(page)
+                            : any(donors.empty() ? copies : donors, is_withdrawn) || any(moving(sources), is_withdrawn);
+    };
+    listing.is_withdrawn = now_.run.no_thumbnails || (!now_.run.restores_thumbnails() && inherits_withdrawal());
+    return listing;
+  }
+
+  // For a picture that is listed nowhere.
+  bool continues_withdrawn_image(const Page& page) {
+    const Entries scans = those(earlier_, [&](const Entry& entry) { return now_.is_like(file_, page, entry); });
+    const auto has_taken_it_along = [&](const Entry& old) {
+      return std::ranges::any_of(now_.holders_of(old.key.image), [&](const File* holder) {
+        const Entry& home = now_.holdings.at({now_.name_of(*holder), old.key.image});
+        return !home.live || is_withdrawn(home);
+      });
+    };
+    const auto leaves_it_to_the_name = [&](const Entry& old) {
+      return is_withdrawn(old) && (file_.pages.size() == 1 || !old.note) && !has_taken_it_along(old);
+    };
+    if (any(scans, is_withdrawn) || any(earlier_, leaves_it_to_the_name)) {
+      return true;
+    }
+    // The file's own earlier scan is a later word on it than any listing that has ended.
+    return any(now_.lookalikes(file_, page), [&](const Entry& entry) {
+      return entry.live ? is_withdrawn(entry) : scans.empty() && entry.note && entry.note->is_withdrawn;
+    });
+  }
+
+  // The pages that are listed already may be a cover sheet, with the texts of the document that had this name.
+  void require_same_document(const Listing& arrival, const Entries& sources) const {
+    const bool has_left = any(earlier_, [&](const Entry& old) { return now_.is_loose(old) && is_held(old); });
+    const bool has_come = any(sources, [&](const Entry& source) { return source.key.name != name_; });
+    const bool is_resumed = has_come && moving(sources).size() == sources.size();
+    const auto has_other_texts = [&](const Entry& page) {
+      return std::ranges::any_of(left_out(file_), [&](size_t text) {
+        return !page.live->texts[text].empty() && page.live->texts[text] != arrival.texts[text];
+      });
+    };
+    if ((has_left || has_come) && !is_resumed && any(kept_, has_other_texts)) {
+      throw Doubt{.kind = Kind::shared_page,
+                  .choices = {arrival.texts, those(kept_, has_other_texts).front()->live->texts}};
+    }
+  }
+
+  // Of twins with different texts, a file that is given alone stands for one at most.
+  void begin_moves(const Entries& sources, const Listing& listing) {
+    Entries left = those(sources, [&](const Entry& source) { return source.live->texts == listing.texts; });
+    if (left.empty() && (!now_.run.is_alone || texts_of(sources).size() == 1)) {
+      left = sources;
+    }
+    for (const Entry* source : left) {
+      if (source->key.name != name_) {
+        Note moving = *source->note;
+        moving.is_moving = true;
+        note(source->key, moving);
+      }
+    }
+  }
+
+  Note note_for(const Entry& own, bool is_withdrawn) const {
+    return {.collection = file_.collection,
+            .place = file_.place,
+            .file_bytes = file_.bytes,
+            .since = own.note ? own.note->since : now_.run.number,
+            .pages = static_cast<uint32_t>(file_.pages.size()),
+            .features_version = vision::kFeaturesVersion,
+            .is_withdrawn = is_withdrawn};
+  }
+
+  void note(Key key, const Note& note) {
+    if (now_.holdings.at(key).note != note) {
+      writes_.push_back({.kind = Write::Kind::note, .file = now_.place_of(file_), .key = key, .note = note});
+    }
+  }
+
+  Situation& now_;
+  const File& file_;
+  const NameTag name_;
+  const Entries earlier_;
+  // Its pages that are listed under its name already.
+  Entries kept_;
+  std::vector<Write> writes_;
+};
+
+}  // namespace
+
+std::vector<Write> list_file(Situation& now, const File& file) { return FileListing(now, file).plan(); }
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,33 @@
+#include "app/client/sync/places.h"
+
+#include <sys/utsname.h>
+
+#include "runtime/hash.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+namespace fs = std::filesystem;
+
+uint64_t hash_on_this_machine(const fs::path& path) {
+  utsname machine{};
+  uname(&machine);
+  return hash64(path.string(), hash64(machine.nodename));
+}
+
+}  // namespace
+
+fs::path resolved(const fs::path& folder) {
+  std::error_code ignored;
+  return fs::weakly_canonical(fs::absolute(folder), ignored);
+}
+
+fs::path resolved_file(const fs::path& file) { return resolved(fs::absolute(file).parent_path()) / file.filename(); }
+
+Place place_of(const fs::path& file) { return Place{hash_on_this_machine(resolved_file(file))}; }
+
+Collection collection_of(const fs::path& resolved_folder, std::string_view naming) {
+  return Collection{hash64(naming, hash_on_this_machine(resolved_folder))};
+}
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,19 @@
+// How notes tell which machine, folder and file a listing came from, without naming any.
+#pragma once
+
+#include <filesystem>
+
+#include "app/client/sync/holdings.h"
+
+namespace mosaic::app::client::sync {
+
+// Absolute, and without links.
+std::filesystem::path resolved(const std::filesystem::path& folder);
+// The resolved folder, and the file's own name even if it is a link.
+std::filesystem::path resolved_file(const std::filesystem::path& file);
+
+Place place_of(const std::filesystem::path& file);
+// `naming` tells apart the ways in which one folder's files get their names. It is empty if they keep their paths.
+Collection collection_of(const std::filesystem::path& resolved_folder, std::string_view naming);
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,232 @@
+#include "app/client/sync/selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "app/client/output.h"
+#include "app/client/sync/places.h"
+#include "app/http/text.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_folder(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_directory(path, ignored);
+}
+
+void note_unused_columns(const Manifest& manifest) {
+  if (!manifest.unused_columns.empty()) {
+    fmt::print(stderr, "note: these columns are not published: {}\n",
+               printable(fmt::format("{}", fmt::join(manifest.unused_columns, ", "))));
+  }
+  if (std::ranges::count(manifest.unused_columns, "name", lower_case) > 0) {
+    fmt::print(stderr, "note: listings are named after their files, unless a column is called \"listing name\"\n");
+  }
+}
+
+fs::path path_below(const fs::path& folder, const fs::path& file) {
+  fs::path below = resolved_file(file).lexically_relative(resolved(folder));
+  if (below.empty() || *below.begin() == "..") {
+    throw std::runtime_error(printable(fmt::format("{} is not in the --folder {}", file.string(), folder.string())));
+  }
+  return below;
+}
+
+}  // namespace
+
+Selection::Selection(const PublishOptions& options, Batch& batch) : options_(options), naming_(options.name_prefix) {
+  find_inputs();
+  is_one_file_ = inputs.size() == 1 && inputs.front().path == options.paths.front();
+  if (!options.label.name.empty()) {
+    if (inputs.size() > 1) {
+      throw std::runtime_error("--name is for one file; for several use --name-prefix or --manifest");
+    }
+    naming_ += '\0' + options.label.name;
+  }
+  if (options.manifest.empty()) {
+    for (size_t position = 0; position < inputs.size(); ++position) {
+      files.push_back(file_for(position, nullptr));
+    }
+  } else {
+    apply_manifest(batch);
+  }
+  note_shared_names();
+  const std::set<fs::path> given(options.paths.begin(), options.paths.end());
+  for (size_t position = 0; position < files.size(); ++position) {
+    if (!given.contains(folders[position])) {
+      folders_in_part_.emplace(files[position].collection, folders[position]);
+    }
+  }
+}
+
+void Selection::find_inputs() {
+  for (const fs::path& path : options_.paths) {
+    const fs::path own_folder = is_folder(path) ? path : path.has_parent_path() ? path.parent_path() : ".";
+    for (InputFile& input : find_input_files({&path, 1})) {
+      if (!options_.folder.empty()) {
+        input.name = path_below(options_.folder, input.path);
+      }
+      folders.push_back(options_.folder.empty() ? own_folder : options_.folder);
+      inputs.push_back(std::move(input));
+    }
+  }
+}
+
+std::string Selection::prefixed(const std::string& name) const { return as_utf8(options_.name_prefix + name); }
+
+File Selection::file_for(size_t position, const ManifestRow* row) const {
+  const InputFile& input = inputs[position];
+  const std::string& chosen = row != nullptr && !row->label.name.empty() ? row->label.name : options_.label.name;
+  File file{.name = prefixed(chosen.empty() ? input.name : chosen),
+            .naming = chosen.empty() && options_.name_prefix.empty() ? Naming::path : Naming::option,
+            .collection = collection_of(resolved(folders[position]), naming_),
+            .place = place_of(input.path),
+            .is_compressed = is_compressed_without_checksum(input.path)};
+  std::ranges::transform(kLabelTexts, file.given.begin(), [&](const auto& field) {
+    const std::optional<std::string>& by_flag = options_.label.*field.second;
+    const bool row_wins = row != nullptr && (!by_flag || !(row->label.*field.second).value_or("").empty());
+    return row_wins ? row->label.*field.second : by_flag;
+  });
+  return file;
+}
+
+void Selection::apply_manifest(Batch& batch) {
+  const Manifest manifest = read_manifest(options_.manifest, options_.manifest_encoding, options_.is_only_encoding);
+  std::vector<fs::path> given_folders;
+  std::ranges::copy_if(options_.paths, std::back_inserter(given_folders), is_folder);
+  const ManifestMatch match = match_manifest(manifest, options_.manifest.parent_path(), inputs, given_folders);
+  for (const std::string& problem : match.problems) {
+    batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", problem));
+  }
+  note_unused_columns(manifest);
+  if (std::ranges::any_of(manifest.rows, [](const ManifestRow& row) { return !row.label.name.empty(); })) {
+    naming_ += std::string(2, '\0') + resolved_file(options_.manifest).string();
+  }
+  for (size_t position = 0; position < inputs.size(); ++position) {
+    const ManifestRow* row = match.row_of_file[position];
+    File file = file_for(position, row);
+    if (row != nullptr) {
+      if (!row->label.name.empty()) {
+        file.naming = manifest.has_short_name_heading ? Naming::name_column : Naming::listing_name_column;
+      }
+      (inputs[files.size()] = inputs[position]).optional = false;
+      folders[files.size()] = folders[position];
+      files.push_back(std::move(file));
+      continue;
+    }
+    unread_places_.insert(file.place);
+    if (!inputs[position].optional) {
+      batch.add({{"file", as_utf8(inputs[position].path.string())},
+                 {"status", "skipped"},
+                 {"message", "the manifest has no row for it"}});
+    }
+  }
+  inputs.resize(files.size());
+  folders.resize(files.size());
+  note_names_in(manifest);
+  if (files.empty() && match.problems.empty()) {
+    batch.add_rejection({.path = options_.manifest}, Rejected("bad_request", "no row is for any of these files"));
+  }
+}
+
+// A name that the manifest also gives to another file stands for neither, even if that file is not given now.
+void Selection::note_names_in(const Manifest& manifest) {
+  std::map<std::string, std::set<std::string>> files_of_name;
+  for (const ManifestRow& row : manifest.rows) {
+    if (!row.label.name.empty()) {
+      files_of_name[prefixed(row.label.name)].insert(row.file);
+      unread_names_.insert(prefixed(row.label.name));
+    }
+  }
+  for (File& file : files) {
+    if (files_of_name[file.name].size() > 1) {
+      file.naming = Naming::shared;
+    } else {
+      unread_names_.erase(file.name);
+    }
+  }
+}
+
+// Files that may hold no image are not refused, but replace only their own earlier images.
+void Selection::note_shared_names() {
+  std::map<std::string, size_t> first_of_name;
+  for (size_t position = 0; position < files.size(); ++position) {
+    const auto [first, is_new] = first_of_name.emplace(files[position].name, position);
+    names_.insert(first->first);
+    if (is_new) {
+      continue;
+    }
+    if (options_.replace && !inputs[position].optional) {
+      throw std::runtime_error(printable(fmt::format(
+          "{} and {} would both be named \"{}\", so one would replace the other; give each a name of its own, or "
+          "publish their common folder",
+          inputs[first->second].path.string(), inputs[position].path.string(), first->first)));
+    }
+    files[first->second].naming = files[position].naming = Naming::shared;
+  }
+}
+
+void Selection::rejoin_folder(const Holdings& holdings) {
+  File& file = files.front();
+  if (!options_.folder.empty() || !options_.label.name.empty()) {
+    return;
+  }
+  const bool is_named_by_path = file.naming == Naming::path || file.naming == Naming::option;
+  // Of several folders, the one that has it listed wins, and then the one that noted it last.
+  std::optional<std::pair<bool, uint64_t>> best;
+  fs::path below;
+  for (fs::path path = fs::absolute(inputs.front().path).lexically_normal(); path.has_filename();
+       path = path.parent_path()) {
+    below = below.empty() ? path.filename() : path.filename() / below;
+    const Collection collection = collection_of(resolved(path.parent_path()), naming_);
+    const std::string name = is_named_by_path ? prefixed(below) : file.name;
+    for (const Entry* entry : holdings.named(tag_of(name))) {
+      const std::pair claim(entry->is_live(), entry->note ? entry->note->since : 0);
+      const bool is_own = entry->note
+                              ? entry->note->collection == collection
+                              : is_named_by_path && std::ranges::count(file.pages, entry->key.image, &Page::id) > 0;
+      if (is_own && (!best || claim > *best)) {
+        best = claim;
+        file.name = name;
+        file.collection = collection;
+        folders.front() = path.parent_path();
+      }
+    }
+  }
+  names_ = {file.name};
+  folders_in_part_ = {{file.collection, folders.front()}};
+}
+
+void Selection::note_unread_files() {
+  for (size_t position = 0; position < files.size(); ++position) {
+    if (files[position].pages.empty()) {
+      unread_names_.insert(files[position].name);
+    }
+    // A subfolder that cannot be listed may hold any file.
+    if (!inputs[position].problem.empty()) {
+      folders_in_part_.emplace(files[position].collection, folders[position]);
+    }
+  }
+}
+
+bool Selection::may_be_of_unread_file(const Entry& entry) const {
+  const std::string& name = entry.live->name;
+  if (unread_names_.contains(name) || names_.contains(name)) {
+    return unread_names_.contains(name);
+  }
+  const auto folder = folders_in_part_.find(entry.note->collection);
+  if (folder == folders_in_part_.end() || unread_places_.contains(entry.note->place)) {
+    return unread_places_.contains(entry.note->place);
+  }
+  const std::string below = name.substr(std::min(prefixed("").size(), name.size()));
+  std::error_code ignored;
+  // A percent sign may stand for a byte that is not UTF-8.
+  return below.find('%') != std::string::npos ||
+         fs::symlink_status(folder->second / below, ignored).type() != fs::file_type::not_found;
+}
+
+}  // namespace mosaic::app::client::sync

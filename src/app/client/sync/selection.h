@@ -1,0 +1,47 @@
+// Which files a publish is for, and which name, texts and collection its arguments give to each.
+#pragma once
+
+#include "app/client/image_commands.h"
+#include "app/client/manifest.h"
+#include "app/client/sync/plan.h"
+
+namespace mosaic::app::client::sync {
+
+class Selection {
+ public:
+  // Reports to the batch the rows that do not fit, and the files that have none. Throws std::runtime_error if nothing
+  // may be published.
+  Selection(const PublishOptions& options, Batch& batch);
+
+  bool is_one_file() const { return is_one_file_; }
+  // Such a file keeps the name and the collection that a sync of a folder above it gave it. REQUIRES: its pages.
+  void rejoin_folder(const Holdings& holdings);
+  // Those that have no pages by now.
+  void note_unread_files();
+  bool may_be_of_unread_file(const Entry& entry) const;
+
+  // These three go together.
+  std::vector<InputFile> inputs;
+  std::vector<File> files;
+  // The folder of each one's collection.
+  std::vector<std::filesystem::path> folders;
+
+ private:
+  void find_inputs();
+  void apply_manifest(Batch& batch);
+  void note_names_in(const Manifest& manifest);
+  void note_shared_names();
+  File file_for(size_t position, const ManifestRow* row) const;
+  std::string prefixed(const std::string& name) const;
+
+  const PublishOptions& options_;
+  bool is_one_file_ = false;
+  std::string naming_;
+  // The folders of which only some files were given.
+  std::map<Collection, std::filesystem::path> folders_in_part_;
+  std::set<std::string> unread_names_;
+  std::set<Place> unread_places_;
+  std::set<std::string> names_;
+};
+
+}  // namespace mosaic::app::client::sync

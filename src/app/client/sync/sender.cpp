@@ -1,0 +1,105 @@
+#include "app/client/sync/sender.h"
+
+#include <algorithm>
+
+#include "app/client/label_change.h"
+#include "app/client/sync/notes.h"
+#include "search/records/rank.h"
+#include "vision/features_format.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+bool is_in_record(const Entry& entry) { return entry.live && entry.live->state != Listing::State::lost; }
+
+}  // namespace
+
+void Sender::send_notes(std::span<const Write> notes) {
+  NoteBatch batch;
+  bool has_listing_already = false;
+  for (const Write& write : notes) {
+    if (!survey_.has_look_of(write.key.image)) {
+      batch.add(write.key.image, scout_.look_of(worker_, position_, write.key.image));
+      has_listing_already |= survey_.at(write.key).was_listed();
+    }
+  }
+  // A note with a listing promises a look, and one request may save either without the other.
+  if (has_listing_already) {
+    batch.save(worker_.peer);
+  }
+  for (const Write& write : notes) {
+    batch.add(write.key, write.note);
+  }
+  batch.save(worker_.peer);
+}
+
+bool Sender::send(const Write& write, bool takes_name) {
+  const ClientRequest request = request_for(write, takes_name);
+  try {
+    worker_.peer.save(request);
+    return true;
+  } catch (const Rejected& rejected) {
+    if (rejected.code != "not_found") {
+      throw;
+    }
+    return false;
+  }
+}
+
+// It leaves out what the peer would keep or hand on anyway, so that an edit that has only just been made stands.
+std::vector<Parameter> Sender::label_parameters(const Write& write) const {
+  const Entry own = survey_.at(write.key);
+  const Entry replaced = write.replaces ? survey_.at(*write.ended_key()) : Entry();
+  std::vector<Parameter> parameters{{"name", file_.name}};
+  for (size_t text = 0; text < kLabelTexts.size(); ++text) {
+    std::string without_us = own.live ? own.live->texts[text] : "";
+    if (without_us.empty() && is_in_record(replaced)) {
+      without_us = replaced.live->texts[text];
+    }
+    if (file_.given[text] || write.listing.texts[text] != without_us || (own.live && !is_in_record(own))) {
+      parameters.emplace_back(kLabelTexts[text].first, std::optional(write.listing.texts[text]));
+    }
+  }
+  const char* thumbnail = write.listing.is_withdrawn ? "false" : run_.restores_thumbnails() ? "true" : "";
+  parameters.emplace_back("thumbnail", std::string(thumbnail));
+  return parameters;
+}
+
+ClientRequest Sender::request_for(const Write& write, bool takes_name) const {
+  const Entry own = survey_.at(write.key);
+  const std::string image = "/v1/images/" + write.key.image.text();
+  const std::string version = survey_.version_of(write.key);
+  if (write.kind == Write::Kind::end) {
+    return {.method = "DELETE",
+            .target = with_parameters(
+                image, {{"name", own.live->name}, {"version", version.empty() ? search::Rank().text() : version}})};
+  }
+  if (write.kind == Write::Kind::withdraw) {
+    return {.method = "PATCH",
+            .target = with_parameters(image, {{"name", own.live->name}, {"thumbnail", std::string("false")}})};
+  }
+  std::vector<Parameter> parameters = label_parameters(write);
+  if (own.live && own.live->state == Listing::State::saved && !write.replaces && !file_.must_be_sent) {
+    return {.method = "PATCH", .target = with_parameters(image, parameters)};
+  }
+  if (!run_.is_vouched_for()) {
+    // A removal may come between the survey and this write.
+    parameters.push_back(is_in_record(own) || version.empty() ? Parameter("unless_removed", true)
+                                                              : Parameter("unless_removed_after", version));
+  }
+  if (takes_name) {
+    parameters.emplace_back("replace", true);
+  } else if (write.replaces) {
+    parameters.emplace_back("replaces", write.replaces->text());
+  }
+  vision::Features features = scout_.features_of(worker_, position_, write.key.image);
+  if (write.listing.is_withdrawn) {
+    features.thumbnail.clear();
+  }
+  return {.method = "POST",
+          .target = with_parameters("/v1/images", parameters),
+          .content_type = std::string(vision::kFeaturesMediaType),
+          .body = vision::serialize_features(features)};
+}
+
+}  // namespace mosaic::app::client::sync

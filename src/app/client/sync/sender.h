@@ -1,0 +1,31 @@
+// Turns the writes of a plan into requests.
+#pragma once
+
+#include "app/client/sync/scout.h"
+
+namespace mosaic::app::client::sync {
+
+// One file's requests. They throw as PeerClient does.
+class Sender {
+ public:
+  Sender(BatchWorker& worker, const Survey& survey, Scout& scout, const Run& run, size_t position, const File& file)
+      : worker_(worker), survey_(survey), scout_(scout), run_(run), position_(position), file_(file) {}
+
+  void send_notes(std::span<const Write> notes);
+  // For any other write. Returns false, and changes nothing, if the listing is no longer what the survey says.
+  // With `takes_name`, a put also ends whatever has been given its name since.
+  bool send(const Write& write, bool takes_name);
+
+ private:
+  ClientRequest request_for(const Write& write, bool takes_name) const;
+  std::vector<Parameter> label_parameters(const Write& write) const;
+
+  BatchWorker& worker_;
+  const Survey& survey_;
+  Scout& scout_;
+  const Run& run_;
+  const size_t position_;
+  const File& file_;
+};
+
+}  // namespace mosaic::app::client::sync

@@ -1,0 +1,161 @@
+#include "app/client/sync/situation.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+bool is_former_id(ImageId image, const File& file) {
+  return std::ranges::count(file.dropped_pages, image) > 0 ||
+         std::ranges::any_of(file.pages, [&](const Page& page) { return page.is(image) && page.id != image; });
+}
+
+template <typename Key>
+std::span<const File* const> files_at(const std::map<Key, std::vector<const File*>>& files, Key key) {
+  const auto found = files.find(key);
+  return found == files.end() ? std::span<const File* const>() : found->second;
+}
+
+}  // namespace
+
+std::vector<size_t> left_out(const File& file) {
+  std::vector<size_t> places;
+  for (size_t text = 0; text < file.given.size(); ++text) {
+    if (!file.given[text]) {
+      places.push_back(text);
+    }
+  }
+  return places;
+}
+
+Situation::Situation(std::span<const File> files, Holdings holdings, const Run& run, Likeness& likeness)
+    : files(files), holdings(std::move(holdings)), run(run), likeness(likeness) {
+  for (const File& file : files) {
+    const NameTag name = names_.emplace_back(tag_of(file.name));
+    collections_.insert(file.collection);
+    named_[name].push_back(&file);
+    for (const Page& page : file.pages) {
+      wanted_.emplace(Key{name, page.id}, &file);
+      holders_[page.id].push_back(&file);
+      for (const ImageId former : page.former_ids) {
+        holders_[former].push_back(&file);
+      }
+    }
+  }
+}
+
+const File* Situation::file_with(Key key) const {
+  const auto found = wanted_.find(key);
+  return found == wanted_.end() ? nullptr : found->second;
+}
+
+std::span<const File* const> Situation::holders_of(ImageId image) const { return files_at(holders_, image); }
+
+std::span<const File* const> Situation::files_named(NameTag name) const { return files_at(named_, name); }
+
+std::vector<ImageId> Situation::held_images() const {
+  std::vector<ImageId> images;
+  for (const auto& [image, holders] : holders_) {
+    images.push_back(image);
+  }
+  return images;
+}
+
+bool Situation::is_ours(const Entry& entry, const File& file) {
+  return entry.note && entry.note->collection == file.collection;
+}
+
+bool Situation::is_loose(const Entry& entry) const {
+  return entry.live && entry.note && collections_.contains(entry.note->collection) && !wanted_.contains(entry.key) &&
+         !run.is_of_unread_file(entry);
+}
+
+Entries Situation::entries_of(const Page& page) const {
+  Entries entries = holdings.of(page.id);
+  for (const ImageId former : page.former_ids) {
+    std::ranges::copy(holdings.of(former), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+Entries Situation::earlier_images(const File& file) const {
+  return those(holdings.named(name_of(file)), [&](const Entry& entry) {
+    return entry.live && may_be_earlier_image(entry, file) && !wanted_.contains(entry.key) &&
+           !is_former_id(entry.key.image, file);
+  });
+}
+
+Entries Situation::former_listings(const File& file) const {
+  return those(holdings.named(name_of(file)), [&](const Entry& entry) {
+    return entry.live && is_former_id(entry.key.image, file) && !wanted_.contains(entry.key);
+  });
+}
+
+bool Situation::has_had_another_name(const File& file, const Page& page) const {
+  return any(holdings.of(page.id),
+             [&](const Entry& entry) { return entry.was_listed() && entry.key.name != name_of(file); });
+}
+
+bool Situation::is_like(const File& file, const Page& page, const Entry& entry) const {
+  if (page.is(entry.key.image) || !entry.note) {
+    return page.is(entry.key.image);
+  }
+  const Resemblance resemblance = likeness.compare(page.id, entry.key.image);
+  return resemblance.is_alike ||
+         (resemblance.has_no_look && entry.key.name == name_of(file) && may_be_earlier_image(entry, file) &&
+          !is_held(entry.key.image) && !has_had_another_name(file, page));
+}
+
+bool Situation::has_page_like(const File& file, const Entry& entry) const {
+  return std::ranges::any_of(file.pages, [&](const Page& page) { return is_like(file, page, entry); });
+}
+
+Entries Situation::found_by(const Likeness::Finder& finder, const Page& page) const {
+  Entries found;
+  for (const ImageId image : finder(page.id)) {
+    std::ranges::copy(holdings.of(image), std::back_inserter(found));
+  }
+  return found;
+}
+
+Entries Situation::lookalikes(const File& file, const Page& page) {
+  if (!watched_) {
+    watched_ = likeness.finder_among(watched_images(holdings, run));
+  }
+  Entries found = found_by(watched_, page);
+  std::ranges::copy_if(holdings.named(name_of(file)), std::back_inserter(found),
+                       [&](const Entry* entry) { return may_be_earlier_image(*entry, file); });
+  return those(found, [&](const Entry& entry) { return entry.was_listed() && is_like(file, page, entry); });
+}
+
+Entries Situation::loose_lookalikes(const File& file, const Page& page) {
+  const auto is_candidate = [&](const Entry& entry) { return !is_held(entry.key.image) && is_loose(entry); };
+  if (!loose_) {
+    std::vector<ImageId> images;
+    for (const auto& [key, entry] : holdings.all()) {
+      if (is_candidate(entry)) {
+        images.push_back(key.image);
+      }
+    }
+    loose_ = likeness.finder_among(images);
+  }
+  return those(found_by(loose_, page), [&](const Entry& entry) { return is_ours(entry, file) && is_candidate(entry); });
+}
+
+bool Situation::has_texts_of(const Entry& old, const Entry& heir) const {
+  const File* file = file_with(heir.key);
+  for (size_t text = 0; text < old.live->texts.size(); ++text) {
+    const std::string& had = old.live->texts[text];
+    if (!had.empty() && had != heir.live->texts[text] && (file == nullptr || !file->given[text])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Situation::lives_on(const Entry& old, const Entries& others) const {
+  return any(others, [&](const Entry& other) {
+    return &other != &old && other.live && other.live->state == Listing::State::saved && has_texts_of(old, other) &&
+           (is_withdrawn(other) || !is_withdrawn(old) || run.restores_thumbnails());
+  });
+}
+
+}  // namespace mosaic::app::client::sync

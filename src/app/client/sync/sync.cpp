@@ -1,0 +1,226 @@
+#include "app/client/sync/sync.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "app/client/output.h"
+#include "app/client/sync/advice.h"
+#include "app/client/sync/outcome.h"
+#include "app/client/sync/scout.h"
+#include "app/client/sync/sender.h"
+#include "app/client/sync/undo_file.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+// A plan is made anew when a file fails, or when someone else has changed a listing.
+constexpr size_t kMostPlans = 8;
+
+class Sync {
+ public:
+  Sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer)
+      : selection_(selection),
+        options_(options),
+        workers_(peer, options.jobs),
+        run_{.replace = options.replace,
+             .force = options.force,
+             .no_thumbnails = options.no_thumbnails,
+             .is_alone = selection.is_one_file(),
+             .number = 1,
+             .is_of_unread_file = [&selection](const Entry& entry) { return selection.may_be_of_unread_file(entry); }},
+        progress_(selection.files.size()) {}
+
+  void run(Batch& batch) {
+    batch.run(selection_.inputs, workers_,
+              {{[&] { begin(); }, [&](BatchWorker& worker, size_t position) { return take_file(worker, position); }},
+               {[&] { carry_out_plans(); }, [&](BatchWorker&, size_t position) { return result_of(position); }}});
+  }
+
+ private:
+  struct Progress {
+    bool is_reported = false;
+    Outcome outcome;
+    std::optional<Rejected> failure;
+    // The images whose records have changed since they were read.
+    std::vector<ImageId> overtaken;
+  };
+
+  void begin() {
+    PeerClient peer(workers_.options());
+    survey_.read_catalogue(peer);
+    const Holdings holdings = survey_.holdings();
+    for (const auto& [key, entry] : holdings.all()) {
+      run_.number = std::max(run_.number, entry.note ? entry.note->since + 1 : 0);
+    }
+    scout_.emplace(selection_, run_, holdings, survey_, looks_, workers_);
+  }
+
+  // No other file can change what becomes of a stranger, so that is published at once. The rest wait for the plan.
+  Json take_file(BatchWorker& worker, size_t position) {
+    File& file = selection_.files[position];
+    file.must_be_sent = run_.is_vouched_for();
+    file.has_failed = true;
+    const bool is_stranger = scout_->explore(worker, position);
+    file.has_failed = false;
+    if (!is_stranger) {
+      scout_->put_aside(position);
+      return nullptr;
+    }
+    const Plan plan = make_plan({&file, 1}, {}, run_, looks_);
+    carry_out(worker, position, plan.stages.at(0), takes_name(plan));
+    progress_[position].is_reported = progress_[position].overtaken.empty();
+    return progress_[position].is_reported ? result_of(position) : nullptr;
+  }
+
+  void carry_out_plans() {
+    selection_.note_unread_files();
+    for (size_t plans = 0; plans < kMostPlans; ++plans) {
+      read_overtaken_records();
+      plan_ = make_plan(selection_.files, survey_.holdings(), run_, looks_);
+      save_overwritten_texts();
+      if (std::ranges::all_of(plan_.stages, [&](const Stage& stage) { return carry_out(stage); })) {
+        return;
+      }
+    }
+    throw CommandError("busy", "something else keeps changing these listings; give the command again");
+  }
+
+  void read_overtaken_records() {
+    std::vector<ImageId> images;
+    for (Progress& progress : progress_) {
+      std::ranges::copy(std::exchange(progress.overtaken, {}), std::back_inserter(images));
+    }
+    workers_.for_each(images.size(),
+                      [&](BatchWorker& worker, size_t n) { survey_.read_record_again(worker.peer, images[n]); });
+  }
+
+  void save_overwritten_texts() const {
+    std::vector<UndoRow> rows;
+    for (const Stage& stage : plan_.stages) {
+      for (const Write& write : stage) {
+        const File& file = selection_.files[write.file];
+        const std::string name = file.name.substr(as_utf8(options_.name_prefix).size());
+        const bool is_named_by_row = file.naming != Naming::path && file.naming != Naming::option;
+        for (const Entry& entry : overwritten_by(write, file, survey_)) {
+          rows.push_back({.file = std::filesystem::absolute(selection_.inputs[write.file].path).lexically_normal(),
+                          .name = is_named_by_row ? name : "",
+                          .image = entry.key.image,
+                          .texts = entry.live->texts});
+        }
+      }
+    }
+    try {
+      if (!rows.empty() && !options_.dry_run) {
+        save_undo_file(rows);
+      }
+    } catch (const std::runtime_error& error) {
+      // The user has asked for the new texts, and a service may have no home that it can write to.
+      fmt::print(stderr, "note: the texts that this overwrites cannot be saved: {}\n", printable(error.what()));
+    }
+  }
+
+  // Of replacements that race for one name, the peer leaves exactly one. Only a name that the user chose for one image
+  // allows that.
+  bool takes_name(const Plan& plan) const {
+    const File& file = selection_.files.front();
+    return run_.is_alone && run_.replace && file.has_chosen_name() && file.naming != Naming::name_column &&
+           file.pages.size() == 1 && plan.doubts.empty() && plan.stages.size() == 1;
+  }
+
+  // Returns whether all went as planned. If not, the later stages are void.
+  bool carry_out(const Stage& stage) {
+    std::map<size_t, std::vector<Write>> by_file;
+    for (const Write& write : stage) {
+      by_file[write.file].push_back(write);
+    }
+    const std::vector<std::pair<size_t, std::vector<Write>>> shares(std::make_move_iterator(by_file.begin()),
+                                                                    std::make_move_iterator(by_file.end()));
+    std::atomic<bool> is_as_planned = true;
+    workers_.for_each(shares.size(), [&](BatchWorker& worker, size_t n) {
+      if (!carry_out(worker, shares[n].first, shares[n].second, takes_name(plan_))) {
+        is_as_planned = false;
+      }
+    });
+    return is_as_planned;
+  }
+
+  bool carry_out(BatchWorker& worker, size_t position, std::vector<Write> writes, bool takes_name) {
+    File& file = selection_.files[position];
+    Progress& progress = progress_[position];
+    Sender sender(worker, survey_, *scout_, run_, position, file);
+    const auto is_note = [](const Write& write) { return write.kind == Write::Kind::note; };
+    const std::span notes(writes.begin(), std::ranges::stable_partition(writes, is_note).begin());
+    try {
+      if (!options_.dry_run) {
+        sender.send_notes(notes);
+      }
+      for (const Write& write : writes) {
+        if (!options_.dry_run && !is_note(write) && !sender.send(write, takes_name)) {
+          progress.overtaken = {write.key.image, write.replaces.value_or(write.key.image)};
+          std::ranges::transform(file.pages, std::back_inserter(progress.overtaken), &Page::id);
+          return false;
+        }
+        progress.outcome.add(write, file, survey_);
+        survey_.note_saved(write);
+      }
+    } catch (const Rejected& rejected) {
+      if (progress.is_reported) {
+        throw CommandError(rejected.code, rejected.what());
+      }
+      progress.failure = rejected;
+      file.has_failed = true;
+    }
+    file.must_be_sent = false;
+    scout_->drop_features(position);
+    return !file.has_failed;
+  }
+
+  Json result_of(size_t position) const {
+    if (progress_[position].failure) {
+      throw Rejected(*progress_[position].failure);
+    }
+    Json result = progress_[position].outcome.describe(selection_.files[position], survey_, options_);
+    if (const vision::Paging& paging = scout_->paging_of(position); paging.is_animation) {
+      result.update({{"frame", paging.page}, {"frames", paging.pages}});
+    }
+    const auto keeps = [&](Key key, const std::string& reason) {
+      result["keeps"].emplace_back(describe_entry(survey_.at(key)))["reason"] = reason;
+    };
+    if (const auto leftovers = plan_.leftovers.find(position); leftovers != plan_.leftovers.end()) {
+      for (const Key key : leftovers->second) {
+        keeps(key, fmt::format("no file here has that name. If a rename has left it behind, run `{}`",
+                               command_to_remove(key.image, survey_.at(key).live->name, workers_.options())));
+      }
+    }
+    if (const auto doubts = plan_.doubts.find(position); doubts != plan_.doubts.end()) {
+      for (const Doubt& doubt : doubts->second) {
+        if (doubt.other && survey_.at(*doubt.other).live) {
+          keeps(*doubt.other, reason_for(doubt));
+        }
+      }
+      result.erase("skipped_page_ids");
+      result.update({{"status", "failed"}, {"error", "bad_request"}});
+      result.update(explain(doubts->second.front(), selection_, position, options_, workers_.options()));
+    }
+    return result;
+  }
+
+  Selection& selection_;
+  const PublishOptions& options_;
+  Workers workers_;
+  Run run_;
+  Survey survey_;
+  Looks looks_{workers_};
+  std::optional<Scout> scout_;
+  Plan plan_;
+  std::vector<Progress> progress_;
+};
+
+}  // namespace
+
+void run_sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer, Batch& batch) {
+  Sync(selection, options, peer).run(batch);
+}
+
+}  // namespace mosaic::app::client::sync

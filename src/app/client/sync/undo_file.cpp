@@ -1,0 +1,58 @@
+#include "app/client/sync/undo_file.h"
+
+#include <fmt/chrono.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+
+#include "app/client/output.h"
+#include "app/user_folders.h"
+
+namespace mosaic::app::client::sync {
+namespace {
+
+// A spreadsheet takes no cell for a formula that begins with a space, and the manifest's reader drops that.
+std::string cell_of(std::string_view text) {
+  std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "\" " : "\"";
+  for (const char letter : text) {
+    cell.append(letter == '"' ? 2 : 1, letter);
+  }
+  return cell + '"';
+}
+
+std::string table_of(const std::vector<UndoRow>& rows) {
+  const bool has_names = std::ranges::any_of(rows, [](const UndoRow& row) { return !row.name.empty(); });
+  std::string table = has_names ? "file,title,url,rights,id,listing name\n" : "file,title,url,rights,id\n";
+  std::set<std::pair<std::filesystem::path, Texts>> seen;
+  for (const UndoRow& row : rows) {
+    if (seen.emplace(row.file, row.texts).second) {
+      table += cell_of(as_utf8(row.file.string()));
+      for (const std::string& text : row.texts) {
+        table += ',' + cell_of(text);
+      }
+      table += ',' + row.image.text() + (has_names ? ',' + cell_of(row.name) : "") + '\n';
+    }
+  }
+  return table;
+}
+
+}  // namespace
+
+void save_undo_file(const std::vector<UndoRow>& rows) {
+  const std::filesystem::path folder = user_state_folder() / "undo";
+  std::filesystem::create_directories(folder);
+  constexpr std::string_view kEnding = ".csv";
+  std::string path = folder / fmt::format("{:%F-%H%M%S}-XXXXXX{}", fmt::localtime(std::time(nullptr)), kEnding);
+  const int descriptor = mkstemps(path.data(), kEnding.size());
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(descriptor < 0 ? nullptr : fdopen(descriptor, "w"), &std::fclose);
+  const std::string table = table_of(rows);
+  if (!file || std::fwrite(table.data(), table.size(), 1, file.get()) != 1 || std::fflush(file.get()) != 0 ||
+      fsync(descriptor) != 0) {
+    throw std::system_error(errno, std::generic_category(), path);
+  }
+  fmt::print(stderr, "note: the texts that this overwrites are saved in {}\n", printable(path));
+}
+
+}  // namespace mosaic::app::client::sync

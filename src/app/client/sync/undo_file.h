@@ -1,0 +1,23 @@
+// Keeps the texts that a sync overwrites, as a manifest that puts them back. No plan reads it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "app/client/sync/holdings.h"
+
+namespace mosaic::app::client::sync {
+
+struct UndoRow {
+  std::filesystem::path file;
+  // Only if a manifest gave it.
+  std::string name;
+  ImageId image;
+  Texts texts;
+};
+
+// The file is on the disk when this returns, and its path on standard error. Throws std::runtime_error.
+void save_undo_file(const std::vector<UndoRow>& rows);
+
+}  // namespace mosaic::app::client::sync
