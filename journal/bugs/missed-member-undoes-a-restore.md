@@ -1,4 +1,4 @@
-# A member that a restore had missed undid it (fixed for one or two where that is possible, open for three)
+# A member that a restore had missed undid it
 
 **Found by** reading, while fixing [the return of a later peer](restore-then-later-peer-returns.md). All folders but one are put back. The one starts along with the others, or was never stopped.
 They take its longer lineage, its epochs and its data, and the mistake that the restore was to undo is back.
@@ -51,3 +51,6 @@ A peer that was off during a restart of all follows up to a second later. `Linea
 `test_a_restore_is_not_undone_by_members_that_it_missed`, whose case of two is expected to fail. So is the death in `test_one_missed_member_does_not_undo_a_restore`.
 I saw all seven cases of the first, and the third, fail on the code before the fix. The second guards what must go on working.
 The five cases of three missed peers, and both of `Latecomers/RestoreBesideLatecomers.*`, are expected failures, and passed with the bound of four. `Lineages.TwoOldDisksOfSeven…` and `.ThreeOfSixThatKeptRunning…` guard the table's last two rows.
+
+**Outcome.** [`mosaic restore`](../online-backups.md) merges into the running network, so nobody puts folders back and no peer can be missed. The bounds above still hold for those who do, and the simulated cases now
+require the newer folders to win. The two on real peers became `test_a_restore_undoes_a_mistake_and_no_later_write`, which has the same old folders and also requires later publishes to stand.

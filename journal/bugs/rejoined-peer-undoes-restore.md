@@ -18,3 +18,5 @@ If they were never stopped and have a majority somewhere, they are a live networ
 
 **Tests.** `Latecomers/RestoreBesideLatecomers.*` has three latecomers, and is expected to fail. On real peers, `test_a_peer_that_rejoined_after_the_backup_does_not_spoil_a_restore`, `test_an_emptied_member_does_not_spoil_a_restore` and `test_a_running_client_does_not_let_a_latecomer_spoil_a_restore`.
 They are the tester's, who saw each fail.
+
+**Outcome.** What remained needs a rollback, which [`mosaic restore`](../online-backups.md) has replaced. `RestoreBesideLatecomers` now requires the later past to win.

@@ -10,7 +10,7 @@ import pytest
 from .images import near_copy
 from .marks import takes_minutes
 from .peers import kill, start, stop, wait_until_ready
-from .pictures import picture, save
+from .pictures import picture, rescan, save
 from .timing import each
 
 
@@ -87,6 +87,10 @@ def test_a_sync_goes_on_in_a_new_network_as_in_the_old(site, which):
     new, *_ = site.found(3)
     new.must("restore", "old.backup")
     new.must("publish", "scans")
+    # Only its note tells that this is the removed picture.
+    Path("scans/0.jpg").unlink()
+    save("scans/again.jpg", rescan(picture(0)))
+    new.run("publish", "scans")
     assert {(one["name"], one["title"]) for one in new.catalogue()} == {(f"{n}.jpg", "Views of Fuji") for n in (1, 2)}
     assert [new.get(ids[f"{n}.jpg"], "/thumbnail").status for n in range(3)] == [404, 404, 200]
     assert new.has(theirs) == (not which)

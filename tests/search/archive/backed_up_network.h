@@ -34,14 +34,12 @@ class BackedUpNetwork : public RecordNetwork {
     }
     world.run_for(15s);
   }
-  // Returns the peer that has done it.
-  size_t recover_without(const std::set<size_t>& dead) {
+  void recover_without(const std::set<size_t>& dead) {
     size_t survivor = 0;
     while (dead.contains(survivor)) {
       ++survivor;
     }
     EXPECT_FALSE(world.run(node(survivor).dht().force_recovery()).failure);
-    return survivor;
   }
 
   std::optional<Backup> try_to_back_up(std::optional<PublisherId> publisher = std::nullopt) {

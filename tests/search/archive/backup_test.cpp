@@ -174,12 +174,17 @@ TEST(Backup, OfOnePublisherWaitsForARebuiltCatalogue) {
   }
   network.add(number, {.name = "a"});
   network.kill(doomed);
-  const size_t asked = network.recover_without(doomed);
   const BackupQuery query{static_cast<uint64_t>(shard) >> 60, to_hex(bytes_of(shard)), publisher};
   Outcome<BackupPage> page = Failure();
-  for (int tries = 0; tries < 10 && !page; ++tries) {
-    page = network.world.run(network.node(asked).backups().read(query, network.in(10s, asked)));
-  }
+  // The repair may be over by the time that the recovery returns.
+  TaskScope asking;
+  asking.spawn([](BackedUpNetwork* network, BackupQuery query, Outcome<BackupPage>* page) -> Task<> {
+    while (!*page) {
+      *page = co_await network->node(kOurs).backups().read(query, network->in(50ms, kOurs));
+    }
+  }(&network, query, &page));
+  network.recover_without(doomed);
+  network.world.run_for(1min);
   ASSERT_TRUE(page);
   EXPECT_EQ(page->items.size(), 2);
 }
