@@ -51,7 +51,8 @@ class Restore {
       problems_.push_back(fmt::format("{} could not be restored, since another image's id has the same first 16 digits",
                                       counted(total_.refused, "listing")));
     }
-    std::string text = fmt::format("Restored. The network lacked {} of the listings and removals.\n", total_.taken);
+    std::string text = fmt::format("Restored{}. The network lacked {} of the listings and removals.\n",
+                                   problems_.empty() ? "" : " in part", total_.taken);
     if (options_.bring_back) {
       text += fmt::format("Brought back {}.\n", counted(total_.brought_back, "removed listing"));
     }
