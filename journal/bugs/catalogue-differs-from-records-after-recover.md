@@ -1,4 +1,4 @@
-# After `recover`, a catalogue can differ from the records (open)
+# After `recover`, a catalogue can differ from the records
 
 **Found by** the testers of the operator's tools and of the recoveries' fixes, which are models.
 
@@ -11,3 +11,6 @@ The [manual](../../docs/running-a-peer.md) says what to do about each. A removal
 A fix would have to keep what the entry says while it stops listing it, and carry later texts and removals back into the record.
 
 **Tests.** `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `ARevivedImageHasItsPostings` each have a check that is expected to fail.
+
+**Outcome.** Fixed. A rebuilt range [takes back](../mending.md) the removals and texts that the catalogues kept, and a listing whose record is gone is marked `lost`.
+The tests are `AfterRecovery.AnOldCopyRevivesNoImageWhoseRemovalTheCatalogueKept`, `ARecordGetsBackTheTextsThatTheCatalogueKept` and `ALostRecordLeavesItsEntryButNoPostings`.

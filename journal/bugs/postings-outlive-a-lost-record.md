@@ -14,3 +14,6 @@ The new postings [need room](repair-fills-disks.md), for which these steps were 
 
 **Tests.** `AfterRecovery.ALostRecordLeavesItsEntryButNoPostings` and `NoLiveImageLosesAPostingMeanwhile`, and on real peers `test_a_removal_after_recover_and_sync_deletes_all_postings`, which was an expected failure.
 The mutations are `lost-records-keep-postings` and `leftovers-erased-early`.
+
+**Outcome.** Live records' postings are [no longer all saved again](../mending.md), so the sweep asks the record's holder about each image. It reads only the rebuilt range's part of each list, one to four times.
+The second mutation is now `live-records-lose-postings`.

@@ -26,3 +26,5 @@ reach. They are part of what `recover` warns of, since the lost peers alone held
 
 **Tests.** `APeerThatKnewThePlanOfAFrozenWordPublishesWhereLookupsGo`, which failed without the fix.
 On real peers, `test_publishes_after_recover_of_a_word_in_mid_split_are_found`.
+
+**Outcome.** The rebuilt word [gets back](../mending.md) every surviving image's postings before it takes any plan, and searches are `partial` until then. So nothing depends on the old successors.

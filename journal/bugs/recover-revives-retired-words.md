@@ -20,3 +20,5 @@ rebuilt on peers that were its members or have run for a while.
 
 **Tests.** `ARetiredWordSendsOnAPeerThatHasNotHeardOfThat`, which failed without the fix, and on real peers
 `test_newcomers_find_images_after_recover_of_a_retired_word`.
+
+**Outcome.** A rebuilt word takes no plan until it is whole. If it turns out to have retired, its list is handed over, and if it has retired twice, [both plans stand](../mending.md#two-plans-for-one-word). The tests are `RebuiltWords.*`.

@@ -1,4 +1,4 @@
-# The repair after `recover` fills disks, and holds up the catalogue (open)
+# The repair after `recover` fills disks, and holds up the catalogue
 
 **Found by** the tester of that repair, a model. It came with [the repair](revived-images-cannot-be-removed-by-name.md), and was in no earlier release.
 
@@ -19,3 +19,8 @@ In [one such case](old-lone-copy-is-erased-before-its-fill.md) they missed up to
 **Not tried.** The tester suggested a loop of its own for the catalogue's step, like that for names.
 
 **Test.** `test_stores_at_two_thirds_of_their_limit_keep_room_after_recover` is the tester's script with an assertion. It is expected to fail, and did in 3 of 5 runs. It cannot tell the two causes of swelling apart. The catalogue's delay has no test.
+
+**Outcome.** Fixed. The [new repair](../mending.md) sends only what a word lacks, and catalogues have their own loop. The test still failed, and a trace of the stores showed the other cause.
+The three empty newcomers lowered the mean store, and so the limit on a word's length. Two of the eight words split, and their copies took the stores from 21.5 to 26.9 MiB, where 24 count as full.
+A peer now takes its own store for the mean while one of its ranges has under three copies. The stores then stayed below 22.3 MiB, and none of the 124,800 postings was sent again.
+`AfterRecovery.ARangeThatTakesNoPostingsHoldsUpNeitherAnotherNorItsCatalogues` covers the catalogue.

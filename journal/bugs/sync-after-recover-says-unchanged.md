@@ -18,3 +18,5 @@ Dead holders count because the new route may not have arrived yet.
 is lost, a sync of images that need it is `busy`. `GET /v1/images/ID/mine` has the new field `needs_audit`, and passes over the routes once.
 
 **Tests.** `test_a_file_is_unchanged_only_if_its_record_says_so` and `test_a_sync_right_after_recover_puts_back_lost_postings`. Each failed before its fix.
+
+**Outcome.** The audit and `needs_audit` are gone, since [the peers put back](../mending.md) every posting of a surviving record themselves.
