@@ -149,8 +149,6 @@ Task<> RecoveryRepair::watch_ranges() {
       }
       for (const Course course : {Course(kCatalogueCourse), Course(kIndexCourse)}) {
         if (const CourseId id(held.range.first, rebuild->era, rebuild->id, course.front()); begun_.insert(id).second) {
-          // An epoch with the same holders as the last route is otherwise no news, but readers go by a route's era.
-          dht_.directory().learn({held.range, held.epoch, held.serving});
           tasks_.spawn(follow(course, *rebuild, id));
         }
       }

@@ -65,7 +65,7 @@ RepairSteps::RepairSteps(Clock& clock, dht::Dht& dht, storage::DiskStore& store,
 }
 
 std::vector<index::WantedPosting> RepairSteps::wanted_postings(ImageId id) const {
-  const StoredRecord record = StoredRecord::read(store_, id);
+  const StoredRecord record = StoredRecord::read_for(store_, id, {});
   const std::optional<StoredBody> stored = record.has_live_listing() ? record.read_body(store_) : std::nullopt;
   const std::optional<index::Filing> filing = read_filing(store_, id);
   if (!stored || !filing) {
@@ -193,7 +193,7 @@ Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {
   // No posting is written before its filing is at every holder, at a version that outranks any rival.
   std::vector<Future<bool>> filings;
   for (const ImageId id : load.images) {
-    const bool is_open = !is_settled(store_, id) && StoredRecord::read(store_, id).has_live_listing();
+    const bool is_open = !is_settled(store_, id) && StoredRecord::read_for(store_, id, {}).has_live_listing();
     const std::optional<index::Filing> filing = is_open ? read_filing(store_, id) : std::nullopt;
     if (!dht_.leads(id.key)) {
       co_return false;
