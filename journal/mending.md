@@ -45,6 +45,8 @@ In the trial that first showed the wrong answers, no complete search misses an i
 - **The repair was not the main reason why [stores swelled](bugs/repair-fills-disks.md).**
 - **The catalogue's step waited for unfinished publishes.** On a full disk those never finish, and the commands that remove wait for a whole catalogue. Found by reading.
 - **Records were withheld only once three holders served.** Removed images then showed while the holders filled, in two seeds of three.
+- **Its replacement lost an image.** It saved an unfinished listing again by an ordinary write. From an overruled holder that reached the rebuilt range without its body, and the hand-in then
+  took the record for present. One of 120 simulated seeds showed it. Such writes now stay within their epoch.
 - **The test of the words that lead into a range passed without them.** Among seven peers every range loses its quorum, so the step for a range's own records covered everything. It has 24 peers now.
 
 ## Removals and edits
@@ -57,7 +59,10 @@ while readers wait. So a removal is first stored as the very entry that was lost
 Two working sides can retire one word differently. The first idea was that the lower fingerprint wins, and the other plan's postings are sent again. But the winner's successors lie in
 ranges that were never rebuilt, so nothing would tell searches meanwhile. Postings that are filed under the loser's words would also need new filings.
 
-So both plans stand, and lookups follow both. That doubles the lookups under the word for good, which we accept for a case that no run has shown. It is tested with a planted retirement only.
+So both plans stand, and lookups follow both. That doubles the lookups under the word for good, which we accept for so rare a case.
+
+A simulated seed then showed that a plan need not retire to matter. Overruled holders had frozen a word, and sent a publish on to its successors as the partition healed. Their copy had no trace of that posting.
+So they hand in their plans too: the word takes such a plan, or gets it as a rival.
 
 ## What remains
 

@@ -124,9 +124,7 @@ Task<bool> RepairSteps::announce_names(dht::Key led, std::vector<ImageId> images
 Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images) {
   // One that is not done may be at this holder alone, and yet its entry may have gone to the lost holders. Finishing
   // it could take for ever on a full disk, which removals could then not empty for want of a whole catalogue.
-  dht::WriteOptions as_stored = while_leading(led);
-  as_stored.past_guards = true;
-  std::vector<Task<bool>> unfinished;
+  std::vector<dht::Batch> unfinished;
   dht::Batch entries;
   for (const ImageId id : images) {
     const StoredRecord record = StoredRecord::read(store_, id);
@@ -137,11 +135,11 @@ Task<bool> RepairSteps::enter_listings(dht::Key led, std::vector<ImageId> images
       }
       listing.add_to_catalogue(entries, id);
       if (!is_done) {
-        unfinished.push_back(save(entries_that_decide(store_, id, listing.slot), as_stored));
+        unfinished.push_back(entries_that_decide(store_, id, listing.slot));
       }
     }
   }
-  if (!leads_all(images) || !std::ranges::all_of(co_await when_all(clock_, std::move(unfinished)), std::identity())) {
+  if (!leads_all(images) || !co_await save_in_this_epoch(std::move(unfinished))) {
     co_return false;
   }
   co_return co_await save(std::move(entries), while_leading(led));
@@ -191,7 +189,7 @@ Task<bool> RepairSteps::merge_edits(std::vector<ImageId> images, dht::Era era) {
 
 Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {
   // No posting is written before its filing is at every holder, at a version that outranks any rival.
-  std::vector<Future<bool>> filings;
+  std::vector<dht::Batch> filings;
   for (const ImageId id : load.images) {
     const bool is_open = !is_settled(store_, id) && StoredRecord::read_for(store_, id, {}).has_live_listing();
     const std::optional<index::Filing> filing = is_open ? read_filing(store_, id) : std::nullopt;
@@ -199,15 +197,12 @@ Task<bool> RepairSteps::save_postings(dht::Key led, RepairLoad load) {
       co_return false;
     }
     if (filing) {
-      dht::Batch chosen;
-      chosen.add({id.key, layout::part_name(layout::kFilingKind, id), dht_.next_version(id.key), filing->bytes()});
-      filings.push_back(dht_.write_as_first_holder(chosen));
+      filings.emplace_back().add(
+          {id.key, layout::part_name(layout::kFilingKind, id), dht_.next_version(id.key), filing->bytes()});
     }
   }
-  for (Future<bool>& saved : filings) {
-    if (!co_await saved) {
-      co_return false;
-    }
+  if (!leads_all(load.images) || !co_await save_in_this_epoch(std::move(filings))) {
+    co_return false;
   }
   counters_.postings_checked += load.postings.size();
   const std::optional<size_t> resent = co_await index_.save_lacking(std::move(load.postings), while_leading(led));
@@ -263,6 +258,20 @@ std::optional<dht::Version> RepairSteps::dead_below(dht::Key image) const {
 
 bool RepairSteps::leads_all(const std::vector<ImageId>& images) const {
   return std::ranges::all_of(images, [this](ImageId id) { return dht_.leads(id.key).has_value(); });
+}
+
+Task<bool> RepairSteps::save_in_this_epoch(std::vector<dht::Batch> batches) {
+  std::vector<Future<bool>> writes;
+  writes.reserve(batches.size());
+  for (const dht::Batch& batch : batches) {
+    writes.push_back(dht_.write_as_first_holder(batch));
+  }
+  for (Future<bool>& saved : writes) {
+    if (!co_await saved) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Task<bool> RepairSteps::save(dht::Batch batch, dht::WriteOptions options) {

@@ -58,6 +58,8 @@ class RepairSteps {
   std::optional<dht::Version> dead_below(dht::Key image) const;
   // Reading may reveal damage, which ends this peer's lead. So ask afterwards.
   bool leads_all(const std::vector<ImageId>& images) const;
+  // For parts of records. An ordinary write could follow a new route, to a rebuilt range that lacks the other parts.
+  Task<bool> save_in_this_epoch(std::vector<dht::Batch> batches);
   Task<bool> save(dht::Batch batch, dht::WriteOptions options);
   dht::WriteOptions while_leading(dht::Key key) const;
 
