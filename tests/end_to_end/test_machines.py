@@ -66,9 +66,10 @@ def test_a_container_with_a_boot_id_of_its_own_holds_copies_only_under_a_name(tm
     with ExitStack() as stack:
         server = Internet(stack, tmp_path).server()
         data = server.folder / "data"
-        server.ask("init", "--data", data)
         (tmp_path / "boot_id").write_text("69465f9e-0000-4940-9aff-d8a77c82055a\n")
-        command = [*container("lxc", f"mount --bind {tmp_path}/boot_id {BOOT_ID}"), PROGRAM, "peer", "--data", data]
+        program = [*container("lxc", f"mount --bind {tmp_path}/boot_id {BOOT_ID}"), PROGRAM]
+        assert server.start(*program, "init", "--data", data).wait() == 0
+        command = [*program, "peer", "--data", data]
 
         assert server.start(*command).wait(timeout=20) == 1
         assert "the same --machine NAME" in (server.folder / "log").read_text()
