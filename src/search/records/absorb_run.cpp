@@ -117,7 +117,8 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
       plan.record.has_live_listing() ? std::vector<StoredRecord>() : others_under_key(store_, offer_.id);
   for (const auto& [name, wanted] : plan.wanted) {
     const auto before = stored.find(name);
-    if ((before != stored.end() && before->second == wanted) || (wanted.is_listing() && !plan.parts)) {
+    if ((before != stored.end() && before->second == wanted && (plan.has_body || !wanted.is_listing())) ||
+        (wanted.is_listing() && !plan.parts)) {
       continue;
     }
     if (name == wide_name_of(name)) {
@@ -160,7 +161,8 @@ LooseStatements AbsorbRun::read_stored(const StoredRecord& record) const {
 // As in a publish, the more detailed geometry wins, and a filing stays until its postings are deleted. The copy's own
 // filing would name the words of another vocabulary.
 void AbsorbRun::choose_parts(Plan& plan) const {
-  if (plan.record.summary && plan.record.read_body(store_)) {
+  plan.has_body = plan.record.summary && plan.record.read_body(store_);
+  if (plan.has_body) {
     plan.parts = {.id = offer_.id, .summary = *plan.record.summary, .body = plan.record.read_any_body(store_)};
     plan.parts->summary.keypoint_count = static_cast<uint16_t>(plan.parts->body.keypoints.size());
   }

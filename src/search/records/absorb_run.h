@@ -42,6 +42,8 @@ class AbsorbRun {
     dht::Batch ended_slots;
     // What a listing is stored with.
     std::optional<NewRecord> parts;
+    // A torn write can leave a live listing without one.
+    bool has_body = false;
     bool brings_parts = false;
     // Another image with this key has yet to be cleaned up.
     bool must_wait = false;

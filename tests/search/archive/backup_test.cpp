@@ -133,6 +133,19 @@ TEST(Restore, CarriesARecordThatIsLargerThanAMessage) {
   }
 }
 
+TEST(Restore, BringsTheBodyThatATornWriteLeftOut) {
+  BackedUpNetwork network;
+  const NewRecord record = NewRecord::of(picture(1));
+  CopiedItem item;
+  add_listing(item.entries, PublisherKey(RecordNetwork::kOurKey), record, dht::Version{2}, {.stamp = Stamp{1}});
+  for (const size_t holder : network.holders_of(record.id)) {
+    ASSERT_TRUE(network.node(holder).store().apply(item.entries));
+  }
+  record.add_to(item.entries, dht::Version{2});
+  EXPECT_EQ(network.restore({item}).taken, 1);
+  EXPECT_TRUE(network.finds(1));
+}
+
 TEST(Restore, RefusesAListingThatWasChanged) {
   BackedUpNetwork network;
   network.add(1, {.name = "a", .title = "genuine"});
