@@ -75,7 +75,10 @@ Task<Outcome<Removal>> Remover::remove_named(std::string name, WriteLimit limit)
           namesakes->versions.emplace(id, dht::Version::none);
         }
       }
-      if (co_await was_emptied_since(claims.front(), name, *namesakes, limit.deadline) ||
+      // A recovery may have lost the claim, and listings still have earlier ones.
+      const dht::Version first_claim =
+          *std::ranges::find_if(claims, [](auto any) { return any != dht::Version::none; });
+      if (co_await was_emptied_since(first_claim, name, *namesakes, limit.deadline) ||
           (!namesakes->any_in_catalogue && co_await are_only_intents(name, *namesakes, limit.deadline))) {
         break;
       }

@@ -10,6 +10,7 @@ constexpr size_t kOurs = RecordNetwork::kOurs;
 class BackingOut : public testing::Test {
  protected:
   void SetUp() override {
+    old.thumbnail.resize(vision::kMaxThumbnailBytes);
     ASSERT_TRUE(network.publish(0, old, {.name = "a", .title = "kept"}));
     world.run_for(RecordNetwork::kTidyTime);
     world.fabric().set_links([far = world.host(kOurs).address()](Address from, Address /*to*/) {
@@ -40,7 +41,7 @@ class BackingOut : public testing::Test {
 
   RecordNetwork network;
   simulated::World& world = network.world;
-  const vision::Features old = with_keypoints(made_up_image(1));
+  vision::Features old = with_keypoints(made_up_image(1));
   const vision::Features rescan = made_up_image(2);
   dht::Batch late_tombstones;
   std::optional<bool> acknowledged;
@@ -60,6 +61,21 @@ TEST_F(BackingOut, ByIdAndNameKeepsItOpenToTheNextReplacement) {
   expect_the_old_image_to_stay_whole();
   EXPECT_EQ(network.replace(0, rescan, {.name = "a"})->label.title, "kept");
   EXPECT_FALSE(network.read(id_of(old)).live());
+}
+
+TEST_F(BackingOut, NeedsNoRoomForTheOldImagesThumbnail) {
+  replacing.cancel_all();
+  Node& holder = network.node(network.holders_of(id_of(old))[0]);
+  size_t entries = 0;
+  holder.dht().add_write_guard([&](const dht::Entry& entry) {
+    dht::Batch batch;
+    batch.add(entry);
+    EXPECT_FALSE(holder.store().needs_room(batch)) << entry.name[0];
+    entries += entry.key == id_of(old).key ? 1 : 0;
+    return std::nullopt;
+  });
+  ASSERT_TRUE(network.remove(0, id_of(rescan)));
+  EXPECT_GT(entries, 0);
 }
 
 TEST_F(BackingOut, FailsAReplacementThatIsStillUnderWay) {

@@ -316,6 +316,22 @@ TEST_F(Replacements, PublishesThatGetNoFurtherThanTheirIntentLetTheRemovalEnd) {
   EXPECT_TRUE(live_among(0, 2).empty());
 }
 
+TEST_F(Replacements, APlainPublishThatIsRepeatedWithoutPauseLetsADistantRemovalOrReplacementEnd) {
+  slow_down(kOurs);
+  const auto keep_publishing = [](RecordNetwork* network) -> Task<> {
+    for (;;) {
+      co_await network->node(1).publisher().publish(made_up_image(0), {.name = "a"}, network->in(10s, 1));
+    }
+  };
+  TaskScope scope;
+  scope.spawn(keep_publishing(&network));
+  for (uint32_t round = 1; round <= 5; ++round) {
+    EXPECT_TRUE(world.run(remove_named("a", 1s)));
+    EXPECT_TRUE(network.remove(kOurs, id_of(made_up_image(0))));
+    EXPECT_TRUE(world.run(replace(kOurs, round, "a")));
+  }
+}
+
 // One that spares other images stands in for no rival, so each of these needs a turn.
 TEST_F(Replacements, ThoseWhoseTurnDoesNotComeAreToldOfTheirRivals) {
   std::set<ImageId> all;
