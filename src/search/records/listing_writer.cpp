@@ -50,12 +50,12 @@ Task<dht::WriteResult> ListingWriter::send(PublishJob* job, dht::Version version
     }
     Objection objection = Objection::parse(result.refusals.front().reason);
     job->stamp = std::max(job->stamp, objection.stamp);
-    if (objection.kind == Objection::Kind::ended) {
-      // With a new version it would undo the removal.
-      job->ended_by = std::move(objection.tombstone);
-    } else if (objection.kind != Objection::Kind::stamp_too_low) {
+    if (objection.kind != Objection::Kind::ended && objection.kind != Objection::Kind::stamp_too_low) {
       co_return result;
     }
+    // With a new version it would undo a removal that has overtaken it. After a stamp that was too low, which may have
+    // been that tombstone's, it asks for the latest again.
+    job->ended_by = std::move(objection.tombstone);
   }
 }
 
