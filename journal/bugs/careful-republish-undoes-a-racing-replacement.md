@@ -1,4 +1,4 @@
-# A replacement with `unless_removed` can undo a replacement that it overlaps (partly open)
+# A replacement with `unless_removed` could undo a replacement that it overlapped
 
 **Found by** the tester of the record of requests, a model.
 
@@ -27,3 +27,5 @@ In its 400 mixed races, undone replacements fell from 53 to 2, and races with a 
 
 **Tests.** `OverlappingWrites.ARepublishThatMayUndoNoRemovalStandsInForNoReplacement`, with the mutation `careful-republish-stands-in`. `ARepublishThatMayUndoNoRemovalBacksOutOfAnUnfinishedReplacement` guards backing out.
 `ARepublishThatMayUndoNoRemovalWouldUndoNoAcknowledgedReplacement` shows what remains, and is skipped. `test_careful_republish_in_a_race.py`, the tester's script, may still fail.
+
+**Outcome.** Fixed: [a replacement must hit](../judging-tombstones.md), and goes round again if the republish has outrun its tombstone. That needs no further read. None of the 76 overlaps loses the new image. Careful racers [can still be `busy`](few-distant-racers-are-busy.md).

@@ -31,3 +31,5 @@ in its answer to the tombstone, which does take detours. That changes the protoc
 
 **Tests.** `tests/bugs/test_removals_by_id.py`, which failed for the tester before the fix, and `RemovalRaces.TheCatalogueAgreesWithTheRecordOnceAPublishAndARemovalByIdAreAnswered`, which failed without it.
 The mutations are `listing-slips-under-a-removal` and `removal-reads-one-holder`. The late records that `RemovalRaces` delivers by hand now carry the new field, so that they are still stored.
+
+**Outcome.** Fixed: the tombstone [names what its writer has read](../judging-tombstones.md), and the first holder hands over the rest. The read of every holder is gone, with its wait. The test is now `RemovalOfALateListing.DoesSoIfTheFirstHoldersAnswerIsLate`, and the mutation `removal-guesses-names`.

@@ -1,4 +1,4 @@
-# A very late tombstone takes the old image after its user has backed out (open)
+# A very late tombstone took the old image after its user had backed out
 
 **Found by** the fixer of tests that fail now and then, a model. It is what remains of [an earlier bug](backing-out-of-a-replacement-loses-both.md).
 
@@ -23,3 +23,5 @@ The old image's holders would have to refuse a tombstone from a deposed holder o
 
 **Tests.** `DeposedFinisher.ResendsNoTombstoneWithoutItsLease` failed before the fix. `ATombstoneThatTheLineHeldBackEndsNothing` is the expected failure for what remains, and the real-peer test is expected to fail sometimes.
 Its mark would also excuse the earlier gap, which `BeginsNoTombstoneWithoutItsLease` guards.
+
+**Outcome.** Fixed: the removal [renews the old listing](../judging-tombstones.md) first, so the tombstone is too low whenever it arrives. The lease checks are gone. Both expected failures pass, and `BackingOut.*` is new.

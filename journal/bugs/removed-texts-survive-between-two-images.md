@@ -18,3 +18,5 @@ to an image that the removal has not seen while that second listing is being end
 as a write that overlaps a removal may.
 
 **Tests.** `test_a_removal_by_name_ends_the_texts_of_images_that_take_turns` and `Replacements.ImagesThatTakeTurnsKeepNoRemovedTextAndLetTheRemovalEnd`. The second failed without the fix. The mutation is `removal-spares-inherited-texts`.
+
+**Outcome.** The removal no longer concludes anything from several live records. [One of them proves](../judging-tombstones.md) that the name was empty.

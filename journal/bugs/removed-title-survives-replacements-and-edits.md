@@ -18,3 +18,5 @@ A plain publish now sends what it did before. The row is no steadier for that.
 Of 300 simulated ones from 150 ms away, beside two such clients that never pause, 163 were acknowledged before, and 41 of those left the title. Now 96 are, and none does.
 
 **Test.** `Replacements.TwoClientsThatReplaceAndEditKeepNoRemovedText`, which we saw fail without the fix. The reads are still not one snapshot, which showed in none of these runs.
+
+**Outcome.** `never_given` has made way for [a proof from one record](../judging-tombstones.md).

@@ -12,3 +12,5 @@ Six at once succeed in a simulated world, and so do 64 with different images.
 **Cost.** None, since nothing was changed.
 
 **Test.** `test_64_racing_replacements_of_an_image_that_is_listed_all_succeed`, an expected failure.
+
+**Since.** The winner gets the stored listing [with its version](../stamps.md), and needs no second claim. The test then passed in 3 of 5 runs, so the bug stays open. We did not trace the other two.
