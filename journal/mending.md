@@ -31,9 +31,16 @@ What still grows with the network is one pass by each first holder over its own 
 
 `bench/recovery.py`: 24 real peers on three cores of a busy machine, with 6,000 images. The four holders of the largest word are killed, which loses a sixth of the records and of the words.
 
-BENCH
+| | before, two runs | now, three runs |
+| --- | --- | --- |
+| postings sent again, of 1.5 million | all, by design | 286,000 and 349,000; not counted in the first run |
+| until the last lost posting is back | 52.5 and 52.6 s | 2.5 to 3.3 s |
+| until the lost records' postings are gone | 68 and 70 s | 15 to 16 s |
+| sent by all peers | 697 and 708 MB | 158 to 189 MB |
+| written to disk | 988 and 1,069 MB | 1,061 to 1,095 MB |
 
-The bytes include heartbeats, and the tombstones over the 1,000 lost images' postings. Nothing was run at a larger size.
+The bytes include heartbeats, and the tombstones over the 1,000 lost images' postings. The disks gain nothing. Probably those tombstones have every list merged again, but that was not traced.
+Nothing was run at a larger size.
 
 In the trial that first showed the wrong answers, no complete search misses an image now. All 47 were `partial` or `busy` at once, 19 after 1.1 s, and none after 2.3 s.
 
@@ -47,6 +54,8 @@ In the trial that first showed the wrong answers, no complete search misses an i
 - **Records were withheld only once three holders served.** Removed images then showed while the holders filled, in two seeds of three.
 - **Its replacement lost an image.** It saved an unfinished listing again by an ordinary write. From an overruled holder that reached the rebuilt range without its body, and the hand-in then
   took the record for present. One of 120 simulated seeds showed it. Such writes now stay within their epoch.
+- **A rebuilt range never stored its words' retirements again.** That was older than this design: they lived on in the peers' unsynced vocabulary files. In one seed a later storm
+  took a retirement from all of them, and its successors' postings were out of reach for good. First holders now store what they know, rivals included.
 - **The test of the words that lead into a range passed without them.** Among seven peers every range loses its quorum, so the step for a range's own records covered everything. It has 24 peers now.
 
 ## Removals and edits

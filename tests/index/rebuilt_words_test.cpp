@@ -52,6 +52,19 @@ class RebuiltWords : public testing::TestWithParam<bool> {
     network.world.run_for(5s);
   }
 
+  // They are never synced.
+  void lose_all_vocabularies() {
+    const std::vector<size_t> peers = network.running();
+    for (const size_t peer : peers) {
+      network.cut_power(peer);
+      network.world.host(peer).runtime().disk.remove("vocabulary");
+    }
+    for (const size_t peer : peers) {
+      network.start(peer);
+    }
+    network.settle();
+  }
+
   uint64_t postings_stored() {
     uint64_t postings = 0;
     for (const size_t peer : network.running()) {
@@ -164,6 +177,25 @@ TEST_P(RebuiltWords, ARetiredOneGetsThePlanThatAnOverruledCopyHandsInAsARival) {
   network.world.run(network.peer(0).index.hand_in(theirs));
   network.settle();
   network.expect_found(1);
+}
+
+TEST_F(RebuiltWords, ARetirementThatItsHoldersLackedOutlastsAPowerCutEverywhere) {
+  retire_elsewhere(some_split());
+  network.world.run_for(1min);
+  lose_all_vocabularies();
+  network.expect_found(0);
+}
+
+TEST_P(RebuiltWords, RivalsOutlastAPowerCutEverywhere) {
+  const auto [ours, theirs] = two_splits();
+  network.publish(random_codes(200, random), 20);
+  network.begin_proposal(0, {ours});
+  network.settle();
+  freeze_elsewhere(theirs);
+  network.world.run(network.peer(0).index.hand_in(theirs));
+  network.world.run_for(1min);
+  lose_all_vocabularies();
+  network.expect_found(0);
 }
 
 INSTANTIATE_TEST_SUITE_P(EitherWins, RebuiltWords, testing::Bool());

@@ -5,6 +5,8 @@
 namespace mosaic::index {
 namespace {
 
+constexpr char kRivalKind = 'y';
+
 std::vector<Word> words_with_ending(storage::DiskStore& store, bool retired) {
   std::vector<Word> words;
   const dht::Range ring;
@@ -56,5 +58,28 @@ bool has_retired(storage::DiskStore& store, Word word) {
 std::vector<Word> ending_words(storage::DiskStore& store) { return words_with_ending(store, false); }
 
 std::vector<Word> retired_words(storage::DiskStore& store) { return words_with_ending(store, true); }
+
+dht::Batch as_rival_entry(const Plan& plan) {
+  dht::Batch batch;
+  batch.add(
+      {plan.word(), std::string(1, kRivalKind).append(bytes_of(plan.fingerprint())), dht::Version{1}, plan.bytes()});
+  return batch;
+}
+
+std::vector<Plan> stored_rivals(storage::DiskStore& store) {
+  std::vector<std::pair<Word, std::string>> entries;
+  const dht::Range ring;
+  store.scan_names(kRivalKind, ring.first, ring.last(), [&entries](const dht::Entry& entry) {
+    entries.emplace_back(entry.key, entry.name);
+    return true;
+  });
+  std::vector<Plan> plans;
+  for (const auto& [word, name] : entries) {
+    if (std::optional<Plan> plan = Plan::parse(store.get(word, name).value_or(storage::StoredValue()).value)) {
+      plans.push_back(std::move(*plan));
+    }
+  }
+  return plans;
+}
 
 }  // namespace mosaic::index

@@ -39,4 +39,8 @@ bool has_retired(storage::DiskStore& store, Word word);
 std::vector<Word> ending_words(storage::DiskStore& store);
 std::vector<Word> retired_words(storage::DiskStore& store);
 
+// An ending has room for one plan. So each plan of a word that has rivals is also stored in an entry of its own.
+dht::Batch as_rival_entry(const Plan& plan);
+std::vector<Plan> stored_rivals(storage::DiskStore& store);
+
 }  // namespace mosaic::index

@@ -6,6 +6,8 @@
 #include <deque>
 #include <utility>
 
+#include "dht/directory/directory.h"
+
 namespace mosaic::index {
 namespace {
 
@@ -95,7 +97,7 @@ Task<bool> Handovers::hand_over(Ending& ending) {
   if (std::optional<Ending> stored = stored_ending(store_, word)) {
     ending = std::move(*stored);
   } else if (const Plan* retirement = vocabulary_.known().retirement_of(word)) {
-    // Holders that a recovery has overruled retired it, without what this list has taken since. Nothing is recorded
+    // It retired at holders that a recovery has replaced, without what this list has taken since. Nothing is recorded
     // until that is copied, since an ending that is known to have retired deletes the list.
     ending = {*retirement, Phase::frozen};
   }
@@ -260,11 +262,8 @@ void Handovers::review() {
       scope_.spawn(remind(std::move(ending->plan)));
     }
   }
-  for (const storage::ListSummary& list : store_.lists_in({})) {
-    const Plan* retirement = vocabulary_.known().retirement_of(list.word);
-    if (retirement != nullptr && dht_.leads(list.word) && !store_.version_of(list.word, storage::kEndingName)) {
-      begin(*retirement);
-    }
+  if (reminds || dht_.directory().routes().knows_later_era()) {
+    store_retirements();
   }
   if (reminds) {
     for (Plan& plan : writer_.stale_plans()) {
@@ -278,6 +277,34 @@ void Handovers::review() {
       }
     }
   }
+  for (Plan& rival : stored_rivals(store_)) {
+    vocabulary_.learn(std::move(rival));
+  }
+}
+
+// A rebuilt range may lack them, and a power cut can take every peer's vocabulary.
+void Handovers::store_retirements() {
+  for (const dht::RangeStatus& held : dht_.status().ranges) {
+    if (!dht_.leads(held.range.first)) {
+      continue;
+    }
+    for (const Word word : vocabulary_.retired_between(held.range.first, held.range.last())) {
+      const std::vector<const Plan*> plans = vocabulary_.known().plans_of(word);
+      if (!plans.empty() && !store_.version_of(word, storage::kEndingName)) {
+        begin(*plans.front());
+      }
+      for (const Plan* plan : std::span(plans).first(plans.size() > 1 ? plans.size() : 0)) {
+        if (const dht::Batch rival = as_rival_entry(*plan);
+            !store_.version_of(word, (*rival.begin()).name) && dht_.leads(word)) {
+          scope_.spawn(save_rival(rival));
+        }
+      }
+    }
+  }
+}
+
+Task<> Handovers::save_rival(dht::Batch entry) {
+  co_await dht_.write(std::move(entry), {.deadline = runtime_.clock.now() + kReminderTime});
 }
 
 std::optional<HandoverReport> Handovers::report(Word word) const {

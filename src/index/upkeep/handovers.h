@@ -49,6 +49,9 @@ class Handovers {
 
   std::optional<std::string> guard(const dht::Entry& entry);
   Task<> run(Word word);
+  // Those that this peer knows of the words that it leads.
+  void store_retirements();
+  Task<> save_rival(dht::Batch entry);
   // Offers a plan to the first holder again. That lacks it if the proposal reached only some holders, or if `recover`
   // has rebuilt the word, and then this brings what lies at the successors back within reach.
   Task<> remind(Plan plan);
