@@ -29,10 +29,28 @@ std::vector<bool> postings_in(storage::DiskStore& store, const Picture& picture)
 }
 
 void add_words_under(index::Word word, const index::Vocabulary& vocabulary, std::set<index::Word>& words) {
-  const index::Plan* plan = words.insert(word).second ? vocabulary.retirement_of(word) : nullptr;
-  for (size_t i = 0; plan != nullptr && i < plan->fanout(); ++i) {
-    add_words_under(plan->successor(i), vocabulary, words);
+  if (!words.insert(word).second) {
+    return;
   }
+  for (const index::Plan* plan : vocabulary.plans_of(word)) {
+    for (size_t i = 0; i < plan->fanout(); ++i) {
+      add_words_under(plan->successor(i), vocabulary, words);
+    }
+  }
+}
+
+// Those to which lookups are led, and by one plan only.
+std::set<index::Word> undisputed_words(const index::Vocabulary& vocabulary) {
+  std::set<index::Word> words;
+  std::set<index::Word> disputed;
+  add_words_under(index::kFirstWord, vocabulary, words);
+  for (const index::Word word : words) {
+    if (vocabulary.plans_of(word).size() > 1) {
+      add_words_under(word, vocabulary, disputed);
+    }
+  }
+  std::erase_if(words, [&](index::Word word) { return disputed.contains(word); });
+  return words;
 }
 
 std::string text_of(dht::Key key) { return fmt::format("{:016x}", static_cast<uint64_t>(key)); }
@@ -160,11 +178,23 @@ std::optional<index::Filing> Checker::agreed_filing(const Image& image, Span now
   return agreed;
 }
 
+index::Word Checker::word_of_posting(const Picture& picture, size_t ordinal, const index::Filing& filing,
+                                     const index::Vocabulary& vocabulary) {
+  const storage::PostingId id{picture.id.key, static_cast<uint16_t>(ordinal)};
+  for (const index::Word word :
+       vocabulary.words_by_every_plan(picture.codes[ordinal], id.image, filing.word_of(ordinal))) {
+    if (const auto posting = cluster_.holders_of(word).front()->node->store().find_posting(word, id);
+        posting && posting->value) {
+      return word;
+    }
+  }
+  return vocabulary.word_for(picture.codes[ordinal], id.image, filing.word_of(ordinal));
+}
+
 void Checker::holders_store(const Image& image, const index::Filing& filing, Span now, Inspection& inspection) {
   const Picture& picture = image.picture;
   for (size_t ordinal = 0; ordinal < picture.codes.size(); ++ordinal) {
-    const index::Word word =
-        inspection.vocabulary.word_for(picture.codes[ordinal], picture.id.key, filing.word_of(ordinal));
+    const index::Word word = word_of_posting(picture, ordinal, filing, inspection.vocabulary);
     if (!inspection.holders.contains(word)) {
       inspection.holders[word] = cluster_.holders_of(word);
     }
@@ -206,8 +236,7 @@ void Checker::holders_keep_no_removed_posting(Moment now) {
     }
   }
   // The handovers of an overruled side leave lists under other words, which only take room.
-  std::set<index::Word> words;
-  add_words_under(index::kFirstWord, cluster_.running().front()->node->index().vocabulary(), words);
+  const std::set<index::Word> words = undisputed_words(cluster_.running().front()->node->index().vocabulary());
   for (Peer* peer : cluster_.running()) {
     for (const dht::RangeStatus& status : peer->node->dht().status().ranges) {
       if (status.role != "serving") {
@@ -373,13 +402,7 @@ void Checker::failure_is_busy(const search::Failure& failure) {
 }
 
 void Checker::words_add_up(const search::SearchAnswer& answer, size_t descriptors) {
-  // A rebuilt range that is mending does reply, but its words count as failed.
-  const bool may_be_mending =
-      answer.words.failed > 0 && std::ranges::any_of(cluster_.running(), [](Peer* peer) {
-        return std::ranges::any_of(peer->node->dht().status().ranges,
-                                   [](const dht::RangeStatus& range) { return range.epoch >= dht::kEpochLeap; });
-      });
-  if (answer.words.total() != descriptors || (answer.words.answered == 0 && !may_be_mending)) {
+  if (answer.words.total() != descriptors || answer.words.answered == 0) {
     report("promise 4", fmt::format("{} answered, {} pruned and {} failed words for {} descriptors",
                                     answer.words.answered, answer.words.pruned, answer.words.failed, descriptors));
   }

@@ -94,6 +94,9 @@ class Checker {
   std::optional<index::Filing> agreed_filing(const Image& image, Span now, Inspection& inspection);
   void posting_lies_as_filed(Peer& holder, index::Word word, const storage::Posting& posting,
                              const index::Filing& filing);
+  // Where a fork has retired a word by two plans, lookups follow both, so either may have it.
+  index::Word word_of_posting(const Picture& picture, size_t ordinal, const index::Filing& filing,
+                              const index::Vocabulary& vocabulary);
   void holders_store(const Image& image, const index::Filing& filing, Span now, Inspection& inspection);
   // Its record may have been overruled after its range's leftovers were swept. Such a posting only takes room.
   bool may_be_of_an_overruled_record(Peer& holder, const storage::Posting& posting) const;

@@ -147,11 +147,11 @@ Task<std::optional<std::string>> HandIn::hand_in_traces(std::string_view file) {
   if (!traces) {
     co_return "is damaged";
   }
-  co_await traces_.hand_in(std::move(*traces));
-  // This file is what keeps the range mending.
+  // The copy's own records are finished again too, and it is this file that keeps the range mending.
   while (next_file(Kind::records)) {
     co_await Sleep(runtime_.clock, kRetryPause);
   }
+  co_await traces_.hand_in(std::move(*traces));
   co_return std::nullopt;
 }
 

@@ -53,6 +53,8 @@ void add_trace(const dht::Entry& entry, dht::Batch& traces) {
     traces.add({entry.key, entry.name, entry.version, is_tombstone ? std::string_view() : kWanted});
   } else if (entry.name == storage::kEndingName) {
     traces.add(entry);
+  } else if (entry.name.starts_with(layout::kSummaryKind)) {
+    traces.add({entry.key, entry.name, entry.version, kWanted});
   }
 }
 
@@ -98,7 +100,10 @@ Task<std::vector<index::Plan>> Traces::compare_all(dht::Batch traces, std::set<d
   for (auto next = traces.begin(); next != dht::Batch::end();) {
     std::vector<dht::Entry> page;
     for (; next != dht::Batch::end() && page.size() < kTracesAtOnce; ++next) {
-      if ((*next).name != storage::kEndingName) {
+      if ((*next).name.starts_with(layout::kSummaryKind)) {
+        // Writes that crossed the healing may have deleted its postings, or marked it done without them.
+        unfinished->insert((*next).key);
+      } else if ((*next).name != storage::kEndingName) {
         page.push_back(*next);
       } else if (std::optional<index::Ending> ending = index::Ending::parse((*next).value)) {
         plans.push_back(std::move(ending->plan));

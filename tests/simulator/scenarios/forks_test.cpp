@@ -163,6 +163,37 @@ TEST(Forks, HoldersThatWorkOnByThemselvesHearOfTheRecovery) {
   expect_every_write_to_stand(simulation);
 }
 
+TEST(Forks, ARecordThatComesAheadOfItsHandInGetsItsPostingsBack) {
+  Simulation simulation(1, with_one_word(24));
+  Cluster& cluster = simulation.cluster;
+  simulation.require_settling();
+  publish_some(simulation, cluster.peer(0), 10);
+  simulation.require_settling();
+  const Peers of_word = cluster.holders_of(index::kFirstWord);
+  const dht::Key key =
+      std::ranges::find_if(simulation.images, [&](const Image& image) {
+        return std::ranges::find_first_of(of_word, cluster.holders_of(image.picture.id.key)) == of_word.end();
+      })->picture.id.key;
+  const Peers holders = cluster.holders_of(key);
+  Fork fork(simulation, holders);
+  simulation.run_for(15s);
+  ASSERT_EQ(fork.recover().failure, std::nullopt);
+  simulation.run_for(2min);
+
+  // As an old first holder's finisher sends it, with its done mark, once its routes lead to the rebuilt range.
+  dht::Batch record;
+  holders.front()->node->store().scan(key, {}, key, [&](const dht::Entry& entry) {
+    record.add(entry);
+    return true;
+  });
+  const dht::WriteResult sent = simulation.world.run(of_word.front()->node->dht().write(record, {.past_guards = true}));
+  ASSERT_EQ(sent.status, dht::WriteResult::Status::saved);
+  fork.heal();
+  simulation.run_for(10s);
+  fork.meet();
+  expect_every_write_to_stand(simulation);
+}
+
 // A coordinator reaches both sides, and hears no news. Its records go to the one, and its postings to the other.
 class CrossingWrites : public ::testing::Test {
  protected:
@@ -230,8 +261,10 @@ TEST_F(CrossingWrites, AreFinishedAgainIfAFrozenWordSentThemOn) {
   const index::Plan plan = index::Plan::stripe(index::kFirstWord, 4, index::Cause::length, 0);
   ASSERT_TRUE(simulation.world.run(coordinator->node->index().propose({plan}, coordinator->host.clock().now() + 10s)));
   // The handover never ends, and nobody offers the plan to the rebuilt word.
-  simulation.censor.forbid({.method = dht::method::kBackgroundWrite});
-  write_across(1s);
+  for (const Peer* holder : holders) {
+    simulation.censor.forbid({.method = dht::method::kBackgroundWrite, .from = holder->host.address()});
+  }
+  write_across(5s);
   cluster.crash(*coordinator);
   simulation.censor.forbid({.method = dht::method::kWrite});
   simulation.censor.forbid({.method = dht::method::kBackgroundWrite});
