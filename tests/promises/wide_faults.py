@@ -97,6 +97,8 @@ class WideFaults(Faults):
     @contextmanager
     def _on_one_machine(self) -> Iterator[list[Process]]:
         """All peers restart under one machine's name, and a few distant machines join with one peer each."""
+        # The first runs lift the floor of the former machines, and the second let the new ones set it again.
+        self._restart_on(lambda _: "large", "--allow-one-machine")
         self._restart_on(lambda _: "large")
         volunteers = [self._network.new_beside(peer) for peer in self._network.peers[:VOLUNTEERS]]
         for peer in volunteers:
@@ -110,11 +112,14 @@ class WideFaults(Faults):
             for peer in volunteers:
                 self._leave(peer)
 
-    def _restart_on(self, machine_of: Callable[[Process], str]) -> None:
+    def _restart_on(self, machine_of: Callable[[Process], str], *options: str) -> None:
         self._kill("rename the machines", self._network.peers, signal.SIGTERM)
         for peer in self._network.peers:
             peer.machine_name = machine_of(peer)
+            peer.options = (*options, *peer.options)
         self._restart(self._network.peers)
+        for peer in self._network.peers:
+            peer.options = peer.options[len(options) :]
         self._observer.expect_recovery()
 
     def _expect_spread(self) -> None:
