@@ -10,7 +10,7 @@ constexpr Key kRemoved{0x1234'5678'9abc'def1};
 class CopyAge : public ::testing::Test {
  protected:
   void back_up_and_remove() {
-    network.put_many(50, 1000);
+    network.put_many(50);
     ASSERT_TRUE(network.put(holder, kRemoved, "removed"));
     network.world.run_for(2s);
     backup = holder.disk;
@@ -29,6 +29,7 @@ class CopyAge : public ::testing::Test {
     network.world.run_for(10s);
     network.settle();
     network.expect_nothing_lost();
+    EXPECT_EQ(std::ranges::count(network.holders(kRemoved), &holder), 1);
     return holder.stores(kRemoved);
   }
 
@@ -39,8 +40,9 @@ class CopyAge : public ::testing::Test {
     network.settle();
   }
 
-  TestNetwork network{4};
-  TestPeer& holder = network.peers[3];
+  // With fewer, the ranges would keep surveying for more voters.
+  TestNetwork network{kVoters};
+  TestPeer& holder = *network.holders(kRemoved).back();
   MemoryStore::Contents backup;
 };
 
