@@ -39,7 +39,8 @@ def measure(survivors: list[Peer]) -> None:
         growth = latest["mosaic_postings_stored"] - earlier["mosaic_postings_stored"]
         refilled = time.monotonic() if growth > 0 else refilled
         changed = time.monotonic() if growth != 0 else changed
-    print(f"{latest['mosaic_images_stored'] // 4:,} images and {latest['mosaic_postings_stored'] // 4:,} postings are left")
+    images, postings = latest["mosaic_images_stored"] // 4, latest["mosaic_postings_stored"] // 4
+    print(f"{images:,} images and {postings:,} postings are left")
     print(f"the last posting came after {refilled - began:.1f} s, and the last one went after {changed - began:.1f} s")
     for figure, metric in FIGURES.items():
         print(f"{figure}: {latest[metric] - before[metric]:,}")

@@ -70,9 +70,6 @@ ranges that were never rebuilt, so nothing would tell searches meanwhile. Postin
 
 So both plans stand, and lookups follow both. That doubles the lookups under the word for good, which we accept for so rare a case.
 
-A simulated seed then showed that a plan need not retire to matter. Overruled holders had frozen a word, and sent a publish on to its successors as the partition healed. Their copy had no trace of that posting.
-So they hand in their plans too: the word takes such a plan, or gets it as a rival.
-
 ## What remains
 
 - When two sides meet, each may know a word as retired for some seconds before the other's list has been handed over. Complete searches can miss that list's images meanwhile, as they missed the other side's before.

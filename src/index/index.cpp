@@ -161,6 +161,4 @@ Task<bool> Index::propose(std::vector<Plan> plans, Time deadline) {
   return parts_->writer.propose(std::move(plans), deadline);
 }
 
-Task<> Index::hand_in(Plan plan) { return parts_->handovers.hand_in(std::move(plan)); }
-
 }  // namespace mosaic::index

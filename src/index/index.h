@@ -69,9 +69,6 @@ class Index {
   // Offers each plan to its word's first holder. True once every word has a plan, this one or an earlier one; the
   // handovers then go on by themselves. Offering another network's vocabulary seeds this one, and is safe at any time.
   Task<bool> propose(std::vector<Plan> plans, Time deadline);
-  // For a plan that an overruled copy has, in any phase. Postings may have gone to its successors, so the word either
-  // retires by it or gets it as a rival. That waits until the word is no longer mending.
-  Task<> hand_in(Plan plan);
 
  private:
   friend class Lookups;

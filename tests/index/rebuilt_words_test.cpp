@@ -27,8 +27,8 @@ class RebuiltWords : public testing::TestWithParam<bool> {
     return from;
   }
 
-  // As overruled holders would have: they send some images that the others never saw to the successors.
-  void freeze_elsewhere(const Plan& plan) {
+  // As overruled holders would have: they hand over some images that the others never saw, and tell of it.
+  void retire_elsewhere(const Plan& plan) {
     IndexPeer& peer = network.peer(stranger_to_first_word());
     for (int count = 0; count < 10; ++count) {
       const dht::Key image{random()};
@@ -40,11 +40,6 @@ class RebuiltWords : public testing::TestWithParam<bool> {
       }
       ASSERT_TRUE(network.world.run(peer.index.save(image, dht::Version{1}, values, filing, {})));
     }
-  }
-
-  void retire_elsewhere(const Plan& plan) {
-    freeze_elsewhere(plan);
-    IndexPeer& peer = network.peer(stranger_to_first_word());
     // A peer soon drops what it has of a range that it does not hold.
     ASSERT_TRUE(network.world.run_until([&] {
       return peer.store.apply(Ending{plan, Phase::retired}.as_entry()) && peer.index.vocabulary().knows(plan);
@@ -159,26 +154,6 @@ TEST_P(RebuiltWords, AHandoverGoesOnIfTheWordRetiresElsewhereByAnotherPlan) {
   network.expect_found(0, 5);
 }
 
-TEST_F(RebuiltWords, ALiveOneTakesThePlanThatAnOverruledCopyHandsIn) {
-  network.publish(random_codes(200, random), 20);
-  const Plan theirs = some_split();
-  freeze_elsewhere(theirs);
-  network.world.run(network.peer(0).index.hand_in(theirs));
-  network.settle();
-  network.expect_stored_exactly();
-}
-
-TEST_P(RebuiltWords, ARetiredOneGetsThePlanThatAnOverruledCopyHandsInAsARival) {
-  const auto [ours, theirs] = two_splits();
-  network.publish(random_codes(200, random), 20);
-  network.begin_proposal(0, {ours});
-  network.settle();
-  freeze_elsewhere(theirs);
-  network.world.run(network.peer(0).index.hand_in(theirs));
-  network.settle();
-  network.expect_found(1);
-}
-
 TEST_F(RebuiltWords, ARetirementThatItsHoldersLackedOutlastsAPowerCutEverywhere) {
   retire_elsewhere(some_split());
   network.world.run_for(1min);
@@ -191,8 +166,7 @@ TEST_P(RebuiltWords, RivalsOutlastAPowerCutEverywhere) {
   network.publish(random_codes(200, random), 20);
   network.begin_proposal(0, {ours});
   network.settle();
-  freeze_elsewhere(theirs);
-  network.world.run(network.peer(0).index.hand_in(theirs));
+  retire_elsewhere(theirs);
   network.world.run_for(1min);
   lose_all_vocabularies();
   network.expect_found(0);

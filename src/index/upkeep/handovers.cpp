@@ -240,14 +240,6 @@ Task<> Handovers::remind(Plan plan) {
   co_await writer_.propose({std::move(plan)}, runtime_.clock.now() + kReminderTime);
 }
 
-Task<> Handovers::hand_in(Plan plan) {
-  while (vocabulary_.known().retirement_of(plan.word()) == nullptr) {
-    co_await remind(plan);
-    co_await Sleep(runtime_.clock, kMendingPoll);
-  }
-  vocabulary_.learn(std::move(plan));
-}
-
 void Handovers::review() {
   const bool reminds = runtime_.clock.now() >= next_reminder_;
   next_reminder_ = reminds ? runtime_.clock.now() + kReminderPeriod : next_reminder_;

@@ -29,8 +29,6 @@ class Handovers {
   // Goes through the stored endings: resumes what has stalled or has been left to this peer, deletes the lists of words
   // known to have retired, and spreads retirements that only the store knows.
   void review();
-  // See Index::hand_in.
-  Task<> hand_in(Plan plan);
 
   size_t running() const { return running_.size(); }
   // Nothing unless this peer is handing the word over.
