@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .faults import heal, shell
 from .images import descriptors, near_copy
-from .marks import needs_many_cores, require, takes_minutes
+from .marks import require, takes_minutes
 from .peers import is_settled, settle, sure
 from .timing import until
 
@@ -22,7 +22,6 @@ def has_set_aside(peers):
 
 
 @takes_minutes(2)
-@needs_many_cores
 def test_publishes_that_cross_the_healing_are_all_found(site):
     peers = site.found(16, "--freeze-vocabulary", "--no-adapt")
     client = site.client(peers[0])

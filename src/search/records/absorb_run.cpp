@@ -115,9 +115,20 @@ AbsorbRun::Plan AbsorbRun::make_plan() const {
 
   const std::vector<StoredRecord> rivals =
       plan.record.has_live_listing() ? std::vector<StoredRecord>() : others_under_key(store_, offer_.id);
+  // An overruled holder may have sent a wide tombstone ahead of its hand-in, at a version too low for this era.
+  const auto spares_a_loser = [&](const std::string& wide) {
+    const auto era_of = [this](std::string_view name) {
+      return dht::era_of(dht::epoch_of(store_.version_of(offer_.id.key, name).value_or(dht::Version{})));
+    };
+    return std::ranges::any_of(stored, [&](const auto& one) {
+      return wide_name_of(one.first) == wide && one.second.is_listing() && !plan.wanted.contains(one.first) &&
+             era_of(one.first) > era_of(wide);
+    });
+  };
   for (const auto& [name, wanted] : plan.wanted) {
     const auto before = stored.find(name);
-    if ((before != stored.end() && before->second == wanted && (plan.has_body || !wanted.is_listing())) ||
+    if ((before != stored.end() && before->second == wanted && !spares_a_loser(name) &&
+         (plan.has_body || !wanted.is_listing())) ||
         (wanted.is_listing() && !plan.parts)) {
       continue;
     }

@@ -192,6 +192,19 @@ std::optional<Objection> object_to_seal(storage::DiskStore& store, const dht::En
   return missed ? std::optional(hand_over(store, record, stored)) : std::nullopt;
 }
 
+// A merge gives old statements new versions. One that has overtaken this write is no rival of it, and must not end it.
+bool is_overtaken_by_merge(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
+  const layout::ParsedName name = *layout::parse_name(entry);
+  bool is_overtaken = false;
+  store.scan_prefix(entry.key, layout::tombstone_name(name.id, *name.publisher), [&](const dht::Entry& other) {
+    const bool is_related = other.name.starts_with(entry.name) || entry.name.starts_with(other.name);
+    const auto statement = is_related && other.version > entry.version ? parse_statement(other.value) : std::nullopt;
+    is_overtaken = statement && statement->signed_version() != 0 && rank_of(*statement, other.version) < rank;
+    return !is_overtaken;
+  });
+  return is_overtaken;
+}
+
 // A statement must outrank each of a lower version that it can end or follow, or a merge would put that back.
 std::optional<Objection> object_to_stamp(storage::DiskStore& store, const dht::Entry& entry, Rank rank) {
   const layout::ParsedName name = *layout::parse_name(entry);
@@ -265,6 +278,10 @@ std::optional<Objection> object_to(storage::DiskStore& store, const dht::Entry& 
   const Rank rank = rank_of(*statement, entry.version);
   const bool was_merged = statement->signed_version() != 0;
   bool is_fresh = dht::epoch_of(entry.version) == epoch && !was_merged;
+  if (is_fresh && !counts_as_replaced(rank) && is_overtaken_by_merge(store, entry, rank)) {
+    // After either, the writer takes a new version.
+    return Objection{.kind = statement->removed() ? Objection::Kind::stamp_too_low : Objection::Kind::below_fence};
+  }
   std::optional<Objection> objection;
   if (!statement->removed()) {
     objection = object_to_listing(store, entry, *statement, is_fresh);

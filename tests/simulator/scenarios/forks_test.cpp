@@ -4,6 +4,7 @@
 #include "dht/consensus/lineage.h"
 #include "dht/consensus/overruled_copies.h"
 #include "dht/routing_methods.h"
+#include "search/archive/export.h"
 #include "search/forks/rejoin.h"
 #include "search/forks/traces.h"
 #include "tests/simulator/fork.h"
@@ -163,22 +164,36 @@ TEST(Forks, HoldersThatWorkOnByThemselvesHearOfTheRecovery) {
   expect_every_write_to_stand(simulation);
 }
 
-TEST(Forks, ARecordThatComesAheadOfItsHandInGetsItsPostingsBack) {
+// Whether the image is published again on the one side, and then removed on the other.
+class RecordAheadOfItsHandIn : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Removed, RecordAheadOfItsHandIn, ::testing::Bool());
+
+TEST_P(RecordAheadOfItsHandIn, IsMergedAllTheSame) {
   Simulation simulation(1, with_one_word(24));
   Cluster& cluster = simulation.cluster;
   simulation.require_settling();
   publish_some(simulation, cluster.peer(0), 10);
   simulation.require_settling();
   const Peers of_word = cluster.holders_of(index::kFirstWord);
-  const dht::Key key =
-      std::ranges::find_if(simulation.images, [&](const Image& image) {
-        return std::ranges::find_first_of(of_word, cluster.holders_of(image.picture.id.key)) == of_word.end();
-      })->picture.id.key;
+  Image& image = *std::ranges::find_if(simulation.images, [&](const Image& one) {
+    return std::ranges::find_first_of(of_word, cluster.holders_of(one.picture.id.key)) == of_word.end();
+  });
+  const dht::Key key = image.picture.id.key;
   const Peers holders = cluster.holders_of(key);
   Fork fork(simulation, holders);
   simulation.run_for(15s);
   ASSERT_EQ(fork.recover().failure, std::nullopt);
   simulation.run_for(2min);
+  if (GetParam()) {
+    // A publisher without a listing on this side needs no catalogue to remove.
+    Peer& remover = **std::ranges::find(holders, 1, [](Peer* peer) { return peer->number % Cluster::kPublishers; });
+    const Peers peers = cluster.members();
+    Peer& publisher = **std::ranges::find_if(peers, [&](Peer* peer) {
+      return std::ranges::count(holders, peer) == 0 && peer->node->publisher().id() == remover.node->publisher().id();
+    });
+    insist(simulation, [&] { return simulation.users.publish(publisher, image); });
+    insist(simulation, [&] { return simulation.users.remove(remover, image); });
+  }
 
   // As an old first holder's finisher sends it, with its done mark, once its routes lead to the rebuilt range.
   dht::Batch record;
@@ -191,6 +206,36 @@ TEST(Forks, ARecordThatComesAheadOfItsHandInGetsItsPostingsBack) {
   fork.heal();
   simulation.run_for(10s);
   fork.meet();
+  expect_every_write_to_stand(simulation);
+}
+
+TEST(Forks, AMergeUndoesNoLaterWriteThatItOvertakes) {
+  Simulation other(1, with_one_word(3));
+  Simulation simulation(2, with_one_word(5));
+  other.require_settling();
+  simulation.run_for(1min);
+  search::Node& overruled = *other.cluster.peer(0).node;
+  Peer& writer = simulation.cluster.peer(0);
+  Peer& merger = simulation.cluster.peer(1);
+  simulation.world.fabric().set_all_links({.delay = 5ms});
+  for (int turn = 0; turn < 120; ++turn) {
+    Image& image = simulation.users.new_image();
+    const search::ImageId id = image.picture.id;
+    const bool publishes = turn % 2 == 0;
+    const Time deadline = other.cluster.peer(0).host.clock().now() + kWriteTime;
+    if (publishes) {
+      ASSERT_TRUE(other.world.run(overruled.publisher().remove(id, std::nullopt, deadline)));
+    } else {
+      ASSERT_TRUE(other.world.run(overruled.publisher().publish(image.picture.features, {.name = "a"}, deadline)));
+    }
+    const search::ExportPage page = search::export_page(overruled.store(), 1, {.key = id.key}, id.key);
+    Future<Answer> written =
+        publishes ? simulation.users.publish(writer, image) : simulation.users.remove(writer, image);
+    simulation.run_for(turn / 2 * 1ms);
+    ASSERT_TRUE(
+        simulation.world.run(merger.node->restorer().absorb(page.items.at(0), merger.host.clock().now() + kWriteTime)));
+    ASSERT_EQ(simulation.world.run(std::move(written)), Answer::complete);
+  }
   expect_every_write_to_stand(simulation);
 }
 
