@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 
 #include "app/client/output.h"
@@ -36,51 +37,57 @@ Json result_of(const Batch::Work& work, BatchWorker& worker, const InputFile& fi
 
 void Batch::run(std::span<const InputFile> files, unsigned jobs, const Work& work) {
   Workers workers(options_, jobs);
-  run(files, workers, {{.work = work}});
+  run(files, [&] { run_pass_over_rest(workers, work); });
 }
 
-void Batch::run(std::span<const InputFile> files, Workers& workers, const std::vector<Pass>& passes) {
-  std::vector<Json> results(files.size());
+void Batch::run(std::span<const InputFile> files, const std::function<void()>& steps) {
+  files_ = files;
+  results_of_files_.assign(files.size(), nullptr);
   try {
-    for (const Pass& pass : passes) {
-      if (pass.prepare && !files.empty()) {
-        pass.prepare();
-      }
-      run_pass(files, workers, pass.work, results);
+    if (!files.empty()) {
+      steps();
     }
   } catch (const std::exception&) {
     stopped_by_ = std::current_exception();
   }
-  for (Json& result : results) {
+  for (Json& result : results_of_files_) {
     if (!result.is_null()) {
       results_.push_back(std::move(result));
     }
   }
 }
 
-void Batch::run_pass(std::span<const InputFile> files, Workers& workers, const Work& work, std::span<Json> results) {
+void Batch::run_pass_over_rest(Workers& workers, const Work& work) {
   std::vector<size_t> positions;
-  for (size_t position = 0; position < files.size(); ++position) {
-    if (results[position].is_null()) {
+  for (size_t position = 0; position < files_.size(); ++position) {
+    if (results_of_files_[position].is_null()) {
       positions.push_back(position);
     }
   }
+  run_pass(workers, positions, work);
+}
+
+void Batch::run_pass(Workers& workers, std::span<const size_t> positions, const Work& work) {
+  std::vector<Json> results(positions.size());
   std::set<size_t> waiting;
   size_t reported = 0;
   const auto take_turn = [&](BatchWorker& worker, size_t turn) {
-    results[positions[turn]] = result_of(work, worker, files[positions[turn]], positions[turn]);
+    results[turn] = result_of(work, worker, files_[positions[turn]], positions[turn]);
+  };
+  const auto keep = [&](size_t turn) {
+    if (Json& kept = results_of_files_[positions[turn]]; kept.is_null()) {
+      report(kept = std::move(results[turn]));
+    }
   };
   const auto report_in_order = [&](size_t turn) {
     for (waiting.insert(turn); waiting.erase(reported) > 0; ++reported) {
-      report(results[positions[reported]]);
+      keep(reported);
     }
   };
   try {
     workers.for_each(positions.size(), take_turn, report_in_order);
   } catch (const std::exception&) {
-    for (const size_t turn : waiting) {
-      report(results[positions[turn]]);
-    }
+    std::ranges::for_each(waiting, keep);
     throw;
   }
 }

@@ -21,22 +21,20 @@ inline bool is_ignored(const InputFile& file, const Rejected& rejected) {
 // "keeps", and is described like a good one.
 class Batch {
  public:
-  // Returns the file's result, without "file", or null if that is for a later pass. It runs on any thread.
+  // Returns the file's result, without "file", or null if that is for later. It runs on any thread.
   using Work = std::function<Json(BatchWorker&, size_t position)>;
   using Describe = std::function<std::string(const Json& result)>;
-
-  struct Pass {
-    // Runs once, before the work.
-    std::function<void()> prepare;
-    Work work;
-  };
 
   // Unless JSON is wanted, prints what `describe` makes of each good result as it comes.
   Batch(const PeerOptions& options, Describe describe) : options_(options), describe_(std::move(describe)) {}
 
   // If `work` throws anything but Rejected, no more files are begun, and `finish` reports it.
   void run(std::span<const InputFile> files, unsigned jobs, const Work& work);
-  void run(std::span<const InputFile> files, Workers& workers, const std::vector<Pass>& passes);
+  // The same for work in several passes, which `steps` makes by the next two.
+  void run(std::span<const InputFile> files, const std::function<void()>& steps);
+  // A file that has its result keeps it.
+  void run_pass(Workers& workers, std::span<const size_t> positions, const Work& work);
+  void run_pass_over_rest(Workers& workers, const Work& work);
   void add(Json result);
   void add_rejection(const InputFile& file, const Rejected& rejected);
 
@@ -46,11 +44,13 @@ class Batch {
   bool finish() const;
 
  private:
-  void run_pass(std::span<const InputFile> files, Workers& workers, const Work& work, std::span<Json> results);
   void report(const Json& result);
 
   const PeerOptions& options_;
   Describe describe_;
+  // These two are for the run that is under way.
+  std::span<const InputFile> files_;
+  std::vector<Json> results_of_files_;
   std::vector<Json> results_;
   std::map<std::string, size_t> counts_;
   std::exception_ptr stopped_by_;

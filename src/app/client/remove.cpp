@@ -9,10 +9,8 @@
 #include "app/client/output.h"
 #include "app/client/sync/advice.h"
 #include "app/client/sync/file_reader.h"
-#include "app/client/sync/looks.h"
 #include "app/client/sync/places.h"
-#include "app/client/sync/removal_plan.h"
-#include "app/client/sync/survey.h"
+#include "app/client/sync/remains.h"
 #include "app/shell_word.h"
 
 namespace mosaic::app::client {
@@ -219,6 +217,9 @@ class Removal {
       // What no version can read has not been published.
       file.optional |= !given_.contains(file.path) && !has_image_ending(file.path);
     }
+    for (size_t position = 0; position < files_.size(); ++position) {
+      of_folders_[position] = {.name = as_utf8(files_[position].name), .place = sync::place_of(files_[position].path)};
+    }
     for (const std::string& name : options.names) {
       files_.push_back({.path = name});
     }
@@ -226,10 +227,11 @@ class Removal {
 
   // The pictures go first, so that a catalogue which cannot be read keeps none of them.
   void run(Batch& batch) {
-    batch.run(files_, workers_,
-              {{nullptr, [&](BatchWorker& worker, size_t position) { return remove_target(worker, position); }},
-               {[&] { find_remains(); },
-                [&](BatchWorker& worker, size_t position) { return remove_remains(worker.peer, position); }}});
+    batch.run(files_, [&] {
+      batch.run_pass_over_rest(workers_, std::bind_front(&Removal::remove_target, this));
+      remains_ = finder_.find_remains();
+      batch.run_pass_over_rest(workers_, [&](BatchWorker& worker, size_t n) { return remove_remains(worker.peer, n); });
+    });
   }
 
  private:
@@ -259,7 +261,7 @@ class Removal {
     return false;
   }
 
-  // Returns null for a file of a folder, which may leave earlier scans.
+  // Returns null for a file of a folder that may leave earlier scans.
   Json remove_target(BatchWorker& worker, size_t position) {
     const InputFile& file = files_[position];
     if (position >= first_name_) {
@@ -281,9 +283,9 @@ class Removal {
       return finish(position);
     }
     if (!given_.contains(file.path)) {
-      of_folders_[position] = {
-          .name = as_utf8(file.name), .place = sync::place_of(file.path), .listed_as = names, .images = possible.ids};
-      return nullptr;
+      of_folders_[position].listed_as = names;
+      of_folders_[position].images = possible.ids;
+      return finder_.leaves_nothing(worker.peer, of_folders_[position]) ? finish(position) : nullptr;
     }
     // One file alone may only be a bad scan, so the others of its name stay.
     return finish(position, count_namesakes(worker.peer, names, possible.ids));
@@ -304,25 +306,10 @@ class Removal {
     return names;
   }
 
-  void find_remains() {
-    if (std::ranges::all_of(of_folders_, [](const sync::RemovedFile& file) { return file.images.empty(); })) {
-      return;
-    }
-    PeerClient peer(workers_.options());
-    survey_.read_catalogue(peer);
-    workers_.for_each(of_folders_.size(), [&](BatchWorker& worker, size_t position) {
-      for (const search::ImageId image : of_folders_[position].images) {
-        survey_.read_record(worker.peer, image);
-        looks_.fetch(worker.peer, image);
-      }
-    });
-    remains_ = sync::plan_removal(of_folders_, survey_.holdings(), looks_);
-  }
-
   Json remove_remains(PeerClient& peer, size_t position) {
     const sync::Remains& remains = remains_[position];
     for (const sync::Key scan : remains.earlier_scans) {
-      const std::string name = survey_.at(scan).live->name;
+      const std::string name = finder_.name_of(scan);
       add_to(results_[position].counts, remove_all(peer, {{scan.image, {name}}}, name));
     }
     return remains.doubtful.empty() ? finish(position, remains.namesakes.size()) : failure_for(remains.doubtful);
@@ -332,7 +319,7 @@ class Removal {
     std::vector<std::string> sentences;
     Json advice;
     for (const sync::Key key : doubtful) {
-      const std::string name = survey_.at(key).live->name;
+      const std::string name = finder_.name_of(key);
       const std::string command = sync::command_to_remove(key.image, name, workers_.options());
       sentences.push_back(
           fmt::format("{} stays as \"{}\", and may be its earlier scan or another picture. If it should go, run `{}`",
@@ -372,9 +359,9 @@ class Removal {
   const std::set<std::filesystem::path> given_;
   Workers workers_;
   sync::FileReader reader_;
-  sync::Survey survey_;
   sync::Looks looks_{workers_};
   std::vector<sync::RemovedFile> of_folders_;
+  sync::RemainsFinder finder_{of_folders_, workers_, looks_};
   std::vector<Result> results_;
   std::vector<sync::Remains> remains_;
   std::mutex mutex_;

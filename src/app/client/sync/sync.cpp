@@ -19,8 +19,9 @@ constexpr size_t kMostPlans = 8;
 
 class Sync {
  public:
-  Sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer)
+  Sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer, Batch& batch)
       : selection_(selection),
+        batch_(batch),
         options_(options),
         workers_(peer, options.jobs),
         run_{.replace = options.replace,
@@ -31,15 +32,18 @@ class Sync {
              .is_of_unread_file = [&selection](const Entry& entry) { return selection.may_be_of_unread_file(entry); }},
         progress_(selection.files.size()) {}
 
-  void run(Batch& batch) {
-    batch.run(selection_.inputs, workers_,
-              {{[&] { begin(); }, [&](BatchWorker& worker, size_t position) { return take_file(worker, position); }},
-               {[&] { carry_out_plans(); }, [&](BatchWorker&, size_t position) { return result_of(position); }}});
+  void run() {
+    begin();
+    batch_.run_pass_over_rest(workers_, std::bind_front(&Sync::take_file, this));
+    carry_out_plans();
+    batch_.run_pass_over_rest(workers_, [&](BatchWorker&, size_t position) { return result_of(position); });
   }
 
  private:
   struct Progress {
     bool is_reported = false;
+    // The last that has a write for it.
+    const Stage* last_stage = nullptr;
     Outcome outcome;
     std::optional<Rejected> failure;
     // The images whose records have changed since they were read.
@@ -69,6 +73,10 @@ class Sync {
     }
     const Plan plan = make_plan({&file, 1}, {}, run_, looks_);
     carry_out(worker, position, plan.stages.at(0), takes_name(plan));
+    return report_unless_overtaken(position);
+  }
+
+  Json report_unless_overtaken(size_t position) {
     progress_[position].is_reported = progress_[position].overtaken.empty();
     return progress_[position].is_reported ? result_of(position) : nullptr;
   }
@@ -79,6 +87,11 @@ class Sync {
       read_overtaken_records();
       plan_ = make_plan(selection_.files, survey_.holdings(), run_, looks_);
       save_overwritten_texts();
+      for (const Stage& stage : plan_.stages) {
+        for (const Write& write : stage) {
+          progress_[write.file].last_stage = &stage;
+        }
+      }
       if (std::ranges::all_of(plan_.stages, [&](const Stage& stage) { return carry_out(stage); })) {
         return;
       }
@@ -128,19 +141,32 @@ class Sync {
            file.pages.size() == 1 && plan.doubts.empty() && plan.stages.size() == 1;
   }
 
+  // If not, its result depends on what becomes of the others.
+  bool has_name_to_itself(const File& file) const {
+    return std::ranges::all_of(survey_.named(tag_of(file.name)), [&](const Entry& entry) {
+      return !entry.live || std::ranges::count(file.pages, entry.key.image, &Page::id) > 0;
+    });
+  }
+
   // Returns whether all went as planned. If not, the later stages are void.
   bool carry_out(const Stage& stage) {
     std::map<size_t, std::vector<Write>> by_file;
     for (const Write& write : stage) {
       by_file[write.file].push_back(write);
     }
-    const std::vector<std::pair<size_t, std::vector<Write>>> shares(std::make_move_iterator(by_file.begin()),
-                                                                    std::make_move_iterator(by_file.end()));
+    std::vector<size_t> positions;
+    for (const auto& [position, writes] : by_file) {
+      positions.push_back(position);
+    }
     std::atomic<bool> is_as_planned = true;
-    workers_.for_each(shares.size(), [&](BatchWorker& worker, size_t n) {
-      if (!carry_out(worker, shares[n].first, shares[n].second, takes_name(plan_))) {
+    batch_.run_pass(workers_, positions, [&](BatchWorker& worker, size_t position) {
+      if (!carry_out(worker, position, by_file.at(position), takes_name(plan_))) {
         is_as_planned = false;
       }
+      const bool is_done = progress_[position].last_stage == &stage && !plan_.doubts.contains(position) &&
+                           !plan_.leftovers.contains(position) &&
+                           (&stage == &plan_.stages.back() || has_name_to_itself(selection_.files[position]));
+      return is_done ? report_unless_overtaken(position) : nullptr;
     });
     return is_as_planned;
   }
@@ -207,6 +233,7 @@ class Sync {
   }
 
   Selection& selection_;
+  Batch& batch_;
   const PublishOptions& options_;
   Workers workers_;
   Run run_;
@@ -220,7 +247,7 @@ class Sync {
 }  // namespace
 
 void run_sync(Selection& selection, const PublishOptions& options, const PeerOptions& peer, Batch& batch) {
-  Sync(selection, options, peer).run(batch);
+  batch.run(selection.inputs, [&] { Sync(selection, options, peer, batch).run(); });
 }
 
 }  // namespace mosaic::app::client::sync
